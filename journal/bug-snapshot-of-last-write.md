@@ -35,9 +35,7 @@ With round trips of 120 and 180 ms and one zone paused, eight clients made 90 to
 before, in four runs each. The worst lag at the zone's loss was 1.7 to 2.7 s, against 1.8 to 3.1 s. Six earlier runs each, beside other
 tests on the same cores, gave 2.0 to 4.3 s against 2.1 to 4.0 s.
 
-**What remains.** A read or a feed can see a write before it is acknowledged, and such a snapshot can then still lose it. A placement
-member does not wait for its witnesses, so its window stays at 10 ms, or 1 s if the stores lose power too. The same rule there would make
-each decision wait for stores of two zones while a member is down. It was not built: a starting member would have to hear those very
-stores, and it cannot wait for particular ones. `member_that_lacks_the_second_of_two_close_writes_is_detected` is expected to fail.
+**What remains.** A read or a feed can see a write before it is acknowledged, and such a snapshot can then still lose it. Placement
+members have [a similar rule](bug-snapshot-of-last-placement-write.md).
 
 **Tests.** `old_disks.rs` of the simulator's hazard scripts.

@@ -312,7 +312,8 @@ impl Batcher {
                     let Requester::Local(token) = requester else { continue };
                     let error = Error::Unavailable(format!(
                         "no leader of the placement service answered within {:?}; check that at \
-                         least 2 of its 3 members are running and connected",
+                         least 2 of its 3 members are running and connected, and with only 2 also \
+                         stores of two zones",
                         queue.timeout
                     ));
                     actions.push(Action::Reply { token, reply: Err(error) });

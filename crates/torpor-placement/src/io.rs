@@ -4,6 +4,7 @@ use bytes::Bytes;
 use torpor_proto::NodeId;
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{PlacementRequest, ToPlacement};
+use torpor_proto::raft::LogPosition;
 use torpor_proto::request::Reply;
 
 /// The driver's handle for a request. The member replies to each token exactly once.
@@ -22,6 +23,8 @@ pub enum Input {
     GetTimestamp { token: Token },
     /// Every [`Action::AppendLog`] up to `sequence` is durable.
     LogSynced { sequence: u64 },
+    /// The result of an [`Action::CertifyLog`] of `member` that names this member as the leader.
+    LogCertified { member: NodeId, position: LogPosition },
     /// The new log segment that [`Action::RequestCheckpoint`] asked for has been started.
     Checkpoint,
     /// No process listens at the address of this node.
@@ -39,6 +42,8 @@ pub enum Action {
     /// Appends one record to the log, and syncs it. After a restart the driver passes the records
     /// to [`Recovery::replay`](crate::Recovery::replay) in order.
     AppendLog { sequence: u64, record: Vec<u8> },
+    /// The driver has the witnesses log that this member has synced its Raft log up to `position`.
+    CertifyLog { leader: NodeId, position: LogPosition },
     /// The driver starts a new log segment, which takes every later append, and then gives
     /// [`Input::Checkpoint`].
     RequestCheckpoint,

@@ -38,6 +38,8 @@ pub(crate) struct Envelope {
     /// The stores that have reported to a follower since its previous message to the leader.
     pub heard_stores: BTreeSet<NodeId>,
     pub forwarded_messages: Vec<ForwardedMessage>,
+    /// The sender leads, and asks the receiver to have each of its syncs certified.
+    pub needs_certification: bool,
     pub body: Body,
 }
 

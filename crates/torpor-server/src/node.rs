@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use torpor_log::{FileDisk, Log, ReplayError, Stream, SyncPosition};
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{NodeRole, Topology};
+use torpor_proto::raft::LogPosition;
 use torpor_proto::request::Request;
 use torpor_proto::{Error, NodeId, Timestamp};
 use torpor_witness::{Action, RESET_RECORD, StaleReason, Status, Witness, WitnessConfig};
@@ -60,6 +61,9 @@ pub trait Core: Send + Sync {
 
     /// Answers [`Node::request_certification`]. The witness is locked meanwhile.
     fn handle_witnessed_positions(&self, _position: AppendPosition) {}
+
+    /// Answers [`Node::certify_member_log`] of `member`, at the placement leader.
+    fn handle_witnessed_member(&self, _member: NodeId, _position: LogPosition) {}
 
     fn handle_refused_connection(&self, _peer: NodeId) {}
 
@@ -180,8 +184,7 @@ impl Node {
         let (mut log, generation) = (recovered.log, topology.get_generation());
         let (mut witness, record) =
             recovered.witness.finish(witness_config, log.get_synced_position(), clock::get_time());
-        witness.set_zones(topology.nodes.iter().map(|info| (info.id, info.zone.clone())));
-        witness.set_stores(list_ids(&topology, NodeRole::Store));
+        witness.set_stores(topology.list_store_zones());
         log.append(Stream::Witness, &record);
         witness.handle_log_synced(log.sync()?);
 
@@ -284,6 +287,11 @@ impl Node {
         });
     }
 
+    /// The caller may hold the member's lock, since a request alone certifies nothing.
+    pub fn certify_member_log(&self, leader: NodeId, position: LogPosition) {
+        self.update_witness(|it| it.certify_member_log(clock::get_time(), leader, position));
+    }
+
     pub fn advance_stamp(&self, synced_position: SyncPosition, has_data: bool, ends_batch: bool) {
         self.update_witness(|witness| {
             witness.handle_log_synced(synced_position);
@@ -313,7 +321,7 @@ impl Node {
             let topology = changes.borrow_and_update().clone();
             self.update_witness(|witness| {
                 witness.set_placement_members(list_ids(&topology, NodeRole::Placement));
-                witness.set_stores(list_ids(&topology, NodeRole::Store));
+                witness.set_stores(topology.list_store_zones());
             });
             changes.changed().await.expect("the node owns the sender");
         }
@@ -331,7 +339,7 @@ impl Node {
         let mut witness = self.witness.lock();
         update(&mut witness);
         self.transport.set_stamp(witness.get_stamp());
-        let mut outbox = self.create_outbox();
+        let (mut outbox, mut witnessed_members) = (self.create_outbox(), Vec::new());
         for action in witness.drain_actions() {
             match action {
                 Action::Send { to, payload } => {
@@ -349,6 +357,9 @@ impl Node {
                 Action::PositionsWitnessed { writer_index, sequence } => {
                     let position = AppendPosition { writer_index, sequence };
                     self.get_core().inspect(|core| core.handle_witnessed_positions(position));
+                }
+                Action::MemberWitnessed { member, position } => {
+                    witnessed_members.push((member, position));
                 }
                 Action::AppendLog { record } => {
                     self.log_commands.push_items([(LogCommand::AppendWitness { record }, 0)]);
@@ -369,6 +380,10 @@ impl Node {
         self.witness_timer.schedule(Some(witness.poll_timeout()));
         drop(witness);
         outbox.send_output();
+        // A member locks the witness while it holds its own lock.
+        for (member, position) in witnessed_members {
+            self.get_core().inspect(|core| core.handle_witnessed_member(member, position));
+        }
     }
 
     /// Members of an earlier generation could form their old majority, and a lost store could hold a

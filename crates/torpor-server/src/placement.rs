@@ -16,6 +16,7 @@ use torpor_placement::{
 };
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
+use torpor_proto::raft::LogPosition;
 use torpor_proto::request::Request;
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
@@ -308,6 +309,9 @@ impl MemberDriver {
                 Action::AppendLog { sequence, record } => {
                     self.node.append_log(AppendPosition { writer_index: 0, sequence }, record);
                 }
+                Action::CertifyLog { leader, position } => {
+                    self.node.certify_member_log(leader, position);
+                }
                 Action::RequestCheckpoint => {
                     self.node.start_log_segment();
                     is_segment_started = true;
@@ -349,6 +353,12 @@ impl Core for MemberDriver {
                 state.member.handle_input(now, unix_ms, Input::LogSynced { sequence });
             });
         }
+    }
+
+    fn handle_witnessed_member(&self, member: NodeId, position: LogPosition) {
+        self.run_member(|state, (now, unix_ms)| {
+            state.member.handle_input(now, unix_ms, Input::LogCertified { member, position });
+        });
     }
 
     fn is_joining(&self) -> bool {

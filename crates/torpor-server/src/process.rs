@@ -4,6 +4,7 @@
 use std::convert::Infallible;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
@@ -28,6 +29,9 @@ use crate::options::NodeOptions;
 use crate::shutdown::StopSignals;
 use crate::{fatal, grpc, http};
 
+/// A recovery of the placement service waits this long for a starting member, and then reads its log.
+const ABSENT_WITNESS_TIMEOUT: Duration = Duration::from_secs(5);
+
 const MAX_ZONE_BYTES: usize = 64;
 
 /// Why a node does not serve yet.
@@ -48,11 +52,16 @@ pub enum StartupPhase {
     #[error("the node is waiting for the placement service to confirm that its disk is current")]
     AwaitingWitnesses,
     #[error(
-        "the data directory is a copy, so every other placement member, or serving stores of two \
+        "the data directory is a copy, so every other placement member, or every store of two \
          zones, must confirm that it is current. Start them. If a member is lost or has an old disk, \
          run `torpor recover --placement`, or `torpor recover --restored` if stores were restored too"
     )]
     AwaitingAllMembers,
+    #[error(
+        "every other placement member, or every store of two zones, must confirm that this member's \
+         disk is current. Start them, or run `torpor recover --placement` if they are lost"
+    )]
+    AwaitingAbsentWitnesses,
     #[error(
         "{reason}. Acknowledged writes may be lost. The node keeps its files and serves nothing. \
          Copy its data directory, then see \"Diverged\" in the runbook"
@@ -247,13 +256,18 @@ impl Process {
             fenced_node.relay_fence().await;
             fatal::stop_with_error(reason)
         });
-        self.enter_phase(
-            match node.is_log_copied && self.get_identity().role == NodeRole::Placement {
-                true => StartupPhase::AwaitingAllMembers,
-                false => StartupPhase::AwaitingWitnesses,
-            },
-        );
-        node.wait_for_confirmation().await;
+        let is_member = self.get_identity().role == NodeRole::Placement;
+        self.enter_phase(match node.is_log_copied && is_member {
+            true => StartupPhase::AwaitingAllMembers,
+            false => StartupPhase::AwaitingWitnesses,
+        });
+        let mut confirmation = std::pin::pin!(node.wait_for_confirmation());
+        if tokio::time::timeout(ABSENT_WITNESS_TIMEOUT, &mut confirmation).await.is_err() {
+            if is_member && !node.is_log_copied {
+                self.enter_phase(StartupPhase::AwaitingAbsentWitnesses);
+            }
+            confirmation.await;
+        }
         *self.phase.lock() = StartupPhase::Starting;
     }
 

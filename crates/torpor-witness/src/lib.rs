@@ -16,7 +16,7 @@
 //! | Node | Witnesses | Required answer |
 //! | --- | --- | --- |
 //! | Store | Its neighbors, the placement members | Two members, or every store |
-//! | Placement member | The other members, the stores | All other members, or stores of two zones |
+//! | Placement member | The other members, the stores | All other members, or all stores of two zones |
 //!
 //! Either set includes a node that saw the last acknowledgement: all nodes of the same role include
 //! its receiver, and a majority of the other role includes one that got its report. Requests and
@@ -35,6 +35,8 @@
 //!   reports to some stores.
 //! - A leader holds the reply to a write that a voter lacks, until two members have synced the
 //!   positions of the others: [`Witness::request_certification`].
+//! - The placement leader holds what depends on an entry that a member lacks, until stores of two
+//!   zones have synced the positions of the others: [`Witness::certify_member_log`].
 //! - Each node tells the members the last stamps of its silent peers.
 //! - A starting member inherits the stamps of those that answer it.
 //!
@@ -75,6 +77,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_log::SyncPosition;
 use torpor_proto::NodeId;
+use torpor_proto::raft::LogPosition;
 
 pub use history::{Incarnation, Stamp};
 pub use record::{RESET_RECORD, Recovery};
@@ -175,6 +178,8 @@ pub enum Action {
     Announce { to: NodeId, payload: Bytes },
     /// Answers [`Witness::request_certification`].
     PositionsWitnessed { writer_index: usize, sequence: u64 },
+    /// Answers [`Witness::certify_member_log`] of `member`, at the placement leader.
+    MemberWitnessed { member: NodeId, position: LogPosition },
     /// Appends `record` to the log's witness stream, and syncs it.
     AppendLog { record: Vec<u8> },
 }

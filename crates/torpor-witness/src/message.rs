@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use torpor_proto::NodeId;
+use torpor_proto::raft::LogPosition;
 
 use crate::observation::Observation;
 use crate::reporter::Report;
@@ -34,9 +35,26 @@ pub(crate) enum Body {
     /// The receiver returns those of its own observations that contradict these.
     Query(Vec<Observation>),
     Observations(Vec<Observation>),
-    /// In an answer to a store: every store that the sender knows of. A store that may have forgotten
-    /// stamps of the receiver omits it.
+    /// In an answer: every store that the sender knows of. A store that may have forgotten stamps of
+    /// another store omits it there.
     Stores(Vec<NodeId>),
+    /// The receiver answers once it has synced the sender's stamp.
+    MemberPosition {
+        end: MemberLogEnd,
+        /// The receiver also passes the request on.
+        needs_relays: bool,
+    },
+    MemberPositionLogged(MemberLogEnd),
+    /// Tells the placement leader that enough witnesses have answered the sender.
+    MemberPositionCertified(LogPosition),
+}
+
+/// States that `member` has synced its Raft log up to `position`, which `leader` waits for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct MemberLogEnd {
+    pub member: NodeId,
+    pub leader: NodeId,
+    pub position: LogPosition,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -177,6 +177,10 @@ impl Peers {
         self.0.get(&node)?.remembered
     }
 
+    pub fn get_contact_time(&self, node: NodeId) -> Option<MonotonicTime> {
+        self.0.get(&node)?.contact_time
+    }
+
     pub fn may_have_forgotten_stamps(&self, node: NodeId) -> bool {
         self.0.get(&node).is_some_and(|peer| peer.is_replayed)
     }

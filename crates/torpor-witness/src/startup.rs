@@ -37,7 +37,10 @@ pub(crate) struct Startup {
     /// Whether the node's log or configuration named a store.
     has_store_list: bool,
     has_served: bool,
+    /// The stores of this node's topology, with their zones.
     pub zones: BTreeMap<NodeId, String>,
+    /// The highest ID of a store that the log has a stamp of.
+    last_remembered_store: Option<NodeId>,
     /// It grows by one interval for each round of requests, so a pause of this node does not count
     /// as silence of its witnesses.
     silence_duration: Duration,
@@ -56,6 +59,8 @@ impl Startup {
             config.placement_members.iter().chain(&config.neighbors).copied().collect();
         let remembered_nodes = Vec::from_iter(remembered_nodes);
         let has_met_members = remembered_nodes.iter().any(|node| config.is_member(*node));
+        let last_remembered_store =
+            remembered_nodes.iter().copied().filter(|node| !config.is_member(*node)).max();
         if config.is_member(config.node) {
             unanswered.extend(remembered_nodes);
         }
@@ -73,6 +78,7 @@ impl Startup {
             has_served,
             silence_duration: Duration::ZERO,
             zones: BTreeMap::new(),
+            last_remembered_store,
             round_count: 0,
             next_request_time: now,
         }
@@ -109,6 +115,9 @@ impl Startup {
         {
             let stores = self.stores.difference(&self.answered);
             self.unanswered.extend(stores.filter(|store| **store != config.node));
+        }
+        if config.is_member(config.node) && self.silence_duration >= RELAY_DELAY {
+            self.unanswered.extend(Vec::from_iter(self.list_silent_stores().copied()));
         }
         let witnesses = self.unanswered.union(&self.answered).copied();
         let mut requests = Vec::new();
@@ -172,6 +181,14 @@ impl Startup {
         BTreeSet::from_iter(stores.map(|store| self.zones.get(store).ok_or(store))).len()
     }
 
+    /// Lists the stores of the topology that have not answered, and those that have joined after this
+    /// disk's time. Any other store that a witness names has been removed.
+    fn list_silent_stores(&self) -> impl Iterator<Item = &NodeId> {
+        let last_store = self.zones.keys().next_back().max(self.last_remembered_store.as_ref());
+        (self.stores.difference(&self.answered))
+            .filter(move |store| self.zones.contains_key(store) || Some(*store) > last_store)
+    }
+
     fn is_joining(&self, config: &WitnessConfig) -> bool {
         !self.has_served && config.get_other_members().count() > MEMBER_MAJORITY
     }
@@ -212,6 +229,10 @@ impl Startup {
         // The members that answered may have missed the same writes, so the stores decide. A member
         // whose disk names no store first waits for them to contact it.
         if !self.has_store_list && self.silence_duration < STORE_DISCOVERY_TIMEOUT {
+            return false;
+        }
+        // Any two stores of different zones may have certified this member's last position.
+        if !self.is_joining(config) && self.count_zones(self.list_silent_stores(), config) > 1 {
             return false;
         }
         let is_store = |node: &NodeId| !config.is_member(*node);

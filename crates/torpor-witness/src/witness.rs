@@ -3,7 +3,9 @@
 mod certification;
 mod dissemination;
 mod divergence;
+mod member_certification;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +14,7 @@ use torpor_proto::codec::{self, DecodeError};
 use torpor_proto::{MonotonicTime, NodeId};
 
 use self::certification::Certification;
+use self::member_certification::MemberCertification;
 use crate::history::History;
 use crate::message::{Body, Message, Relay, Route};
 use crate::observation::Observation;
@@ -31,8 +34,8 @@ pub struct Witness {
     history: History,
     verdict: Verdict,
     peers: Peers,
-    /// The stores of this node's topology.
-    stores: Vec<NodeId>,
+    /// The stores of this node's topology, with their zones.
+    stores: BTreeMap<NodeId, String>,
     /// `None` once the node serves or is stale.
     startup: Option<Startup>,
     synced_position: SyncPosition,
@@ -44,6 +47,7 @@ pub struct Witness {
     next_urgent_record_time: MonotonicTime,
     reporter: Reporter,
     certification: Certification,
+    member_certification: MemberCertification,
     last_queried_peer: NodeId,
     actions: Vec<Action>,
 }
@@ -62,7 +66,7 @@ impl Witness {
             history,
             verdict,
             peers,
-            stores: Vec::new(),
+            stores: BTreeMap::new(),
             startup: verdict.stale_reason.is_none().then_some(startup),
             synced_position: SyncPosition(0),
             record_position: SyncPosition(0),
@@ -71,6 +75,7 @@ impl Witness {
             next_urgent_record_time: now,
             reporter: Reporter::default(),
             certification: Default::default(),
+            member_certification: Default::default(),
             last_queried_peer: NodeId::default(),
             actions: Vec::new(),
         }
@@ -112,16 +117,12 @@ impl Witness {
         }
     }
 
-    /// Follows the cluster's stores, whose answers a starting store needs without two members.
-    pub fn set_stores(&mut self, stores: Vec<NodeId>) {
-        self.startup.iter_mut().for_each(|startup| startup.stores.extend(&stores));
-        self.stores = stores;
-    }
-
-    /// Names the zones of the nodes, which a starting placement member needs for its required answer.
-    pub fn set_zones(&mut self, zones: impl IntoIterator<Item = (NodeId, String)>) {
+    /// Follows the cluster's stores and their zones, from which the required answers follow.
+    pub fn set_stores(&mut self, stores: impl IntoIterator<Item = (NodeId, String)>) {
+        self.stores = stores.into_iter().collect();
         if let Some(startup) = &mut self.startup {
-            startup.zones.extend(zones);
+            startup.stores.extend(self.stores.keys());
+            startup.zones = self.stores.clone();
         }
     }
 
@@ -196,7 +197,7 @@ impl Witness {
             self.announce_lineage(from);
         }
         // A contradiction precedes the answer, so that a diverged node does not start.
-        self.handle_body(now, from, &route, message.body);
+        self.handle_body(now, from, stamp, &route, message.body);
         if message.is_request || needs_proof {
             let end = message.remembered.and_then(|old| self.history.find_end(old.incarnation));
             let answer = Message {
@@ -266,6 +267,7 @@ impl Witness {
         let times = [
             request_time,
             self.certification.poll_timeout(),
+            self.member_certification.poll_timeout(),
             self.reporter.poll_timeout(),
             self.get_urgent_record_time(),
         ];
@@ -296,6 +298,7 @@ impl Witness {
         }
         self.flush_reports(now);
         self.flush_certification(now);
+        self.flush_member_certification(now);
     }
 
     pub fn has_actions(&self) -> bool {

@@ -27,6 +27,16 @@ pub(crate) enum DirectoryRequest {
 }
 
 impl DirectoryRequest {
+    /// The exceptions only diagnose, or replace the member that keeps the state from becoming safe.
+    pub fn needs_safe_state(&self) -> bool {
+        use OperatorRequest::{CheckRetirement, CheckStop, ListNodes, Locate};
+        !matches!(
+            self,
+            Self::JoinMember(_)
+                | Self::Operate(ListNodes | Locate(_) | CheckStop { .. } | CheckRetirement(_), _)
+        )
+    }
+
     pub fn new_operator_request(
         request: OperatorRequest,
         time: Option<RequestTime>,

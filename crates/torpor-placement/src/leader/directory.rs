@@ -31,7 +31,7 @@ impl Leadership {
 
     /// Returns when this leader has work to do without any input.
     pub fn get_deadline(&self, applied_index: LogIndex) -> RunningTime {
-        match self.followers.get_deadline() {
+        match self.followers.get_deadline().min(self.held_outputs.get_deadline()) {
             deadline if applied_index < self.first_index => deadline,
             _ if self.reports.can_run(applied_index) => RunningTime::ZERO,
             deadline => deadline.min(self.scheduler.get_deadline()),
@@ -82,7 +82,11 @@ impl Leadership {
                 Ok(Step::Respond(response)) => Ok(response),
                 Err(error) => Err(error),
             };
-            self.answers.push((*origin, BatchResult::Directory(result)));
+            let answers = match request.needs_safe_state() {
+                true => &mut self.answers,
+                false => &mut self.safe_answers,
+            };
+            answers.push((*origin, BatchResult::Directory(result)));
             self.directory_queue.0.pop_front();
             // The followers answer directory reads from their own state.
             self.followers.request_broadcast();

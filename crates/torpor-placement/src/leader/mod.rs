@@ -6,6 +6,7 @@ mod decisions;
 mod directory;
 mod feeds;
 mod followers;
+mod held_outputs;
 mod log_syncs;
 mod physical_time;
 mod reports;
@@ -24,6 +25,7 @@ use self::decisions::DecisionPipeline;
 use self::feeds::FeedPipeline;
 use self::followers::Followers;
 pub(crate) use self::followers::MAX_PROMPT_ROUND_TRIP;
+use self::held_outputs::HeldOutputs;
 pub(crate) use self::log_syncs::LogSyncs;
 use self::reports::ReportPipeline;
 pub(crate) use self::snapshot::SNAPSHOT_TIMEOUT;
@@ -74,6 +76,7 @@ impl<Job> JobQueue<Job> {
 pub(crate) struct Leadership {
     pub followers: Followers,
     pub scheduler: Scheduler,
+    pub held_outputs: HeldOutputs,
     /// The entry that opened this term. Nothing is answered before it is applied, because only then
     /// does the state reflect all earlier terms.
     first_index: LogIndex,
@@ -90,8 +93,10 @@ pub(crate) struct Leadership {
     /// The latest directory entry. One is in flight at a time, so each applies to the state that it
     /// was validated against, and little data is ever ahead of a renewal of the timestamp bound.
     directory_index: LogIndex,
-    /// Results that wait for the confirmation of the term.
+    /// The results of this flush that depend on the applied state.
     answers: Vec<Answer>,
+    /// Results that wait only for the confirmation of the term.
+    safe_answers: Vec<Answer>,
 }
 
 impl Leadership {
@@ -100,6 +105,7 @@ impl Leadership {
         Self {
             followers: Followers::new(now, id, raft.get_term(), membership),
             scheduler: Scheduler::default(),
+            held_outputs: HeldOutputs::default(),
             first_index: raft.get_last_index(),
             allocator: None,
             timestamp_queue: JobQueue::default(),
@@ -112,6 +118,7 @@ impl Leadership {
             directory_queue: JobQueue::default(),
             directory_index: LogIndex::default(),
             answers: Vec::new(),
+            safe_answers: Vec::new(),
         }
     }
 
@@ -138,7 +145,7 @@ impl Leadership {
         counters: &mut Counters,
     ) {
         let applied_index = raft.get_applied().index;
-        let bound = state.timestamp_bound;
+        let bound = self.held_outputs.get_safe_bound();
         let allocator = self.allocator.get_or_insert_with(|| {
             let inherited_bound = find_inherited_bound(raft, state);
             self.scheduler.start_term(inherited_bound);
@@ -155,7 +162,7 @@ impl Leadership {
             && let Some(first) = allocator.allocate_timestamps(count.into())
         {
             self.timestamp_queue.0.pop_front();
-            self.answers.push((origin, BatchResult::Timestamps { first }));
+            self.safe_answers.push((origin, BatchResult::Timestamps { first }));
             counters.add(Counter::TimestampsIssued, count.into());
         }
         let can_propose = raft.get_last_index().0 - applied_index.0 < MAX_UNAPPLIED_ENTRIES;
@@ -192,9 +199,16 @@ impl Leadership {
         self.allocator.as_ref().map_or(Timestamp::ZERO, TimestampAllocator::get_current_ts)
     }
 
-    pub fn take_confirmed_answers(&mut self) -> impl Iterator<Item = Answer> {
+    pub fn take_confirmed_answers(
+        &mut self,
+        applied_index: LogIndex,
+    ) -> impl Iterator<Item = Answer> {
+        for answer in self.answers.drain(..) {
+            self.held_outputs.answers.hold_item(applied_index, answer);
+        }
+        self.safe_answers.extend(self.held_outputs.release_answers());
         let followers = &self.followers;
-        self.answers.extract_if(.., |(origin, _)| {
+        self.safe_answers.extract_if(.., |(origin, _)| {
             followers.is_confirmed(origin.member, origin.required_sequence)
         })
     }

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use torpor_flow::SlownessDetector;
 use torpor_proto::placement::{CollectionPoint, FromPlacement};
+use torpor_proto::raft::LogPosition;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, Timestamp};
 use torpor_raft::RaftGroup;
 
@@ -46,6 +47,10 @@ pub struct Member {
     log: LogWriter,
     /// The end of the Raft log at the latest sync.
     synced_index: LogIndex,
+    /// That end, until it has been sent to the witnesses.
+    uncertified_position: Option<LogPosition>,
+    /// The leader that waits for the certification of this follower's syncs.
+    certification_leader: Option<NodeId>,
     /// The entries up to this one have been dropped from memory.
     discarded_index: LogIndex,
     /// Messages that may be sent once the log is synced up to their sequence.
@@ -102,6 +107,8 @@ impl Member {
             state: recovered.state,
             log: LogWriter::default(),
             synced_index: discarded_index,
+            uncertified_position: None,
+            certification_leader: None,
             discarded_index,
             unsynced_messages: VecDeque::new(),
             images: Images::new(log_bytes, recovered.image_bytes),
@@ -145,6 +152,7 @@ impl Member {
             Input::Request { token, request } => self.handle_request(token, request),
             Input::GetTimestamp { token } => self.handle_timestamp_request(token),
             Input::LogSynced { sequence } => self.handle_log_synced(sequence),
+            Input::LogCertified { member, position } => self.handle_certification(member, position),
             Input::Checkpoint => self.start_checkpoint(),
             Input::ConnectionRefused(peer) => {
                 self.election.handle_refusal(self.clock.running, peer);
@@ -169,6 +177,7 @@ impl Member {
         self.transfer_slow_leadership();
         self.send_batches();
         self.run_leader();
+        self.request_certification();
         self.write_raft_log();
         self.drain_raft_messages();
         self.send_messages();
@@ -267,6 +276,8 @@ impl Member {
         let median_ms = self.peer_samples.get_median_unix_ms(&self.clock);
         let reading = ClockReading { monotonic: self.clock.monotonic, median_ms };
         leadership.set_point_observations(self.point_observations);
+        leadership.held_outputs.advance_safe_index(now, raft, &self.state);
+        let applied_index = raft.get_applied().index;
         leadership.run_batches(raft, &self.state, reading, &self.config, &mut self.counters);
         self.log_syncs.record_progress(now, raft, self.state.directory.membership);
         let mut context = Context {
@@ -288,10 +299,14 @@ impl Member {
         };
         leadership.run_directory(raft, &mut context);
         let deadline_ts = leadership.get_current_ts().saturating_add(COMMAND_LIFETIME);
-        let commands = leadership.scheduler.take_commands();
+        for (path, commands) in leadership.scheduler.take_commands() {
+            let message = FromPlacement::Commands(commands, deadline_ts);
+            leadership.held_outputs.commands.hold_item(applied_index, (path, message));
+        }
+        let commands = Vec::from_iter(leadership.held_outputs.release_commands());
         let audited_stores = leadership.scheduler.take_audit_requests(now);
         leadership.followers.send_heartbeats(now, raft, &mut self.outbox);
-        for (origin, result) in leadership.take_confirmed_answers() {
+        for (origin, result) in leadership.take_confirmed_answers(applied_index) {
             if origin.member == self.config.id {
                 self.batcher.handle_result(
                     now,
@@ -305,8 +320,8 @@ impl Member {
             }
         }
         leadership.followers.repair_logs(now, raft, &mut self.outbox);
-        for (CommandPath { store, is_relayed }, commands) in commands {
-            self.send_to_store(store, FromPlacement::Commands(commands, deadline_ts), is_relayed);
+        for (CommandPath { store, is_relayed }, message) in commands {
+            self.send_to_store(store, message, is_relayed);
         }
         for store in audited_stores {
             self.send_to_store(store, FromPlacement::AuditRequest, true);

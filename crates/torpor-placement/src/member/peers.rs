@@ -37,6 +37,7 @@ impl Member {
             point_age,
             heard_stores,
             forwarded_messages,
+            needs_certification,
             body,
         } = envelope;
         // An unknown sender is heard, since it may have joined after what this member has applied.
@@ -59,8 +60,13 @@ impl Member {
         self.peer_samples.store_contacts.extend(contacts);
         if term > self.get_term() {
             self.raft.observe_term(term);
-            self.leadership = None;
+            (self.leadership, self.certification_leader) = (None, None);
             self.election.restart_election(self.clock.running);
+        }
+        if needs_certification && term == self.get_term() {
+            self.certification_leader = Some(from);
+        } else {
+            self.certification_leader.take_if(|leader| *leader == from);
         }
         // A commit is a fact, whoever reports it. Only the sender of a removal can have another history.
         if !self.is_leader() && !self.is_removal_reported {
@@ -294,6 +300,8 @@ impl Member {
         if next_peer.is_none() {
             self.forwarded_messages.clear();
         }
+        let needs_certification =
+            self.leadership.as_ref().is_some_and(|it| it.held_outputs.needs_certification());
         for (to, body) in self.outbox.drain(..) {
             let (heard_stores, forwarded_messages) = match Some(to) == next_peer {
                 true => {
@@ -314,6 +322,7 @@ impl Member {
                 point_age,
                 heard_stores,
                 forwarded_messages,
+                needs_certification,
                 body,
             });
             self.actions.push(Action::Send {

@@ -1,5 +1,6 @@
 //! Writes the Raft log, sends Raft's messages, and applies committed entries.
 
+use torpor_proto::raft::LogPosition;
 use torpor_proto::{NodeId, codec};
 use torpor_raft::Outgoing;
 
@@ -36,12 +37,33 @@ impl Member {
     pub(super) fn handle_log_synced(&mut self, sequence: u64) {
         if let Some(position) = self.log.handle_synced(self.clock.running, sequence) {
             self.raft.handle_persisted(position);
-            self.synced_index = position.index;
+            (self.synced_index, self.uncertified_position) = (position.index, Some(position));
         }
         while let Some((_, to, body)) =
             self.unsynced_messages.pop_front_if(|(required, ..)| *required <= sequence)
         {
             self.outbox.push((to, body));
+        }
+    }
+
+    pub(super) fn request_certification(&mut self) {
+        let leader = match &self.leadership {
+            Some(it) => it.held_outputs.needs_certification().then_some(self.config.id),
+            None => self.certification_leader,
+        };
+        if let Some(leader) = leader
+            && let Some(position) = self.uncertified_position.take()
+        {
+            self.actions.push(Action::CertifyLog { leader, position });
+        }
+    }
+
+    /// A log that ends in the leader's term equals the leader's up to there.
+    pub(super) fn handle_certification(&mut self, member: NodeId, position: LogPosition) {
+        if let Some(leadership) = &mut self.leadership
+            && position.term == self.raft.get_term()
+        {
+            leadership.held_outputs.record_certification(member, position.index);
         }
     }
 

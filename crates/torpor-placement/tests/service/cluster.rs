@@ -326,6 +326,12 @@ impl Cluster {
                 node.last_sequence = sequence;
                 node.records.push(record);
             }
+            // These tests have no witnesses. The simulator runs them.
+            Action::CertifyLog { leader, position } => {
+                let key = (self.now, self.allocate_id());
+                self.in_transit
+                    .insert(key, (leader, Input::LogCertified { member: from, position }));
+            }
             Action::RequestCheckpoint => node.segment_start = node.records.len(),
             Action::CheckpointReady => _ = node.records.drain(..node.segment_start),
             Action::TopologyChanged => {}

@@ -5,6 +5,7 @@ use torpor_log::SegmentId;
 use torpor_placement::{Action, Input, Member, MemberConfig, Recovery, Token};
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::Topology;
+use torpor_proto::raft::LogPosition;
 use torpor_proto::request::Request;
 use torpor_proto::{Error, NodeId};
 
@@ -56,6 +57,7 @@ impl MemberDriver {
     fn publish_topology(&mut self, context: &mut Context<'_>) {
         self.topology = self.topology.merge(&self.member.get_topology());
         context.get_server().set_members(Members::from_topology(&self.topology));
+        context.get_server().witness.set_stores(self.topology.list_store_zones());
         context.environment.learn_members(&self.topology);
     }
 
@@ -93,6 +95,15 @@ impl MemberDriver {
         self.thread.push_input(context, Input::ConnectionRefused(peer));
     }
 
+    pub fn handle_certification(
+        &mut self,
+        context: &mut Context<'_>,
+        member: NodeId,
+        position: LogPosition,
+    ) {
+        self.thread.push_input(context, Input::LogCertified { member, position });
+    }
+
     pub fn hand_over(&mut self, context: &mut Context<'_>) {
         self.thread.push_input(context, Input::HandOver);
     }
@@ -124,6 +135,9 @@ impl MemberDriver {
                     context.send_message(caller, NodeMessage::Reply { id, reply: Box::new(reply) });
                 }
                 Action::AppendLog { sequence, record } => context.append_log(0, sequence, record),
+                Action::CertifyLog { leader, position } => {
+                    context.schedule_at(now, LocalEvent::CertifyMemberLog { leader, position });
+                }
                 Action::RequestCheckpoint => context.get_server().log_writer.request_segment(),
                 Action::CheckpointReady => {
                     let segment = self.checkpoint_segment.take().expect("a checkpoint has started");

@@ -42,6 +42,10 @@ pub(crate) enum LocalEvent {
         sequence: u64,
         stores: Vec<NodeId>,
     },
+    CertifyMemberLog {
+        leader: NodeId,
+        position: torpor_proto::raft::LogPosition,
+    },
     /// Ends the sleep or the call with this ID.
     RuntimeTimer(u64),
     RunTask {

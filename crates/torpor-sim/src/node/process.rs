@@ -169,6 +169,9 @@ impl Process {
                         // A starting server keeps asking its endpoints for the topology.
                         let members = context.environment.members;
                         context.get_server().set_members(members);
+                        let stores =
+                            Vec::from_iter(context.environment.topology.list_store_zones());
+                        context.get_server().witness.set_stores(stores);
                     }
                     context.get_server().witness.flush(now);
                     self.drive_witness(environment);
@@ -182,6 +185,11 @@ impl Process {
                     sequence,
                     stores,
                 );
+                self.drive_witness(environment);
+            }
+            (LocalEvent::CertifyMemberLog { leader, position }, _) => {
+                let now = context.get_now();
+                context.get_server().witness.certify_member_log(now, leader, position);
                 self.drive_witness(environment);
             }
             (LocalEvent::SyncLog, _) => {
@@ -317,6 +325,11 @@ impl Process {
                         driver.handle_witnessed_positions(context, writer_index, sequence);
                     }
                 }
+                Action::MemberWitnessed { member, position } => {
+                    if let Role::Member(driver) = &mut self.role {
+                        driver.handle_certification(context, member, position);
+                    }
+                }
                 Action::AppendLog { record } => {
                     context.get_server().log_writer.append(Stream::Witness, record, None);
                 }
@@ -424,8 +437,7 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
     };
     let (mut witness, record) =
         witness_recovery.finish(config, log.get_synced_position(), MonotonicTime(0));
-    witness
-        .set_stores(environment.topology.list_nodes(NodeRole::Store).map(|info| info.id).collect());
+    witness.set_stores(environment.topology.list_store_zones());
     log.append(Stream::Witness, &record);
     witness.handle_log_synced(log.sync().expect("the log syncs"));
     (ServerState { log_writer: LogWriter::new(log), witness, members }, recovery)

@@ -1,8 +1,11 @@
-//! A store starts from a disk that lacks only its last write, while the other store with it is down.
+//! A node starts from a disk that lacks only its last write, while the other node with it is down.
 
-use torpor_sim::{Fault, NodeSet, get_key};
+use torpor_proto::operator::{OperatorRequest, Setting};
+use torpor_sim::{Fault, MessageFilter, NodeSet, Session, get_key};
 
 use crate::fixture::*;
+
+const ALL_MESSAGES: MessageFilter = MessageFilter { name: "ALL_MESSAGES", matches: |_| true };
 
 /// The last write follows `before_write`. The lagging replica is down from just before it.
 fn lose_last_write(restores_leader: bool, before_write: impl Fn(&mut Script)) {
@@ -72,5 +75,64 @@ fn leader_acknowledges_while_one_of_its_two_reachable_members_has_a_hung_disk() 
         let writer = script.start_writer(get_key(REGION, 1));
         script.advance(MAX_LAG);
         assert!(writer.success_count.get() > 20, "{} puts succeeded", writer.success_count.get());
+    });
+}
+
+/// `write` runs while the third member is down, and every node loses power when it returns.
+fn lose_last_placement_write(write: impl Fn(&mut Script)) {
+    for restores_leader in [false, true] {
+        run_script(|script| {
+            let leader = script.get_placement_leader().unwrap();
+            let [follower, lagging] = (script.get_members() - leader).to_vec()[..] else {
+                panic!()
+            };
+            let [restored, failed] =
+                if restores_leader { [leader, follower] } else { [follower, leader] };
+            let cut = script.cut_links(lagging, NodeSet::ALL);
+            let delay = script.hold_messages(restored, script.get_stores(), ALL_MESSAGES);
+            let old_disk = script.copy_disk(restored);
+            write(script);
+            script.cut_power(failed);
+            let crashes = Vec::from_iter(script.get_stores().iter().map(|it| script.cut_power(it)));
+            script.repair(delay);
+            script.replace_disk(restored, old_disk);
+            script.advance(100 * MILLISECOND);
+            crashes.into_iter().chain([cut]).for_each(|fault| script.repair(fault));
+            script.advance(5 * SECOND);
+            assert!(!script.get_serving_nodes().contains(restored), "an old disk serves");
+        });
+    }
+}
+
+#[test]
+fn old_disk_of_a_member_that_lacks_an_acknowledged_setting_does_not_serve() {
+    lose_last_placement_write(|script| {
+        let settings = vec![Setting::HistoryRetention(7200 * SECOND)];
+        script.operate(OperatorRequest::UpdateSettings(settings)).unwrap();
+    });
+}
+
+#[test]
+fn old_disk_of_a_member_that_lacks_the_bound_of_an_issued_timestamp_does_not_serve() {
+    lose_last_placement_write(|script| {
+        script.advance(300 * MILLISECOND);
+        script.fetch_timestamp();
+    });
+}
+
+#[test]
+fn two_members_issue_no_timestamp_above_a_bound_that_no_two_zones_have_witnessed() {
+    run_script(|script| {
+        let leader = script.get_placement_leader().unwrap();
+        let crashes = script.followers.map(|store| script.cut_power(store));
+        script.advance(2 * SECOND);
+        script.fetch_timestamp();
+        script.cut_power((script.get_members() - leader).to_vec()[0]);
+        script.advance(2 * SECOND);
+        let task = async |session: Session<_>| session.get_router().get_timestamp(SECOND).await;
+        let client = script.consumer;
+        assert!(script.execute(client, task).is_err());
+        script.repair(crashes[0]);
+        script.fetch_timestamp();
     });
 }

@@ -9,10 +9,10 @@ use std::time::Duration;
 use torpor_proto::{MonotonicTime, NodeId};
 
 use super::Witness;
-use crate::Action;
 use crate::message::{Body, CertificationId, Route};
 use crate::observation::Observation;
 use crate::reporter::{CONFIRMATION_TIMEOUT, REPORT_INTERVAL_PER_PEER};
+use crate::{Action, Incarnation};
 
 /// A later request of the same writer stands in for a dropped one.
 const MAX_REQUEST_COUNT: usize = 4096;
@@ -35,9 +35,9 @@ pub(super) struct Certification {
     logged_numbers: BTreeMap<NodeId, u64>,
     last_send_time: MonotonicTime,
     send_time: MonotonicTime,
-    /// At a member, the answers that wait for the next log batch, and for the sync of the current one.
-    unbatched_answers: BTreeMap<(NodeId, Route), CertificationId>,
-    unsynced_answers: BTreeMap<(NodeId, Route), CertificationId>,
+    /// The answers that wait for the next log batch, and for the sync of the current one.
+    unbatched_answers: BTreeMap<(NodeId, Route), Body>,
+    unsynced_answers: BTreeMap<(NodeId, Route), Body>,
     /// When the first answer since the latest sync began to wait.
     sync_wait_start: Option<MonotonicTime>,
 }
@@ -105,26 +105,30 @@ impl Witness {
     pub(super) fn answer_after_sync(
         &mut self,
         now: MonotonicTime,
-        store: NodeId,
+        requester: NodeId,
+        incarnation: Incarnation,
         route: &[NodeId],
-        id: CertificationId,
+        answer: Body,
     ) {
         // The stamp of an unverified incarnation was not remembered.
-        if self.peers.get_remembered(store).is_none_or(|it| it.incarnation != id.incarnation) {
+        if self.peers.get_remembered(requester).is_none_or(|it| it.incarnation != incarnation) {
             return;
         }
         if self.certification.unbatched_answers.is_empty() {
             self.append_record();
         }
         self.certification.sync_wait_start.get_or_insert(now);
-        self.certification.unbatched_answers.insert((store, route.to_vec()), id);
+        self.certification.unbatched_answers.insert((requester, route.to_vec()), answer);
     }
 
     /// Follows the sync of the batch that ends with [`Witness::take_stamp_record`].
     pub fn handle_batch_synced(&mut self) {
         self.certification.sync_wait_start = None;
-        for ((store, route), id) in std::mem::take(&mut self.certification.unsynced_answers) {
-            self.send_body(&route, store, Body::PositionsLogged(id));
+        for ((to, route), answer) in std::mem::take(&mut self.certification.unsynced_answers) {
+            if let Body::MemberPositionLogged(end) = answer {
+                self.notify_placement_leader(end);
+            }
+            self.send_body(&route, to, answer);
         }
     }
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 use torpor_proto::{MonotonicTime, NodeId};
 
 use super::Witness;
-use crate::Status;
 use crate::message::{Body, Message, Route};
 use crate::observation::Observation;
 use crate::reporter::Report;
+use crate::{Action, Stamp, Status};
 
 /// Bounds the additional syncs of a placement member.
 const MIN_URGENT_RECORD_INTERVAL: Duration = Duration::from_millis(50);
@@ -69,6 +69,7 @@ impl Witness {
         &mut self,
         now: MonotonicTime,
         from: NodeId,
+        stamp: Stamp,
         route: &[NodeId],
         body: Body,
     ) {
@@ -85,9 +86,16 @@ impl Witness {
             Body::Confirmation => self.reporter.record_confirmation(&self.config, from, route),
             Body::Positions(id, observations) => {
                 self.handle_observations(observations);
-                self.answer_after_sync(now, from, route, id);
+                self.answer_after_sync(now, from, id.incarnation, route, Body::PositionsLogged(id));
             }
             Body::PositionsLogged(id) => self.handle_logged_positions(from, id),
+            Body::MemberPosition { end, needs_relays } => {
+                self.handle_member_position(now, stamp, route, end, needs_relays);
+            }
+            Body::MemberPositionLogged(end) => self.handle_logged_member_position(from, route, end),
+            Body::MemberPositionCertified(position) => {
+                self.actions.push(Action::MemberWitnessed { member: from, position });
+            }
             Body::Stores(stores) => {
                 if let Some(startup) = &mut self.startup {
                     startup.is_listed |= stores.contains(&self.config.node);
@@ -140,16 +148,16 @@ impl Witness {
     /// Returns the body of an answer to `requester`. A member inherits all that another remembers, so
     /// a stamp that two members knew is still known to two after a replacement.
     pub(super) fn create_answer_body(&self, now: MonotonicTime, requester: NodeId) -> Body {
-        if !self.is_member() && self.peers.may_have_forgotten_stamps(requester) {
-            Body::Empty
-        } else if !self.config.is_member(requester) {
-            let start_neighbors = self.config.neighbors.iter().filter(|_| self.startup.is_some());
-            let stores = BTreeSet::from_iter(self.stores.iter().chain(start_neighbors).copied());
-            Body::Stores(Vec::from_iter(stores))
-        } else if self.is_member() {
-            Body::Observations(self.peers.get_observations(now, Duration::ZERO).collect())
-        } else {
-            Body::Empty
+        match (self.is_member(), self.config.is_member(requester)) {
+            (true, true) => {
+                Body::Observations(self.peers.get_observations(now, Duration::ZERO).collect())
+            }
+            (false, false) if self.peers.may_have_forgotten_stamps(requester) => Body::Empty,
+            _ => {
+                let neighbors = self.config.neighbors.iter().filter(|_| self.startup.is_some());
+                let stores = BTreeSet::from_iter(self.stores.keys().chain(neighbors).copied());
+                Body::Stores(Vec::from_iter(stores))
+            }
         }
     }
 

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use torpor_log::{Log, MemoryDisk, Stream};
-use torpor_proto::{MonotonicTime, NodeId};
+use torpor_proto::raft::LogPosition;
+use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term};
 use torpor_witness::{Action, Recovery, Stamp, Status, Witness, WitnessConfig};
 
 pub const MEMBERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -15,7 +16,7 @@ pub const MEMBERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 pub const SUCCESSOR: NodeId = NodeId(30);
 /// Neighbors of each other.
 pub const STORES: [NodeId; 3] = [NodeId(11), NodeId(12), NodeId(13)];
-/// A store without neighbors.
+/// A store without neighbors, in the zone of the last of [`STORES`].
 pub const COORDINATOR: NodeId = NodeId(20);
 pub const LEADER_TIMEOUT_MS: u64 = 750;
 /// The one-way latency, and the step of the clock.
@@ -64,6 +65,8 @@ pub struct Cluster {
     pub known_stores: Vec<NodeId>,
     /// Links whose witness messages arrive only after [`Cluster::heal_links`], even if they are cut.
     pub held_links: BTreeSet<(NodeId, NodeId)>,
+    /// The nodes whose position has been certified.
+    certified_nodes: BTreeSet<NodeId>,
     members: Vec<NodeId>,
     processes: BTreeMap<NodeId, Process>,
     frames: Vec<Frame>,
@@ -83,6 +86,7 @@ impl Cluster {
             copied_nodes: BTreeSet::new(),
             known_stores: STORES.into_iter().chain([COORDINATOR]).collect(),
             held_links: BTreeSet::new(),
+            certified_nodes: BTreeSet::new(),
             members: MEMBERS.to_vec(),
             processes: BTreeMap::new(),
             frames: Vec::new(),
@@ -115,7 +119,8 @@ impl Cluster {
             ..create_config(node, self.random.random())
         };
         let (mut witness, record) = recovery.finish(config, log.get_synced_position(), self.now);
-        witness.set_stores(self.known_stores.clone());
+        let get_zone = |store: NodeId| store.min(STORES[2]).to_string();
+        witness.set_stores(self.known_stores.iter().map(|store| (*store, get_zone(*store))));
         log.append(Stream::Witness, &record);
         witness.handle_log_synced(log.sync().unwrap());
         self.processes.insert(node, Process { witness, log, has_served: false });
@@ -181,6 +186,25 @@ impl Cluster {
         process.witness.handle_log_synced(process.log.sync().unwrap());
         process.witness.report_position(self.now, true);
         self.perform_actions(node);
+    }
+
+    /// Runs until a leader could acknowledge the writes of `node`. Returns false after 1 s without that.
+    pub fn certify_position(&mut self, node: NodeId) -> bool {
+        let witness = &mut self.processes.get_mut(&node).unwrap().witness;
+        if !MEMBERS.contains(&node) {
+            witness.request_certification(self.now, 0, 0, STORES.to_vec());
+        }
+        self.certified_nodes.remove(&node);
+        (0..1000 / LATENCY_MS).any(|_| {
+            if MEMBERS.contains(&node) {
+                let position = LogPosition { index: LogIndex(self.now.0), term: Term(1) };
+                let witness = &mut self.processes.get_mut(&node).unwrap().witness;
+                witness.certify_member_log(self.now, MEMBERS[0], position);
+            }
+            self.perform_actions(node);
+            self.run_for(LATENCY_MS);
+            self.certified_nodes.contains(&node)
+        })
     }
 
     pub fn truncate_log(&mut self, node: NodeId) {
@@ -268,11 +292,16 @@ impl Cluster {
                 Action::Send { to, payload } | Action::Announce { to, payload } => {
                     self.send_frame(node, to, Some(payload))
                 }
-                Action::PositionsWitnessed { .. } => unreachable!("the simulator tests these"),
+                Action::PositionsWitnessed { .. } => _ = self.certified_nodes.insert(node),
+                Action::MemberWitnessed { member, .. } => _ = self.certified_nodes.insert(member),
                 Action::AppendLog { record } => {
                     let Process { witness, log, .. } = self.processes.get_mut(&node).unwrap();
                     log.append(Stream::Witness, &record);
+                    if let Some(record) = witness.take_stamp_record() {
+                        log.append(Stream::Witness, &record);
+                    }
                     witness.handle_log_synced(log.sync().unwrap());
+                    witness.handle_batch_synced();
                     witness.report_position(self.now, false);
                 }
             }

@@ -47,6 +47,7 @@ fn pause_of_the_starting_node_is_not_silence_of_its_neighbor() {
 #[test]
 fn member_restarts_with_one_other_member_in_a_cluster_without_stores() {
     let mut cluster = Cluster::new(0);
+    cluster.known_stores.clear();
     MEMBERS.into_iter().for_each(|member| cluster.start_node(member));
     cluster.run_for(1500);
     cluster.crash_node(MEMBERS[0]);

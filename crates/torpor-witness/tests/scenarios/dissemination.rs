@@ -4,7 +4,7 @@ use torpor_log::MemoryDisk;
 use torpor_proto::NodeId;
 use torpor_witness::Status;
 
-use crate::cluster::{COORDINATOR, Cluster, LATENCY_MS, MEMBERS, STORES, SUCCESSOR};
+use crate::cluster::{COORDINATOR, Cluster, LATENCY_MS, MEMBERS, STORES, SUCCESSOR, get_all_nodes};
 
 /// Crashes `nodes[0]` at once after a write, and `nodes[1]` once it has the acknowledgement. Returns
 /// the disk of `nodes[0]` from just before that write.
@@ -125,14 +125,55 @@ fn busy_store_sends_a_member_one_report_in_ten_milliseconds() {
     assert_eq!(cluster.count_frames(), MEMBERS.len());
 }
 
-/// A member does not wait for its witnesses, as the leader of a region does.
+/// Every node loses power at the moment when the write can be acknowledged.
 #[test]
-#[should_panic(expected = "is not stale")]
 fn member_that_lacks_the_second_of_two_close_writes_is_detected() {
+    let [leader, follower, lagging] = MEMBERS;
+    for member in [leader, follower] {
+        let witness_sets =
+            [&MEMBERS[..], &[lagging, STORES[0], STORES[1]], &[STORES[1], STORES[2], COORDINATOR]];
+        for witnesses in witness_sets {
+            let mut cluster = Cluster::create_serving(0);
+            cluster.crash_node(lagging);
+            cluster.run_for(500);
+            cluster.write_data(member);
+            let old_disk = cluster.copy_disk(member);
+            cluster.write_data(member);
+            assert!(cluster.certify_position(member));
+            get_all_nodes().for_each(|node| cluster.crash_node(node));
+            cluster.discard_frames();
+            witnesses.iter().for_each(|node| cluster.start_node(*node));
+            assert_detected(&mut cluster, member, old_disk);
+        }
+    }
+}
+
+#[test]
+fn position_of_a_member_is_certified_through_members_and_one_store() {
+    for member in [MEMBERS[0], MEMBERS[1]] {
+        for (second_store, expected) in [(STORES[0], true), (COORDINATOR, false)] {
+            let mut cluster = Cluster::create_serving(0);
+            cluster.connect_in_line(&[&MEMBERS[..], &[STORES[2], second_store]].concat());
+            cluster.run_for(2000);
+            cluster.send_frame(second_store, STORES[2], None);
+            assert_eq!(cluster.certify_position(member), expected);
+        }
+    }
+}
+
+#[test]
+fn member_does_not_start_while_both_stores_that_can_have_certified_it_are_down() {
     let mut cluster = Cluster::create_serving(0);
-    cluster.crash_node(MEMBERS[2]);
-    cluster.run_for(500);
+    let uninformed_nodes = [MEMBERS[2], STORES[1], STORES[2]];
+    uninformed_nodes.into_iter().for_each(|node| cluster.cut_links(node, get_all_nodes()));
+    let old_disk = cluster.copy_disk(MEMBERS[0]);
     cluster.write_data(MEMBERS[0]);
-    let old_disk = crash_after_write(&mut cluster, MEMBERS);
-    assert_detected(&mut cluster, MEMBERS[0], old_disk);
+    assert!(cluster.certify_position(MEMBERS[0]));
+    [MEMBERS[1], STORES[0], COORDINATOR].into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.start_with_disk(MEMBERS[0], old_disk);
+    cluster.heal_links();
+    cluster.run_for(3000);
+    cluster.start_node(COORDINATOR);
+    cluster.run_for(200);
+    cluster.assert_stale_without_serving(MEMBERS[0]);
 }

@@ -15,6 +15,7 @@ const UNINFORMED_ZONE: [NodeId; 2] = [MEMBERS[2], STORES[2]];
 fn write_in_two_zones() -> (Cluster, [MemoryDisk; 2]) {
     let mut cluster = Cluster::create_serving(0);
     UNINFORMED_ZONE.into_iter().chain([COORDINATOR]).for_each(|node| cluster.crash_node(node));
+    cluster.known_stores = STORES.to_vec();
     let old_disks = RESTORED_ZONE.map(|node| cluster.copy_disk(node));
     RESTORED_ZONE.into_iter().for_each(|node| cluster.write_data(node));
     cluster.run_for(2500);

@@ -100,7 +100,9 @@ fn describe_node(process: &Process) -> Box<NodeReport> {
     let has_old_disk = offline_topology.is_some()
         || matches!(
             process.get_phase(),
-            StartupPhase::AwaitingRetirement { .. } | StartupPhase::AwaitingAllMembers
+            StartupPhase::AwaitingRetirement { .. }
+                | StartupPhase::AwaitingAllMembers
+                | StartupPhase::AwaitingAbsentWitnesses
         );
     Box::new(NodeReport {
         role,
