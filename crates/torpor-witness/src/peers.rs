@@ -181,6 +181,10 @@ impl Peers {
         self.0.get(&node)?.contact_time
     }
 
+    pub fn has_recorded_stamp(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|peer| peer.recorded.is_some())
+    }
+
     pub fn may_have_forgotten_stamps(&self, node: NodeId) -> bool {
         self.0.get(&node).is_some_and(|peer| peer.is_replayed)
     }

@@ -2,7 +2,9 @@
 //!
 //! Unlike a report, a certification is awaited. A leader has seen the stamps of its followers'
 //! acknowledgements, so it sends theirs with its own, and a follower needs no route to a member.
+//! Without the members, the stores confirm a start. So one of them must have seen the leader's stamp too.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -18,6 +20,8 @@ use crate::{Action, Incarnation};
 const MAX_REQUEST_COUNT: usize = 4096;
 /// A member needs a lineage to adopt a stamp of a new incarnation. A whole one has up to 250 bytes.
 const MAX_END_COUNT: usize = 2;
+/// Bounds what the members forward for a store with many neighbors.
+const RELAYED_STORE_COUNT: usize = 2;
 const SYNC_STALL_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
@@ -35,6 +39,8 @@ pub(super) struct Certification {
     logged_numbers: BTreeMap<NodeId, u64>,
     last_send_time: MonotonicTime,
     send_time: MonotonicTime,
+    /// The number of a message, and the time by which a store should have answered it.
+    store_probe: Option<(u64, MonotonicTime)>,
     /// The answers that wait for the next log batch, and for the sync of the current one.
     unbatched_answers: BTreeMap<(NodeId, Route), Body>,
     unsynced_answers: BTreeMap<(NodeId, Route), Body>,
@@ -58,7 +64,8 @@ impl Certification {
 
 impl Witness {
     /// Leads to [`Action::PositionsWitnessed`] once two members have synced the present stamps of this
-    /// store and of `stores`. That action also answers the writer's lower sequences.
+    /// store and of `stores`, and one of `stores` has that of this store. That action also answers the
+    /// writer's lower sequences.
     pub fn request_certification(
         &mut self,
         now: MonotonicTime,
@@ -82,9 +89,9 @@ impl Witness {
         if state.poll_timeout().is_none_or(|time| now < time) {
             return;
         }
-        let stores = BTreeSet::from_iter(state.writers.values().flat_map(|it| &it.stores));
+        let stores = BTreeSet::from_iter(state.writers.values().flat_map(|it| &it.stores).copied());
         let mut observations =
-            Vec::from_iter(stores.into_iter().filter_map(|it| self.peers.find_observation(*it)));
+            Vec::from_iter(stores.iter().filter_map(|it| self.peers.find_observation(*it)));
         for Observation { ends, .. } in &mut observations {
             ends.drain(..ends.len().saturating_sub(MAX_END_COUNT));
         }
@@ -100,6 +107,35 @@ impl Witness {
                 self.send_body(&route, member, body.clone());
             }
         }
+        self.send_position_to_stores(now, id, Vec::from_iter(stores));
+    }
+
+    /// On a slow link the message waits behind appends, so the members also relay one while answers are late.
+    fn send_position_to_stores(
+        &mut self,
+        now: MonotonicTime,
+        id: CertificationId,
+        mut stores: Vec<NodeId>,
+    ) {
+        let state = &mut self.certification;
+        let mut store_answers =
+            state.logged_numbers.iter().filter(|it| !self.config.is_member(*it.0));
+        let is_late = (state.store_probe.take_if(|(_, deadline)| now >= *deadline))
+            .is_some_and(|(number, _)| store_answers.all(|(_, logged)| *logged < number));
+        state.store_probe.get_or_insert((id.number, now + CONFIRMATION_TIMEOUT));
+        let relays = Vec::from_iter(self.config.get_other_members().filter(|_| is_late));
+        stores.sort_by_key(|store| Reverse(self.peers.get_contact_time(*store)));
+        for (index, store) in stores.into_iter().enumerate() {
+            self.send_body(&[], store, Body::Positions(id, Vec::new()));
+            for relay in relays.iter().filter(|_| index < RELAYED_STORE_COUNT) {
+                self.send_body(&[*relay], store, Body::Positions(id, Vec::new()));
+            }
+        }
+    }
+
+    /// The stamp of an unverified incarnation is not remembered.
+    pub(super) fn remembers_incarnation(&self, node: NodeId, incarnation: Incarnation) -> bool {
+        self.peers.get_remembered(node).is_some_and(|it| it.incarnation == incarnation)
     }
 
     pub(super) fn answer_after_sync(
@@ -110,8 +146,7 @@ impl Witness {
         route: &[NodeId],
         answer: Body,
     ) {
-        // The stamp of an unverified incarnation was not remembered.
-        if self.peers.get_remembered(requester).is_none_or(|it| it.incarnation != incarnation) {
+        if !self.remembers_incarnation(requester, incarnation) {
             return;
         }
         if self.certification.unbatched_answers.is_empty() {
@@ -132,16 +167,18 @@ impl Witness {
         }
     }
 
-    pub(super) fn handle_logged_positions(&mut self, member: NodeId, id: CertificationId) {
+    pub(super) fn handle_logged_positions(&mut self, witness: NodeId, id: CertificationId) {
         if id.incarnation != self.history.current {
             return;
         }
         let Certification { writers, logged_numbers, .. } = &mut self.certification;
-        let logged_number = logged_numbers.entry(member).or_default();
+        let logged_number = logged_numbers.entry(witness).or_default();
         *logged_number = id.number.max(*logged_number);
         let is_logged = |(number, _): &mut (u64, u64)| {
-            let members = logged_numbers.iter().filter(|(_, logged)| **logged >= *number);
-            self.config.is_member_majority(members.map(|(member, _)| member))
+            let answers = logged_numbers.iter().filter(|(_, logged)| **logged >= *number);
+            let mut witnesses = answers.map(|(node, _)| node);
+            self.config.is_member_majority(witnesses.clone())
+                && witnesses.any(|node| !self.config.is_member(*node))
         };
         writers.retain(|&writer_index, WriterRequests { sequences, .. }| {
             if let Some((_, sequence)) =

@@ -84,6 +84,14 @@ impl Witness {
             }
             Body::Empty | Body::Report(_) => {}
             Body::Confirmation => self.reporter.record_confirmation(&self.config, from, route),
+            // A store needs no sync: after a restart, a stamp from its log confirms no other store.
+            Body::Positions(id, _) if !self.is_member() => {
+                if self.peers.has_recorded_stamp(from)
+                    && self.remembers_incarnation(from, id.incarnation)
+                {
+                    self.send_body(route, from, Body::PositionsLogged(id));
+                }
+            }
             Body::Positions(id, observations) => {
                 self.handle_observations(observations);
                 self.answer_after_sync(now, from, id.incarnation, route, Body::PositionsLogged(id));

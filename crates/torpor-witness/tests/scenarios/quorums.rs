@@ -172,16 +172,15 @@ fn store_that_has_restarted_since_the_write_does_not_stand_in_for_the_members() 
     assert_eq!(cluster.get_status(STORES[0]), Status::Starting);
 }
 
-/// Only the members have seen the write's position.
+/// The leader acknowledges a write between two rounds of checks, and crashes.
 #[test]
-#[should_panic(expected = "an old disk serves")]
 fn stores_do_not_confirm_a_copy_whose_last_write_none_of_them_has_seen() {
     let mut cluster = Cluster::create_serving(0);
     cluster.run_for(510);
     let old_disk = cluster.copy_disk(STORES[0]);
     cluster.write_data(STORES[0]);
+    assert!(cluster.certify_position(STORES[0]));
     cluster.crash_node(STORES[0]);
-    cluster.run_for(50);
     crash_nodes(&mut cluster, &MEMBERS);
     cluster.discard_frames();
     cluster.start_with_disk(STORES[0], old_disk);
