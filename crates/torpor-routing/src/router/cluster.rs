@@ -166,7 +166,12 @@ impl<N: Network> Router<N> {
             }
             // The failed tries reload the topology, which can show that members were replaced.
             let topology = self.get_topology();
-            if candidates.iter().any(|node| topology.is_removed(*node)) {
+            // A relay that has failed would delay every pass by its timeout.
+            let is_failed_relay = |node: NodeId| {
+                self.is_suspected(node)
+                    && topology.find_node(node).is_some_and(|it| it.role == NodeRole::Store)
+            };
+            if candidates.iter().any(|node| topology.is_removed(*node) || is_failed_relay(*node)) {
                 candidates = self.list_candidates(request);
             }
         }
