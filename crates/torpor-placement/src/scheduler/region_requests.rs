@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use torpor_proto::operator::{OperatorResponse, Progress};
-use torpor_proto::region::RegionAction;
+use torpor_proto::region::{RegionAction, RegionCommand};
 use torpor_proto::{Error, Key, KeyRange, NodeId};
 
 use super::merges::find_neighbors;
@@ -166,6 +166,12 @@ impl Scheduler {
         }
         self.check_store(to, false, &format!("transfer the leadership of region {id}"))?;
         if stores[0] == to && self.operations.is_available(&region) {
+            // At this epoch it only wakes the leader. A hibernated one hands nothing to a slower disk.
+            let (epoch, action) = (region.record.epoch, RegionAction::PreferLeader(to));
+            for store in stores {
+                self.operations
+                    .send_once(store, RegionCommand { region: id, epoch, action: action.clone() });
+            }
             self.start_cooldown(id, context.now + MANUAL_COOLDOWN);
             return self.report_progress(region, 0, context);
         }

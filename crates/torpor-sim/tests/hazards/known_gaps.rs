@@ -5,7 +5,6 @@ use torpor_sim::{Fault, Links, NodeSet, filters};
 
 use crate::delayed_messages::isolate_store_with_delayed_checks;
 use crate::fixture::*;
-use crate::listed_elections::return_leadership_to_slow_disk;
 use crate::log_only::start_endless_pull;
 
 /// The failed leader may have committed the split, so its successor cannot withdraw it.
@@ -58,13 +57,6 @@ fn isolated_store_does_not_campaign_after_a_delayed_check() {
         isolate_store_with_delayed_checks(script);
         script.advance(2 * MAX_LAG);
     });
-}
-
-/// A slow disk delays the return by 5 s at most, or its store could never become a leader.
-#[test]
-#[should_panic(expected = "P5 silence")]
-fn idle_region_stays_silent_while_its_preferred_store_has_a_slow_disk() {
-    run_script_with_config(create_config(3, 1), return_leadership_to_slow_disk);
 }
 
 /// The resumed members refuse stores for 1 s, and the leader's store reaches no other member.

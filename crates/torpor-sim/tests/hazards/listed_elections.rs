@@ -1,8 +1,9 @@
 //! Elections of hibernated regions, which build no Raft group.
 
+use futures::TryStreamExt;
 use torpor_proto::NodeId;
-use torpor_routing::Freshness;
-use torpor_sim::{Fault, FaultId, Links, NodeSet, Property, filters};
+use torpor_routing::{ClusterChange, Freshness};
+use torpor_sim::{Fault, FaultId, Links, NodeSet, filters};
 
 use crate::fixture::*;
 
@@ -211,24 +212,29 @@ fn leadership_is_not_handed_to_an_idle_store_whose_disk_hangs() {
 }
 
 #[test]
-fn slow_disk_of_an_idle_store_delays_the_return_of_its_leadership_by_5_s_at_most() {
+fn idle_region_stays_silent_while_its_preferred_store_has_a_slow_disk() {
     run_script_with_config(create_config(3, 1), |script| {
         let node = script.leader;
         make_preferred_leader_idle(script);
-        script.inject(Fault::SlowDisk { node, max_latency: 300 * MILLISECOND });
-        script.advance(4 * SECOND);
+        let fault = script.inject(Fault::SlowDisk { node, max_latency: 300 * MILLISECOND });
+        script.advance(4 * MAX_LAG);
         assert_eq!(script.get_count("transfers"), 0);
-    });
 
-    let script = &mut Script::new(create_config(3, 1));
-    return_leadership_to_slow_disk(script);
-    // The return violates silence: see `known_gaps`.
-    script.run_checkers_except(&[Property::Silence]);
+        script.repair(fault);
+        script.wait_until(MAX_LAG, |script| script.find_leader(REGION) == Some(node));
+    });
 }
 
-pub fn return_leadership_to_slow_disk(script: &mut Script) {
-    let node = script.leader;
-    make_preferred_leader_idle(script);
-    script.inject(Fault::SlowDisk { node, max_latency: 300 * MILLISECOND });
-    script.wait_until(7 * SECOND, |script| script.find_leader(REGION) == Some(node));
+#[test]
+fn slow_disk_delays_a_requested_transfer_by_5_s_at_most() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (node, key, client) = (script.leader, script.key.clone(), script.consumer);
+        make_preferred_leader_idle(script);
+        script.inject(Fault::SlowDisk { node, max_latency: 300 * MILLISECOND });
+        let change = ClusterChange::TransferLeader { key, to: node };
+        script.spawn(client, async move |session| {
+            session.get_router().follow_change(change, MAX_LAG).try_collect::<Vec<_>>().await
+        });
+        script.wait_until(7 * SECOND, |script| script.find_leader(REGION) == Some(node));
+    });
 }

@@ -4,7 +4,6 @@
 //! time*, which advances by bounded steps, so a store that was paused does not blame its neighbors.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use torpor_flow::SlownessDetector;
@@ -87,8 +86,7 @@ pub(super) struct FailureDetector {
     /// A stall before this time continues that series.
     stall_series_end: Duration,
     late_commits_end: Duration,
-    /// The latest interval throughout which the disk counted as slow.
-    slow_disk_interval: Range<Duration>,
+    slow_disk_end: Duration,
     pub disk_state: DiskState,
     pub holding_feed: Option<Box<str>>,
     pub engine_health: Health,
@@ -117,7 +115,7 @@ impl FailureDetector {
             stall_count: 0,
             stall_series_end: Duration::ZERO,
             late_commits_end: Duration::ZERO,
-            slow_disk_interval: Range::default(),
+            slow_disk_end: Duration::ZERO,
             disk_state: DiskState::Normal,
             holding_feed: None,
             engine_health: Health::Healthy,
@@ -287,16 +285,7 @@ impl FailureDetector {
     }
 
     pub fn record_slow_disk(&mut self) {
-        if !self.slow_disk_interval.contains(&self.running_time) {
-            self.slow_disk_interval.start = self.running_time;
-        }
-        self.slow_disk_interval.end = self.running_time + SLOW_DISK_DURATION;
-    }
-
-    /// A disk that is always slow delays the return of leaderships only by `leader_return_delay`.
-    fn has_slow_disk(&self) -> bool {
-        let Range { start, end } = self.slow_disk_interval;
-        self.running_time < end.min(start + self.tuning.leader_return_delay)
+        self.slow_disk_end = self.running_time + SLOW_DISK_DURATION;
     }
 
     pub fn find_probation(&self) -> Option<Probation> {
@@ -360,7 +349,7 @@ impl FailureDetector {
             health: self.get_health(),
             probation: self.find_probation(),
             has_late_commits: self.running_time < self.late_commits_end,
-            has_slow_disk: self.has_slow_disk(),
+            has_slow_disk: self.running_time < self.slow_disk_end,
             links: self.neighbors.iter().filter_map(get_link).collect(),
         }
     }

@@ -14,6 +14,8 @@ use crate::liveness::Liveness;
 /// The time for a claim and its verdict. It may show that a follower needs no awake leader to catch up.
 const CATCH_UP_DELAY: Duration = Duration::from_millis(500);
 const MAX_TRUSTED_SILENCE: Duration = Duration::from_millis(150);
+/// The longest that a slow disk delays the transfer of an awake region, which an operator may have requested.
+const MAX_SLOW_DISK_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct SessionView {
@@ -29,6 +31,8 @@ struct SessionView {
     /// How much longer leadership stays away from the neighbor, whatever it says about itself.
     return_delay: Duration,
     is_fit: bool,
+    /// For how long the neighbor's log disk has been slow while this store's was not.
+    slower_disk_duration: Option<Duration>,
     /// The time since the latest round that examined a message from the neighbor.
     silence: Duration,
     /// False until the neighbor has been heard.
@@ -43,6 +47,7 @@ impl SessionView {
     /// A store that has just been isolated does not suspect anyone yet, and should wake no region.
     fn is_trusted(&self) -> bool {
         self.is_fit
+            && self.slower_disk_duration.is_none_or(|it| it >= MAX_SLOW_DISK_DELAY)
             && self.return_delay.max(self.catch_up_delay).is_zero()
             && self.silence <= MAX_TRUSTED_SILENCE
     }
@@ -219,7 +224,9 @@ impl SessionViews {
             view.return_delay = view.return_delay.saturating_sub(elapsed);
             let has_slower_disk = !liveness.status.has_slow_disk
                 && liveness.find_status(neighbor).is_some_and(|status| status.has_slow_disk);
-            view.is_fit = is_fit(neighbor) && !has_slower_disk;
+            view.slower_disk_duration =
+                has_slower_disk.then(|| view.slower_disk_duration.unwrap_or_default() + elapsed);
+            view.is_fit = is_fit(neighbor);
             view.catch_up_delay =
                 match liveness.can_replicate_to(neighbor) && view.first_unsent_region.is_none() {
                     true => view.catch_up_delay.saturating_sub(elapsed),
@@ -239,11 +246,11 @@ impl SessionViews {
         self.0.get(&neighbor).is_some_and(SessionView::is_trusted)
     }
 
-    /// Returns a region whose preferred store is trusted.
+    /// Returns a hibernated region whose preferred store is trusted, and has no slower disk.
     pub fn take_displaced_region(&mut self) -> Option<RegionId> {
         self.0
             .values_mut()
-            .filter(|view| view.is_trusted())
+            .filter(|view| view.is_trusted() && view.slower_disk_duration.is_none())
             .find_map(|view| view.displaced_regions.pop_first())
     }
 
