@@ -88,6 +88,8 @@ pub struct StoreStatus {
     pub has_late_commits: bool,
     /// Its log disk has recently become slow, so it is handed no leadership by a faster neighbor.
     pub has_slow_disk: bool,
+    /// A placement member that was paused is about to serve it, so a lack of timestamps will not last.
+    pub awaits_resuming_member: bool,
     /// The neighbors that answer and can store entries, in ascending order.
     pub links: Vec<(NodeId, LinkState)>,
 }

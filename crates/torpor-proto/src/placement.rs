@@ -148,6 +148,8 @@ pub enum FromPlacement {
     },
     /// Its cost follows the store's replica count.
     AuditRequest,
+    /// Refuses a request for timestamps. The sender was paused, has a leader, and serves within a second.
+    Resuming,
 }
 
 /// Returns the cause and the remedy of a full disk whose history the feed `name` holds.

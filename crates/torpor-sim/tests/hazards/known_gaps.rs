@@ -58,18 +58,3 @@ fn isolated_store_does_not_campaign_after_a_delayed_check() {
         script.advance(2 * MAX_LAG);
     });
 }
-
-/// The resumed members refuse stores for 1 s, and the leader's store reaches no other member.
-#[test]
-#[should_panic(expected = "P5 silence")]
-fn members_that_resume_after_a_long_pause_cause_no_election() {
-    run_script_with_config(create_config(3, 1), |script| {
-        let running = script.get_placement_leader().unwrap();
-        script.cut_links(script.leader, running);
-        let paused = (NodeSet::MEMBERS - running).iter();
-        let pauses = Vec::from_iter(paused.map(|it| script.inject(Fault::PauseProcess(it))));
-        script.advance(12 * SECOND);
-        pauses.into_iter().for_each(|pause| script.repair(pause));
-        script.advance(2 * MAX_LAG);
-    });
-}

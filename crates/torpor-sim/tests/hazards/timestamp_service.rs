@@ -176,24 +176,6 @@ fn timestamps_follow_two_correct_clocks_across_a_cut_link() {
     });
 }
 
-/// A member refuses stores for 1 s after a long pause. The leader's store reaches only such members,
-/// and the other voters cannot tell that from a lasting lack of timestamps.
-#[test]
-fn region_advances_while_members_refuse_its_leader_after_a_long_pause() {
-    // The final checks count a member as serving from the end of its pause, so they are omitted.
-    let script = &mut Script::new(create_config(3, 1));
-    let running = script.get_placement_leader().unwrap();
-    script.cut_links(script.leader, running);
-    let paused = (NodeSet::MEMBERS - running).iter();
-    let pauses = Vec::from_iter(paused.map(|it| script.inject(Fault::PauseProcess(it))));
-    script.advance(12 * SECOND);
-    pauses.into_iter().for_each(|pause| script.repair(pause));
-
-    script.wait_until(2 * SECOND, |script| script.get_lag() < SECOND);
-    assert!(script.measure_max_lag(MAX_LAG) < SECOND);
-    assert!(script.get_count("elections") <= 1);
-}
-
 /// The service still issues timestamps below its bound. Only a store with a decision notices the stall.
 #[test]
 fn brief_stall_of_the_service_deposes_no_leader_that_waits_for_a_decision() {
@@ -227,5 +209,22 @@ fn stopping_leader_is_replaced_while_the_service_commits_slowly() {
             script.advance(10 * MILLISECOND);
         }
         assert_ne!(script.find_leader(REGION), Some(script.leader));
+    });
+}
+
+/// The resumed members refuse stores for 1 s, and the leader's store reaches no other member.
+#[test]
+fn members_that_resume_after_a_long_pause_cause_no_election() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let running = script.get_placement_leader().unwrap();
+        script.cut_links(script.leader, running);
+        let paused = (NodeSet::MEMBERS - running).iter();
+        let pauses = Vec::from_iter(paused.map(|it| script.inject(Fault::PauseProcess(it))));
+        script.advance(12 * SECOND);
+        pauses.into_iter().for_each(|pause| script.repair(pause));
+
+        script.wait_until(2 * SECOND, |script| script.get_lag() < SECOND);
+        assert!(script.measure_max_lag(2 * MAX_LAG) < SECOND);
+        assert_eq!(script.get_count("elections"), 0);
     });
 }

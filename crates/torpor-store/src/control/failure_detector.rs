@@ -72,6 +72,7 @@ pub(super) struct FailureDetector {
     /// The physical time of the latest timestamp, and when the first one with that time arrived.
     physical_time: (u64, Duration),
     service_stall_end: Duration,
+    member_resumption_end: Duration,
     /// `None` between rounds.
     round_started_at: Option<Duration>,
     /// How long the oldest batch of decision requests has waited. Locks stay without an answer.
@@ -106,6 +107,7 @@ impl FailureDetector {
             timestamp_received_at: Duration::ZERO,
             physical_time: Default::default(),
             service_stall_end: Duration::ZERO,
+            member_resumption_end: Duration::ZERO,
             round_started_at: None,
             decision_wait: Duration::ZERO,
             sync_wait: Duration::ZERO,
@@ -243,6 +245,11 @@ impl FailureDetector {
         }
     }
 
+    /// The timeout covers the next retry, and the round that gets a fresh timestamp.
+    pub fn record_resuming_member(&mut self) {
+        self.member_resumption_end = self.running_time + self.tuning.leader_timeout;
+    }
+
     pub fn start_round(&mut self, has_new_timestamp: bool, decision_wait: Duration) {
         (self.round_started_at, self.decision_wait) = (Some(self.running_time), decision_wait);
         for neighbor in self.neighbors.values_mut() {
@@ -350,6 +357,7 @@ impl FailureDetector {
             probation: self.find_probation(),
             has_late_commits: self.running_time < self.late_commits_end,
             has_slow_disk: self.running_time < self.slow_disk_end,
+            awaits_resuming_member: self.running_time < self.member_resumption_end,
             links: self.neighbors.iter().filter_map(get_link).collect(),
         }
     }

@@ -393,6 +393,7 @@ impl Control {
                     self.point_arrival = Some((point, now));
                 }
             }
+            FromPlacement::Resuming => self.detector.record_resuming_member(),
             FromPlacement::AuditRequest => _ = self.audit_requesters.insert(from),
             FromPlacement::HoldingFeed(name) => self.detector.holding_feed = name,
             FromPlacement::SpanPoints(points) => self.new_span_points = Some(points),

@@ -110,10 +110,12 @@ impl View {
             let (fitness, neighbor) =
                 (set.judge_store(store, liveness), liveness.find_answering(store));
             // An outage of the timestamp service makes every store unfit, at slightly different times.
-            let awaits_service = liveness.has_service_stalled
-                && liveness.find_status(store).is_some_and(|it| it.health == Health::NoTimestamps);
-            let is_better =
-                (liveness.is_stable && !awaits_service) || neighbor.is_some_and(|it| it.is_starved);
+            let waiting_status =
+                liveness.find_status(store).filter(|it| it.health == Health::NoTimestamps);
+            let awaits_service = liveness.has_service_stalled && waiting_status.is_some();
+            let is_better = !waiting_status.is_some_and(|it| it.awaits_resuming_member)
+                && ((liveness.is_stable && !awaits_service)
+                    || neighbor.is_some_and(|it| it.is_starved));
             let is_unhealthy = |it| liveness.status.find_link(it) == Some(LinkState::Unhealthy);
             PeerView {
                 store,
@@ -269,6 +271,7 @@ mod tests {
             probation: has_fact("probation", store).then_some(Probation::AfterAbsence),
             has_late_commits: false,
             has_slow_disk: false,
+            awaits_resuming_member: false,
             links: STORES.into_iter().filter_map(|to| get_link(store, to)).collect(),
         };
         let get_neighbor = |store| NeighborLiveness {
