@@ -92,3 +92,16 @@ fn region_that_wakes_just_before_an_isolation_becomes_silent() {
         });
     }
 }
+
+#[test]
+fn store_that_cannot_send_does_not_answer_delayed_appends() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, [follower, _]) = script.get_roles();
+        let delay = script.hold_messages(leader, follower, filters::ALL);
+        script.inject(Fault::CutLinks(Links::one_way(follower, leader)));
+        script.put_value("new");
+        script.advance(3 * MAX_LAG);
+        script.repair(delay);
+        script.advance(MAX_LAG);
+    });
+}

@@ -35,21 +35,6 @@ fn stores_find_a_new_member_that_is_the_only_one_in_their_reach() {
     });
 }
 
-/// The store cannot know that its answers are lost, nor that the messages are old.
-#[test]
-#[should_panic(expected = "P5 silence")]
-fn store_that_cannot_send_does_not_answer_delayed_appends() {
-    run_script_with_config(create_config(3, 1), |script| {
-        let (leader, [follower, _]) = script.get_roles();
-        let delay = script.hold_messages(leader, follower, filters::ALL);
-        script.inject(Fault::CutLinks(Links::one_way(follower, leader)));
-        script.put_value("new");
-        script.advance(3 * MAX_LAG);
-        script.repair(delay);
-        script.advance(MAX_LAG);
-    });
-}
-
 #[test]
 #[should_panic(expected = "P5 silence")]
 fn isolated_store_does_not_campaign_after_a_delayed_check() {

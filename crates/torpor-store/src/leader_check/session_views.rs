@@ -35,6 +35,8 @@ struct SessionView {
     slower_disk_duration: Option<Duration>,
     /// The time since the latest round that examined a message from the neighbor.
     silence: Duration,
+    /// The time since the latest round in which the neighbor counted as answering.
+    unanswered_duration: Duration,
     /// False until the neighbor has been heard.
     is_open: bool,
     /// The claims of the regions from this one on may not have been sent in this session.
@@ -99,6 +101,10 @@ impl SessionViews {
 
     pub fn get_silence(&self, neighbor: NodeId) -> Duration {
         self.0.get(&neighbor).map_or(Duration::ZERO, |view| view.silence)
+    }
+
+    pub fn get_unanswered_duration(&self, neighbor: NodeId) -> Duration {
+        self.0.get(&neighbor).map_or(Duration::ZERO, |view| view.unanswered_duration)
     }
 
     pub fn count_neighbors(&self) -> usize {
@@ -221,6 +227,10 @@ impl SessionViews {
     ) {
         for (&neighbor, view) in &mut self.0 {
             view.silence += elapsed;
+            view.unanswered_duration = match liveness.is_silent(neighbor) {
+                true => view.unanswered_duration + elapsed,
+                false => Duration::ZERO,
+            };
             view.return_delay = view.return_delay.saturating_sub(elapsed);
             let has_slower_disk = !liveness.status.has_slow_disk
                 && liveness.find_status(neighbor).is_some_and(|status| status.has_slow_disk);

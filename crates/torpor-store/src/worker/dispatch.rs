@@ -7,6 +7,7 @@ use torpor_proto::request::{RegionOperation, Response};
 use torpor_proto::{Error, NodeId, RegionId, Timestamp};
 
 use super::admission::PendingRequest;
+use super::deferred_messages::PeerMessage;
 use super::{Context, TicketHolder, Worker};
 
 use crate::internal::{Asker, DecisionAnswer, LocalMessage, WorkerEvent};
@@ -129,12 +130,18 @@ impl Worker {
 
     pub(super) fn handle_control_event(&mut self, event: WorkerEvent) {
         match event {
-            WorkerEvent::Round(round, liveness) => self.run_round(round, liveness),
+            WorkerEvent::Round(round, liveness) => {
+                self.run_round(round, liveness);
+                self.release_deferred_messages();
+            }
             WorkerEvent::Liveness(liveness) => {
                 self.context.set_liveness(liveness);
                 self.reconcile_regions();
+                self.release_deferred_messages();
             }
-            WorkerEvent::Elections { from, list } => self.handle_election_list(from, &list),
+            WorkerEvent::Elections { from, list } => {
+                self.receive_message(from, PeerMessage::Elections(list))
+            }
             WorkerEvent::Timestamps { first, count } => self.handle_timestamps(first, count),
             WorkerEvent::Decisions(answers) => self.handle_decisions(answers),
             WorkerEvent::Command(command) => match command.action {

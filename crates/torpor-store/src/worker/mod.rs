@@ -3,6 +3,7 @@
 mod admission;
 mod audit;
 mod context;
+mod deferred_messages;
 mod description;
 mod dispatch;
 mod environment;
@@ -23,6 +24,7 @@ use torpor_proto::{Key, MonotonicTime, RegionId, Timestamp};
 pub(crate) use self::admission::AdmittedWork;
 use self::admission::PendingRequest;
 pub(crate) use self::context::Context;
+use self::deferred_messages::{DeferredMessages, PeerMessage};
 pub(crate) use self::environment::Environment;
 use self::inspection::SlowestSearch;
 use self::leader_wait::{LeaderWaits, MAX_LEADER_WAIT};
@@ -47,6 +49,7 @@ pub struct Worker {
     /// Since the previous round.
     pub(crate) vacancy_request: VacancyRequest,
     pub(crate) checkpoints: Checkpoints,
+    deferred_messages: DeferredMessages,
     leader_waits: LeaderWaits,
     memory_use: MemoryUse,
     slowest_search: SlowestSearch,
@@ -63,6 +66,7 @@ impl Worker {
             import_bounds: ImportBounds::default(),
             vacancy_request: VacancyRequest::default(),
             checkpoints: Checkpoints::default(),
+            deferred_messages: DeferredMessages::new(),
             leader_waits: LeaderWaits::default(),
             memory_use: MemoryUse::default(),
             slowest_search: SlowestSearch::default(),
@@ -117,7 +121,9 @@ impl Worker {
             WorkerInput::SetBacklog(has_backlog) => {
                 self.context.output.admission.has_backlog = has_backlog
             }
-            WorkerInput::Message { from, message } => self.handle_message(from, message),
+            WorkerInput::Message { from, message } => {
+                self.receive_message(from, PeerMessage::Region(message))
+            }
             WorkerInput::PollFeed { token, poll } => self.handle_feed_poll(token, *poll),
             WorkerInput::FromControl(message) => self.handle_control_event(message.0),
             WorkerInput::LogSynced { sequence } => self.handle_log_synced(sequence),
