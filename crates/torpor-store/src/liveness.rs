@@ -31,6 +31,8 @@ pub(crate) struct Liveness {
     pub is_stable: bool,
     /// Its timestamps have stood still within that time, so the service may answer no decision.
     pub has_service_stalled: bool,
+    /// No answer shows yet that a neighbor's recent silence is not due to this store's own isolation.
+    pub may_be_isolated: bool,
     /// `None` for a neighbor that does not answer.
     pub neighbors: BTreeMap<NodeId, Option<NeighborLiveness>>,
 }

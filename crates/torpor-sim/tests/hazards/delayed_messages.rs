@@ -2,7 +2,7 @@
 
 use torpor_proto::NodeId;
 use torpor_routing::Freshness;
-use torpor_sim::{Fault, Links, Property, filters};
+use torpor_sim::{Fault, Links, filters};
 
 use crate::fixture::*;
 
@@ -28,31 +28,6 @@ fn assert_store_stays_silent(script: &mut Script, store: NodeId) {
     while let Some(message) = script.wait_for_message(filters::REGION_MESSAGES, 2 * MAX_LAG) {
         assert_ne!(message.from, store, "at {}", script.get_time());
     }
-}
-
-/// The checks in flight say that the leader is down, so the store cannot tell its isolation from that.
-/// Returns the isolated store 300 ms after the last check has arrived.
-pub fn isolate_store_with_delayed_checks(script: &mut Script) -> NodeId {
-    let ((leader, [isolated, other]), delay) = (script.get_roles(), 450 * MILLISECOND);
-    script.cut_links(leader, other);
-    // The delay rises in steps, so that no gap between two checks ends the link.
-    for _ in 0..3 {
-        script.inject(Fault::DelayLinks(Links::one_way(other, isolated), delay / 3));
-        script.advance(SECOND);
-    }
-    script.inject(Fault::CutLinks(Links::around(isolated)));
-    script.advance(delay + 300 * MILLISECOND);
-    isolated
-}
-
-#[test]
-fn isolated_store_is_silent_300_ms_after_the_last_delayed_check() {
-    let script = &mut Script::new(create_config(3, 1));
-    let isolated = isolate_store_with_delayed_checks(script);
-    assert!(script.get_count("campaigns") > 0);
-    assert_store_stays_silent(script, isolated);
-    // The campaign violates silence: see `known_gaps`.
-    script.run_checkers_except(&[Property::Silence]);
 }
 
 #[test]
@@ -103,5 +78,22 @@ fn store_that_cannot_send_does_not_answer_delayed_appends() {
         script.advance(3 * MAX_LAG);
         script.repair(delay);
         script.advance(MAX_LAG);
+    });
+}
+
+/// The checks in flight say that the leader is down, but answer nothing that was sent after the cut.
+#[test]
+fn isolated_store_does_not_campaign_after_a_delayed_check() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, [isolated, other]) = script.get_roles();
+        script.cut_links(leader, other);
+        // The delay rises in steps, so that no gap between two checks ends the link.
+        for _ in 0..3 {
+            script.inject(Fault::DelayLinks(Links::one_way(other, isolated), 150 * MILLISECOND));
+            script.advance(SECOND);
+        }
+        script.inject(Fault::CutLinks(Links::around(isolated)));
+        script.advance(3 * MAX_LAG);
+        assert_eq!(script.get_count("campaigns"), 0);
     });
 }

@@ -3,7 +3,6 @@
 
 use torpor_sim::{Fault, Links, NodeSet, filters};
 
-use crate::delayed_messages::isolate_store_with_delayed_checks;
 use crate::fixture::*;
 use crate::log_only::start_endless_pull;
 
@@ -32,14 +31,5 @@ fn stores_find_a_new_member_that_is_the_only_one_in_their_reach() {
         let joining = script.start_member_replacement(replaced);
         script.finish_member_join(joining);
         script.advance(3 * MAX_LAG);
-    });
-}
-
-#[test]
-#[should_panic(expected = "P5 silence")]
-fn isolated_store_does_not_campaign_after_a_delayed_check() {
-    run_script_with_config(create_config(3, 1), |script| {
-        isolate_store_with_delayed_checks(script);
-        script.advance(2 * MAX_LAG);
     });
 }

@@ -66,6 +66,8 @@ pub(super) struct FailureDetector {
     neighbors: BTreeMap<NodeId, Neighbor>,
     /// When this store counts as isolated, unless a check or a timestamp arrives first.
     isolation_deadline: Option<Duration>,
+    /// When the newest message that any node has answered was sent.
+    connected_at: Duration,
     /// When the latest timestamp was requested, and when it arrived.
     last_timestamp_at: Duration,
     timestamp_received_at: Duration,
@@ -103,6 +105,7 @@ impl FailureDetector {
             now,
             neighbors: BTreeMap::new(),
             isolation_deadline: None,
+            connected_at: Duration::ZERO,
             last_timestamp_at: Duration::ZERO,
             timestamp_received_at: Duration::ZERO,
             physical_time: Default::default(),
@@ -196,6 +199,7 @@ impl FailureDetector {
             if neighbor.unestablished_session_count <= MAX_UNESTABLISHED_SESSIONS {
                 neighbor.answered_at = sent_at.min(now);
             }
+            self.connected_at = self.connected_at.max(sent_at.min(now));
             let round_trip = now.saturating_sub(sent_at).saturating_sub(echo_delay);
             neighbor.round_trips.record_latency(now, round_trip);
             // After an outage, a sample measures the outage.
@@ -232,6 +236,7 @@ impl FailureDetector {
             self.neighbors.values_mut().for_each(|neighbor| neighbor.starved_since = None);
         }
         self.last_timestamp_at = self.last_timestamp_at.max(requested_at);
+        self.connected_at = self.connected_at.max(requested_at);
     }
 
     /// A service that commits nothing issues timestamps just below its bound, and answers no decision.
@@ -306,6 +311,16 @@ impl FailureDetector {
                 || status.is_some_and(|status| status.find_link(self.store).is_none())
         };
         !self.neighbors.is_empty() && self.neighbors.values().all(is_unlinked)
+    }
+
+    /// Returns whether a neighbor has become silent, and no node has answered a message that was sent
+    /// after its next check was due. The checks that still arrive may have been in flight before a cut.
+    pub fn may_be_isolated(&self) -> bool {
+        let check_interval = self.tuning.round_interval * 3 / 2;
+        self.neighbors.values().filter_map(|neighbor| neighbor.heard_at).any(|heard_at| {
+            self.running_time >= heard_at + self.tuning.leader_timeout
+                && self.connected_at < heard_at + check_interval
+        })
     }
 
     fn is_answering(&self, neighbor: &Neighbor) -> bool {
@@ -383,6 +398,7 @@ impl FailureDetector {
             holding_feed: self.holding_feed.clone(),
             is_stable: self.running_time - self.stable_since >= timeout,
             has_service_stalled: self.running_time < self.service_stall_end,
+            may_be_isolated: self.may_be_isolated(),
             neighbors: neighbors.collect(),
         }
     }

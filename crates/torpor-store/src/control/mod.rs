@@ -314,7 +314,9 @@ impl Control {
         if receipt.is_accepted {
             self.needs_extra_round |=
                 message.is_urgent || (has_verdicts && self.round <= self.last_urgent_round + 2);
-            if self.detector.handle_message(from, message) {
+            if self.detector.handle_message(from, message)
+                || (self.liveness.may_be_isolated && !self.detector.may_be_isolated())
+            {
                 self.send_liveness();
             }
         }

@@ -120,7 +120,7 @@ impl View {
             PeerView {
                 store,
                 fitness,
-                is_replaceable: fitness == Fitness::Down
+                is_replaceable: (fitness == Fitness::Down && !liveness.may_be_isolated)
                     || (fitness == Fitness::Unfit && is_better),
                 link: liveness.status.find_link(store),
                 is_synchronized: neighbor.is_some_and(|neighbor| neighbor.is_synchronized),
@@ -288,6 +288,7 @@ mod tests {
             holding_feed: None,
             is_stable: get_health(local) == Health::Healthy && !has_fact("unstable", local),
             has_service_stalled: false,
+            may_be_isolated: false,
             neighbors: others
                 .map(|it| (it, (!has_link_fact("cut", local, it)).then(|| get_neighbor(it))))
                 .collect(),
