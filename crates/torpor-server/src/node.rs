@@ -397,6 +397,7 @@ impl Node {
         let now = clock::get_time();
         for (message, _) in &frame.messages {
             if let NodeMessage::Witness(payload) = message {
+                self.topology.record_contact(from);
                 // After a rollback of every node, a store that joined later belongs to the abandoned
                 // history. One that is only newer than this topology objects again once it is listed.
                 let is_outsider =

@@ -7,11 +7,17 @@ use torpor_proto::placement::Topology;
 pub struct TopologyCache {
     topology: watch::Sender<Topology>,
     refresh_requested: Notify,
+    /// The latest sender that is neither listed nor removed.
+    unknown_peer: watch::Sender<NodeId>,
 }
 
 impl TopologyCache {
     pub fn new(topology: Topology) -> Self {
-        Self { topology: watch::Sender::new(topology), refresh_requested: Notify::new() }
+        Self {
+            topology: watch::Sender::new(topology),
+            refresh_requested: Notify::new(),
+            unknown_peer: watch::Sender::default(),
+        }
     }
 
     pub fn get_topology(&self) -> Topology {
@@ -54,6 +60,16 @@ impl TopologyCache {
     /// Reports that a node's address is unknown or does not answer.
     pub fn request_refresh(&self) {
         self.refresh_requested.notify_one();
+    }
+
+    pub fn record_contact(&self, peer: NodeId) {
+        if self.is_unknown(peer) {
+            self.unknown_peer.send_replace(peer);
+        }
+    }
+
+    pub fn watch_unknown_peers(&self) -> watch::Receiver<NodeId> {
+        self.unknown_peer.subscribe()
     }
 
     pub async fn wait_for_refresh_request(&self) {

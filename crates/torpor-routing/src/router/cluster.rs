@@ -29,6 +29,7 @@ const ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) const DISCOVERY_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a region's report waits for a replica that is down, or for a majority.
 const REGION_INFO_TIMEOUT: Duration = Duration::from_secs(1);
+const IDENTIFICATION_TIMEOUT: Duration = Duration::from_millis(750);
 /// The most nodes that one request tries when any store or any member can serve it.
 const MAX_CANDIDATES: usize = 5;
 
@@ -237,6 +238,27 @@ impl<N: Network> Router<N> {
         if self.claim_refresh(&self.shared.discovery_time, DISCOVERY_INTERVAL / 2)
             && let Some(PlacementResponse::Topology(topology)) =
                 self.try_placement(PlacementRequest::GetTopologyAbove(last_node), deadline).await
+        {
+            self.merge_topology(&topology);
+        }
+    }
+
+    /// Asks `peer`, which has contacted this store, for the topology, unless a known member lists it
+    /// soon. It may be a new member, and the only one that this store reaches.
+    pub async fn identify_peer(&self, peer: NodeId) {
+        let (network, nodes) = (self.get_network(), &self.shared.nodes);
+        network.sleep_until(self.compute_deadline(SILENCE_TIMEOUT)).await;
+        // A store enters a later generation only by its registration.
+        if nodes.contains_node(peer)
+            || peer.get_generation() != self.get_topology().get_generation()
+        {
+            return;
+        }
+        // A member without a leader refuses this request, as one of an abandoned history does.
+        let request = Request::Placement(PlacementRequest::GetTopologyAbove(NodeId(0)).into());
+        if let Ok(Ok(Response::Placement(response))) =
+            network.call(peer, request, self.compute_deadline(IDENTIFICATION_TIMEOUT)).await
+            && let PlacementResponse::Topology(topology) = *response
         {
             self.merge_topology(&topology);
         }

@@ -61,6 +61,15 @@ impl Store {
         }
     }
 
+    pub async fn identify_unknown_peers(self: Arc<Self>, router: Router<impl Network>) {
+        let mut peers = self.node.topology.watch_unknown_peers();
+        loop {
+            peers.changed().await.expect("the node owns the sender");
+            let peer = *peers.borrow_and_update();
+            router.identify_peer(peer).await;
+        }
+    }
+
     pub async fn follow_placement_members(self: Arc<Self>, zone: String) {
         let mut members = self.config.placement_members.clone();
         let mut changes = self.node.topology.watch_changes();

@@ -268,6 +268,9 @@ impl Process {
         let witness = &mut context.get_server().witness;
         if let NodeMessage::Witness(payload) = message {
             witness.handle_message(now, from, stamp, payload).expect("a witness message decodes");
+            if let Role::Store(driver) = &mut self.role {
+                driver.record_contact(from);
+            }
         } else if witness.admit(now, from, stamp) {
             if witness.has_actions() {
                 self.drive_witness(environment);

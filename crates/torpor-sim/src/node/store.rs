@@ -429,6 +429,14 @@ impl StoreDriver {
         }));
     }
 
+    pub fn record_contact(&mut self, peer: NodeId) {
+        let router = self.gateway.get_router();
+        if router.get_topology().nodes.last().is_some_and(|last| last.id < peer) {
+            let router = router.clone();
+            self.runtime_driver.spawn(Box::pin(async move { router.identify_peer(peer).await }));
+        }
+    }
+
     pub fn run_gateway(&mut self, context: &mut Context<'_>) {
         self.follow_members(context);
         for command in self.runtime_driver.run_tasks(context) {

@@ -48,3 +48,15 @@ fn demoted_member_tells_the_candidates_that_the_joint_configuration_has_ended() 
         script.run_checkers();
     }
 }
+
+/// No member that the stores know can tell them of the new one.
+#[test]
+fn stores_find_a_new_member_that_is_the_only_one_in_their_reach() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let replaced = (NodeSet::MEMBERS - script.get_placement_leader().unwrap()).to_vec()[0];
+        script.cut_links(script.get_stores(), NodeSet::MEMBERS);
+        let joining = script.start_member_replacement(replaced);
+        script.finish_member_join(joining);
+        script.advance(3 * MAX_LAG);
+    });
+}
