@@ -16,6 +16,7 @@ const MAX_APPEND_BYTES: u64 = 1 << 20;
 const MAX_INFLIGHT_APPENDS: usize = 128;
 /// Up to this size, sending entries again costs less than asking whether they were lost.
 const MAX_UNPROBED_BYTES: usize = 1024;
+const MAX_SNAPSHOT_PROBES: usize = 64;
 
 thread_local! {
     // One logger per thread: every group clones it, and a shared count would be contended.
@@ -49,6 +50,8 @@ pub struct RaftGroup {
     written_hard_state: HardState,
     has_unsent_proposals: bool,
     unconfirmed_entry: Option<UnconfirmedEntry>,
+    /// The unanswered probes of followers that awaited a snapshot, the oldest first.
+    snapshot_probes: Vec<(ReplicaId, LogIndex)>,
 }
 
 impl RaftGroup {
@@ -81,6 +84,7 @@ impl RaftGroup {
             written_hard_state: state.hard_state,
             has_unsent_proposals: false,
             unconfirmed_entry: None,
+            snapshot_probes: Vec::new(),
         }
     }
 
@@ -184,11 +188,27 @@ impl RaftGroup {
         if let RaftBody::AppendAccepted { index } = message.body
             && message.term == self.get_term()
         {
+            self.snapshot_probes.retain(|probe| probe.0 != from || probe.1 > index);
             self.resume_replication(from, index);
+        }
+        if let RaftBody::AppendRejected { index, .. } = message.body
+            && message.term == self.get_term()
+            && self.take_overtaken_probe(from, index)
+        {
+            return;
         }
         if !is_transfer || self.can_campaign() {
             self.step(to_library_message(from, message));
         }
+    }
+
+    /// Returns whether a rejection at `index` answers a probe that the snapshot's last chunk has
+    /// overtaken. `raft-rs` would take every entry in flight for lost. After a real loss, the rejection
+    /// of the next probe counts.
+    fn take_overtaken_probe(&mut self, follower: ReplicaId, index: LogIndex) -> bool {
+        let probes = self.snapshot_probes.extract_if(.., |probe| *probe == (follower, index));
+        let progress = self.raft.prs().get(follower.0.into());
+        probes.count() > 0 && progress.is_some_and(|it| it.state == ProgressState::Replicate)
     }
 
     /// Starts a pre-vote, unless this is the leader or a learner.
@@ -324,6 +344,12 @@ impl RaftGroup {
             self.pause_replication(follower);
         }
         let Progress { state, matched, next_idx, .. } = *self.get_progress(follower);
+        if awaits_snapshot {
+            if self.snapshot_probes.len() == MAX_SNAPSHOT_PROBES {
+                self.snapshot_probes.remove(0);
+            }
+            self.snapshot_probes.push((follower, LogIndex(next_idx - 1)));
+        }
         let first_index = if state == ProgressState::Replicate { matched + 1 } else { next_idx };
         if !self.raft.store().exceeds_bytes(LogIndex(first_index), MAX_UNPROBED_BYTES) {
             self.retransmit(follower);
