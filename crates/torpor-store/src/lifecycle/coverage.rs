@@ -10,7 +10,11 @@ use torpor_proto::{Key, KeyRange};
 
 /// Counts, for every key, its holders: replicas, retained copies, snapshots in transfer, and pending deletions.
 #[derive(Clone, Default)]
-pub(crate) struct Coverage(Arc<Mutex<Counts>>);
+pub(crate) struct Coverage {
+    holders: Arc<Mutex<Counts>>,
+    /// Is 1 for the keys whose only holder is a deletion that no crash can undo.
+    released: Arc<Mutex<Counts>>,
+}
 
 /// Each count holds from its key to the next. Neighboring counts differ, and the first follows 0.
 #[derive(Default)]
@@ -59,12 +63,12 @@ impl Counts {
 
 impl Coverage {
     pub fn add(&self, range: &KeyRange) {
-        self.0.lock().update(range, u32::MAX, |count| count + 1);
+        self.holders.lock().update(range, u32::MAX, |count| count + 1);
     }
 
     /// Becomes the holder of `range` if none of it has one.
     pub fn try_add_exclusive(&self, range: &KeyRange) -> bool {
-        let mut counts = self.0.lock();
+        let mut counts = self.holders.lock();
         let is_vacant = counts.update(range, 0, |count| count) == std::slice::from_ref(range);
         if is_vacant {
             counts.update(range, 0, |_| 1);
@@ -73,32 +77,46 @@ impl Coverage {
     }
 
     pub fn list_vacant_parts(&self, range: &KeyRange) -> Vec<KeyRange> {
-        self.0.lock().update(range, 0, |count| count)
+        self.holders.lock().update(range, 0, |count| count)
     }
 
     /// Lists the parts of `range` that have a single holder.
     pub fn list_unshared_parts(&self, range: &KeyRange) -> Vec<KeyRange> {
-        self.0.lock().update(range, 1, |count| count)
+        self.holders.lock().update(range, 1, |count| count)
     }
 
     /// Becomes the holder of the parts of `range` that have none, and returns them.
     pub fn add_vacant_parts(&self, range: &KeyRange) -> Vec<KeyRange> {
-        self.0.lock().update(range, 0, |count| count.max(1))
+        self.holders.lock().update(range, 0, |count| count.max(1))
     }
 
     /// Rebuilds the tree with full nodes. Insertion in key order leaves them half empty.
     pub fn compact(&self) {
-        let counts = &mut self.0.lock().0;
+        let counts = &mut self.holders.lock().0;
         *counts = std::mem::take(counts).into_iter().collect();
     }
 
     pub fn remove(&self, range: &KeyRange) {
-        self.0.lock().update(range, u32::MAX, |count| count - 1);
+        self.holders.lock().update(range, u32::MAX, |count| count - 1);
+    }
+
+    pub fn mark_released(&self, range: &KeyRange) {
+        self.released.lock().update(range, u32::MAX, |_| 1);
+    }
+
+    pub fn is_released(&self, key: &Key) -> bool {
+        self.released.lock().0.range::<Key, _>(..=key).next_back().is_some_and(|(_, it)| *it > 0)
+    }
+
+    /// Ends the hold of a deletion.
+    pub fn remove_deleted(&self, range: &KeyRange) {
+        self.released.lock().update(range, u32::MAX, |_| 0);
+        self.remove(range);
     }
 
     /// Removes a holder of `range`, except where it is the last. Returns those parts.
     pub fn remove_unless_last(&self, range: &KeyRange) -> Vec<KeyRange> {
-        self.0.lock().update(range, 1, |count| (count - 1).max(1))
+        self.holders.lock().update(range, 1, |count| (count - 1).max(1))
     }
 }
 
@@ -118,6 +136,6 @@ mod tests {
         assert!(!coverage.try_add_exclusive(&KeyRange::new("a", "d")));
         assert!(coverage.try_add_exclusive(&KeyRange::new("", "c")));
         assert_eq!(coverage.add_vacant_parts(&KeyRange::default()), [KeyRange::new("e", "")]);
-        assert_eq!(coverage.0.lock().0.len(), 1);
+        assert_eq!(coverage.holders.lock().0.len(), 1);
     }
 }

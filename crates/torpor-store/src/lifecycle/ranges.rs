@@ -20,12 +20,14 @@ pub(crate) struct Ranges {
     pub task_guards: TaskGuards,
     /// Each with the sequence of the log record that released it, in ascending order.
     released: Vec<(u64, KeyRange)>,
+    /// This many of them are marked as released in `coverage`.
+    marked_count: usize,
     checkpoint_at: Option<MonotonicTime>,
 }
 
 impl Ranges {
     pub fn new(coverage: Coverage, task_guards: TaskGuards) -> Self {
-        Self { coverage, task_guards, released: Vec::new(), checkpoint_at: None }
+        Self { coverage, task_guards, released: Vec::new(), marked_count: 0, checkpoint_at: None }
     }
 
     /// The caller is the only holder of `ranges`, and stays so until they are deleted.
@@ -39,6 +41,15 @@ impl Ranges {
             output.log.items.push(LogItem::Release(range.clone()));
             self.released.push((output.log.get_next_sequence(), range));
             self.checkpoint_at.get_or_insert(now + DELETION_DELAY);
+        }
+    }
+
+    pub fn handle_log_synced(&mut self, sequence: u64) {
+        while let Some((_, range)) =
+            self.released.get(self.marked_count).filter(|it| it.0 <= sequence)
+        {
+            self.coverage.mark_released(range);
+            self.marked_count += 1;
         }
     }
 
@@ -59,6 +70,7 @@ impl Ranges {
         let count = self.released.partition_point(|(at, _)| *at <= sequence);
         self.checkpoint_at =
             (count < self.released.len()).then(|| self.checkpoint_at.unwrap_or(now));
+        self.marked_count = self.marked_count.saturating_sub(count);
         self.released.drain(..count).map(|(_, range)| range).collect()
     }
 }

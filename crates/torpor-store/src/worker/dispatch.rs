@@ -195,7 +195,7 @@ impl Worker {
                 }
             }
             JobResult::Deleted(ranges) => {
-                ranges.iter().for_each(|range| self.context.ranges.coverage.remove(range));
+                ranges.iter().for_each(|range| self.context.ranges.coverage.remove_deleted(range));
             }
         }
     }

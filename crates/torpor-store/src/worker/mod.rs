@@ -199,6 +199,7 @@ impl Worker {
     }
 
     fn handle_log_synced(&mut self, sequence: u64) {
+        self.context.ranges.handle_log_synced(sequence);
         while let Some(mut after_sync) = self.context.output.log.take_synced(sequence) {
             self.visit_prefetched(
                 &after_sync.persisted,

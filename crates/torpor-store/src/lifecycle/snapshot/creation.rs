@@ -66,6 +66,11 @@ impl Worker {
             // A crash interrupted an earlier pull or deletion.
             context.release_range(&descriptor.range);
         }
+        // No replica holds the key at which a split would create this one. Only the pull has to wait.
+        if context.ranges.coverage.is_released(&descriptor.range.start) {
+            self.create_log_only_if_needed(&offer);
+        }
+        let context = &mut self.context;
         context.output.counters.increment(Counter::SnapshotsBlocked);
         self.vacancy_request.add_offer(descriptor.epoch, descriptor.range.clone());
         // The holder's own leader gets some time to update it, which keeps its data.
