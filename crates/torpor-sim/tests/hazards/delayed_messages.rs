@@ -97,3 +97,21 @@ fn isolated_store_does_not_campaign_after_a_delayed_check() {
         assert_eq!(script.get_count("campaigns"), 0);
     });
 }
+
+/// The pre-votes are not outdated, and their receiver has no leader.
+#[test]
+fn store_that_cannot_send_does_not_answer_delayed_pre_votes() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, [voter, candidate]) = script.get_roles();
+        let delay = script.hold_messages(candidate, voter, filters::REGION_MESSAGES);
+        script.hold_messages(voter, candidate, filters::REGION_MESSAGES);
+        let pause = script.inject(Fault::PauseProcess(leader));
+        script.advance(MAX_LAG);
+        script.inject(Fault::CutLinks(Links::one_way(voter, [leader, candidate])));
+        script.repair(pause);
+        script.advance(3 * MAX_LAG);
+
+        script.repair(delay);
+        assert_store_stays_silent(script, voter);
+    });
+}
