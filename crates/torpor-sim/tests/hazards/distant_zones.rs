@@ -12,7 +12,7 @@ fn get_zone(peer: NodeId) -> NodeSet {
 }
 
 /// Pauses the placement leader's zone under the load that `start_load` starts.
-fn measure_zone_loss_lag(
+pub fn measure_zone_loss_lag(
     seed: u64,
     round_trip: Duration,
     start_load: impl Fn(&mut Script),
@@ -53,20 +53,21 @@ fn idle_regions_stay_fresh_if_a_distant_zone_fails() {
     }
 }
 
+pub fn start_cross_region_writers(script: &mut Script) {
+    for (index, client) in script.get_clients().into_iter().cycle().take(12).enumerate() {
+        script.start_loop(client, async move |session, iteration| {
+            let get_region = |offset| RegionId(1 + ((index + iteration + offset) % 6) as u64);
+            let keys = [0, 1 + iteration % 5].map(|offset| get_key(get_region(offset), index));
+            session.commit(create_draft(&keys, iteration.to_string())).await.is_ok()
+        });
+    }
+}
+
 /// After the placement election, each lock needs a decision and a commit.
 #[test]
 fn feed_stays_fresh_if_a_distant_zone_fails_under_cross_region_transactions() {
-    let start_load = |script: &mut Script| {
-        for (index, client) in script.get_clients().into_iter().cycle().take(12).enumerate() {
-            script.start_loop(client, async move |session, iteration| {
-                let get_region = |offset| RegionId(1 + ((index + iteration + offset) % 6) as u64);
-                let keys = [0, 1 + iteration % 5].map(|offset| get_key(get_region(offset), index));
-                session.commit(create_draft(&keys, iteration.to_string())).await.is_ok()
-            });
-        }
-    };
     for seed in 0..100 {
-        let lag = measure_zone_loss_lag(seed, 196 * MILLISECOND, start_load);
+        let lag = measure_zone_loss_lag(seed, 196 * MILLISECOND, start_cross_region_writers);
         assert!(lag < MAX_LAG, "the feed has stalled for {lag:?} with seed {seed}");
     }
 }

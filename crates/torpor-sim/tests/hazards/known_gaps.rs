@@ -1,8 +1,9 @@
 //! Scripts that the product does not pass yet. Each test expects its failure, and so fails once the gap
 //! is closed. Then remove `should_panic`, and move the script to the file of its topic.
 
-use torpor_sim::filters;
+use torpor_sim::{ConsumerOptions, filters};
 
+use crate::distant_zones::{measure_zone_loss_lag, start_cross_region_writers};
 use crate::fixture::*;
 use crate::log_only::start_endless_pull;
 
@@ -19,4 +20,22 @@ fn feed_stays_fresh_if_only_a_log_only_replica_can_commit_an_inherited_split() {
         script.cut_power(leader);
         assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG, "the feed has stalled");
     });
+}
+
+/// After the stores have recovered, this consumer needs three more round trips between zones: two to
+/// check its history, and one for the next poll.
+#[test]
+#[should_panic(expected = "the feed has stalled")]
+fn feed_stays_fresh_if_the_nodes_of_its_own_distant_zone_fail() {
+    let start_load = |script: &mut Script| {
+        let client = script.find_client(script.get_placement_leader().unwrap());
+        let options = ConsumerOptions::default();
+        script.progress = options.progress.clone();
+        script.start_consumer(client, options);
+        start_cross_region_writers(script);
+    };
+    for seed in 0..32 {
+        let lag = measure_zone_loss_lag(seed, 196 * MILLISECOND, start_load);
+        assert!(lag < MAX_LAG, "the feed has stalled for {lag:?} with seed {seed}");
+    }
 }
