@@ -41,12 +41,15 @@ impl Member {
         };
         let (id, request) = match message {
             _ if self.state.directory.is_store_fenced(store) => return,
-            ToPlacement::Timestamps { .. }
-                if self.clock.is_resuming() && relay.is_none() && self.is_leader_answering() =>
-            {
-                return self.send_to_store(store, FromPlacement::Resuming, false);
+            _ if self.clock.is_resuming() => {
+                if matches!(message, ToPlacement::Timestamps { .. })
+                    && relay.is_none()
+                    && self.is_leader_answering()
+                {
+                    self.send_to_store(store, FromPlacement::Resuming, false);
+                }
+                return;
             }
-            _ if self.clock.is_resuming() => return,
             ToPlacement::Report(report) => return self.handle_store_report(store, *report),
             ToPlacement::Audit(audit) => {
                 let Some(leadership) = &mut self.leadership else {
