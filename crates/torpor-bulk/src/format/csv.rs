@@ -7,7 +7,7 @@ use base64::Engine;
 use torpor_client::Mutation;
 
 use super::csv_records::{Cell, RecordReader};
-use super::{BASE64, Field, build_put};
+use super::{BASE64, Field, PREAMBLE_BYTES, build_put};
 use crate::invalid_argument;
 
 pub(super) const HEADER: &str = "key,value,key_base64,value_base64\n";
@@ -139,7 +139,7 @@ impl Layout {
             )));
         }
         // An empty surplus field can be the last column's, after a delimiter inside another field.
-        if cells.len() > names.len().max(self.min_field_count.unwrap_or_default())
+        if cells.len() > names.len().max(self.min_field_count.unwrap_or(cells.len()))
             && cells.iter().take(names.len()).filter(|cell| !is_blank(cell)).count() > 2
         {
             return Err(create_surplus_error(names.len()));
@@ -147,7 +147,7 @@ impl Layout {
         // An export ends with a line break, and any four characters are valid base64.
         if let [_, Cell { text: "", .. }, _, Cell { text, ends_input: true, .. }] = cells
             && !text.ends_with('=')
-            && HEADER.trim_end().split(',').eq(&self.names)
+            && self.is_export()
         {
             return Err(invalid_argument(
                 "the input ends inside value_base64, and may be truncated; if it is complete, add a \
@@ -157,11 +157,27 @@ impl Layout {
         Ok(())
     }
 
-    fn parse_row(&self, cells: &[Cell]) -> Result<Mutation> {
-        let is_header = |(cell, name): (&Cell, &String)| {
-            cell.text.trim_start_matches('\u{feff}').trim().eq_ignore_ascii_case(name)
+    fn is_export(&self) -> bool {
+        HEADER.trim_end().split(',').eq(&self.names)
+    }
+
+    /// The header of a second, joined file can have other columns, or another order.
+    fn is_repeated_header(&self, cells: &[Cell]) -> bool {
+        let is_name = |cell: &Cell| match cell.text.is_ascii() {
+            true => self.names.iter().any(|name| cell.text.trim().eq_ignore_ascii_case(name)),
+            false => self.names.contains(&normalize_name(cell.text)),
         };
-        if cells.len() == self.names.len() && cells.iter().zip(&self.names).all(is_header) {
+        let is_repeated = |index: usize| {
+            cells.get(index).is_some_and(is_name)
+                && cells.iter().any(|cell| normalize_name(cell.text) == self.names[index])
+        };
+        [self.key, self.value].iter().filter_map(|it| it.text.or(it.base64)).all(is_repeated)
+            // An export can hold the key "key" with the value "value".
+            && !(self.is_export() && cells.len() == self.names.len() && cells.iter().any(is_blank))
+    }
+
+    fn parse_row(&self, cells: &[Cell]) -> Result<Mutation> {
+        if self.is_repeated_header(cells) {
             return Err(invalid_argument(
                 "the row repeats the header; delete it, or import it as data with --no-header",
             ));
@@ -175,7 +191,7 @@ impl Layout {
                 index + 1
             )));
         }
-        if self.names.is_empty() && !cells[0].is_quoted && cells[0].text.starts_with('\u{feff}') {
+        if !cells[0].is_quoted && cells[0].text.starts_with('\u{feff}') {
             return Err(invalid_argument(
                 "the row begins with a byte-order mark; import joined files one by one, or quote the key",
             ));
@@ -239,11 +255,25 @@ impl<R: BufRead> CsvReader<R> {
     pub fn read_row(&mut self) -> Result<Option<Mutation>> {
         while let Some(cells) = self.records.read_record()? {
             if !cells.iter().all(is_blank) {
-                return self.layout.parse_row(&cells).map(Some);
+                let put = self.layout.parse_row(&cells)?;
+                // The first row can be longer than the preamble.
+                self.layout.min_field_count.get_or_insert(cells.len());
+                return Ok(Some(put));
             }
         }
         Ok(None)
     }
+}
+
+/// Returns whether `delimiter` is an alternative to a comma in each row of `preamble`.
+fn divides_every_row(preamble: &[u8], delimiter: u8) -> bool {
+    let has_row = |delimiter, is_match: &dyn Fn(&[Cell]) -> bool| {
+        let mut records = RecordReader::new(preamble, delimiter);
+        std::iter::from_fn(|| Some(is_match(&records.read_record().ok()??))).any(|it| it)
+    };
+    let is_complete = |cell: &Cell| !cell.ends_input || preamble.len() < PREAMBLE_BYTES;
+    !has_row(delimiter, &|cells| matches!(cells, [cell] if !is_blank(cell) && is_complete(cell)))
+        && !has_row(b',', &|cells| matches!(cells, [key, _, ..] if key.is_quoted && !is_blank(key)))
 }
 
 /// Returns the delimiter of an input without a header. If several divide the first row, only a comma
@@ -269,7 +299,7 @@ fn find_delimiter(preamble: &[u8]) -> Result<u8> {
     candidates.sort();
     if let [(_, b','), ..] = candidates[..] {
         candidates.retain(|&(_, delimiter)| match delimiter {
-            b'\t' | b';' => find_min_field_count(preamble, delimiter) != Some(1),
+            b'\t' | b';' => divides_every_row(preamble, delimiter),
             _ => delimiter == b',',
         });
     }
@@ -293,18 +323,25 @@ fn find_header(
     let delimiters = options.delimiter.as_ref().map_or(&DELIMITERS[..], std::slice::from_ref);
     let (mut line_end, mut title_line_count) = (0, 0);
     for line in preamble.split_inclusive(|byte| b"\r\n".contains(byte)) {
-        for &delimiter in delimiters.iter().filter(|delimiter| line.contains(delimiter)) {
-            if let Ok(Some(cells)) = RecordReader::new(line, delimiter).read_record()
+        let line_start = line_end;
+        line_end += line.len();
+        if line.trim_ascii().is_empty() {
+            continue;
+        }
+        for &delimiter in delimiters {
+            // A quoted name can continue on the next lines.
+            let mut records = RecordReader::new(&preamble[line_start..], delimiter);
+            if let Ok(Some(cells)) = records.read_record()
+                && cells.len() > 1
                 && let Some(layout) = Layout::from_header(&cells, options)
             {
                 if title_line_count > 0 {
                     notices.push(format!("ignored {title_line_count} line(s) above the header"));
                 }
-                return Ok((line_end + line.trim_ascii_end().len(), delimiter, layout));
+                return Ok((line_start + records.count_record_bytes(), delimiter, layout));
             }
         }
-        line_end += line.len();
-        title_line_count += usize::from(!line.trim_ascii().is_empty());
+        title_line_count += 1;
         if title_line_count == MAX_HEADER_LINES {
             break;
         }

@@ -68,6 +68,11 @@ impl<R: BufRead> RecordReader<R> {
         self.line_number
     }
 
+    /// Returns the length of the current record in the input, without the blanks at its end.
+    pub fn count_record_bytes(&self) -> usize {
+        self.source.trim_ascii_end().len()
+    }
+
     /// Consumes `text`, with which the input begins, without parsing it.
     pub fn skip_text(&mut self, text: &[u8]) -> Result<()> {
         self.lines.add_text(text);

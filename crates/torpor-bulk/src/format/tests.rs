@@ -31,6 +31,8 @@ fn files_as_people_save_them_give_the_same_rows() {
         "\u{feff}Key;VALUE\r\na;1\r\n;\r\n\r\né;\"x y\"",
         "key\tvalue\ra\t1\ré\tx y\r",
         "sep=|\nShipments, \"January\n\nkey|value\na|1\né|x y\n",
+        "\"Ship\ndate\",key,value,\"Weight\r\n(kg)\"\r\nd,a,1,\r\nd,é,x y,\r\n",
+        "Title\nid,\"Ship\ndate\",key,value,note\n1,d,a,1,\n2,d,é,x y,\n",
         "key, value\na, 1\né , x y\n  \n",
         ",note,value,key,\n0,n,1,a,\n1,,x y,é,\n",
         "Key,Value,KeyBase64,Value Base64\na,,,MQ==\n,x y,w6k=,\n",
@@ -77,6 +79,13 @@ fn malformed_row_is_refused_with_its_line_number() {
         ("key,value\na,\"1\nb,2\n", "line 2: field 2 has no closing quote"),
         ("key,value\na,\"1\nb,\"2\"\n", "line 2: field 2 has no closing quote"),
         ("key,value\na,1\nkey,value\n", "line 3: the row repeats the header"),
+        ("key,value\na,1\nValue,Key\n", "line 3: the row repeats the header"),
+        ("key,value,Ü\na,1,n\nkey,value,Ü\n", "line 3: the row repeats the header"),
+        ("key,value,key_base64,value_base64\nkey,value\n", "line 2: the row repeats the header"),
+        ("Export of id,key,value\nkey,value\na,1\n", "line 2: the row has no value"),
+        ("Export of id,key,value\nid,key,value\n1,a,1\n", "line 2: the row repeats the header"),
+        ("key,value\n\u{feff}\"key\",\"value\"\n", "line 2: the row begins with a byte-order"),
+        ("key,value,\"a\nb\"\n,1\n", "line 3: key is empty"),
         ("key,value_base64\na,!\n", "line 2: value_base64 is not valid base64"),
         ("key,value,value\n", "the header has two columns"),
         ("a,1\nb,2\n", "the first 20 lines have no CSV header"),
@@ -150,6 +159,33 @@ fn empty_surplus_field_is_refused_if_it_can_hide_a_delimiter() {
     }
     let error = parse("key,value,note\na,1,250.00,\nb,Bremen,late\n").unwrap_err();
     assert!(error.starts_with("line 2: field 4 belongs to no column"), "{error}");
+}
+
+#[test]
+fn final_delimiters_are_accepted_if_the_preamble_holds_no_whole_row() {
+    let value = "v".repeat(PREAMBLE_BYTES);
+    let rows = parse(format!("key,value,note\na,{value},n,\nb,2,n,\n"));
+    assert_eq!(rows.map(|rows| rows.len()), Ok(2));
+    assert_eq!(parse("key,value,note\na,1,n,"), Ok(vec![("a".into(), "1".into())]));
+    let error = parse(format!("key,value,note\na,{value},n\nb,1,250.00,\n")).unwrap_err();
+    assert!(error.starts_with("line 3: field 4 belongs to no column"), "{error}");
+}
+
+#[test]
+fn later_row_rules_out_a_semicolon_as_the_delimiter() {
+    let csv = CsvOptions { is_headerless: true, ..Default::default() };
+    let options = InputOptions { csv, ..Default::default() };
+    for (row, value) in [("\"b\",z\n", "z"), ("\"b\",x;y\n", "x;y"), ("b,z", "z")] {
+        let expected = vec![("a".into(), "x;y".into()), ("b".into(), value.into())];
+        assert_eq!(parse_with(format!("a,x;y\n{row}").as_bytes(), &options), Ok(expected));
+    }
+}
+
+#[test]
+fn column_names_are_data_in_an_export_and_in_ignored_columns() {
+    let rows = parse([csv::HEADER, "key,value,,\nvalue,key,,\n"].concat());
+    assert_eq!(rows, Ok(vec![("key".into(), "value".into()), ("value".into(), "key".into())]));
+    assert_eq!(parse("key,value,x,y\na,1,key,value\né,x y,,\n"), build_expected_rows());
 }
 
 #[test]
