@@ -29,8 +29,7 @@ four round trips for each key. `import --if-absent` takes the same path, since a
   large commit on a slow link, and a store would renew for a gRPC caller that has died.
 - Reserving all 1,000 keys of a batch makes the commit bulk work, which can wait 1.5 s for admission while it holds them.
 
-**Three gaps in the same rule,** found by reading. The leader checked the reservation on arrival, so a write could pass while the commit
-waited for a prefetch. It now checks where the commit takes its turn. A delayed copy of the request for the reservation could create it
+**Two gaps in the same rule,** found by reading. A delayed copy of the request for the reservation could create it
 again for a delayed commit, so the commit now names its grant. A commit of several keys that a split has divided is not sent to a
 coordinator, which would not check.
 

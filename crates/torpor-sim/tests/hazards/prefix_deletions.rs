@@ -7,9 +7,11 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::request::{RegionOperation, Request};
-use torpor_proto::txn::Mutation;
+use torpor_proto::txn::{Condition, Expected, Mutation};
 use torpor_proto::{Error, Key, Timestamp};
-use torpor_routing::{DeletePrefixOptions, FeedEvent, FeedOptions, FeedStart};
+use torpor_routing::{
+    CommitRequest, DeletePrefixOptions, FeedEvent, FeedOptions, FeedStart, ReservedWriter,
+};
 use torpor_sim::{ClusterConfig, Fault, Links, MessageFilter, Pending, TxnDraft};
 
 use crate::fixture::*;
@@ -121,6 +123,30 @@ fn delayed_commit_of_an_abandoned_deletion_deletes_nothing() {
     script.advance(SECOND);
     assert_eq!(list_deleted_keys(&mut script, start_ts), [] as [Key; 0]);
     assert!(writer.max_latency.get() < 550 * MILLISECOND, "{:?}", writer.max_latency);
+}
+
+#[test]
+fn commit_whose_prefetch_outlasts_its_reservation_deletes_nothing() {
+    let mut script = Script::new(ClusterConfig { cache_miss_percent: 100, ..Default::default() });
+    let (client, key, exists_since) =
+        (script.consumer, script.key.clone(), script.fetch_timestamp());
+    let deletion = script.spawn(client, async move |session| {
+        let mutations = vec![Mutation::Delete { key: key.clone() }];
+        let conditions = vec![Condition { key, expected: Expected::History { exists_since } }];
+        let mut writer = ReservedWriter::new(session.get_router(), MAX_LAG);
+        let reservation = writer.reserve_group(&mutations).await?;
+        session.sleep(380 * MILLISECOND).await;
+        let request = CommitRequest { mutations, conditions, ..CommitRequest::default() };
+        writer.commit_group(reservation, request).await
+    });
+    let leader = script.expect_message(RESERVED_COMMITS).to;
+    let hang = script.inject(Fault::HangDisk(leader));
+    let put = script.start_put("later");
+    script.advance(150 * MILLISECOND);
+    script.repair(hang);
+    script.wait_for_commit(put);
+    assert_eq!(script.wait_for_task(deletion), Some(Ok(None)));
+    assert_eq!(script.read_value(leader, Default::default()), Some("later".into()));
 }
 
 #[test]
