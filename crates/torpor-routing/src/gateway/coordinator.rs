@@ -218,7 +218,14 @@ impl<'a, H: Host> Coordinator<'a, H> {
             self.deadline = self.start_time + LARGE_ATTEMPT_TIMEOUT.min(self.caller_timeout);
         }
         let permit = self.admit_attempt(parts.len()).await?;
-        let begin_ts = self.gateway.get_recent_timestamp().await?;
+        let begin_ts = match self.gateway.get_recent_timestamp().await {
+            Ok(begin_ts) => begin_ts,
+            // Another store may reach the timestamp service, and the caller tries that one next.
+            Err(error) => {
+                self.publish_result(Err(error));
+                return Ok(());
+            }
+        };
         let attempt = AttemptId { begin_ts, nonce: host.get_random() };
         let needs_lease = parts.len() > MAX_PARALLEL_PARTS;
         let locking = self.lock_parts(attempt, &mut parts);

@@ -155,3 +155,19 @@ fn repeated_conditions_cost_one_read_of_their_value() {
         assert!(script.get_time() - start_time < 200 * MILLISECOND);
     });
 }
+
+/// A client prefers the cached leader as the coordinator, and no coordinator's reply corrects that cache.
+#[test]
+fn commit_passes_a_coordinator_that_reaches_no_member() {
+    run_script(|script| {
+        let commit = script.start_cross_region_commit();
+        script.wait_for_commit(commit);
+        script.cut_links(script.leader, script.get_members());
+        script.advance(MAX_LAG);
+        for _ in 0..5 {
+            let commit = script.start_cross_region_commit();
+            script.wait_until(SECOND / 2, |_| commit.has_ended());
+            script.wait_for_commit(commit);
+        }
+    });
+}
