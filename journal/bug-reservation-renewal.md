@@ -10,8 +10,8 @@ reservation lasted up to 0.6 s.
 
 **Fix.** A repeated reservation inherits its expiry, which happens in the last round before it. Parked requests are
 refused at their deadline. By reading, one key's waiters could also fill the worker's window for all keys; each holder may
-now have four in any case (`waiters_of_one_key_do_not_refuse_the_first_waiters_of_another`). So while the window is full,
-a write is still refused if its key has the same holder as the hot key.
+now have four in any case (`waiters_of_one_key_do_not_refuse_the_first_waiters_of_another`). The keys of one holder have
+[their own entry](bug-hot-key-refuses-waiters-of-its-holder.md).
 
 **Cost.** A reservation lasts 0.4 to 0.5 s instead of 0.5 to 0.6 s.
 

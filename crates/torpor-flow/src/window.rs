@@ -110,6 +110,11 @@ impl<T> Window<T> {
         self.admitted_cost.load(Relaxed) < self.size.0
     }
 
+    /// Only [`Self::take_over_permit`] can exceed the size by more than one request.
+    pub fn is_below_twice_its_size(&self) -> bool {
+        self.admitted_cost.load(Relaxed) < 2 * self.size.0
+    }
+
     fn create_permit(&self, cost: Cost) -> Permit {
         self.admitted_cost.fetch_add(cost.0, Relaxed);
         Permit { admitted_cost: Arc::clone(&self.admitted_cost), cost }

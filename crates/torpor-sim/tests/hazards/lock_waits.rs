@@ -179,7 +179,6 @@ fn waiters_of_one_key_do_not_refuse_the_first_waiters_of_another() {
     run_script_with_config(config, |script| {
         let (hot_keys, other_keys) = ([get_key(REGION, 5)], [get_key(REGION, 6)]);
         let decisions = hold_locks(script);
-        // The keys of one holder would share their waiters' count.
         script.start_commit(&[get_key(REGION, 6), get_key(NEXT_REGION, 6)], "both");
         script.wait_until(SECOND, |script| script.get_count("locks") == 4);
         for _ in 0..100 {
@@ -196,5 +195,27 @@ fn waiters_of_one_key_do_not_refuse_the_first_waiters_of_another() {
         script.wait_for_count("contention_refusals", 50 * MILLISECOND);
         script.repair(decisions);
         writes.into_iter().for_each(|write| _ = script.wait_for_commit(write));
+    });
+}
+
+#[test]
+fn waiters_of_one_key_do_not_refuse_a_waiter_of_its_holders_other_key() {
+    let mut config = create_config(3, 3);
+    config.store_tuning.admission_window = torpor_store::Cost::of_gets(16);
+    run_script_with_config(config, |script| {
+        let keys = [get_key(REGION, 5), get_key(REGION, 6), get_key(NEXT_REGION, 5)];
+        let decisions = script.hold_all_messages(filters::COMMIT_DECISION_REQUESTS);
+        script.start_commit(&keys, "all");
+        script.expect_message(filters::COMMIT_DECISION_REQUESTS);
+        for _ in 0..100 {
+            script.start_commit(&keys[..1], "hot");
+        }
+        script.advance(50 * MILLISECOND);
+        assert!(script.get_count("contention_refusals") > 0, "the window is not full");
+
+        let write = script.start_commit(&keys[1..2], "other");
+        script.advance(50 * MILLISECOND);
+        script.repair(decisions);
+        script.wait_for_commit(write);
     });
 }

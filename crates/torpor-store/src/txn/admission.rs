@@ -89,9 +89,13 @@ impl Proposer<'_> {
         let (token, is_commit) = (submission.token, matches!(proposal, Proposal::Commit(_)));
         let footprint = proposal.get_footprint();
         // The waiters of one key can fill the worker's window, which must not fail those of other keys.
+        let (admission, table) = (&self.context.output.admission, &self.pipeline.table);
+        let count_key_waiters =
+            || table.list_key_waiters(owner.id, &footprint).take(MIN_WAITERS_PER_KEY).count();
         let may_wait = !is_commit
-            || self.context.output.admission.may_wait_for_lock(token)
-            || self.pipeline.table.count_waiters(owner.id, &footprint) < MIN_WAITERS_PER_KEY;
+            || admission.may_wait_for_lock(token)
+            || table.count_waiters(owner.id, &footprint) < MIN_WAITERS_PER_KEY
+            || admission.has_room_for_first_waiters() && count_key_waiters() < MIN_WAITERS_PER_KEY;
         self.pipeline.add_waiting_try(proposal);
         let request = Request {
             owner,

@@ -125,6 +125,11 @@ impl AdmissionControl {
                 .is_some_and(|work| self.lock_waits.has_permit(&work.permit))
     }
 
+    /// A holder can have thousands of keys, so their first waiters need a bound too.
+    pub fn has_room_for_first_waiters(&self) -> bool {
+        self.lock_waits.is_below_twice_its_size()
+    }
+
     pub fn start_lock_wait(&mut self, token: Token) {
         if let Some(work) = self.admitted.get_mut(&token) {
             self.lock_waits.take_over_permit(&mut work.permit);

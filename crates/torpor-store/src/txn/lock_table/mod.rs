@@ -199,6 +199,17 @@ impl<T> LockTable<T> {
         self.list_conflicts(owner, footprint).iter().map(count).sum()
     }
 
+    /// Lists the parked requests that use a key which one for `footprint` would wait for, the latest first.
+    pub fn list_key_waiters(
+        &self,
+        owner: TxnId,
+        footprint: &Footprint,
+    ) -> impl Iterator<Item = &Request<T>> {
+        self.list_conflicts(owner, footprint).into_iter().flat_map(|(id, key)| {
+            self.entries[&id].parked.iter().rev().filter(move |it| it.footprint.covers_key(&key))
+        })
+    }
+
     pub fn mark_logged(&mut self, owner: TxnId) {
         self.get_entry(owner).state = State::Logged;
     }
