@@ -14,10 +14,12 @@ import tempfile
 import threading
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import grpc
 from harness import BINARY, wait_until
+from torpor import Client, TorporError
 from torpor.v1 import torpor_pb2 as pb
 from torpor.v1 import torpor_pb2_grpc as pb_grpc
 
@@ -305,3 +307,91 @@ class LagMonitor:
                 if self.resolved_ts:
                     self.max_lag_s = max(self.max_lag_s, self.get_lag_s())
                 self.resolved_ts = int(json.loads(line)["ts"])
+
+
+class Partition:
+    """Cuts `stores` from the other nodes. Clients reach every node throughout."""
+
+    # nftables recognizes the sockets of a process by its group ID.
+    MINORITY_GROUP_ID, MAJORITY_GROUP_ID = 4300, 4301
+
+    def __init__(self, cluster, stores):
+        """Restarts every store under the group ID of its side."""
+        self.cluster, self.names = cluster, [store["name"] for store in stores]
+        for store in cluster.list_nodes("store"):
+            is_cut = store["name"] in self.names
+            cluster.control_node("stop", store["name"])
+            subprocess.run(
+                [BINARY, "cluster", "start", store["name"], "--data-dir", cluster.data_dir],
+                group=self.MINORITY_GROUP_ID if is_cut else self.MAJORITY_GROUP_ID,
+                check=True,
+                capture_output=True,
+            )
+        time.sleep(3)
+
+    @contextlib.contextmanager
+    def cut_links(self, role=None):
+        """With the `role` "store", the placement members reach both sides."""
+
+        def list_ports(is_cut, *fields):
+            nodes = (
+                it for it in self.cluster.list_nodes(role) if (it["name"] in self.names) == is_cut
+            )
+            return ", ".join(node[field].rsplit(":", 1)[1] for node in nodes for field in fields)
+
+        minority = f"meta skgid {self.MINORITY_GROUP_ID}"
+        majority = (
+            f"meta skgid {self.MAJORITY_GROUP_ID if role else f'!= {self.MINORITY_GROUP_ID}'}"
+        )
+        rules = f"""table inet partition {{ chain output {{
+            type filter hook output priority 0;
+            {minority} tcp dport {{ {list_ports(False, "peer_address", "address")} }} drop
+            {majority} tcp dport {{ {list_ports(True, "peer_address")} }} drop
+        }}
+        }}"""
+        subprocess.run(["nft", "-f", "-"], text=True, check=True, input=rules)
+        yield
+        subprocess.run(["nft", "delete", "table", "inet", "partition"], check=True)
+
+
+class PythonLagMonitor:
+    """Measures the resolved lag of a Python feed that starts at the first of `stores`."""
+
+    def __init__(self, stores):
+        addresses = [store["address"] for store in stores]
+        # A client starts at a random endpoint.
+        while (client := Client(addresses))._connection.get_endpoint().address != addresses[0]:
+            client.close()
+        self.feed = client.subscribe(["charge/"])
+        self.resolved_ts = next(self.feed).resolved_ts
+        assert client._connection.get_endpoint().address == addresses[0]
+        threading.Thread(target=self._read_batches, daemon=True).start()
+
+    def measure_max_lag_s(self, writer_store, duration_s):
+        with self.feed:
+            return measure_max_lag_s(lambda: self.resolved_ts, writer_store, duration_s)
+
+    def _read_batches(self):
+        while True:
+            with contextlib.suppress(TorporError):
+                for batch in self.feed:
+                    self.resolved_ts = batch.resolved_ts
+                return
+
+
+def measure_max_lag_s(get_resolved_ts, writer_store, duration_s):
+    """Meanwhile, puts at `writer_store` must commit."""
+    writer, max_lag_s, end_time = Client([writer_store["address"]]), 0, time.time() + duration_s
+
+    def write_charges():
+        while time.time() < end_time:
+            writer.put("charge/acme/1", "1")
+            time.sleep(0.05)
+
+    with ThreadPoolExecutor() as pool:
+        writes = pool.submit(write_charges)
+        while time.time() < end_time:
+            max_lag_s = max(max_lag_s, time.time() - (get_resolved_ts() >> 18) / 1000)
+            time.sleep(0.02)
+        writes.result()
+    return round(max_lag_s, 2)
