@@ -21,7 +21,8 @@ from torpor.v1 import torpor_pb2, torpor_pb2_grpc
 
 CHARGE_PREFIX = b"charge/"
 CALL_TIMEOUT_S = 10.0
-RECONNECT_DELAY_S = 0.2
+# The sum of the delays in one pass over the endpoints, of which a whole zone can be cut off.
+ENDPOINT_CYCLE_DELAY_S = 0.3
 # A process that no store has ever answered exits after this long. It outlasts any later outage.
 START_TIMEOUT_S = 30.0
 # The range of an SQLite integer.
@@ -450,7 +451,7 @@ def run_consumer(
                 message = f"no store answers; check --endpoints and --tls-dir: {error.details()}"
                 raise BillingError(message) from None
             logging.warning("%s failed, trying the next store: %s", endpoint, error.details())
-            time.sleep(RECONNECT_DELAY_S)
+            time.sleep(ENDPOINT_CYCLE_DELAY_S / len(endpoints))
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -61,6 +61,12 @@ pub trait Network: Send + Sync + 'static {
         MonotonicTime::default()
     }
 
+    /// Returns the neighbors that a store's failure detector does not hear, or `None` for a client and
+    /// for a store without replicas, which have no neighbors.
+    fn list_silent_neighbors(&self) -> Option<Vec<NodeId>> {
+        None
+    }
+
     /// Transaction IDs consist of these values, so no two processes may share a sequence.
     fn get_random(&self) -> u64;
 

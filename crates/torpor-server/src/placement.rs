@@ -17,7 +17,7 @@ use torpor_placement::{
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
 use torpor_proto::raft::LogPosition;
-use torpor_proto::request::Request;
+use torpor_proto::request::{Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
 use crate::bootstrap::client::Endpoints;
@@ -39,6 +39,7 @@ const HAND_OVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Every store reports to every member once a second.
 const STORE_SILENCE_INTERVAL: Duration = Duration::from_secs(2);
 const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const FORWARDED_PING_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_GREETED_STORES: usize = 8;
 
 /// Serves until a signal or a fatal error ends the process. Returns only if it cannot start.
@@ -166,8 +167,13 @@ fn start_member(
         outbox: node.create_outbox(),
         has_heard_store: false,
     };
-    let driver =
-        MemberDriver { node: node.clone(), state: Mutex::new(state), timer: Timer::new(), is_new };
+    let driver = MemberDriver {
+        node: node.clone(),
+        runtime: process.peer_runtime.clone(),
+        state: Mutex::new(state),
+        timer: Timer::new(),
+        is_new,
+    };
     let (driver, process) = (Arc::new(driver), process.clone());
     node.set_core(driver.clone());
     process.peer_runtime.spawn(driver.clone().greet_silent_stores());
@@ -216,6 +222,7 @@ struct MemberState {
 
 struct MemberDriver {
     node: Arc<Node>,
+    runtime: tokio::runtime::Handle,
     state: Mutex<MemberState>,
     timer: Timer,
     /// This process has joined. A restarted member cannot tell without a leader whether it is a voter.
@@ -284,6 +291,18 @@ impl MemberDriver {
         }
     }
 
+    /// Tells another store whether `store`, which it does not reach, is running.
+    fn forward_ping(&self, store: NodeId, target: ReplyTarget) {
+        let (node, deadline) = (self.node.clone(), clock::get_time() + FORWARDED_PING_TIMEOUT);
+        self.runtime.spawn(async move {
+            let result = node.transport.call_node(store, Request::Ping, deadline).await;
+            let error = Error::Unavailable(format!("store {store} does not answer a ping"));
+            let mut outbox = node.create_outbox();
+            outbox.add_reply(target, result.unwrap_or(Err(error)));
+            outbox.send_output();
+        });
+    }
+
     async fn hand_over_leadership(&self) {
         let is_leading = || {
             let member = &self.state.lock().member;
@@ -342,7 +361,18 @@ impl Core for MemberDriver {
                 state.member.handle_input(now, unix_ms, input);
             }
             for ReceivedRequest { target, request, .. } in requests {
-                state.handle_request((now, unix_ms), request, target);
+                let is_from_peer = matches!(target, ReplyTarget::Peer { .. });
+                match request {
+                    Request::Ping if is_from_peer => {
+                        state.outbox.add_reply(target, Ok(Response::Done))
+                    }
+                    Request::Forward { store, request }
+                        if is_from_peer && matches!(*request, Request::Ping) =>
+                    {
+                        self.forward_ping(store, target)
+                    }
+                    request => state.handle_request((now, unix_ms), request, target),
+                }
             }
         });
     }

@@ -267,6 +267,10 @@ impl<H: Host> Network for GatewayNetwork<H> {
         self.host.get_slow_transfer_time(node)
     }
 
+    fn list_silent_neighbors(&self) -> Option<Vec<NodeId>> {
+        self.host.list_silent_neighbors()
+    }
+
     fn get_random(&self) -> u64 {
         self.host.get_random()
     }

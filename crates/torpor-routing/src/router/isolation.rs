@@ -1,55 +1,151 @@
 //! Tells a partition of this router's store from an outage that the whole cluster shares.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{join, join_all, try_join};
+use futures::future::{Either, select};
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use torpor_proto::NodeId;
 use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
 use torpor_proto::request::Request;
 
 use super::Router;
 use super::nodes::Distance;
 use crate::Network;
+use crate::network::run_until;
 
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a neighbor must stay silent after the failure detector has reported it. A store without
+/// neighbors has no such report, and uses this for every store.
+const NEIGHBOR_SILENCE_DURATION: Duration = Duration::from_millis(500);
+/// The same for any other store. It allows for a new TLS connection to a distant zone.
+const SILENCE_DURATION: Duration = Duration::from_millis(1400);
+/// A store that answers within this time causes no request to a placement member.
+const PING_INTERVAL: Duration = Duration::from_millis(100);
 const PROBED_STORES_PER_ZONE: usize = 8;
+const MEMBER_MAJORITY: usize = 2;
 
 impl<N: Network> Router<N> {
-    /// Returns whether stores of two zones are silent, other than those that the placement service
-    /// confirms to be down.
+    /// Returns whether this store is cut from running stores of two zones.
     ///
     /// A region has one replica in each zone. So otherwise this store reaches a replica of every working
     /// majority, and another store could do no better.
     pub async fn is_isolated(&self) -> bool {
-        let topology = self.get_topology();
-        // A member without a majority gives a status too, but no timestamp.
-        let confirmed_status =
-            try_join(self.get_timestamp(PROBE_TIMEOUT), self.get_status(PROBE_TIMEOUT));
-        let (mut stores, confirmed_status) =
-            join(self.list_silent_stores(&topology), confirmed_status).await;
-        if let Ok((_, status)) = confirmed_status {
-            stores.retain(|store| {
-                status.nodes.iter().any(|it| it.info.id == store.id && (it.is_up || it.is_unknown))
-            });
+        let (topology, neighbors) =
+            (&self.get_topology(), self.get_network().list_silent_neighbors());
+        let (has_neighbors, neighbors) = (neighbors.is_some(), neighbors.unwrap_or_default());
+        let has_majority = self.query_members(topology, Request::Ping, MEMBER_MAJORITY).shared();
+        let probes = self.choose_probed_stores(topology, &neighbors).into_iter().map(|store| {
+            let duration = match neighbors.contains(&store.id) || !has_neighbors {
+                true => NEIGHBOR_SILENCE_DURATION,
+                false => SILENCE_DURATION,
+            };
+            let is_cut = self.is_cut_from(topology, store.id, duration, has_majority.clone());
+            async move { is_cut.await.then_some(&store.zone) }
+        });
+        let (mut probes, mut zones) = (FuturesUnordered::from_iter(probes), BTreeSet::new());
+        while zones.len() < 2
+            && let Some(zone) = probes.next().await
+        {
+            zones.extend(zone);
         }
-        BTreeSet::from_iter(stores.iter().map(|store| &store.zone)).len() > 1
+        zones.len() == 2
     }
 
-    /// Pings a few other stores of each zone, first those whose polls or requests have failed.
-    async fn list_silent_stores<'a>(&self, topology: &'a Topology) -> Vec<&'a NodeInfo> {
-        let (network, deadline) = (self.get_network(), self.compute_deadline(PROBE_TIMEOUT));
+    /// Returns whether this store has neighbors, and hears all of them but those of one zone.
+    pub fn is_connected_to_neighbors(&self) -> bool {
+        let Some(neighbors) = self.get_network().list_silent_neighbors() else { return false };
+        let topology = self.get_topology();
+        let stores = topology.nodes.iter().filter(|node| neighbors.contains(&node.id));
+        BTreeSet::from_iter(stores.map(|store| &store.zone)).len() < 2
+    }
+
+    /// Returns a few other stores of each zone, first those that are known not to answer.
+    fn choose_probed_stores<'a>(
+        &self,
+        topology: &'a Topology,
+        silent_neighbors: &[NodeId],
+    ) -> Vec<&'a NodeInfo> {
         let mut stores = Vec::from_iter(topology.list_nodes(NodeRole::Store));
         stores.retain(|store| self.shared.nodes.get_distance(store.id) != Distance::SameProcess);
-        stores.sort_by_cached_key(|store| (!self.is_suspected(store.id), network.get_random()));
+        stores.sort_by_cached_key(|store| {
+            let random = self.get_network().get_random();
+            (!silent_neighbors.contains(&store.id), !self.is_suspected(store.id), random)
+        });
         let mut store_counts = BTreeMap::<_, usize>::new();
         stores.retain(|store| {
             let count = store_counts.entry(&store.zone).or_default();
             *count += 1;
             *count <= PROBED_STORES_PER_ZONE
         });
-        let pings = stores.into_iter().map(|store| async move {
-            network.call(store.id, Request::Ping, deadline).await.is_err().then_some(store)
-        });
-        join_all(pings).await.into_iter().flatten().collect()
+        stores
+    }
+
+    /// Returns whether `store` stays silent for `duration` after it has answered a placement member.
+    /// One that has crashed answers no member, and one that has just returned answers this store too.
+    /// Without a majority of the members, any silent store can be running on their side of a partition.
+    async fn is_cut_from(
+        &self,
+        topology: &Topology,
+        store: NodeId,
+        duration: Duration,
+        has_majority: impl Future<Output = bool>,
+    ) -> bool {
+        let sleep = |duration| self.get_network().sleep_until(self.compute_deadline(duration));
+        let is_running = async {
+            let request = Request::Forward { store, request: Request::Ping.into() };
+            let has_answered = self.query_members(topology, request, 1).await;
+            if has_answered {
+                sleep(duration).await;
+            }
+            has_answered
+        };
+        let is_unconfirmed = async {
+            let (network, deadline) = (self.get_network(), self.compute_deadline(duration));
+            let is_unconfirmed = run_until(network, deadline, has_majority).await != Some(true);
+            if is_unconfirmed {
+                network.sleep_until(deadline).await;
+            }
+            is_unconfirmed
+        };
+        let may_be_running = async {
+            sleep(PING_INTERVAL).await;
+            stream::select(is_running.into_stream(), is_unconfirmed.into_stream()).any(ready).await
+        };
+        match select(pin!(self.wait_for_contact(store)), pin!(may_be_running)).await {
+            Either::Left(_) => false,
+            Either::Right((may_be_running, _)) => may_be_running,
+        }
+    }
+
+    /// Returns whether `request` succeeds at `min_count` placement members.
+    async fn query_members(&self, topology: &Topology, request: Request, min_count: usize) -> bool {
+        let (network, deadline) = (self.get_network(), self.compute_deadline(SILENCE_DURATION));
+        let calls = FuturesUnordered::new();
+        for member in topology.list_nodes(NodeRole::Placement) {
+            calls.push(network.call(member.id, request.clone(), deadline));
+        }
+        let successes = calls.filter(|result| ready(matches!(result, Ok(Ok(_)))));
+        successes.take(min_count).count().await == min_count
+    }
+
+    /// Returns once `store` answers a ping, or a large message moves on its link: the ping waits behind it.
+    async fn wait_for_contact(&self, store: NodeId) {
+        let (network, start_time) = (self.get_network(), self.get_network().now());
+        let sleep = || network.sleep_until(self.compute_deadline(PING_INTERVAL));
+        let ping = || network.call(store, Request::Ping, self.compute_deadline(SILENCE_DURATION));
+        let answer = async {
+            while ping().await.is_err() {
+                sleep().await;
+            }
+        };
+        let transfer = async {
+            while network.get_slow_transfer_time(store) <= start_time {
+                sleep().await;
+            }
+        };
+        select(pin!(answer), pin!(transfer)).await;
     }
 }

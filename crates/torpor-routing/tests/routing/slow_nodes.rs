@@ -108,12 +108,50 @@ fn store_is_isolated_if_running_stores_of_two_zones_are_silent() {
         for silent_members in [&[][..], &[7, 8, 9]] {
             run_test(0, 1, async move |cluster| {
                 let silent_nodes = silent_stores.iter().chain(silent_members);
-                cluster.lock().faults.frozen = silent_nodes.copied().map(NodeId).collect();
+                cluster.lock().faults.cut_from_stores = silent_nodes.copied().map(NodeId).collect();
                 cluster.lock().faults.killed = down_stores.iter().copied().map(NodeId).collect();
                 let is_isolated = cluster.get_gateway(LOCAL_STORE).get_router().is_isolated().await;
                 let is_outage_unconfirmed = !down_stores.is_empty() && !silent_members.is_empty();
                 assert_eq!(is_isolated, expected || is_outage_unconfirmed, "{silent_stores:?}");
             });
         }
+    }
+}
+
+#[test]
+fn store_is_not_isolated_by_the_hang_of_two_stores_and_one_member() {
+    run_test(0, 1, async |cluster| {
+        cluster.lock().faults.frozen = [2, 3, 7].map(NodeId).into();
+        cluster.lock().faults.silent_neighbors = [2, 3].map(NodeId).into();
+        assert!(!cluster.get_gateway(LOCAL_STORE).get_router().is_isolated().await);
+    });
+}
+
+#[test]
+fn store_is_not_isolated_by_two_stores_that_return_during_the_check() {
+    for outage_ms in (0..700).step_by(10) {
+        run_test(0, 1, async move |cluster| {
+            cluster.lock().faults.killed = [2, 3].map(NodeId).into();
+            cluster.lock().faults.silent_neighbors = [2, 3].map(NodeId).into();
+            let restart = async {
+                cluster.sleep(Duration::from_millis(outage_ms)).await;
+                cluster.lock().faults.killed.clear();
+            };
+            let gateway = cluster.get_gateway(LOCAL_STORE);
+            let (is_isolated, ()) = futures::join!(gateway.get_router().is_isolated(), restart);
+            assert!(!is_isolated, "outage_ms {outage_ms}");
+        });
+    }
+}
+
+#[test]
+fn ping_of_one_second_counts_as_silence_only_if_the_failure_detector_agrees() {
+    for (silent_neighbors, expected) in [(vec![], false), (vec![NodeId(2), NodeId(3)], true)] {
+        run_test(0, 1, async move |cluster| {
+            let delays = [2, 3].map(|store| (NodeId(store), Duration::from_secs(1)));
+            cluster.lock().faults.link_delays = delays.into();
+            cluster.lock().faults.silent_neighbors = silent_neighbors;
+            assert_eq!(cluster.get_gateway(LOCAL_STORE).get_router().is_isolated().await, expected);
+        });
     }
 }

@@ -11,7 +11,7 @@ use torpor_api::v1::{self, feed_event::Event};
 use torpor_proto::{Error, Timestamp};
 use torpor_routing::{Network, Router, is_placeholder};
 
-use super::feed_source::run_unless_isolated;
+use super::isolation::run_unless_isolated;
 use super::streams::split_by_size;
 use crate::grpc::encode_prefix;
 

@@ -13,6 +13,7 @@ use torpor_proto::Error;
 use torpor_proto::limits::{MAX_READ_BYTES, MAX_RESOLVED_LAG_MS, MAX_VALUE_BYTES};
 use torpor_routing::{Feed, FeedEvent, Network, Router};
 
+use super::isolation::run_unless_isolated;
 use crate::clock;
 use crate::grpc::{MEMORY_POLL_INTERVAL, SharedLimits};
 
@@ -23,10 +24,6 @@ const READ_BYTES: usize = MAX_READ_BYTES + MAX_VALUE_BYTES;
 const MIN_READ_BYTES: usize = 32 << 10;
 /// A read that takes longer has stalled, and a client that takes longer has paused.
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
-/// The check takes another 0.5 s.
-const ISOLATION_CHECK_DELAY: Duration = Duration::from_millis(1500);
-const ISOLATION_MESSAGE: &str =
-    "the store is cut off from stores of two zones; resume the feed at another store";
 
 type EventResult = Result<Vec<FeedEvent>, Error>;
 
@@ -104,28 +101,6 @@ impl<N: Network> FeedSource<N> {
         }
         drop(reservation);
         read.await
-    }
-}
-
-/// Fails a stalled `read` if this store is cut off. Any other stall would be the same at another store.
-pub async fn run_unless_isolated<N: Network, T>(
-    router: &Router<N>,
-    read: impl Future<Output = Result<T, Error>>,
-) -> Result<T, Error> {
-    let isolation = async {
-        // A consumer that has left an isolated store must soon leave its neighbor too.
-        if clock::find_confirmed_cluster_ms().is_some() {
-            tokio::time::sleep(ISOLATION_CHECK_DELAY).await;
-        }
-        while !Box::pin(router.is_isolated()).await {
-            tokio::time::sleep(STEP_TIMEOUT).await;
-        }
-        Err(Error::Unavailable(ISOLATION_MESSAGE.into()))
-    };
-    tokio::select! {
-        biased;
-        result = read => result,
-        result = isolation => result,
     }
 }
 

@@ -4,6 +4,7 @@ mod admin;
 mod batch;
 mod feed_encoding;
 mod feed_source;
+mod isolation;
 mod operations;
 mod streams;
 
@@ -23,6 +24,7 @@ use torpor_flow::MemoryCharge;
 use torpor_proto::Error;
 use torpor_routing::{Network, Router};
 
+use self::isolation::call_placement_unless_isolated;
 use self::operations::{DecodedSize, Operations};
 use crate::access::Caller;
 use crate::grpc::{ClientConnection, EncodedMessages, ResponseAccount, StreamExtension};
@@ -231,8 +233,8 @@ impl<N: Network> Torpor for PublicService<N> {
         caller.check_named_feed_consumer(&request.name).map_err(to_status)?;
         let checkpoint = request.checkpoint.parse().map_err(to_status)?;
         let ranges = caller.get_ranges().map(Vec::from);
-        let result =
-            router.acknowledge_feed_within(&request.name, &checkpoint, ranges, timeout).await;
+        let call = router.acknowledge_feed_within(&request.name, &checkpoint, ranges, timeout);
+        let result = call_placement_unless_isolated(&router, call).await;
         build_response(result.map(|()| v1::AcknowledgeFeedResponse {}))
     }
 

@@ -18,7 +18,8 @@ use torpor_proto::{Error, KeyRange};
 use torpor_routing::{DeletePrefixOptions, Network};
 
 use super::feed_encoding::FeedEncoder;
-use super::feed_source::{FeedSource, run_unless_isolated};
+use super::feed_source::FeedSource;
+use super::isolation::call_placement_unless_isolated;
 use super::operations::Operations;
 use crate::access::Role;
 use crate::grpc::{EncodedMessages, ResponseAccount};
@@ -48,7 +49,7 @@ pub async fn serve_feed<N: Network>(
         None => caller.check_feed(&options.ranges)?,
     }
     let subscribe = router.subscribe_within(options, caller.get_ranges().map(Vec::from), timeout);
-    let mut feed = run_unless_isolated(&router, subscribe).await?;
+    let mut feed = call_placement_unless_isolated(&router, subscribe).await?;
     feed.defer_old_values();
     let recorder =
         name.map(|name| DeliveryRecorder { router: router.clone(), name, is_auto_ack, timeout });

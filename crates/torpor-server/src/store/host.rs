@@ -77,6 +77,11 @@ impl Network for StoreHost {
         self.0.node.transport.get_slow_transfer_time(node)
     }
 
+    fn list_silent_neighbors(&self) -> Option<Vec<NodeId>> {
+        let (report, _) = self.0.control.get_state();
+        (report.replica_count > 0).then(|| report.silent_neighbors.into_iter().flatten().collect())
+    }
+
     fn get_random(&self) -> u64 {
         rand::random()
     }

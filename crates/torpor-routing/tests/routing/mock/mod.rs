@@ -15,9 +15,7 @@ use futures::task::LocalSpawnExt;
 use parking_lot::{Mutex, MutexGuard};
 use rand::Rng;
 use torpor_proto::feed::FeedPoll;
-use torpor_proto::placement::{
-    ClusterStatus, Decision, DecisionRequest, NodeStatus, PlacementRequest, PlacementResponse,
-};
+use torpor_proto::placement::{Decision, DecisionRequest};
 use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::{AttemptId, Mutation};
 use torpor_proto::{Error, Key, MonotonicTime, NodeId, RegionId, Timestamp, codec};
@@ -55,6 +53,10 @@ pub struct Faults {
     pub killed: BTreeSet<NodeId>,
     /// These nodes get no call from a client, and do get those of stores.
     pub cut_from_client: BTreeSet<NodeId>,
+    /// These nodes get no call from a store, and do get those of placement members.
+    pub cut_from_stores: BTreeSet<NodeId>,
+    /// What the failure detector of every store reports.
+    pub silent_neighbors: Vec<NodeId>,
     pub reply_loss_probability: f64,
     pub extra_latency: Duration,
     /// Added to every call to a node.
@@ -225,13 +227,19 @@ impl Cluster {
         let extra_latency = self.lock().faults.get_delay(node, &request);
         self.sleep(latency + extra_latency).await;
         self.hang_if(|state| is_client && state.faults.cut_from_client.contains(&node)).await;
+        self.hang_if(|state| !is_client && state.faults.cut_from_stores.contains(&node)).await;
         self.hang_if(|state| state.faults.frozen.contains(&node)).await;
         let gateway = self.lock().gateways.get(&node).cloned();
         let reply = match (gateway, request) {
             (Some(gateway), request) if is_client => gateway.handle_client_request(request).await,
             (Some(gateway), request) => gateway.handle_peer_request(request).await,
-            (None, Request::Placement(request)) if *request == PlacementRequest::GetStatus => {
-                Ok(Response::Placement(PlacementResponse::Status(self.get_status()).into()))
+            (None, Request::Ping) => Ok(Response::Done),
+            (None, Request::Forward { store, .. }) => {
+                self.hang_if(|state| state.faults.frozen.contains(&store)).await;
+                match self.lock().faults.killed.contains(&store) {
+                    true => Err(Error::Unavailable("the store is down".into())),
+                    false => Ok(Response::Done),
+                }
             }
             (None, Request::Placement(request)) => self.lock().model.serve_placement(*request),
             (None, request) => panic!("placement member {node} got {request:?}"),
@@ -243,26 +251,6 @@ impl Cluster {
             self.transfer_bytes(node, codec::encode(&reply).len()).await;
         }
         reply
-    }
-
-    /// Only the killed nodes count as down.
-    fn get_status(&self) -> ClusterStatus {
-        let state = self.lock();
-        let topology = state.model.get_topology();
-        let nodes = topology.nodes.into_iter().map(|info| {
-            let is_up = !state.faults.killed.contains(&info.id);
-            NodeStatus { info, is_up, is_unknown: false, is_log_stalled: false, report: None }
-        });
-        ClusterStatus {
-            cluster: topology.cluster,
-            placement_leader: None,
-            nodes: nodes.collect(),
-            regions: Default::default(),
-            feeds: Default::default(),
-            holding_feed: None,
-            clock_offsets_ms: Vec::new(),
-            diverged_nodes: Vec::new(),
-        }
     }
 
     async fn hang_if(&self, condition: impl FnOnce(&mut State) -> bool) {
@@ -317,6 +305,10 @@ impl Network for MockNode {
         let state = self.cluster.lock();
         let connection = state.connections.get(&node).filter(|_| self.store.is_none());
         connection.map(|it| it.slow_transfer_time).unwrap_or_default()
+    }
+
+    fn list_silent_neighbors(&self) -> Option<Vec<NodeId>> {
+        Some(self.cluster.lock().faults.silent_neighbors.clone())
     }
 
     fn get_random(&self) -> u64 {
