@@ -13,5 +13,3 @@
 `unavailable` instead of waiting.
 
 **Test.** `tests/processes/limits/feed_call_stalls_in_two_store_minority.py`.
-
-That test allows 6 s, for busy cores. So it shows the stall, and does not check the bound of 3 s.

@@ -10,8 +10,10 @@ timeout for a consumer's timestamp.
 **Fix.** The start is checked too, at once if the store has had no timestamp for 2 s. The client fetches the timestamp
 with its usual failover.
 
-**Limit.** Each isolated store that a consumer tries still costs about 0.5 s.
+That left 0.5 s for each isolated store, and 2 s for one that was tried within 2 s of the cut. Now a running call ends after 1.1 s, and a new one after 25 ms if
+the store has had no timestamp for 2 s and lacks its neighbors. The first version of that rule missed stores without replicas, which have no neighbors, and lagged by 3.3 s.
+
+**Still open.** If a zone is cut only from the other stores, and still gets timestamps, each of its stores costs 1.1 s. A consumer that tries three in a row exceeds 3 s
+(`feed_tries_three_stores_cut_from_stores.py`). Refusing new calls there at once would also refuse replays that the store can serve alone.
 
 **Test.** `tests/processes/limits/python_feed_resumes_in_isolated_zone.py`.
-
-That test allows 6 s, for busy cores. So it shows the stall, and does not check the bound of 3 s.

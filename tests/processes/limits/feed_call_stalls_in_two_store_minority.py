@@ -20,4 +20,4 @@ with Cluster(options=["--stores", "6"]) as cluster:
     monitor = PythonLagMonitor(stores)
     with partition.cut_links():
         lag_s = monitor.measure_max_lag_s(target, 12)
-    finish(lag_s > 6, "a lag of at most 6 s", f"{lag_s} s in a partition of 12 s")
+    finish(lag_s > 3, "a lag of at most 3 s", f"{lag_s} s in a partition of 12 s")
