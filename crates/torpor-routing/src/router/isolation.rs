@@ -15,7 +15,6 @@ use torpor_proto::request::Request;
 use super::Router;
 use super::nodes::Distance;
 use crate::Network;
-use crate::network::run_until;
 
 /// How long a neighbor must stay silent after the failure detector has reported it. A store without
 /// neighbors has no such report, and uses this for every store.
@@ -33,16 +32,10 @@ impl<N: Network> Router<N> {
     /// A region has one replica in each zone. So otherwise this store reaches a replica of every working
     /// majority, and another store could do no better.
     pub async fn is_isolated(&self) -> bool {
-        let (topology, neighbors) =
-            (&self.get_topology(), self.get_network().list_silent_neighbors());
-        let (has_neighbors, neighbors) = (neighbors.is_some(), neighbors.unwrap_or_default());
+        let topology = &self.get_topology();
         let has_majority = self.query_members(topology, Request::Ping, MEMBER_MAJORITY).shared();
-        let probes = self.choose_probed_stores(topology, &neighbors).into_iter().map(|store| {
-            let duration = match neighbors.contains(&store.id) || !has_neighbors {
-                true => NEIGHBOR_SILENCE_DURATION,
-                false => SILENCE_DURATION,
-            };
-            let is_cut = self.is_cut_from(topology, store.id, duration, has_majority.clone());
+        let probes = self.choose_probed_stores(topology).into_iter().map(|store| {
+            let is_cut = self.is_cut_from(topology, store.id, has_majority.clone());
             async move { is_cut.await.then_some(&store.zone) }
         });
         let (mut probes, mut zones) = (FuturesUnordered::from_iter(probes), BTreeSet::new());
@@ -63,11 +56,8 @@ impl<N: Network> Router<N> {
     }
 
     /// Returns a few other stores of each zone, first those that are known not to answer.
-    fn choose_probed_stores<'a>(
-        &self,
-        topology: &'a Topology,
-        silent_neighbors: &[NodeId],
-    ) -> Vec<&'a NodeInfo> {
+    fn choose_probed_stores<'a>(&self, topology: &'a Topology) -> Vec<&'a NodeInfo> {
+        let silent_neighbors = self.get_network().list_silent_neighbors().unwrap_or_default();
         let mut stores = Vec::from_iter(topology.list_nodes(NodeRole::Store));
         stores.retain(|store| self.shared.nodes.get_distance(store.id) != Distance::SameProcess);
         stores.sort_by_cached_key(|store| {
@@ -83,32 +73,37 @@ impl<N: Network> Router<N> {
         stores
     }
 
-    /// Returns whether `store` stays silent for `duration` after it has answered a placement member.
+    /// Returns whether `store` stays silent after it has answered a placement member.
     /// One that has crashed answers no member, and one that has just returned answers this store too.
     /// Without a majority of the members, any silent store can be running on their side of a partition.
     async fn is_cut_from(
         &self,
         topology: &Topology,
         store: NodeId,
-        duration: Duration,
         has_majority: impl Future<Output = bool>,
     ) -> bool {
         let sleep = |duration| self.get_network().sleep_until(self.compute_deadline(duration));
+        let wait_for_timeout = async || {
+            sleep(NEIGHBOR_SILENCE_DURATION).await;
+            if self.get_network().list_silent_neighbors().is_some_and(|it| !it.contains(&store)) {
+                sleep(SILENCE_DURATION - NEIGHBOR_SILENCE_DURATION).await;
+            }
+        };
         let is_running = async {
             let request = Request::Forward { store, request: Request::Ping.into() };
             let has_answered = self.query_members(topology, request, 1).await;
             if has_answered {
-                sleep(duration).await;
+                wait_for_timeout().await;
             }
             has_answered
         };
         let is_unconfirmed = async {
-            let (network, deadline) = (self.get_network(), self.compute_deadline(duration));
-            let is_unconfirmed = run_until(network, deadline, has_majority).await != Some(true);
-            if is_unconfirmed {
-                network.sleep_until(deadline).await;
+            match select(pin!(has_majority), pin!(wait_for_timeout())).await {
+                Either::Left((true, _)) => return false,
+                Either::Left((false, timeout)) => timeout.await,
+                Either::Right(_) => {}
             }
-            is_unconfirmed
+            true
         };
         let may_be_running = async {
             sleep(PING_INTERVAL).await;
