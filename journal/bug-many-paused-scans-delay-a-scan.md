@@ -13,7 +13,6 @@ is cut there, and a poll asks for a smaller frame. The reads of calls that pause
 **Other options.** Ending paused calls sooner hits consumers that merely process a batch, and does nothing about slow ones.
 Dropping a paused call's events needs a resumable position inside a message.
 
-**Limit.** A read has at least 32 KiB and one row or transaction. So 60 paused calls on values of 1 MiB still fill that
-budget, and others then wait for their eviction (`paused_scans_of_large_rows_delay_a_scan.py`).
+That did not cover large values, or replays that began together. See [the later fix](bug-paused-replays-delay-a-scan.md).
 
 **Test.** `many_paused_scans_delay_a_scan.py` and `slow_consumers_delay_a_replay.py` in `tests/processes/limits`.

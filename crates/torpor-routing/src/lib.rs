@@ -15,6 +15,7 @@ mod verify;
 pub use feed::{
     Checkpoint, CheckpointTable, CreateFeedOptions, DeliveredSpan, Delivery, Feed, FeedEvent,
     FeedOptions, FeedStart, FeedStatus, NamedShard, RegionTable, is_placeholder,
+    matches_placeholder,
 };
 pub use gateway::{AsyncPermit, AsyncWindow, Gateway, GatewayNetwork, Host};
 pub use network::{CallError, Network, SLOW_TRANSFER_DURATION};

@@ -11,7 +11,7 @@ use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Key, Timestamp, Value};
 
 use super::FeedEvent;
-use super::old_values::replace_with_placeholder;
+use super::placeholders::replace_with_placeholder;
 
 const MAX_KEYS_PER_READ: usize = 128;
 /// Each region of a transaction sends up to 4 MiB of old values. A feed that divides transactions keeps

@@ -10,6 +10,7 @@ use torpor_proto::read::Row;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 
+use super::placeholders::count_placeholder_bytes;
 use super::{Checkpoint, is_placeholder};
 use crate::ranges::{find_overlapping, subtract_range};
 
@@ -39,15 +40,21 @@ pub enum FeedEvent {
 }
 
 impl FeedEvent {
+    pub(super) fn get_write_mut(&mut self) -> Option<&mut Arc<CommittedWrite>> {
+        let (Self::Txn(write) | Self::TxnPart(write)) = self else { return None };
+        Some(write)
+    }
+
     /// Returns the memory that the event holds.
     pub fn count_bytes(&self) -> usize {
         let content_bytes = match self {
             Self::Txn(write) | Self::TxnPart(write) => {
-                let placeholders = write.old_values.iter().filter(|(_, it)| is_placeholder(it));
-                write.count_bytes() - placeholders.map(|(_, value)| value.len()).sum::<usize>()
+                write.count_bytes() - count_placeholder_bytes(write)
             }
             Self::ScanPage { rows, .. } | Self::RescanPage(rows) => {
-                rows.iter().map(|row| size_of_val(row) + row.key.len() + row.value.len()).sum()
+                let values = rows.iter().map(|row| &row.value).filter(|it| !is_placeholder(it));
+                let keys = rows.iter().map(|row| &row.key);
+                size_of_val(&rows[..]) + keys.chain(values).map(|it| it.len()).sum::<usize>()
             }
             Self::Region { range, .. } => range.start.len() + range.end.len(),
             Self::Resolved(_) | Self::GroupResolved { .. } | Self::Gap { .. } => 0,

@@ -13,6 +13,7 @@ mod named;
 mod old_values;
 mod options;
 mod order;
+mod placeholders;
 mod polling;
 mod route_loads;
 mod status;
@@ -29,7 +30,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use torpor_proto::disaster::Gap;
-use torpor_proto::feed::{FeedBatch, FeedFilter, FeedFrame};
+use torpor_proto::feed::{FeedFilter, FeedFrame};
 use torpor_proto::named_feed::ConsumerId;
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::timeline::TimelineStatus;
@@ -45,10 +46,11 @@ use self::frontier::{Frontier, TICK_INTERVAL};
 use self::gap_filter::GapFilter;
 use self::initial_scan::{Page, PageRequest, ReadLimit};
 pub use self::named::CreateFeedOptions;
-pub use self::old_values::is_placeholder;
 use self::options::Subscription;
 pub use self::options::{Delivery, FeedOptions, FeedStart, NamedShard};
 use self::order::OrderBuffer;
+use self::placeholders::{count_placeholder_bytes, defer_large_writes, replace_with_placeholder};
+pub use self::placeholders::{is_placeholder, matches_placeholder};
 use self::route_loads::{LoadedRoutes, RouteLoads};
 pub use self::status::FeedStatus;
 use self::timeline::TimelineGuard;
@@ -223,7 +225,8 @@ impl<N: Network> Feed<N> {
         self.order_buffer.target_bytes = max_bytes.min(ORDER_BUFFER_BYTES);
     }
 
-    /// Makes the next pages, and the next frames of history, end once they have `max_bytes`.
+    /// Makes the next pages, and the next frames of history, end once they have `max_bytes`. A larger
+    /// transaction, or row of the initial scan, holds [placeholders](is_placeholder) for its values.
     pub fn limit_reads(&mut self, max_bytes: Option<usize>) {
         self.read_limit.set_max_bytes(max_bytes);
     }
@@ -243,8 +246,10 @@ impl<N: Network> Feed<N> {
             ) => &frame.batches[..],
             _ => &[],
         });
-        let frame_bytes: usize = batches.map(FeedBatch::count_bytes).sum();
-        frame_bytes + self.order_buffer.byte_count + self.assembler.count_held_bytes()
+        let writes = batches.flat_map(|batch| &batch.writes);
+        let frame_bytes: usize =
+            writes.map(|it| it.count_bytes() - count_placeholder_bytes(it)).sum();
+        frame_bytes + self.order_buffer.count_held_bytes() + self.assembler.count_held_bytes()
     }
 
     pub fn is_scanning(&self) -> bool {
@@ -294,6 +299,13 @@ impl<N: Network> Feed<N> {
             }
         }
         if !self.events.is_empty() {
+            // Some can have arrived before the limit was set.
+            if let max_bytes @ ..usize::MAX = self.read_limit.get_max_bytes() {
+                defer_large_writes(
+                    self.events.iter_mut().filter_map(FeedEvent::get_write_mut),
+                    max_bytes,
+                );
+            }
             return Poll::Ready(Ok(std::mem::take(&mut self.events)));
         }
         if let Some(error) = &self.error {
@@ -334,7 +346,11 @@ impl<N: Network> Feed<N> {
             Completion::IdleHistoryCheck(Err(error)) if !error.is_retryable() => return Err(error),
             Completion::IdleHistoryCheck(_) => self.has_idle_history_check = false,
             Completion::ScanPage(page) => {
-                let Page { rows, next_key } = page?;
+                let Page { mut rows, next_key } = page?;
+                let max_bytes = self.read_limit.get_max_bytes();
+                if let Some(row) = rows.last_mut().filter(|row| row.value.len() > max_bytes) {
+                    replace_with_placeholder(&mut row.value);
+                }
                 self.continue_scan(next_key.as_ref());
                 let checkpoint = Box::new(Checkpoint {
                     scan_key: next_key,

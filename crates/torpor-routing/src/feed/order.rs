@@ -7,6 +7,7 @@ use std::time::Duration;
 use torpor_proto::Timestamp;
 use torpor_proto::txn::CommittedWrite;
 
+use super::placeholders::count_placeholder_bytes;
 use super::{Delivery, FeedEvent};
 
 const INITIAL_WINDOW_MS: u64 = 1000;
@@ -21,7 +22,9 @@ pub(super) struct OrderBuffer {
     delivery: Delivery,
     /// By the physical millisecond of their commit timestamps.
     buckets: BTreeMap<u64, Bucket>,
-    pub byte_count: usize,
+    byte_count: usize,
+    /// Placeholders count at their length, which bounds how much is read ahead.
+    placeholder_bytes: usize,
     pub target_bytes: usize,
     minimum: Timestamp,
     window_ms: u64,
@@ -45,6 +48,7 @@ impl OrderBuffer {
             delivery,
             buckets: BTreeMap::new(),
             byte_count: 0,
+            placeholder_bytes: 0,
             target_bytes,
             minimum: start_ts,
             window_ms: INITIAL_WINDOW_MS,
@@ -52,6 +56,10 @@ impl OrderBuffer {
             peak_byte_count: 0,
             tick_count: 0,
         }
+    }
+
+    pub fn count_held_bytes(&self) -> usize {
+        self.byte_count - self.placeholder_bytes
     }
 
     pub fn handle_tick(&mut self) {
@@ -70,6 +78,7 @@ impl OrderBuffer {
         let bucket = self.buckets.entry(commit_ts.physical_ms()).or_default();
         let write_bytes = write.count_bytes();
         bucket.byte_count += write_bytes;
+        self.placeholder_bytes += count_placeholder_bytes(&write);
         bucket.writes.push(write);
         self.byte_count += write_bytes;
     }
@@ -100,7 +109,10 @@ impl OrderBuffer {
             let kept_bytes = bucket.writes[count..].iter().map(|write| write.count_bytes()).sum();
             self.byte_count -= bucket.byte_count - kept_bytes;
             bucket.byte_count = kept_bytes;
-            let writes = bucket.writes.drain(..count);
+            let writes = bucket
+                .writes
+                .drain(..count)
+                .inspect(|write| self.placeholder_bytes -= count_placeholder_bytes(write));
             match self.delivery {
                 Delivery::Ordered => merge_parts(writes, events),
                 Delivery::PerRegion => events.extend(writes.map(FeedEvent::Txn)),

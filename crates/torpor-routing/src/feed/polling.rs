@@ -8,6 +8,7 @@ use torpor_proto::feed::FeedFrame;
 use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
+use super::placeholders::defer_large_writes;
 use super::{Completion, Connection, Feed, ROUTE_LOAD_TIMEOUT};
 use crate::network::run_until;
 use crate::router::{MAX_TRANSFER_DURATION, Path};
@@ -79,8 +80,15 @@ impl<N: Network> Feed<N> {
             poll.max_frame_bytes = self.read_limit.get_max_bytes().try_into().ok();
             let is_live = connection.is_established() && connection.is_direct();
             self.calls.push(Box::pin(async move {
-                let request = Request::PollFeed(Box::new(poll));
-                Completion::Poll(store, poll_store(&router, path, request, deadline, is_live).await)
+                let (max_bytes, request) = (poll.max_frame_bytes, Request::PollFeed(poll.into()));
+                let mut result = poll_store(&router, path, request, deadline, is_live).await;
+                if let Some(max_bytes) = max_bytes
+                    && let Ok(Ok(Response::Feed(frame) | Response::FeedAfterRecovery { frame, .. })) = &mut result
+                {
+                    let writes = frame.batches.iter_mut().flat_map(|batch| &mut batch.writes);
+defer_large_writes(writes, max_bytes as usize);
+                }
+                Completion::Poll(store, result)
             }));
             if connection.is_probe_due() {
                 let router = self.router.clone();

@@ -9,11 +9,11 @@ use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint};
 use torpor_api::v1::{self, feed_event::Event};
 use torpor_proto::{Error, Timestamp};
-use torpor_routing::{Network, Router, is_placeholder};
+use torpor_routing::{Network, Router};
 
-use super::isolation::run_unless_isolated;
+use super::feed_chunk::Chunk;
 use super::streams::split_by_size;
-use crate::grpc::encode_prefix;
+use crate::grpc::{SharedLimits, encode_prefix};
 
 /// The field numbers of `FeedResponse.events` and `FeedEvent.txn`.
 const EVENTS_TAG: u32 = 1;
@@ -21,7 +21,10 @@ const TXN_TAG: u32 = 1;
 
 pub struct FeedEncoder<N> {
     pub router: Router<N>,
+    pub limits: Arc<SharedLimits>,
     pub session: u64,
+    /// The snapshot of the initial scan.
+    pub scan_ts: Timestamp,
 }
 
 impl<N: Network> FeedEncoder<N> {
@@ -34,25 +37,10 @@ impl<N: Network> FeedEncoder<N> {
             [v1::FeedEvent { event: Some(Event::Txn(txn)) }] if txn.changes.len() > 1 => {
                 self.clone().encode_txn_response(std::mem::take(txn))
             }
-            _ => stream::once(self.clone().encode_response(events)).boxed(),
+            _ => self
+                .clone()
+                .encode_chunk(Chunk::Response(v1::FeedResponse { events, session: self.session })),
         })
-    }
-
-    pub async fn encode_response(
-        self: Arc<Self>,
-        mut events: Vec<v1::FeedEvent>,
-    ) -> Result<Bytes, Error> {
-        for event in &mut events {
-            if let Some(Event::Txn(txn)) = &mut event.event {
-                self.replace_placeholders(&mut txn.changes, Timestamp(txn.commit_ts)).await?;
-            }
-        }
-        let response = v1::FeedResponse { events, session: self.session };
-        let length = response.encoded_len();
-        let mut output = encode_prefix(length).to_vec();
-        output.reserve_exact(length);
-        response.encode(&mut output).expect("a vector grows");
-        Ok(output.into())
     }
 
     /// Fields can come in any order, so the changes come last, and each chunk appends some.
@@ -69,39 +57,9 @@ impl<N: Network> FeedEncoder<N> {
         let headers = [session, event_header, txn_header].concat();
         let start = [&encode_prefix(headers.len() + txn_bytes)[..], &headers, &txn.encode_to_vec()]
             .concat();
-        let chunks = stream::iter(split_by_size(changes)).then(move |mut changes| {
-            let encoder = self.clone();
-            async move {
-                encoder.replace_placeholders(&mut changes, commit_ts).await?;
-                Ok(v1::FeedTxn { changes, ..Default::default() }.encode_to_vec().into())
-            }
-        });
+        let chunks = stream::iter(split_by_size(changes))
+            .flat_map(move |changes| self.clone().encode_chunk(Chunk::Changes(commit_ts, changes)));
         stream::iter([Ok(start.into())]).chain(chunks).boxed()
-    }
-
-    async fn replace_placeholders(
-        &self,
-        changes: &mut [v1::Change],
-        commit_ts: Timestamp,
-    ) -> Result<(), Error> {
-        let has_placeholder =
-            |change: &v1::Change| change.old_value.as_ref().is_some_and(is_placeholder);
-        while changes.iter().any(has_placeholder) {
-            let incomplete = Vec::from_iter(changes.iter_mut().filter(|it| has_placeholder(it)));
-            let keys = Vec::from_iter(incomplete.iter().map(|change| change.key.clone()));
-            let read = self.router.read_old_values(&keys, commit_ts);
-            let values = run_unless_isolated(&self.router, read).await?;
-            for (change, value) in incomplete.into_iter().zip(values) {
-                // Only a disaster recovery changes a snapshot. The resumed feed reports its gap.
-                if value.as_ref().map(Bytes::len) != change.old_value.as_ref().map(Bytes::len) {
-                    return Err(Error::Unavailable(format!(
-                        "an old value of the commit at {commit_ts} has changed; resume the feed"
-                    )));
-                }
-                change.old_value = value;
-            }
-        }
-        Ok(())
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, stream};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use torpor_flow::{MemoryAccount, MemoryCharge};
@@ -22,10 +22,24 @@ const MAX_LIVE_LAG_MS: u64 = 1000;
 /// Reserved for the next page or frame of a feed that reads history.
 const READ_BYTES: usize = MAX_READ_BYTES + MAX_VALUE_BYTES;
 const MIN_READ_BYTES: usize = 32 << 10;
+/// After a minimal read, only the keys and the small values of a large transaction exceed this.
+const MAX_MINIMAL_EVENT_BYTES: usize = 256 << 10;
 /// A read that takes longer has stalled, and a client that takes longer has paused.
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
 
 type EventResult = Result<Vec<FeedEvent>, Error>;
+
+/// What lets a feed that is behind read more.
+enum Admission {
+    Reservation {
+        _charge: MemoryCharge,
+    },
+    /// The budget is used up, perhaps by calls that have paused. The read leaves so little in memory that
+    /// it need not wait for them.
+    MinimalRead {
+        _permit: OwnedSemaphorePermit,
+    },
+}
 
 pub struct FeedSource<N> {
     pub feed: Feed<N>,
@@ -51,7 +65,7 @@ impl<N: Network> FeedSource<N> {
         mut self,
         mut requests: mpsc::UnboundedReceiver<oneshot::Sender<EventResult>>,
     ) {
-        let (mut unsent_bytes, mut lag_marker) = (0, None);
+        let (mut unsent_bytes, mut lag_marker, mut admission) = (0, None, None);
         loop {
             // The frames that arrive during a pause are counted in the next iteration.
             let charge = self.memory.create_charge(unsent_bytes + self.feed.count_buffered_bytes());
@@ -59,29 +73,32 @@ impl<N: Network> FeedSource<N> {
             let Ok(request) = self.feed.finish_calls_during(request).await else { continue };
             let Some(result_sender) = request else { return };
             // A call that waits for memory holds none, so such calls cannot block each other.
-            drop(charge);
-            let reservation = self.wait_for_capacity(&mut lag_marker).await;
-            let result = self.read_events(reservation).await;
+            drop((charge, admission));
+            admission = self.wait_for_capacity(&mut lag_marker).await;
+            let read = run_unless_isolated(&self.router, self.feed.read_events());
+            let result = hold_until_stall(&mut admission, read).await;
+            // The permits bound the number of large events above the budget.
+            let is_large = |event: &FeedEvent| event.count_bytes() > MAX_MINIMAL_EVENT_BYTES;
+            admission = admission.filter(|it| {
+                matches!(it, Admission::MinimalRead { .. }) && result.iter().flatten().any(is_large)
+            });
             unsent_bytes = result.iter().flatten().map(FeedEvent::count_bytes).sum();
             _ = result_sender.send(result);
         }
     }
 
     /// Feeds that are behind share one memory budget, and take turns so that they delay no live one.
-    async fn wait_for_capacity(
-        &mut self,
-        lag_marker: &mut Option<Arc<()>>,
-    ) -> Option<MemoryCharge> {
+    async fn wait_for_capacity(&mut self, lag_marker: &mut Option<Arc<()>>) -> Option<Admission> {
         let Self { feed, limits, memory, .. } = self;
         let lag_ms = clock::get_cluster_ms().saturating_sub(feed.get_resolved_ts().physical_ms());
-        let (mut buffer_bytes, mut reservation) = (limits.memory.get_limit_bytes(), None);
+        let (mut buffer_bytes, mut admission) = (limits.memory.get_limit_bytes(), None);
         let mut read_bytes = None;
         if lag_ms > MAX_RESOLVED_LAG_MS || feed.is_scanning() {
             lag_marker.get_or_insert_with(|| limits.lagging_feeds.clone());
-            reservation = Some(feed.finish_calls_during(reserve_memory(limits, memory)).await);
+            let wait = admit_read(limits, memory, feed.is_scanning());
+            admission = Some(feed.finish_calls_during(wait).await);
             read_bytes = choose_read_bytes(limits, memory);
         }
-        feed.limit_reads(read_bytes);
         if lag_ms > MAX_LIVE_LAG_MS || feed.is_scanning() {
             lag_marker.get_or_insert_with(|| limits.lagging_feeds.clone());
             feed.finish_calls_during(limits.catch_up_turns.wait_for_turn()).await;
@@ -90,18 +107,23 @@ impl<N: Network> FeedSource<N> {
         } else {
             *lag_marker = None;
         }
-        feed.limit_order_buffer(buffer_bytes);
-        reservation
-    }
-
-    async fn read_events(&mut self, reservation: Option<MemoryCharge>) -> EventResult {
-        let mut read = pin!(run_unless_isolated(&self.router, self.feed.read_events()));
-        if let Ok(result) = timeout(STEP_TIMEOUT, &mut read).await {
-            return result;
+        if let Some(Admission::MinimalRead { .. }) = admission {
+            (read_bytes, buffer_bytes) = (Some(MIN_READ_BYTES), 2 * MIN_READ_BYTES);
         }
-        drop(reservation);
-        read.await
+        feed.limit_reads(read_bytes);
+        feed.limit_order_buffer(buffer_bytes);
+        admission
     }
+}
+
+/// Drops `resource` if `read` stalls, so that an unavailable region delays no call of other keys.
+pub async fn hold_until_stall<T, F: Future>(resource: &mut Option<T>, read: F) -> F::Output {
+    let mut read = pin!(read);
+    if let Ok(output) = timeout(STEP_TIMEOUT, &mut read).await {
+        return output;
+    }
+    *resource = None;
+    read.await
 }
 
 /// A call holds a read until its client has taken it. So once a third of the budget is in use, the reads
@@ -112,10 +134,26 @@ fn choose_read_bytes(limits: &SharedLimits, memory: &MemoryAccount) -> Option<us
     (memory.count_free_bytes() < limit_bytes / 3 * 2).then_some(share_bytes.max(MIN_READ_BYTES))
 }
 
-async fn reserve_memory(limits: &SharedLimits, memory: &Arc<MemoryAccount>) -> MemoryCharge {
-    let _first_in_queue = limits.feed_memory_queue.lock().await;
-    while memory.check_capacity(READ_BYTES).is_err() {
-        tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
+async fn admit_read(
+    limits: &SharedLimits,
+    memory: &Arc<MemoryAccount>,
+    is_scan: bool,
+) -> Admission {
+    let has_capacity = || memory.check_capacity(READ_BYTES).is_ok();
+    let reserve_memory = || Admission::Reservation { _charge: memory.create_charge(READ_BYTES) };
+    let reservation = async {
+        let _first_in_queue = limits.feed_memory_queue.lock().await;
+        while !has_capacity() {
+            tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
+        }
+        reserve_memory()
+    };
+    let permits = if is_scan { &limits.minimal_scan_reads } else { &limits.minimal_replay_reads };
+    tokio::select! {
+        biased;
+        admission = reservation => admission,
+        Ok(_permit) = permits.clone().acquire_owned() => {
+            if has_capacity() { reserve_memory() } else { Admission::MinimalRead { _permit } }
+        }
     }
-    memory.create_charge(READ_BYTES)
 }

@@ -2,6 +2,7 @@
 
 mod admin;
 mod batch;
+mod feed_chunk;
 mod feed_encoding;
 mod feed_source;
 mod isolation;

@@ -22,7 +22,7 @@ use super::feed_source::FeedSource;
 use super::isolation::call_placement_unless_isolated;
 use super::operations::Operations;
 use crate::access::Role;
-use crate::grpc::{EncodedMessages, ResponseAccount};
+use crate::grpc::{EncodedMessages, ResponseAccount, encode_message};
 
 /// Well below the 4 MiB that gRPC clients accept by default. A stream that is not read holds a few.
 const TARGET_MESSAGE_BYTES: usize = 256 << 10;
@@ -56,9 +56,14 @@ pub async fn serve_feed<N: Network>(
     let checkpoints = feed.get_checkpoint_table();
     let start = feed.get_checkpoint(feed.get_start_ts());
     let session = start.consumer.map_or(0, |consumer| consumer.session.0);
-    let encoder = Arc::new(FeedEncoder { router: router.clone(), session });
+    let encoder = Arc::new(FeedEncoder {
+        router: router.clone(),
+        limits: client.limits.clone(),
+        session,
+        scan_ts: start.timestamp,
+    });
     // A consumer needs its session even if the call fails before the first checkpoint.
-    let empty_response = encoder.clone().encode_response(Vec::new()).await;
+    let empty_response = Ok(encode_message(&v1::FeedResponse { events: Vec::new(), session }));
     let first_chunks = stream::iter(start.consumer.map(|_| empty_response));
     let (limits, memory) = (client.limits.clone(), client.limits.feed_event_memory.open_account());
     let source = FeedSource { feed, router, limits, memory: memory.clone() }.spawn_reader();

@@ -22,6 +22,8 @@ const BULK_WRITE_BYTES_PER_THREAD: usize = 12 << 20;
 const MAX_BULK_WRITE_BYTES: usize = 48 << 20;
 /// Such a call can hold about 8 MiB outside the budget, so together they take up to half of `--memory`.
 const BUDGET_BYTES_PER_OLD_VALUE_FEED: usize = 2 << 20;
+const BUDGET_BYTES_PER_CHUNK_LEASE: usize = 5 << 20;
+const MAX_MINIMAL_READS: usize = 4;
 
 pub struct SharedLimits {
     pub memory: Arc<MemoryBudget>,
@@ -32,6 +34,11 @@ pub struct SharedLimits {
     pub feed_request_memory: Arc<MemoryBudget>,
     /// Orders the `Feed` calls that wait for `feed_event_memory`.
     pub feed_memory_queue: Mutex<()>,
+    /// Each permit allows one minimal read while `feed_event_memory` is used up.
+    pub minimal_scan_reads: Arc<Semaphore>,
+    pub minimal_replay_reads: Arc<Semaphore>,
+    /// Each permit keeps up to 2 MiB of values in memory, for which a `Feed` call has placeholders.
+    pub feed_chunk_leases: Arc<Semaphore>,
     window_memory: Arc<MemoryBudget>,
     pub call_turns: TurnQueue,
     pub catch_up_turns: TurnQueue,
@@ -74,6 +81,9 @@ impl SharedLimits {
             feed_event_memory: MemoryBudget::new(memory_bytes.max(options.memory_bytes / 4)),
             feed_request_memory: MemoryBudget::new(memory_bytes),
             feed_memory_queue: Mutex::default(),
+            minimal_scan_reads: Semaphore::new(MAX_MINIMAL_READS).into(),
+            minimal_replay_reads: Semaphore::new(MAX_MINIMAL_READS).into(),
+            feed_chunk_leases: Semaphore::new(memory_bytes / BUDGET_BYTES_PER_CHUNK_LEASE).into(),
             window_memory: MemoryBudget::new(memory_bytes / 2),
             call_turns: TurnQueue::new(thread_count),
             catch_up_turns: TurnQueue::new(thread_count),

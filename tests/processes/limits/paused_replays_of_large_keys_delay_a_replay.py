@@ -1,0 +1,19 @@
+"""A replay finishes promptly, although each of many paused ones holds a transaction with 4 MB of keys."""
+
+import time
+
+from support import Cluster, build_put, finish, pb
+
+with Cluster() as cluster:
+    stub = cluster.create_stub()
+    puts = [build_put((b"%d" % index).ljust(4000), b"") for index in range(1000)]
+    commit_ts = stub.Commit(pb.CommitRequest(mutations=puts), timeout=30).commit_ts
+    request = pb.FeedRequest(from_ts=commit_ts - 1, until_ts=commit_ts)
+    time.sleep(3.5)
+    paused_stub = cluster.create_stub(options=[("grpc.http2.bdp_probe", 0)])
+    paused_calls = [paused_stub.Feed(request) for _ in range(50)]
+    time.sleep(2)
+    start_time = time.time()
+    list(stub.Feed(request, timeout=60))
+    delay_s = time.time() - start_time
+    finish(delay_s > 3, "the replay within 3 s", f"{delay_s:.1f} s")
