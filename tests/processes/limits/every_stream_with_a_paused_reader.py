@@ -30,8 +30,9 @@ PAUSE_S = 13
 FIXED_WINDOW = [("grpc.http2.bdp_probe", 0)]
 OLD_VALUES = {b"old/%02d" % index: os.urandom(MIB if index % 10 else 300) for index in range(80)}
 ROW_KEYS = [b"row/%04d" % index for index in range(1000)]
-# A store can shorten the pages of ROW_KEYS until all paused scans fit, but not those of these rows.
 LARGE_ROW_KEYS = list(OLD_VALUES)[1:4]
+# A paused call can drop large values, but must keep the keys of this transaction.
+LARGE_KEYS = [(b"long/%04d" % index).ljust(4000) for index in range(1000)]
 GET_COUNT = 1200
 
 
@@ -48,7 +49,8 @@ def load_data(stub):
             stub, [build_put(key, bytes(10_000)) for key in ROW_KEYS[start : start + 100]]
         )
     commit_mutations(stub, [build_put(b"temporary/%04d" % index, b"v") for index in range(3000)])
-    commit_ts = commit_mutations(stub, [build_delete(key) for key in OLD_VALUES])
+    puts = [build_put(key, b"") for key in LARGE_KEYS]
+    commit_ts = commit_mutations(stub, puts + [build_delete(key) for key in OLD_VALUES])
     request = pb.CreateFeedRequest(
         name="audit", prefixes=[b"row/"], initial_scan=True, request_ts=commit_ts
     )
@@ -66,6 +68,10 @@ def check_rows(call):
 
 def check_large_rows(call):
     assert [it.row.key for it in list_events(call) if it.HasField("row")] == LARGE_ROW_KEYS
+
+
+def check_large_keys(call):
+    assert [it.key for event in list_events(call) for it in event.txn.changes] == LARGE_KEYS
 
 
 def check_old_values(call):
@@ -162,18 +168,23 @@ def get_outcome(function, *arguments):
 
 def pause_above_the_budget(cluster, other, commit_ts):
     stubs = [cluster.create_stub(options=FIXED_WINDOW) for _ in range(3)]
-    scans = [open_scan(stub, commit_ts, LARGE_ROW_KEYS) for stub in stubs for _ in range(40)]
-    batches = [open_batch(stub) for stub in stubs for _ in range(12)]
+    large_keys = pb.FeedRequest(prefixes=[b"long/"], from_ts=commit_ts - 1, until_ts=commit_ts)
+    feeds = [(open_scan(stub, commit_ts, LARGE_ROW_KEYS), check_large_rows) for stub in stubs * 40]
+    feeds += [
+        (stub.Feed(large_keys, timeout=4 * TIMEOUT_S), check_large_keys) for stub in stubs * 15
+    ]
+    batches = [(open_batch(stub), check_results) for stub in stubs for _ in range(12)]
     time.sleep(3)
     check_rows(open_scan(other, commit_ts))
+    check_large_keys(other.Feed(large_keys, timeout=TIMEOUT_S))
     request = pb.MultiGetRequest(keys=ROW_KEYS * 3)
     assert wait_until(lambda: get_outcome(other.MultiGet, request) == "ok", TIMEOUT_S), (
         "a read of 30 MB is refused"
     )
-    with ThreadPoolExecutor(len(scans) + len(batches)) as pool:
+    with ThreadPoolExecutor(len(feeds) + len(batches)) as pool:
         groups = [
-            [pool.submit(get_outcome, check, call) for call in calls]
-            for check, calls in ((check_large_rows, scans), (check_results, batches))
+            [pool.submit(get_outcome, check, call) for call, check in calls]
+            for calls in (feeds, batches)
         ]
         return [{result.result() for result in group} - {"ok"} for group in groups]
 
