@@ -30,6 +30,7 @@ impl Scheduler {
         step: &RecoveryStep,
         context: &Context,
     ) -> Result<Step, Error> {
+        let lost = &add_stores_in_removal(lost, context)[..];
         lost.iter().try_for_each(|store| check_down(*store, context))?;
         let present_stores = Vec::from_iter(
             (context.directory.list_stores())
@@ -189,6 +190,27 @@ impl Scheduler {
 
 fn make_progress(remaining_count: u64) -> Step {
     make_response(OperatorResponse::Progress(Progress { remaining_count, ..Progress::default() }))
+}
+
+/// Adds each store whose removal has begun, which is down, and which shares a region with one of `named`.
+/// Such a store may restart, so unlike a removed one it must be checked and fenced like those.
+fn add_stores_in_removal(named: &[NodeId], context: &Context) -> Vec<NodeId> {
+    let table = &context.directory.regions;
+    let shares_region = |store: &NodeId| {
+        let is_shared = |stores: &[NodeId]| {
+            stores.contains(store) && stores.iter().any(|it| named.contains(it))
+        };
+        table.totals.count_regions(|copyset| is_shared(copyset)) > 0
+            || table.list_moving_regions().any(|region| {
+                is_shared(&Vec::from_iter(region.into_descriptor().list_peers().map(|it| it.store)))
+            })
+    };
+    let stores = context.directory.list_stores().filter(|it| it.state == StoreState::Removing);
+    let added = stores
+        .map(|store| store.info.id)
+        .filter(|store| !named.contains(store) && !context.liveness.is_up(*store))
+        .filter(shares_region);
+    named.iter().copied().chain(added).collect()
 }
 
 fn check_down(store: NodeId, context: &Context) -> Result<(), Error> {

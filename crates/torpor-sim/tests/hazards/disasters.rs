@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use torpor_proto::inspection::Inspection;
 use torpor_proto::message::NodeMessage;
-use torpor_proto::operator::NodeState;
+use torpor_proto::operator::{NodeState, OperatorRequest};
 use torpor_proto::region::{RegionAction, RegionDescriptor};
 use torpor_proto::request::{Request, Response};
 use torpor_proto::{Key, NodeId, RegionId, Timestamp};
@@ -546,5 +546,20 @@ fn regions_are_recovered_although_the_placement_leader_is_cut_from_the_survivor(
     assert_eq!(recover_regions(script, &stores[1..]).0.len(), 2);
     assert_eq!(script.get_placement_leader(), Some(member));
     script.repair(cut);
+    assert_keys_are_served(script);
+}
+
+#[test]
+fn store_that_is_down_and_still_being_removed_counts_as_lost() {
+    let script = &mut create_script();
+    let [_, removed, lost] = script.get_replica_stores(REGION).to_vec().try_into().unwrap();
+    script.cut_power(removed);
+    script.advance(2 * MAX_LAG);
+    let hold = script.hold_all_messages(torpor_sim::filters::SNAPSHOT_OFFERS);
+    let error = script.operate(OperatorRequest::Remove(removed)).unwrap_err().to_string();
+    assert!(error.contains("the removal has begun"), "{error}");
+    script.cut_power(lost);
+    script.repair(hold);
+    assert_eq!(recover_regions(script, &[lost]).0.len(), 2);
     assert_keys_are_served(script);
 }
