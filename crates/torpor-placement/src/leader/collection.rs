@@ -38,7 +38,7 @@ struct InheritedPoint {
     age: Duration,
 }
 
-/// Ignores each step for one retention period, after which everything before it is old enough.
+/// Ignores each step for at least one retention period, after which everything before it is old enough.
 #[derive(Default)]
 struct StepFilter {
     /// The previous timestamp, and when it was observed.
@@ -54,6 +54,7 @@ impl StepFilter {
         &mut self,
         (last_issued, now): (Timestamp, MonotonicTime),
         retention: Duration,
+        ignored_duration: Duration,
         inherited_ts: Option<Timestamp>,
     ) -> Timestamp {
         let (previous_ts, previous_time) = *self.previous.get_or_insert((
@@ -68,7 +69,7 @@ impl StepFilter {
         if last_issued != previous_ts {
             self.previous = Some((last_issued, now));
         }
-        self.steps.retain(|(_, time)| now - *time < retention);
+        self.steps.retain(|(_, time)| now - *time < ignored_duration);
         let oldest_step = self.steps.first();
         oldest_step
             .map_or(last_issued, |(ts, time)| last_issued.min(ts.saturating_add(now - *time)))
@@ -110,8 +111,11 @@ impl CollectionClock {
     ) -> CollectionPoint {
         let (settings, current) = (&state.directory.settings, (last_issued, reading.monotonic));
         let [history_ts, retry_ts] = self.extrapolate_inherited_point(state, reading.monotonic);
-        let history_ts = self.history.remove_steps(current, settings.history_retention, history_ts);
-        let retry_ts = self.retry_records.remove_steps(current, settings.retry_window, retry_ts);
+        let (retention, window) = (settings.history_retention, settings.retry_window);
+        let history_ts = self.history.remove_steps(current, retention, retention, history_ts);
+        // Once this point has followed a wrong step, it refuses every write that a correct clock has dated.
+        let retry_ts =
+            self.retry_records.remove_steps(current, window, window.max(retention), retry_ts);
         let retry_ts = Timestamp::from_physical_ms(reading.median_ms)
             .clamp(retry_ts.saturating_sub(MAX_RETRY_EXTENSION), retry_ts);
         CollectionPoint {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use torpor_placement::{MEMBER_IDS, Tuning};
 use torpor_proto::named_feed::{FeedDefinition, FeedRequest, FeedResponse, FeedUpdate};
+use torpor_proto::operator::{OperatorRequest, Setting};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 
 use crate::mock_stores::MockCluster;
@@ -56,4 +57,39 @@ fn shard_fails_at_once_after_an_outage_that_only_a_follower_has_run_through() {
     [first, second].into_iter().for_each(|member| mock.cluster.restart_member(member));
     assert!(has_shard_failed(&mut mock));
     assert_ne!(mock.cluster.get_roles()[0], survivor);
+}
+
+/// Asserts that a `first_try_ms` from a correct clock is accepted after a corrected step of 2 hours.
+fn assert_corrected_step_refuses_no_write(step_duration_s: u64) {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    let changes = vec![
+        Setting::RetryWindow(Duration::from_secs(5)),
+        Setting::HistoryRetention(Duration::from_secs(30)),
+    ];
+    mock.send_operator_request(OperatorRequest::UpdateSettings(changes)).unwrap();
+    // The timestamps follow the step after 120 s.
+    for (offset_ms, duration_s) in [(0, 5), (7_200_000, 120 + step_duration_s), (0, 60)] {
+        MEMBER_IDS.into_iter().for_each(|id| mock.cluster.get_node(id).clock_offset_ms = offset_ms);
+        for _ in 0..duration_s {
+            get_timestamp(&mut mock.cluster, MEMBER_IDS[0]);
+            mock.run_for_seconds(1);
+        }
+    }
+    let now_ms = mock.cluster.get_true_unix_ms();
+    assert!(get_timestamp(&mut mock.cluster, MEMBER_IDS[0]).physical_ms() > now_ms + 7_000_000);
+    let point_ms = mock.get_store(4).collection_point.first_try_ms;
+    assert!(point_ms < now_ms, "the retry point is {} ms ahead of the clocks", point_ms - now_ms);
+    assert!(point_ms > now_ms - 15_000, "retry records are no longer collected");
+}
+
+#[test]
+fn step_that_outlasts_the_retry_window_refuses_no_write_after_its_correction() {
+    assert_corrected_step_refuses_no_write(20);
+}
+
+/// Such a step looks like the correction of clocks that were behind.
+#[test]
+#[should_panic(expected = "ahead of the clocks")]
+fn step_that_outlasts_the_history_retention_refuses_no_write_after_its_correction() {
+    assert_corrected_step_refuses_no_write(40);
 }
