@@ -140,7 +140,7 @@ fn leader_change_after_the_retry_window_still_ignores_a_step_for_history() {
         cluster.run_for_ms(100);
     }
     let point = cluster.get_node(MEMBER_IDS[0]).member.as_ref().unwrap().get_collection_point();
-    assert!(point.first_try_ms > written_ts.physical_ms() + HOUR_MS as u64);
+    assert!(point.first_try_ms.abs_diff(cluster.get_true_unix_ms() - 600_000) < 20_000);
     assert!(point.history_ts < written_ts);
 }
 
