@@ -160,9 +160,9 @@ class Cluster:
         subprocess.run(["cp", "-a", f"{original}/.", path], check=True)
         self.control_node("start", node["name"]).check_returncode()
 
-    def fill_disks(self):
-        """Takes the last byte of each small disk, as another program would."""
-        for path in self.mounts:
+    def fill_disks(self, mounts=None):
+        """Takes the last byte of `mounts`, or of each small disk, as another program would."""
+        for path in self.mounts if mounts is None else mounts:
             with contextlib.suppress(OSError), open(path / "filler", "ab", buffering=0) as file:
                 while True:
                     file.write(bytes(MIB))
