@@ -2,9 +2,8 @@
 
 **Found by** a model's independent test of the runbook, as a lead, and reproduced on processes with 16 regions.
 
-| The disk was filled by | Replicas after adding a store | Writable regions | After `node drain` |
-| --- | --- | --- | --- |
-| Another program | 8 and 8 | 8, for the 60 s observed | 16 |
+Another program had filled the disk. The new store took 8 replicas, and the other 8 regions refused writes for the 60 s observed. After
+`node drain`, all 16 took writes.
 
 **Cause.** Balancing evens out replica counts and bytes, and knows no capacities. The runbook named only the new store.
 
