@@ -3,7 +3,9 @@
 use torpor_placement::MEMBER_IDS;
 use torpor_proto::disaster::{Gap, GapSpan, RecoveryStep};
 use torpor_proto::operator::OperatorRequest;
-use torpor_proto::placement::{BatchId, FromPlacement, PlacementRequest, ToPlacement};
+use torpor_proto::placement::{
+    BatchId, FromPlacement, PlacementRequest, PlacementResponse, ToPlacement,
+};
 use torpor_proto::{Error, KeyRange, NodeId, Timestamp, codec};
 
 use crate::balancing::start_loaded_cluster;
@@ -75,4 +77,29 @@ fn isolated_member_refuses_only_the_reads_that_must_be_current() {
     ] {
         assert_eq!(mock.cluster.send_request(member, request).is_ok(), is_answered);
     }
+}
+
+/// The leader drops the reports that such a follower forwards.
+#[test]
+fn store_that_reaches_only_a_delayed_follower_is_neither_up_nor_lost() {
+    let mut mock = start_loaded_cluster(2, 30);
+    let [leader, member, _] = mock.cluster.get_roles();
+    mock.cluster.send_delays.insert(member, std::time::Duration::from_secs(1));
+    mock.get_store(ORIGIN.0).is_down = true;
+    for _ in 0..20 {
+        mock.cluster.send_store_message(ORIGIN, member, ToPlacement::Report(Default::default()));
+        mock.run_for_seconds(1);
+    }
+    let Ok(PlacementResponse::Status(status)) =
+        mock.cluster.send_request(leader, PlacementRequest::GetStatus)
+    else {
+        panic!("expected a status")
+    };
+    assert!(status.nodes.iter().any(|node| node.info.id == ORIGIN && !node.is_up));
+    let request = OperatorRequest::Recover {
+        lost: vec![ORIGIN],
+        step: RecoveryStep::ListRegions(Default::default()),
+    };
+    let result = mock.cluster.send_request(leader, PlacementRequest::Operate(request));
+    assert!(matches!(result, Err(Error::InvalidArgument(_))), "{result:?}");
 }
