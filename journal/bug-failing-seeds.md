@@ -37,6 +37,10 @@ For the two oldest causes, the script was written from their recorded descriptio
 | 3303472, 3402684 | [A member misses a replacement](bug-member-misses-replacement.md) | | |
 | 2002665, 3004034, 4003604 | [An idle store's disk](bug-idle-store-hung-disk.md) | | |
 | 4006649 | [A stall of the service](bug-service-stall-deposes-leaders.md) | | |
+| 4005451 | [Stores miss a new member](bug-stores-miss-new-member.md) | | |
+| 4101400, 1107 | [Answers to delayed messages](bug-answers-to-delayed-messages.md) | | |
+| 201591, 3405054 | [A resuming member](bug-resuming-member-deposes-leaders.md) | | |
+| 619231 | [An isolated store campaigns](bug-isolated-store-campaigns.md) | | |
 
 The first rejection of a removed leader also told the new term to replicas that a recovery had replaced, which could then have elected a leader.
 An existing script caught that before it was committed.
@@ -48,17 +52,10 @@ Five of 3,000 seeds failed because the simulated operator's drain began after th
 | Seeds | Cause | What was tried |
 | --- | --- | --- |
 | 607076 | Only a log-only replica can commit an inherited or confirmed split | [Reduced to one transfer](bug-blocking-pull-waits-for-backlog.md). Expected failure |
-| 4005451 | Stores ask only the members that they know for the topology. They reach only a new one, and one that is stale | A store could ask the unknown node that contacts it, which needs a call to a node without an address in both drivers. Not built. Expected failure |
-| 4101400 | A store answers two appends that were held for 5 s, over a link that loses its answers | Ignoring a silent store's appends would also stop replication over slow links. Not built. Expected failure |
-| 201591, 3405054 | A member refuses stores for 1 s after a pause of 10 s, and a store that reaches no other loses its leaderships | That refusal protects a disaster recovery, and a longer wait of the other voters would use up the lag bound. `region_advances_while_members_refuse_its_leader_after_a_long_pause` shows one election and no stall. Expected failure |
-| 619231 | An isolated store campaigns later than 300 ms after the cut, because it still receives delayed checks which say that its leader is down | It cannot tell its isolation from that. `isolated_store_is_silent_300_ms_after_the_last_delayed_check` bounds its messages. Expected failure |
-| None | An idle region's leadership returns to a store with a slow disk after 5 s | Without [that limit](bug-idle-store-hung-disk.md), such a store could never become a leader. Expected failure |
 | 4006806 | The recovery check sends 40 cross-region writes at once to limits that are scaled down, and one is refused as overloaded | The check was left as it is |
 | 2015860, 2017494, 2018899, 4103825 | Needed work exceeds a budget: an election with a log-only catch-up, a pull's chunks, a catch-up that a transfer made possible, and one of the only voter with timestamps | The checker was left as it is |
 | 4207280 | The scheduler begins moves after the recovery check has found the regions settled, and the audit asks a former voter | Not traced further |
-| 1107 | A store answers a pre-vote that was held during its isolation | Not traced. It resembles 4101400 |
-| None | On processes, the children of splits had no leader for 3.4 s when the zone that had missed them returned just as another was cut off | 300 runs of that schedule in the simulator stay below 1.42 s. The checkpoint and deletion that vacate a child's range are suspected. No test |
-| 3003908 | A child's offer stays blocked, probably by a parent with an uncommitted change of an older term | Not confirmed |
+| 3003908 | [A parent with an uncommitted change keeps the range of its child](bug-parent-with-uncommitted-change-blocks-child.md) | Expected failure |
 | 3304724 | During faults among the members, a leader is replaced that the checker counts as having timestamps | Not traced. It resembles 3405054 and 4006649 |
 | 3103761 | A removed replica in a joint configuration sends one round of pre-votes 6 s after its restart | Not traced further |
 

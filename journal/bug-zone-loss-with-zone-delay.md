@@ -58,8 +58,11 @@ store. It now begins at the nearest member. The result is 0 of 400, with a media
 On processes, with two cores for each cluster, 24 losses took 2.31 to 2.83 s. With one core for each, 4 of 28 exceeded the bound, with 3.02 to 5.68 s. All
 four were the third loss of the same round, during which simulator runs shared those cores.
 
-**What remains.** If the consumer's own zone fails instead, 2 of 50 runs reach 3.01 s, with a median of 2.75 s. Locks keep a region up to 1.3 s late
-before the fault, and the election, a decision and a commit follow.
+**What remains.** If the consumer runs in the zone whose store and placement leader fail, 90 of 150 runs exceed 3 s, with a mean of 3.05 s and at most 3.55 s.
+Locks keep a region about 1.3 s late before the fault, and the election, a decision and a commit bring the stores to 2.47 s on average. The timestamps have jumped by
+then, so the consumer checks its history, first at the failed member, and polls again only afterwards. Sending that check to all members at once left 59 of 150
+runs above 3 s, and was not kept. The stores alone reached 3.04 s once, so no change to the consumer closes the gap.
+`feed_stays_fresh_if_the_nodes_of_its_own_distant_zone_fail` is an expected failure.
 
 **Cost.** While answers take over 25 ms, a store has up to 16 batches of decisions in flight, and a member 20.
 

@@ -23,8 +23,8 @@ The profile is flat, and the cores are saturated. With only this fault, 26897c9 
 later binaries were incremental builds, which are slower. In one further run each, on eight cores that were 92 to 94% busy, 53428db lagged
 by 7.0 s, its incremental build by 14.9 s, and 575c4bd by 2.7 s. So the lag follows the lack of CPU time, and varies widely.
 
-**Open: a zone that has missed a chain of splits returns while another is cut off.** The children had no leader for 3.4 s. The simulator stays below 1.5 s, so the
-suspect is the checkpoint and the deletion that free a child's range.
+**A zone that has missed a chain of splits returns while another is cut off.** The children had no leader for 3.4 s. They
+[waited for a checkpoint](bug-child-waits-for-checkpoint.md).
 
 **Open: a feed that starts at a store whose large packets are dropped** took 3.4 s after the repair. The guess is a route load, whose hedges are sent once in 5 s.
 
@@ -42,7 +42,7 @@ The methods are `torpor bench scenario` unless stated. `overload` had `--regions
 | A resume, 3.3 s | `feed-resume --warm-up 45s --preload 500MB --rate 27500 --threads 2`, a quarter of the load and the cores | 0.36 s |
 | Overwrites, 6.5 s | `overwrite --retention 2m --memory 256MB`, for 5 minutes instead of 30 | 0.51 s, no error |
 | Overload, up to 28.8 s | `failover --fault none --rate 250000`: half was sent, and 24% served | 1.3 s, no election |
-| Transactions of 8 MB, 702 elections | `overload --case large-txns --duration 30s` | **3.3 s and 403 elections**, then 1.0 s and none. The cause is still unknown |
+| Transactions of 8 MB, 702 elections | `overload --case large-txns --duration 30s` | **3.3 s and 403 elections**, then 1.0 s and none. The cause is still unknown. Four later runs had 0.77 to 0.93 s, while no sync of a separate probe took over 0.25 s |
 | A slow consumer of old values costs writers | `many-keys` with and without `--consumer-pause 500ms` | **65 against 108 a second**, with no congested round: it takes CPU time |
 | A light client fails beside a heavy one | `queue-head` for 10 and 30 s; `greedy-client` | **12 of 2,173 and 73 of 6,185** were refused; none |
 | Some clients of one key commit nothing | `contention --duration 10s` | **Still 0** with 1,000 and 2,000 clients. At 89 to 124 commits a second, there were only 0.4 to 1.2 turns for each |

@@ -6,6 +6,7 @@ use torpor_sim::{ConsumerOptions, filters};
 use crate::distant_zones::{measure_zone_loss_lag, start_cross_region_writers};
 use crate::fixture::*;
 use crate::log_only::start_endless_pull;
+use crate::missing_voters::measure_child_lag_behind_moved_parent;
 
 /// The failed leader may have committed the split, so its successor cannot withdraw it.
 #[test]
@@ -38,4 +39,13 @@ fn feed_stays_fresh_if_the_nodes_of_its_own_distant_zone_fail() {
         let lag = measure_zone_loss_lag(seed, 196 * MILLISECOND, start_load);
         assert!(lag < MAX_LAG, "the feed has stalled for {lag:?} with seed {seed}");
     }
+}
+
+/// The parent cannot tell whether its change has committed, so it keeps its log and the child's range.
+#[test]
+#[should_panic(expected = "P4 resolved timestamp freshness")]
+fn child_advances_behind_a_parent_with_an_uncommitted_change() {
+    run_script_with_config(create_config(6, 1), |script| {
+        assert!(measure_child_lag_behind_moved_parent(script, true) < SECOND);
+    });
 }

@@ -1,5 +1,7 @@
 //! Regions whose only connected majority includes a voter that has no replica.
 
+use std::time::Duration;
+
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::raft::RaftBody;
 use torpor_proto::region::{MovePhase, RegionAction};
@@ -318,4 +320,37 @@ fn child_that_needs_a_returning_voter_does_not_wait_for_its_checkpoint() {
             assert!(lag < MAX_LAG, "the feed has stalled for {lag:?}");
         });
     }
+}
+
+/// The former leader has missed a split, and reaches none of the parent's present voters. The child
+/// then needs its vote. Returns the child's lag after `2 * MAX_LAG`.
+pub fn measure_child_lag_behind_moved_parent(
+    script: &mut Script,
+    has_uncommitted_change: bool,
+) -> Duration {
+    let (missing, followers) = script.get_roles();
+    let isolation = script.cut_links(missing, script.get_stores());
+    if has_uncommitted_change {
+        script.send_action(REGION, RegionAction::PreferLeader(followers[0]));
+    }
+    script.advance(MAX_LAG);
+    script.start_split();
+    script.advance(SECOND);
+    for from in followers {
+        let to = script.start_move(REGION, from);
+        script.wait_for_move(REGION, to);
+        script.cut_links(missing, to);
+        script.advance(SECOND);
+    }
+    script.repair(isolation);
+    script.cut_power(followers[0]);
+    script.advance(2 * MAX_LAG);
+    script.get_age(script.get_max_resolved_ts(CHILD))
+}
+
+#[test]
+fn parent_whose_voters_have_moved_out_of_reach_vacates_the_range_of_a_child() {
+    run_script_with_config(create_config(6, 1), |script| {
+        assert!(measure_child_lag_behind_moved_parent(script, false) < SECOND);
+    });
 }

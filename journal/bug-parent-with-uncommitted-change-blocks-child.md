@@ -1,0 +1,18 @@
+# A parent with an uncommitted change keeps the range of its child
+
+**Found by** the simulator's seed 3003908, whose recorded description a script now confirms. **Open.**
+
+**How it shows.** A leader is cut off with a change in its log. The others split the region, and move both of the parent's other replicas to stores that the former
+leader does not reach. When the child needs that store's vote, it stalls until the parent reaches one of its present voters.
+
+**Cause.** An outdated parent is dropped only if its log has no change. Otherwise it may have helped to commit one, and the entries after it.
+
+| Option | Why not |
+| --- | --- |
+| Drop it if the change is no split, with its log's end as the floor | Its own region can then lack a source that may create it again. An uncommitted split would still block |
+| Let the child become log-only beside the parent | It could not pull, and the parent's later split and its replay would meet an existing child |
+
+Neither was built: each touches the rules that keep a second copy, for a stall that needs two faults and four changes.
+
+**Tests.** `child_advances_behind_a_parent_with_an_uncommitted_change` is an expected failure. Without the change,
+`parent_whose_voters_have_moved_out_of_reach_vacates_the_range_of_a_child` passes.
