@@ -112,6 +112,8 @@ pub enum RegionBody {
     CandidateOutdated,
     /// The sender has just been created.
     ReplicaCreated,
+    /// Answers an offer: the store is full, and holds none of the region's keys.
+    CreationDeferred,
     /// A replica of a merge's target tells its leader about the source replica on its own store.
     MergeReport {
         source: RegionId,

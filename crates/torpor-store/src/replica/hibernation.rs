@@ -145,6 +145,7 @@ impl Replica {
         let is_follower_settled = |link: &FollowerLink| {
             (link.is_accepting && link.matched_index == awake.group.get_last_index())
                 || !context.env.liveness.can_replicate_to(link.peer.store)
+                || link.is_creation_deferred
         };
         let has_log_only_follower =
             context.log_only_followers.find_follower(self.get_region_id()).is_some();
@@ -164,7 +165,7 @@ impl Replica {
 
     /// Lists the stores whose follower needs an awake leader, for entries or for a claim that it has ignored.
     pub fn list_lagging_stores(&self) -> impl Iterator<Item = NodeId> {
-        let links = self.get_links().iter();
+        let links = self.get_links().iter().filter(|link| !link.is_creation_deferred);
         links.filter(|link| self.is_behind(link) || !link.is_accepting).map(|link| link.peer.store)
     }
 
@@ -173,6 +174,9 @@ impl Replica {
         let region = self.get_region_id();
         for store in self.list_lagging_stores() {
             context.sessions.add_lagging_region(store, region);
+        }
+        if self.has_deferred_follower() {
+            context.regions.deferred_creations.insert(region);
         }
         if let Some(link) = self.find_preferred_link() {
             context.sessions.add_displaced_region(link.peer.store, region);

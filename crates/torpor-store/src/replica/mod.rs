@@ -2,6 +2,7 @@
 
 mod apply;
 mod catch_up;
+mod deferred_creation;
 mod hibernation;
 mod replication;
 mod status;
@@ -99,6 +100,8 @@ pub(crate) struct FollowerLink {
     pub is_current: bool,
     /// The follower has requested a chunk since `retransmit_at` last expired.
     pub has_pulled: bool,
+    /// The follower's store was too full to create it at the latest offer.
+    pub is_creation_deferred: bool,
     /// As of the latest round.
     pub matched_index: LogIndex,
     /// When to send again if `matched_index` has not moved. `None` while nothing is outstanding.
@@ -180,6 +183,7 @@ impl FollowerLink {
             is_accepting: false,
             is_current: false,
             has_pulled: false,
+            is_creation_deferred: false,
             matched_index,
             retransmit_at: None,
         }
@@ -216,9 +220,10 @@ impl Replica {
         self.role.get_links()
     }
 
-    /// Returns a leader's link to the preferred leader, unless it is that itself.
+    /// Returns a leader's link to the preferred leader, unless it is that itself or that does not exist.
     pub fn find_preferred_link(&self) -> Option<&FollowerLink> {
-        self.get_links().iter().find(|link| link.peer == self.state.descriptor.voters[0])
+        let mut links = self.get_links().iter().filter(|link| !link.is_creation_deferred);
+        links.find(|link| link.peer == self.state.descriptor.voters[0])
     }
 
     pub fn is_behind(&self, link: &FollowerLink) -> bool {

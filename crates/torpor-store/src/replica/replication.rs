@@ -69,6 +69,7 @@ impl Replica {
     }
 
     pub fn handle_replica_created(&mut self, from: Peer, context: &mut Context) {
+        self.set_creation_deferred(from, false);
         if self.get_links().iter().any(|link| link.peer == from) {
             self.update_group(context, |group| group.retransmit(from.replica));
         }
@@ -277,6 +278,7 @@ impl Replica {
     /// Once a round: retransmits to followers without progress, and frees applied entries.
     /// `log_use` is the used share of the worker's budget for log tails.
     pub fn check_replication(&mut self, log_use: f64, context: &mut Context) {
+        self.end_obsolete_deferral(context);
         // In an idle region, a pull that advances needs another offer only to become log-only.
         let pulling_followers = self
             .get_links()
@@ -308,7 +310,8 @@ impl Replica {
                 link.retransmit_at = None;
                 continue;
             }
-            let is_reachable = context.env.liveness.can_replicate_to(link.peer.store);
+            let is_reachable = context.env.liveness.can_replicate_to(link.peer.store)
+                && !link.is_creation_deferred;
             if log_use <= if is_reachable { 1.0 } else { MAX_ABSENT_LOG_USE } {
                 discard_index = discard_index.min(matched_index);
             }

@@ -31,6 +31,8 @@ pub(crate) struct RegionSets {
     pub leader_count: u64,
     /// The children of splits that are not yet durable on their own workers.
     pub pending_children: BTreeSet<RegionId>,
+    /// The leaders that have hibernated while a full store lacked one of their voters.
+    pub deferred_creations: BTreeSet<RegionId>,
 }
 
 pub(crate) struct Context {

@@ -299,6 +299,7 @@ impl Replica {
             }
             RegionBody::CandidateOutdated => self.handle_outdated_candidacy(from, context),
             RegionBody::ReplicaCreated => self.handle_replica_created(from, context),
+            RegionBody::CreationDeferred => self.set_creation_deferred(from, true),
             RegionBody::MergeReport { source, source_epoch, status } => {
                 self.handle_merge_report(from.replica, (source, source_epoch), status, context);
             }

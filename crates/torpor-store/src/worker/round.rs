@@ -53,6 +53,7 @@ impl Worker {
             self.context.env.engine.raise_span_points(span_points);
         }
         self.handle_vacancy_request(&round.vacancy_request);
+        self.check_deferred_creations();
         self.wake_leaders_with_work(elapsed);
         // Claims carry commit indexes, so applying now lets followers use this round's watermarks.
         self.advance_replicas();

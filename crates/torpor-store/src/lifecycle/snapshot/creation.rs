@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use torpor_proto::message::RegionBody;
 use torpor_proto::{MonotonicTime, RegionId};
 
 use super::Offer;
@@ -55,11 +56,18 @@ impl Worker {
             return;
         }
         let is_urgent = offer.is_needed_for_majority(&context.env.liveness);
-        if context.env.liveness.disk_state.is_full() && !is_urgent {
+        let is_deferred = context.env.liveness.disk_state.is_full() && !is_urgent;
+        if is_deferred && !offer.is_for_voter() {
             return;
         }
         if context.ranges.coverage.try_add_exclusive(&descriptor.range) {
             if !context.env.engine.has_data(&descriptor.range) {
+                // A full store vacates the range too, since no deletion would reach its old rows.
+                if is_deferred {
+                    context.ranges.coverage.remove(&descriptor.range);
+                    let reply = offer.address_reply(RegionBody::CreationDeferred);
+                    return context.output.send(offer.source.store, reply);
+                }
                 self.create_log_only_if_needed(&offer);
                 return self.context.pulls.start_pull(offer, None, self.context.env.now);
             }
