@@ -75,7 +75,7 @@ impl Worker {
             context.release_range(&descriptor.range);
         }
         // No replica holds the key at which a split would create this one. Only the pull has to wait.
-        if context.ranges.coverage.is_released(&descriptor.range.start) {
+        if !is_deferred && context.ranges.coverage.is_released(&descriptor.range.start) {
             self.create_log_only_if_needed(&offer);
         }
         let context = &mut self.context;
