@@ -287,3 +287,24 @@ def test_reconnect_neither_fences_a_successor_nor_undoes_a_seek(cluster, client,
             successor.acknowledge()
     for name in names:
         client.drop_feed(name)
+
+
+def test_new_client_retries_and_reports_a_connection_limit(monkeypatch):
+    refusal_count = 0
+
+    def refuse_call(request, context):
+        nonlocal refusal_count
+        refusal_count += 1
+        context.set_trailing_metadata([("torpor-error-code", "overloaded")])
+        context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, "overloaded: connection limit")
+
+    methods = {"Check": grpc.unary_unary_rpc_method_handler(refuse_call)}
+    handler = grpc.method_handlers_generic_handler("grpc.health.v1.Health", methods)
+    server = grpc.server(ThreadPoolExecutor(1), [handler])
+    address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    server.start()
+    monkeypatch.setattr("torpor._connection.Backoff.wait_for_retry", lambda _: refusal_count < 3)
+    with torpor.Client(address, timeout=TIMEOUT_S) as client, pytest.raises(torpor.OverloadedError):
+        client.put("key", "value")
+    server.stop(None).wait()
+    assert refusal_count >= 3

@@ -18,6 +18,7 @@ from torpor._errors import (
     ConflictError,
     ContendedError,
     OutcomeUnknownError,
+    OverloadedError,
     PermissionDeniedError,
     RedirectError,
     TorporError,
@@ -127,7 +128,7 @@ class Connection:
                 channel.close()
 
     def get_endpoint(self, timeout: float = FIRST_ATTEMPT_TIMEOUT_S) -> Endpoint:
-        """Raises `UnavailableError` if the cluster is still unknown after `timeout`."""
+        """Raises a retryable error if the cluster is still unknown after `timeout`."""
         if self._is_closed:
             raise ValueError("the client is closed")
         if not self._metadata:
@@ -167,7 +168,7 @@ class Connection:
             except grpc.RpcError as rpc_error:
                 error = convert_rpc_error(rpc_error, endpoint.address)
                 self.report_failure(endpoint, error)
-            except UnavailableError as discovery_error:
+            except (UnavailableError, OverloadedError) as discovery_error:
                 error = discovery_error
             if errors is not None:
                 errors.append(error)
@@ -254,7 +255,7 @@ class Connection:
         channels = {endpoint.address: endpoint.channel for endpoint in self._endpoints}
         try:
             cluster_id = discover_cluster_id(channels, timeout)
-        except UnavailableError as error:
+        except (UnavailableError, OverloadedError) as error:
             self.report_failure(self._endpoints[self._index], error)
             raise
         with self._lock:

@@ -7,7 +7,7 @@ from typing import cast
 
 import grpc
 
-from torpor._errors import InvalidArgumentError, UnavailableError
+from torpor._errors import InvalidArgumentError, OverloadedError, UnavailableError
 
 CLUSTER_HEADER = "torpor-cluster-id"
 HEALTH_CHECK_METHOD = "/grpc.health.v1.Health/Check"
@@ -22,6 +22,7 @@ def discover_cluster_id(channels: Mapping[str, grpc.Channel], timeout: float) ->
     """
     voters: dict[str, list[str]] = {}
     failures = []
+    overload_error = None
     with contextlib.closing(probe_endpoints(channels, timeout)) as probes:
         for address, call, cluster_id in probes:
             if cluster_id is not None:
@@ -30,6 +31,8 @@ def discover_cluster_id(channels: Mapping[str, grpc.Channel], timeout: float) ->
                     return cluster_id
             elif call.code() not in (grpc.StatusCode.OK, grpc.StatusCode.UNIMPLEMENTED):
                 failures.append(f"{call.details()} (endpoint {address})")
+                if call.code() == grpc.StatusCode.RESOURCE_EXHAUSTED:
+                    overload_error = OverloadedError(failures[-1])
     if len(voters) > 1:
         owners = ", ".join(f"{addresses[0]} to cluster {it}" for it, addresses in voters.items())
         raise InvalidArgumentError(
@@ -37,7 +40,7 @@ def discover_cluster_id(channels: Mapping[str, grpc.Channel], timeout: float) ->
             "correct them, or pass cluster_id"
         )
     if len(failures) == len(channels):
-        raise UnavailableError(f"unavailable: {failures[-1]}")
+        raise overload_error or UnavailableError(f"unavailable: {failures[-1]}")
     return next(iter(voters), None)
 
 
