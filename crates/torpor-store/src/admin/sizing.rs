@@ -254,10 +254,9 @@ impl Replica {
         } else {
             let size_bytes = size_bytes + written_bytes.saturating_sub(measurement.written_bytes);
             // The next leader takes the size as reported, so the report cannot wait for hibernation.
-            let size_class = get_size_class(size_bytes);
-            if is_going_idle
-                && std::mem::replace(&mut sizing.reported_size_class, size_class) != size_class
-            {
+            // An unchanged size is reported too, since a split may have halved the directory's.
+            if is_going_idle {
+                sizing.reported_size_class = get_size_class(size_bytes);
                 let statistics = RegionStatistics { size_bytes, write_rate: 0, split_key: None };
                 self.send_report(Some(statistics), context);
             }
