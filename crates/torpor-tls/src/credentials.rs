@@ -16,6 +16,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::sync::watch;
 
 use crate::connection::parse_server_name;
 use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, Principal, Role, Service};
@@ -33,6 +34,7 @@ struct Shared {
     addresses: RwLock<Vec<String>>,
     /// Counts the reload intervals, so that a connection needs no clock to know when to check.
     tick_count: AtomicU64,
+    principal_changes: watch::Sender<()>,
 }
 
 /// The bytes of `ca.crt`, `tls.crt` and `tls.key`.
@@ -69,6 +71,7 @@ impl Credentials {
             current,
             addresses: RwLock::default(),
             tick_count: AtomicU64::new(0),
+            principal_changes: watch::Sender::new(()),
         });
         let weak = Arc::downgrade(&shared);
         thread::Builder::new().name("tls-reload".into()).spawn(|| watch_files(weak, contents))?;
@@ -82,6 +85,11 @@ impl Credentials {
     /// A reload never changes the role.
     pub fn get_role(&self) -> Role {
         self.get_configuration().own.principal.get_role()
+    }
+
+    /// The receiver is notified after each reload that changes the prefixes or the feed names.
+    pub fn watch_principal(&self) -> watch::Receiver<()> {
+        self.0.principal_changes.subscribe()
     }
 
     /// Returns the Unix time at which the current certificate expires.
@@ -150,7 +158,10 @@ impl Shared {
                     .check_address(address)
                     .with_context(|| format!("{CERTIFICATE_FILE} is not valid for {address}"))?;
             }
+            let has_new_principal =
+                configuration.own.principal != self.current.read().own.principal;
             *self.current.write() = Arc::new(configuration);
+            self.principal_changes.send_if_modified(|()| has_new_principal);
             *loaded_contents = contents;
             tracing::info!(directory = %self.directory.display(), "reloaded the TLS credentials");
         }

@@ -23,6 +23,7 @@ use torpor_proto::codec::DecodeError;
 use torpor_proto::request::{Reply, Request};
 use torpor_proto::{Error, MonotonicTime};
 use torpor_routing::CallError;
+use torpor_tls::Credentials;
 
 use super::SILENCE_TIMEOUT;
 use super::clock::Clock;
@@ -50,6 +51,8 @@ pub struct Connection {
     shared: Arc<Shared>,
     /// That of its [`Target`].
     pub slow_transfer_time: Arc<AtomicU64>,
+    /// Notified once the certificate has other rights than the one that opened the stream.
+    pub principal_changes: Option<watch::Receiver<()>>,
 }
 
 struct Shared {
@@ -144,11 +147,13 @@ impl Connection {
             health: watch::Sender::new(Health::Responsive),
             clock: target.clock.clone(),
         });
+        let principal_changes = target.credentials.as_ref().map(Credentials::watch_principal);
         let stream =
             open_stream(target, shared.progress.clone(), shared.clone().stream_batches()).await?;
         let identity = stream.identity;
         tokio::spawn(shared.clone().run_receiver(stream));
-        Ok((Self { shared, slow_transfer_time: target.slow_transfer_time.clone() }, identity))
+        let slow_transfer_time = target.slow_transfer_time.clone();
+        Ok((Self { shared, slow_transfer_time, principal_changes }, identity))
     }
 
     pub fn get_transfer_time(&self) -> MonotonicTime {

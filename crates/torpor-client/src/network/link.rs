@@ -115,12 +115,17 @@ impl Link {
 impl Shared {
     async fn maintain_connection(self: Arc<Self>) {
         loop {
-            let health = match &*self.state.borrow() {
-                LinkState::Connected(connection) => Some(connection.watch_health()),
+            let watchers = match &*self.state.borrow() {
+                LinkState::Connected(connection) => {
+                    Some((connection.watch_health(), connection.principal_changes.clone()))
+                }
                 LinkState::Disconnected | LinkState::Unreachable => None,
             };
-            let connection = match health {
-                Some(health) => self.wait_for_replacement(health).await,
+            let connection = match watchers {
+                Some((health, principal_changes)) => tokio::select! {
+                    connection = self.wait_for_replacement(health) => connection,
+                    connection = self.redial_for_new_principal(principal_changes) => connection,
+                },
                 None => {
                     self.demand.notified().await;
                     self.dial_while_demanded().await
@@ -153,6 +158,16 @@ impl Shared {
                 },
             }
         }
+    }
+
+    /// A node authorizes each request by the certificate that opened its connection.
+    async fn redial_for_new_principal(
+        &self,
+        principal_changes: Option<watch::Receiver<()>>,
+    ) -> Option<Connection> {
+        let Some(mut changes) = principal_changes else { return std::future::pending().await };
+        changes.changed().await.ok()?;
+        self.dial_while_demanded().await
     }
 
     async fn dial_while_demanded(&self) -> Option<Connection> {

@@ -104,6 +104,22 @@ async fn open_connection_ends_when_its_certificate_expires() {
 }
 
 #[tokio::test]
+async fn running_client_takes_the_prefixes_of_a_renewed_certificate() {
+    let secure = SecureCluster::start().await;
+    let credentials = secure.issue_client("renewed", LIMITED_ROLE).await;
+    let client = secure.connect(&credentials).await.unwrap();
+    // Both keys are in one region, so the writes share a connection.
+    client.put("d/key", "value").await.unwrap();
+    assert_denied(client.put("e/key", "value").await);
+    secure.run_cert("client renewed --ca ca --role read-write --prefix e/").await;
+    wait_until("only the new prefix is allowed", async || {
+        client.put("e/key", "value").await.is_ok()
+            && matches!(client.put("d/key", "value").await, Err(Error::PermissionDenied(_)))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn feed_ends_with_an_error_when_its_certificate_expires() {
     let secure = SecureCluster::start().await;
     let credentials = secure.issue_client("brief", "--role read-only --lifetime 15s").await;
