@@ -26,6 +26,13 @@ pub(super) fn find_store<'a>(id: NodeId, context: &Context<'a>) -> Result<&'a No
     store.ok_or_else(|| {
         Error::InvalidArgument(match context.directory.membership.has_member(id) {
             true => format!("node {id} is a placement member, not a store"),
+            // A rebuilt directory has a record of each store that a region names.
+            false if id.get_generation() < context.directory.get_last_node_id().get_generation() => {
+                format!(
+                    "the cluster has no store with ID {id}; if it has been removed, no region names \
+                     it any more, so omit it"
+                )
+            }
             false => format!("the cluster has no store with ID {id}"),
         })
     })

@@ -7,6 +7,7 @@ use torpor_proto::{ClusterId, Error, NodeId};
 use torpor_store::engine::Engine;
 
 use super::client::{Endpoints, create_unexpected_error, retry_attempt};
+use super::membership::check_membership;
 use crate::data_directory::Membership;
 use crate::process::{Process, StartupPhase};
 
@@ -26,7 +27,7 @@ pub async fn join_store(
     process.enter_phase(StartupPhase::Joining);
     let attempt = async || {
         let (_, cluster) = endpoints.find_cluster(true).await?;
-        let replaces = replaces.or(find_silent_predecessor(process, endpoints, cluster).await?);
+        let replaces = choose_replaced_node(process, endpoints, cluster, replaces).await?;
         Ok((
             cluster,
             endpoints.call_placement(cluster, create_join_request(process, replaces)).await?,
@@ -56,7 +57,7 @@ pub async fn join_member(
         if endpoints.fetch_topology(cluster).await?.region_count == 0 {
             return Err(Error::Unavailable("`torpor init` has not finished".into()));
         }
-        let replaces = replaces.or(find_silent_predecessor(process, endpoints, cluster).await?);
+        let replaces = choose_replaced_node(process, endpoints, cluster, replaces).await?;
         let (identity, addresses) = (process.get_identity(), process.addresses.clone());
         let (token, zone) = (identity.token, identity.zone);
         let request = PlacementRequest::JoinMember { token, zone, addresses, replaces };
@@ -79,6 +80,25 @@ pub async fn join_member(
         }
         _ => bail!(create_unexpected_error()),
     }
+}
+
+/// `replaces` is obsolete once that node is removed and this address has joined. The service would
+/// refuse it if a recovery has dropped that node's record.
+async fn choose_replaced_node(
+    process: &Process,
+    endpoints: &Endpoints,
+    cluster: ClusterId,
+    mut replaces: Option<NodeId>,
+) -> Result<Option<NodeId>, Error> {
+    if let Some(node) = replaces {
+        let topology = endpoints.fetch_topology(cluster).await?;
+        let has_joined =
+            topology.nodes.iter().any(|it| it.addresses.peer == process.addresses.peer);
+        if has_joined && topology.is_removed(node) {
+            replaces = None;
+        }
+    }
+    Ok(replaces.or(find_silent_predecessor(process, endpoints, cluster).await?))
 }
 
 /// Returns the earlier identity of this directory, unless that node is up: the directory was then a
@@ -132,6 +152,8 @@ pub async fn create_initial_replicas(
     let attempt = async || {
         let topology = endpoints.fetch_topology(cluster).await?;
         if topology.region_count == 0 || !topology.nodes.iter().any(|info| info.id == store) {
+            // A store that was removed before its first start would otherwise wait for ever.
+            let _ = check_membership(process, endpoints, membership, &topology).await;
             return Err(Error::Unavailable("the placement member is behind".into()));
         }
         Ok(topology)

@@ -130,7 +130,7 @@ pub async fn wait_for_removal(
 }
 
 /// Does not return if the node has been removed.
-async fn check_membership(
+pub(super) async fn check_membership(
     process: &Process,
     endpoints: &Endpoints,
     membership: Membership,
