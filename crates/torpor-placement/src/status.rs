@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::check::Health;
-use torpor_proto::named_feed::{NamedFeed, RECOVERY_FEED_NAME, is_hold_name};
+use torpor_proto::named_feed::{NamedFeed, is_hold_name};
 use torpor_proto::placement::{CollectionPoint, FeedSummary, RegionCounts, StoreReport};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use crate::clock::{Clock, PeerSamples, RunningTime};
 use crate::directory::{Directory, NodeRecord, StoreState};
+use crate::feeds::is_recovery_hold;
 use crate::log::LogWriter;
 
 /// A node that has been silent for this long is down. Stores report once a second.
@@ -262,7 +263,7 @@ pub(crate) fn summarize_feeds<'a>(
 ) -> FeedSummary {
     let mut summary = FeedSummary::default();
     // A hold has no consumer, and its expiry is its normal end.
-    let feeds = feeds.filter(|feed| !is_hold_name(&feed.name) && feed.name != RECOVERY_FEED_NAME);
+    let feeds = feeds.filter(|feed| !is_hold_name(&feed.name) && !is_recovery_hold(feed));
     for shard in feeds.flat_map(|feed| &feed.shards) {
         if shard.failed_ts.is_some() {
             summary.failed_shard_count += 1;
@@ -288,7 +289,9 @@ pub(crate) fn find_holding_feed<'a>(
 
 #[cfg(test)]
 mod tests {
-    use torpor_proto::named_feed::{HOLD_NAME_PREFIX, ShardState};
+    use torpor_proto::named_feed::{
+        FeedDefinition, HOLD_NAME_PREFIX, RECOVERY_FEED_NAME, ShardState,
+    };
 
     use super::*;
 
@@ -299,15 +302,17 @@ mod tests {
             ShardState { acknowledged, retained_ts, session, is_attached, seek_ts, failed_ts }
         };
         let consumer_summary = FeedSummary { failed_shard_count: 1, lag_ms: 600_000 };
-        for (name, expected) in [
-            ("daily".into(), consumer_summary),
-            (format!("{HOLD_NAME_PREFIX}daily"), Default::default()),
-            (RECOVERY_FEED_NAME.into(), Default::default()),
+        let one_week = Some(Duration::from_secs(7 * 24 * 3600));
+        for (name, max_hold, expected) in [
+            ("daily".into(), one_week, consumer_summary),
+            (format!("{HOLD_NAME_PREFIX}daily"), None, Default::default()),
+            (RECOVERY_FEED_NAME.into(), one_week, Default::default()),
+            (RECOVERY_FEED_NAME.into(), None, consumer_summary),
         ] {
             let feed = NamedFeed {
                 name,
                 created_ts: Timestamp::ZERO,
-                definition: Default::default(),
+                definition: FeedDefinition { max_hold, ..Default::default() }.into(),
                 shards: [None, Some(Timestamp::ZERO)].map(build_shard).into(),
             };
             let current_ts = Timestamp::from_physical_ms(600_000);

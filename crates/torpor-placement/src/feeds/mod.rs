@@ -35,6 +35,11 @@ const DROP_RECORD_RETENTION: Duration = Duration::from_secs(600);
 /// How long a recovery of the placement service holds the history, unless its feed is dropped.
 const RECOVERY_HOLD: Duration = Duration::from_secs(7 * 24 * 3600);
 
+/// A user's feed can have the same name, so `max_hold` must be that of a recovery too.
+pub(crate) fn is_recovery_hold(feed: &NamedFeed) -> bool {
+    feed.name == RECOVERY_FEED_NAME && feed.definition.max_hold >= Some(RECOVERY_HOLD)
+}
+
 /// The timestamps that a feed can be positioned at.
 pub(crate) struct History {
     pub collection_point: CollectionPoint,
@@ -249,7 +254,7 @@ impl FeedTable {
 
     /// A consumer that creates its feed on demand would silently skip the changes of a lost one.
     fn check_not_recovering(&self, name: &str) -> Result<(), Error> {
-        if self.feeds.contains_key(RECOVERY_FEED_NAME) {
+        if self.list_feeds().any(is_recovery_hold) {
             return Err(Error::InvalidArgument(format!(
                 "feed {name:?} may have been lost in a recovery of the placement service; create it \
                  with a start timestamp, or first drop the feed {RECOVERY_FEED_NAME:?}"

@@ -285,3 +285,14 @@ fn position_is_refused_after_a_rollback_that_no_member_has_seen() {
     let result = state.timelines.check_position(position, create_ts(100));
     assert!(result.is_err(), "the abandoned position is accepted");
 }
+
+#[test]
+fn feed_of_a_user_with_the_name_of_the_recovery_hold_blocks_no_creation() {
+    let mut state = State { timestamp_bound: Timestamp(100), ..State::default() };
+    let (history, request_ts, definition) = (state.get_history(), Timestamp(60), Arc::default());
+    let create =
+        FeedUpdate::Create { request_ts, definition, start_ts: request_ts, allows_existing: true };
+    state.feeds.apply_update(RECOVERY_FEED_NAME.into(), &create, &history);
+    state.feeds.get_feed(RECOVERY_FEED_NAME).unwrap();
+    assert!(state.feeds.plan_update("billing", &create, &history).unwrap().is_some());
+}
