@@ -187,6 +187,7 @@ class Client:
         """Follows the changes in `prefixes` and `ranges`, or of every key if both are empty.
 
         `after` is a timestamp or a checkpoint. By default the feed starts during this call.
+        A checkpoint overrides `initial_scan`, since it records how much of the scan remains.
         """
         request = build_feed_request(after, until_ts, old_values, skip_origins)
         request.prefixes.extend(encode_keys(prefixes, "prefixes"))

@@ -36,7 +36,7 @@ pub struct Args {
     /// Print resolved timestamps for groups of regions, so that an idle region prints nothing
     #[arg(long, requires = "per_region")]
     compact: bool,
-    /// Begin with the rows that exist at the start
+    /// Begin with the rows that exist at the start; a checkpoint in --from overrides this
     #[arg(long)]
     initial_scan: bool,
     /// Print each change's previous value
