@@ -236,8 +236,14 @@ impl<R: BufRead> CsvReader<R> {
                      --encoding utf-16be",
                 ));
             }
-            let delimiter = options.delimiter.map_or_else(|| find_delimiter(preamble), Ok)?;
-            let records = RecordReader::new(input, delimiter);
+            let separator_line = find_separator_line(preamble).unwrap_or_default();
+            let delimiter = options.delimiter.or(separator_line.last().copied());
+            let delimiter = delimiter.map_or_else(|| find_delimiter(preamble), Ok)?;
+            let mut records = RecordReader::new(input, delimiter);
+            records.skip_text(separator_line)?;
+            notices.extend(
+                separator_line.last().map(|_| "ignored line 1, which names a delimiter".into()),
+            );
             return Ok(Self { records, layout });
         }
         let (header_end, delimiter, mut layout) = find_header(preamble, options, notices)?;
@@ -263,6 +269,13 @@ impl<R: BufRead> CsvReader<R> {
         }
         Ok(None)
     }
+}
+
+/// Returns the first line without its line break, if it names the delimiter as Excel's `sep=;` does.
+fn find_separator_line(preamble: &[u8]) -> Option<&[u8]> {
+    let line = preamble.split(|byte| b"\r\n".contains(byte)).next()?;
+    let (delimiter, name) = line.split_last()?;
+    (name.eq_ignore_ascii_case(b"sep=") && DELIMITERS.contains(delimiter)).then_some(line)
 }
 
 /// Returns whether `delimiter` is an alternative to a comma in each row of `preamble`.

@@ -238,3 +238,19 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn separator_line_without_a_header_names_the_delimiter() {
+    let csv = CsvOptions { is_headerless: true, ..Default::default() };
+    let options = InputOptions { csv, ..Default::default() };
+    for (input, key, value) in [
+        ("\u{feff}sep=;\r\na;1,5\r\n", "a", "1,5"),
+        ("SEP=,\na,1;5\n", "a", "1;5"),
+        ("sep=,1\n", "sep=", "1"),
+        ("\"sep=\",\n", "sep=", ""),
+    ] {
+        assert_eq!(parse_with(input.as_bytes(), &options), Ok(vec![(key.into(), value.into())]));
+    }
+    let error = parse_with(b"sep=;\r\n;1\r\n", &options).unwrap_err();
+    assert!(error.starts_with("line 2: key is empty"), "{error}");
+}
