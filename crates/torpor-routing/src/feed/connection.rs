@@ -11,6 +11,9 @@ use crate::router::Path;
 
 /// The first poll of a subscription adds no region, so a store answers it at once.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(500);
+/// That timeout doubles up to this one, but only after a late answer: it then shows a distant store,
+/// and not a lost message, whose repetition a longer timeout would delay.
+pub(super) const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// After a timeout every region is subscribed again, which would keep a slow store slow. So a poll
 /// waits a few times as long as that takes. Stalled regions are hedged in the meantime.
@@ -33,6 +36,7 @@ pub(super) struct Connection {
     /// No handshake starts before this time.
     reconnect_time: MonotonicTime,
     timeout_count: u32,
+    handshake_timeout: Duration,
     /// Counts the failures, so that each one leads to another proxy.
     failure_count: usize,
     /// Whether a probe has succeeded since the latest poll was sent.
@@ -54,6 +58,7 @@ impl Connection {
             send_time: None,
             reconnect_time: MonotonicTime::default(),
             timeout_count: 0,
+            handshake_timeout: HANDSHAKE_TIMEOUT,
             failure_count: 0,
             is_direct_path_confirmed: false,
             ceiling: Timestamp::MAX,
@@ -102,7 +107,7 @@ impl Connection {
             poll.subscription = self.subscription;
             poll.ranges = frontier.get_ranges().to_vec();
             poll.filter = filter.clone();
-            HANDSHAKE_TIMEOUT
+            self.handshake_timeout
         } else {
             let has_more_changes = frontier.fill_poll(self.path.node, &mut poll);
             poll.is_immediate =
@@ -119,12 +124,24 @@ impl Connection {
 
     /// Returns the ceiling of the poll that `frame` answers.
     pub fn handle_frame(&mut self, frame: &FeedFrame, now: MonotonicTime) -> Timestamp {
-        if self.finish_poll(now) < POLL_TIMEOUT / 2 && self.sequence > 0 {
+        let duration = self.finish_poll(now);
+        if duration < POLL_TIMEOUT / 2 && self.sequence > 0 {
             self.timeout_count = 0;
+        }
+        if duration < HANDSHAKE_TIMEOUT {
+            self.handshake_timeout = HANDSHAKE_TIMEOUT;
         }
         self.has_more = frame.has_more;
         self.sequence += 1;
         self.ceiling
+    }
+
+    /// The store has answered a handshake after its `timeout`.
+    pub fn handle_late_handshake(&mut self, timeout: Duration) {
+        if !self.has_subscription() {
+            self.handshake_timeout =
+                (2 * timeout).clamp(self.handshake_timeout, MAX_HANDSHAKE_TIMEOUT);
+        }
     }
 
     /// Returns whether a probe of the direct path should accompany the poll in progress.

@@ -116,6 +116,10 @@ enum Completion {
     Tick(MonotonicTime),
     Routes(Vec<KeyRange>, Result<LoadedRoutes, Error>),
     Poll(NodeId, Result<Reply, CallError>),
+    /// Holds the rest of the call, which gives `LateHandshake`.
+    HandshakeTimeout(NodeId, BoxFuture<'static, Completion>),
+    /// Holds the timeout that the handshake had, if it was answered after all.
+    LateHandshake(NodeId, Option<Duration>),
     /// Holds a frame of a new generation, which has waited for the gaps.
     Gaps {
         store: NodeId,
@@ -377,6 +381,14 @@ impl<N: Network> Feed<N> {
                 self.handle_routes(&ranges, result.unwrap_or_default())
             }
             Completion::Poll(store, result) => return self.handle_poll_result(store, result),
+            Completion::HandshakeTimeout(store, late_answer) => {
+                self.calls.push(late_answer);
+                return self.handle_poll_result(store, Err(CallError::NoReply));
+            }
+            Completion::LateHandshake(store, Some(timeout)) => {
+                self.connections.entry(store).and_modify(|it| it.handle_late_handshake(timeout));
+            }
+            Completion::LateHandshake(_, None) => {}
             Completion::Gaps { store, generation, frame, gaps } => {
                 let reply = gaps.map(|gaps| {
                     self.gap_filter.add_gaps(gaps, self.resolved_ts);

@@ -3,11 +3,13 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::FutureExt;
+use futures::future::{Either, FusedFuture, select};
 use torpor_proto::feed::FeedFrame;
 use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
+use super::connection::MAX_HANDSHAKE_TIMEOUT;
 use super::placeholders::defer_large_writes;
 use super::{Completion, Connection, Feed, ROUTE_LOAD_TIMEOUT};
 use crate::network::run_until;
@@ -24,12 +26,11 @@ const NORMAL_POLL_DURATION: Duration = Duration::from_millis(250);
 async fn poll_store<N: Network>(
     router: &Router<N>,
     path: Path,
-    request: Request,
+    call: impl Future<Output = Result<Reply, CallError>>,
     deadline: MonotonicTime,
     is_live: bool,
 ) -> Result<Reply, CallError> {
     let (network, now) = (router.get_network(), router.get_network().now());
-    let call = router.call_path(path, request, now + MAX_TRANSFER_DURATION);
     let ping_time = now + NORMAL_POLL_DURATION;
     let silence = async {
         if is_live {
@@ -80,8 +81,19 @@ impl<N: Network> Feed<N> {
             poll.max_frame_bytes = self.read_limit.get_max_bytes().try_into().ok();
             let is_live = connection.is_established() && connection.is_direct();
             self.calls.push(Box::pin(async move {
-                let (max_bytes, request) = (poll.max_frame_bytes, Request::PollFeed(poll.into()));
-                let mut result = poll_store(&router, path, request, deadline, is_live).await;
+                let (max_bytes, is_handshake) = (poll.max_frame_bytes, poll.sequence == 0);
+                let (caller, request) = (router.clone(), Request::PollFeed(poll.into()));
+                let mut call = async move { caller.call_path(path, request, now + MAX_TRANSFER_DURATION).await }.boxed().fuse();
+                let mut result = poll_store(&router, path, &mut call, deadline, is_live).await;
+                if is_handshake && !call.is_terminated() {
+                    let late_answer = async move {
+                        let end_time = now + MAX_HANDSHAKE_TIMEOUT;
+                        let result = run_until(router.get_network(), end_time, call).await;
+                        let is_answered = matches!(result, Some(Ok(Ok(_))));
+                        Completion::LateHandshake(store, is_answered.then_some(deadline - now))
+                    };
+                    return Completion::HandshakeTimeout(store, late_answer.boxed());
+                }
                 if let Some(max_bytes) = max_bytes
                     && let Ok(Ok(Response::Feed(frame) | Response::FeedAfterRecovery { frame, .. })) = &mut result
                 {

@@ -12,7 +12,7 @@ use torpor_proto::{Error, MonotonicTime, NodeId};
 
 use super::health::{PING_DELAY, Path, SILENCE_TIMEOUT};
 use super::locate::FALLBACK_DELAY;
-use super::{Retry, Router};
+use super::{MAX_TRANSFER_DURATION, Retry, Router};
 use crate::network::run_until;
 use crate::route_page::{Position, Route};
 use crate::{CallError, Network};
@@ -350,6 +350,7 @@ impl<N: Network> Router<N> {
             self.call_path(path, request, try_deadline.min(retry.deadline)).await
         };
         let now = self.get_network().now();
+        retry.extended_try_count += u8::from(self.restart_transfer_timeout(path, send_time, retry));
         let call_error = match result {
             Ok(reply) => return self.handle_reply(path, reply, send_time, now, retry),
             Err(call_error) => call_error,
@@ -388,14 +389,18 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
     ) -> Result<Reply, CallError> {
         let network = self.get_network();
-        let mut call = pin!(self.call_path(path, request, retry.deadline));
+        let call_deadline = match self.find_transfer_timeout(retry) {
+            Some(_) => retry.deadline.max(self.compute_deadline(MAX_TRANSFER_DURATION)),
+            None => retry.deadline,
+        };
+        let mut call = pin!(self.call_path(path, request, call_deadline));
         loop {
             let start_time = network.now();
             let silence = match loss_timeout {
                 Some(_) => self.wait_for_silence(path, start_time, silence_timeout).left_future(),
                 None => pending().right_future(),
             };
-            let deadline = start_time + loss_timeout.unwrap_or(silence_timeout);
+            let deadline = retry.deadline.min(start_time + loss_timeout.unwrap_or(silence_timeout));
             let expiry = async {
                 run_until(network, deadline, silence).await;
                 // TCP pauses after a packet loss, which the full queue of a slow link causes. A store does
@@ -410,7 +415,10 @@ impl<N: Network> Router<N> {
             if let Either::Left((result, _)) = select(&mut call, pin!(expiry)).await {
                 return result;
             }
-            if !self.detect_slow_transfer(path, start_time, retry) {
+            self.restart_transfer_timeout(path, start_time, retry);
+            if !self.detect_slow_transfer(path, start_time, retry)
+                || network.now() >= retry.deadline
+            {
                 return Err(CallError::NoReply);
             }
         }

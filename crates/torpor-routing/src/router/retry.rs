@@ -44,6 +44,8 @@ pub(crate) struct Retry {
     pub(super) has_abandoned_try: bool,
     /// The first node at which a try timed out during a slow transfer.
     pub(super) interrupted_node: Option<NodeId>,
+    /// The tries of a bulk command whose slow transfers have postponed `deadline`.
+    pub(super) extended_try_count: u8,
     /// The total duration of the tries that ended in `Overloaded`.
     pub(super) overload_wait: Duration,
     /// The nodes that have refused the request in this pass.
@@ -71,6 +73,7 @@ impl Retry {
             is_write: false,
             has_abandoned_try: false,
             interrupted_node: None,
+            extended_try_count: 0,
             overload_wait: Duration::ZERO,
             refusing_nodes: SmallVec::new(),
             backoff_count: 0,

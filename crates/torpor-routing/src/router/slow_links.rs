@@ -17,6 +17,8 @@ use crate::{Network, SLOW_TRANSFER_DURATION};
 pub(crate) const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(3600);
 /// How long a client assumes that its own link is the slow one.
 const SLOW_LINK_LIFETIME: Duration = Duration::from_secs(60);
+/// A request for an unavailable region is sent again and again, which keeps a slow link busy too.
+const MAX_EXTENDED_TRIES: u8 = 8;
 const MAX_SATURATION_AGE: Duration = Duration::from_millis(500);
 
 impl Path {
@@ -27,7 +29,7 @@ impl Path {
 
 impl<N: Network> Router<N> {
     /// Returns whether the next try outlasts a slow transfer. The first one does not, since only that
-    /// node's link may be slow, and another replica would then answer sooner.
+    /// node's link may be slow, and another replica would then answer sooner. A bulk write has no such choice.
     pub(super) fn should_outlast_transfer(
         &self,
         path: Path,
@@ -39,7 +41,31 @@ impl<N: Network> Router<N> {
             // behind a proxy, and must not prolong a wait that holds resolved timestamps back.
             return retry.interrupted_node.is_some() && path.proxy.is_none() && !retry.holds_keys;
         }
-        retry.interrupted_node.is_some() || now.0 < self.shared.slow_link_deadline.load(Relaxed)
+        retry.interrupted_node.is_some()
+            || now.0 < self.shared.slow_link_deadline.load(Relaxed)
+            || retry.is_write && self.find_transfer_timeout(retry).is_some()
+    }
+
+    /// A client's bulk command fills its link by itself, so its timeout counts from the latest transfer.
+    pub(super) fn find_transfer_timeout(&self, retry: &Retry) -> Option<Duration> {
+        self.caller.timeout_after_refusal.filter(|_| {
+            !self.shared.nodes.is_in_store() && retry.extended_try_count < MAX_EXTENDED_TRIES
+        })
+    }
+
+    /// Returns whether a slow transfer on `path` since `send_time` has restarted that timeout.
+    pub(super) fn restart_transfer_timeout(
+        &self,
+        path: Path,
+        send_time: MonotonicTime,
+        retry: &mut Retry,
+    ) -> bool {
+        let Some(timeout) = self.find_transfer_timeout(retry) else { return false };
+        let transfer_time = self.get_network().get_slow_transfer_time(path.get_first_hop());
+        if transfer_time > send_time {
+            retry.deadline = retry.deadline.max(transfer_time + timeout);
+        }
+        transfer_time > send_time
     }
 
     /// Returns whether `path` has had a slow transfer since `start_time`, when a timeout began that

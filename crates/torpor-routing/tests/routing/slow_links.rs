@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use torpor_proto::{KeyRange, NodeId, Timestamp};
+use futures::future::try_join_all;
+use torpor_proto::{Error, KeyRange, NodeId, Timestamp};
 use torpor_routing::{FeedEvent, FeedOptions, FeedStart, ReadOptions, Router};
 
 use crate::feed::read_scan_pages;
@@ -96,6 +97,50 @@ fn feed_starts_with_many_ranges_and_routes() {
             let (events, duration) = cluster.measure(feed.read_events()).await;
             assert!(matches!(events.unwrap()[0], FeedEvent::Resolved(_)));
             assert!(duration < LONG_TIMEOUT / 2, "{duration:?}");
+        });
+    }
+}
+
+#[test]
+fn bulk_calls_outlast_their_timeout_while_they_transfer() {
+    run_test(0, 1, async |cluster| {
+        limit_client_link(&cluster);
+        let router = cluster.create_router("a").with_overload_wait(TIMEOUT);
+        let commit =
+            |index| router.commit(make_commit(&[index], &"x".repeat(VALUE_BYTES)), TIMEOUT);
+        let (result, duration) = cluster.measure(try_join_all((0..4).map(commit))).await;
+        result.unwrap();
+        assert!(duration < 5 * VALUE_TRANSFER_DURATION, "{duration:?}");
+        let get = |index| router.get(make_key(index), ReadOptions::default(), TIMEOUT);
+        for result in try_join_all((0..4).map(get)).await.unwrap() {
+            assert_eq!(result.row.unwrap().value.len(), VALUE_BYTES);
+        }
+    });
+}
+
+#[test]
+fn bulk_commit_to_hung_stores_fails_although_each_try_is_a_slow_transfer() {
+    run_test(0, 1, async |cluster| {
+        limit_client_link(&cluster);
+        cluster.lock().faults.frozen = (1..=3).map(NodeId).collect();
+        let router = cluster.create_router("a").with_overload_wait(TIMEOUT);
+        let commit = router.commit(make_commit(&[0], &"x".repeat(VALUE_BYTES / 8)), TIMEOUT);
+        let (result, duration) = cluster.measure(commit).await;
+        assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{result:?}");
+        assert!(duration < 6 * TIMEOUT, "{duration:?}");
+    });
+}
+
+#[test]
+fn feed_starts_with_a_round_trip_above_the_handshake_timeout() {
+    for round_trip_ms in [550, 1100] {
+        run_test(0, 1, async move |cluster| {
+            cluster.lock().faults.extra_latency = Duration::from_millis(round_trip_ms);
+            let router = cluster.create_router("a");
+            let mut feed = router.subscribe(FeedOptions::default(), LONG_TIMEOUT).await.unwrap();
+            let (events, duration) = cluster.measure(feed.read_events()).await;
+            assert!(matches!(events.unwrap()[0], FeedEvent::Resolved(_)));
+            assert!(duration < 2 * TIMEOUT, "{duration:?} with round_trip_ms {round_trip_ms}");
         });
     }
 }
