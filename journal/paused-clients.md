@@ -28,6 +28,9 @@ paused `Batch` streams, a store with `--memory 512MB` ends some of them, and pea
 
 `tests/processes/open_bugs.toml` names its test.
 
+`DeletePrefix` and the operator's streams still run inside their responses, so they pause with their readers. `paused_progress_streams.py` shows that three of them delay
+no other call meanwhile, and finish afterwards.
+
 ## Recorded cases that were examined
 
 | Case | Result |

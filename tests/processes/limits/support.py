@@ -69,7 +69,20 @@ def build_delete(key):
 
 
 def limit_client_link(cluster, rate):
-    """Shapes only what the nodes' client ports send, with a queue of 100 ms."""
+    """Shapes only what the nodes' client ports send."""
+    limit_ports([("sport", node["address"]) for node in cluster.list_nodes()], rate)
+
+
+def limit_peer_links(cluster, rate):
+    """Both directions of all stores' peer ports share `rate`."""
+    stores = cluster.list_nodes("store")
+    limit_ports(
+        [(field, it["peer_address"]) for it in stores for field in ("sport", "dport")], rate
+    )
+
+
+def limit_ports(matches, rate):
+    """Shapes the packets with any (port field, address) of `matches`, with a queue of 100 ms."""
     commands = [
         "ip link set lo mtu 1500 gso_max_size 3000",
         "tc qdisc add dev lo root handle 1: htb default 9",
@@ -78,8 +91,9 @@ def limit_client_link(cluster, rate):
         f"tc qdisc add dev lo parent 1:1 tbf rate {rate} burst 32k latency 100ms",
     ]
     commands += [
-        f"tc filter add dev lo parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:1"
-        for port in (node["address"].split(":")[1] for node in cluster.list_nodes())
+        f"tc filter add dev lo parent 1: protocol ip u32 match ip {field} {address.split(':')[1]} "
+        "0xffff flowid 1:1"
+        for field, address in matches
     ]
     subprocess.run(" && ".join(commands), shell=True, check=True)
 
