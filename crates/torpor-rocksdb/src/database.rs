@@ -7,12 +7,15 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
 use std::{io, thread};
 
+use parking_lot::Mutex;
 use rocksdb::properties::PropName;
 use rocksdb::{
     BottommostLevelCompaction, Cache, ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB,
-    DBPinnableSlice, ErrorKind, FlushOptions, ReadOptions, ReadTier, WriteBatch, properties,
+    DBPinnableSlice, ErrorKind, FlushOptions, ReadOptions, ReadTier, WriteBatch, WriteOptions,
+    properties,
 };
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
@@ -24,7 +27,7 @@ use crate::OpenError;
 use crate::buffer::WriteBuffer;
 use crate::cursor::Cursor;
 use crate::damage::{check_manifest_record_types, find_manifest_path};
-use crate::error::{OrAbort, is_out_of_space};
+use crate::error::{OrAbort, is_out_of_space, is_write_stall};
 use crate::filter::{FilterFactory, FilterState};
 use crate::format::{
     Bounds, VERSION_SPACE, decode_partition_hash, encode_deletion_key, encode_region_key,
@@ -40,6 +43,7 @@ const SUMMARY_KEY: &[u8] = b"summary";
 const PARTIAL_FLUSH_KEY: &[u8] = b"partial_flush";
 const DELETED_COUNT_KEY: &[u8] = b"deleted_version_count";
 const BATCH_BYTES: usize = 64 << 10;
+const STALL_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A column family.
 #[derive(Clone, Copy, PartialEq, Eq, IntoStaticStr, VariantArray)]
@@ -77,6 +81,8 @@ pub struct Database {
     pub applied_batch_count: AtomicU64,
     /// The threads that wait for free space.
     blocked_thread_count: AtomicUsize,
+    /// For each update in progress, the number of background errors at its start.
+    initial_error_counts: Mutex<Vec<u64>>,
 }
 
 /// Applies updates in order, in batches of bounded size.
@@ -131,6 +137,7 @@ impl Database {
             deleted_version_count: 0.into(),
             applied_batch_count: 0.into(),
             blocked_thread_count: 0.into(),
+            initial_error_counts: Mutex::default(),
         };
         let summary: Summary = database
             .read_value(Family::Metadata, SUMMARY_KEY, codec::decode)
@@ -301,12 +308,27 @@ impl Database {
     /// After a flush has found no space, RocksDB keeps its memtables and refuses updates. It tries to
     /// resume every 5 s, and reads continue meanwhile.
     fn retry_update(&self, update: impl Fn() -> Result<(), rocksdb::Error>) {
+        let error_count = self.count_background_errors();
+        self.initial_error_counts.lock().push(error_count);
         loop {
             match update() {
                 Err(error) if is_out_of_space(&error) => self.wait_for_resumption(),
-                result => return result.or_abort(self.get_directory()),
+                Err(error) if is_write_stall(&error) => thread::sleep(STALL_RETRY_INTERVAL),
+                result => break result.or_abort(self.get_directory()),
             }
         }
+        let mut error_counts = self.initial_error_counts.lock();
+        let index = error_counts.iter().position(|&count| count == error_count);
+        error_counts.swap_remove(index.expect("this update has added its count"));
+    }
+
+    /// Fails during a write stall, and then writes nothing. A write that waits in RocksDB blocks its
+    /// write queue, and the recovery from ENOSPC needs that queue for the flush that ends the stall.
+    fn write_without_waiting(&self, batch: WriteBatch) -> Result<(), rocksdb::Error> {
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        options.set_no_slowdown(true);
+        self.db.write_opt(batch, &options)
     }
 
     /// It must not poll with flushes: each occupies RocksDB for 1 s, and it resumes only while idle.
@@ -314,7 +336,7 @@ impl Database {
         self.blocked_thread_count.fetch_add(1, SeqCst);
         loop {
             thread::sleep(SPACE_RETRY_INTERVAL);
-            let result = self.db.write_without_wal(WriteBatch::default());
+            let result = self.write_without_waiting(WriteBatch::default());
             if !result.as_ref().is_err_and(is_out_of_space) {
                 break;
             }
@@ -322,8 +344,12 @@ impl Database {
         self.blocked_thread_count.fetch_sub(1, SeqCst);
     }
 
+    /// An update that waits for a compaction gets no error while that compaction fails and is repeated.
+    /// RocksDB repeats it only after ENOSPC: any other error fails the update.
     pub fn is_waiting_for_space(&self) -> bool {
+        let min_error_count = self.initial_error_counts.lock().iter().copied().min();
         self.blocked_thread_count.load(SeqCst) > 0
+            || min_error_count.is_some_and(|count| count < self.count_background_errors())
     }
 
     fn get_property(&self, family: Family, name: &PropName) -> u64 {
@@ -421,7 +447,8 @@ impl Updater<'_> {
     /// Must follow the last update.
     pub fn apply_batch(&mut self) {
         // A write consumes its batch, also if it fails.
-        let write = || self.database.db.write_without_wal(WriteBatch::from_data(self.batch.data()));
+        let write =
+            || self.database.write_without_waiting(WriteBatch::from_data(self.batch.data()));
         self.database.retry_update(write);
         self.batch.clear();
         self.database.applied_batch_count.fetch_add(1, SeqCst);

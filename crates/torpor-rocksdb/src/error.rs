@@ -41,6 +41,10 @@ pub fn is_out_of_space(error: &rocksdb::Error) -> bool {
     error.as_ref().starts_with("IO error: No space left on device")
 }
 
+pub fn is_write_stall(error: &rocksdb::Error) -> bool {
+    error.kind() == rocksdb::ErrorKind::Incomplete && error.as_ref().ends_with("Write stall")
+}
+
 pub trait OrAbort<T> {
     /// Stops the process on an error. A panic would stop only one thread, and the others could
     /// acknowledge writes that the engine has lost. RocksDB's own messages name the file.

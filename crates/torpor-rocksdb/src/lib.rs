@@ -16,6 +16,7 @@ mod filter;
 mod first_entries;
 mod format;
 mod garbage;
+mod import_budget;
 mod marker;
 mod options;
 mod pack;
@@ -31,7 +32,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -43,7 +44,7 @@ use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::{RecordedOutcome, RetryKey};
-use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
+use torpor_proto::{Key, KeyRange, RegionId, Timestamp, codec};
 use torpor_store::engine::{
     CacheMiss, ChangePage, Engine, FlushBacklog, HistoryReader, Version, WriteBatch,
 };
@@ -54,6 +55,7 @@ use crate::collector::{Collector, is_pass_due};
 use crate::database::Family;
 pub use crate::error::OpenError;
 use crate::format::{Bounds, VERSION_SPACE, encode_retry_key, encode_version_key};
+use crate::import_budget::ImportBudget;
 pub use crate::marker::read_flush_number;
 use crate::options::MemoryBudget;
 pub use crate::options::compute_max_open_files;
@@ -70,7 +72,7 @@ pub struct SpaceUse {
     pub buffered_bytes: u64,
     /// The free space that one compaction needs.
     pub compaction_bytes: u64,
-    /// A flush has found no space, and has not succeeded since.
+    /// A flush, or a compaction that it waits for, has found no space, and the flush has not ended since.
     pub is_waiting_for_space: bool,
     /// A flush or a compaction is running or due.
     pub is_writing: bool,
@@ -88,6 +90,7 @@ pub struct RocksEngine {
     collector: Arc<Mutex<Collector>>,
     collector_thread: BackgroundThread,
     reads: ReadTracker,
+    import_budget: Mutex<ImportBudget>,
 }
 
 impl RocksEngine {
@@ -123,6 +126,7 @@ impl RocksEngine {
             collector,
             collector_thread,
             reads: Default::default(),
+            import_budget: Mutex::default(),
         })
     }
 
@@ -178,14 +182,19 @@ impl RocksEngine {
         }
     }
 
+    /// Takes the bytes that a flush can get on a disk that counts as full, or `None`.
+    pub fn limit_imports(&self, available_bytes: Option<u64>) {
+        self.import_budget.lock().available_bytes = available_bytes;
+    }
+
     /// A snapshot can exceed the disk, and must leave the space with which deleted data is compacted.
-    fn has_import_space(&self) -> bool {
-        let available_bytes = *self.storage.full_disk_bytes.lock();
-        available_bytes.is_none_or(|available_bytes| {
-            let space = self.get_space_use();
-            let kept_bytes = space.compaction_bytes.min(space.table_bytes / 2);
-            available_bytes > space.buffered_bytes + kept_bytes
-        })
+    fn admit_import(&self, batch: &WriteBatch) -> bool {
+        let write_sizes = batch.writes.iter().map(|write| codec::count_encoded_bytes(&**write));
+        let chunk_bytes =
+            write_sizes.sum::<usize>() + codec::count_encoded_bytes(&batch.retry_records);
+        let space = self.get_space_use();
+        let kept_bytes = space.buffered_bytes + space.compaction_bytes.min(space.table_bytes / 2);
+        self.import_budget.lock().admit_chunk(Instant::now(), chunk_bytes as u64, kept_bytes)
     }
 
     /// Starts the flush of a full buffer, and blocks while the buffer has `limit_bytes`.
@@ -242,7 +251,7 @@ impl Engine for RocksEngine {
 
     fn write_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool {
         let is_written =
-            self.has_import_space() && self.storage.insert_unless_collected(batch, history_ts);
+            self.admit_import(&batch) && self.storage.insert_unless_collected(batch, history_ts);
         self.limit_buffer(self.budget.max_buffer_bytes);
         is_written
     }
@@ -269,7 +278,7 @@ impl Engine for RocksEngine {
         {
             thread::sleep(Duration::from_millis(1));
         }
-        if !self.has_import_space() {
+        if self.import_budget.lock().is_last_chunk_refused {
             thread::sleep(FULL_DISK_DELAY);
         }
     }

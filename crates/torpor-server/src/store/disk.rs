@@ -85,6 +85,11 @@ impl Store {
                 self.checkpointer.request_checkpoint();
             }
             self.engine.set_full_disk(state.is_full().then_some(disk.engine_available_bytes));
+            let import_bytes = match release_timer.is_release_pending(Instant::now()) {
+                true => disk.engine_space.available_bytes.min(disk.engine_available_bytes),
+                false => disk.engine_available_bytes,
+            };
+            engine.limit_imports(state.is_full().then_some(import_bytes));
             let is_space_low = disk.available_bytes < LOW_SPACE_BYTES;
             thread::sleep(if is_space_low { LOW_SPACE_CHECK_INTERVAL } else { CHECK_INTERVAL });
         }

@@ -38,6 +38,11 @@ impl ReleaseTimer {
         now >= self.release_time
     }
 
+    /// Returns whether the reserve is withheld, and its release does not depend on work of the engine.
+    pub fn is_release_pending(&self, now: Instant) -> bool {
+        !self.has_expired(now) && now < self.started_at + IDLE_PROBE_DURATION
+    }
+
     /// Returns whether to release one step.
     pub fn record_sample(&mut self, now: Instant, sample: SpaceSample, is_writing: bool) -> bool {
         let idle_bytes = (!is_writing).then_some(sample.available_bytes + sample.held_bytes);
