@@ -17,6 +17,11 @@ to the usual 2 s.
 the gap, without its lost lock. The recovery now checks the collection point instead, and waits
 (`recovery_waits_until_an_attempt_with_a_lease_can_no_longer_commit`).
 
+The lease at first outlived its caller, so the locks of a killed or paused client stayed until the attempt had finished. The caller's router now sends
+five keep-alives a second, and for a gRPC `Commit` each follows an answered PING. After 1 s without one, an attempt that is 2 s old and still has
+parts to send is aborted. A `Batch` stream counts as waiting while it is open, because its client need not be reading. A live attempt
+still holds its first locks for over 2 s, since it cannot decide before it has the last.
+
 **Options that lost.** The first fix added 1 ms, and then 2 ms, to the timeouts for each part beyond 1,000. With 60 ms between
 zones it committed in 10.8 s, where the old code failed after 81 s. But with about 0.6 cores for all six nodes it took only 700
 locks a second, and every attempt timed out. A dead coordinator's keys stayed locked for longer than the promised 2 s. It
@@ -30,4 +35,5 @@ then append about 8,000 entries a second, the commit took 9 s. With two thirds o
 at 6,000 locks, and the commit timed out.
 
 **Tests.** `attempt_in_thousands_of_regions_gets_time_in_proportion`, `attempt_that_makes_progress_is_neither_aborted_nor_expired`
-and `locks_of_a_large_attempt_end_within_2_s_of_its_coordinators_failure`.
+and `locks_of_a_large_attempt_end_within_2_s_of_its_coordinators_failure`, with `..._callers_pause`.
+`large_attempt_commits_on_slow_processors` is expected to fail.

@@ -19,6 +19,8 @@ pub const MAX_RESOLVED_LAG_MS: u64 = 3000;
 
 /// The longest time that a request waits at a leader for a key.
 pub const MAX_LOCK_WAIT: Duration = Duration::from_secs(3);
+/// The attempt of a lock this old is aborted, unless it has committed or has a lease.
+pub const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a transaction's reservation lasts, and how long a request may wait while it holds other keys.
 pub const RESERVATION_TIMEOUT: Duration = Duration::from_millis(500);
 /// For a bulk command whose commits take longer to arrive. It covers 1 MiB at 1.6 Mbit/s.

@@ -40,6 +40,8 @@ pub enum Request {
     Inspect(Inspection),
     /// A store answers `Response::Done` at once. It tells a slow request from a silent store.
     Ping,
+    /// Tells the coordinator of a large transaction that its caller still waits. Gives `Response::Done`.
+    KeepAlive(TxnId),
 }
 
 impl Request {

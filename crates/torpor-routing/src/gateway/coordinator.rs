@@ -39,7 +39,7 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(60);
 /// An attempt reuses a timestamp up to this age as its `begin_ts`, which saves a round trip.
 const MAX_BEGIN_TS_AGE: Duration = Duration::from_millis(200);
-const MAX_PARALLEL_PARTS: usize = 256;
+pub(crate) const MAX_PARALLEL_PARTS: usize = 256;
 /// How long an attempt keeps its locks and its permit while one of its regions has no leader. It covers
 /// an ordinary failover, during which repeated attempts would add to the backlog.
 const STALL_TIMEOUT: Duration = Duration::from_millis(800);
@@ -139,6 +139,8 @@ enum Verdict {
     Abandoned(Error),
     /// Is `Abandoned`, because this region is unavailable.
     Stalled(RegionId, Error),
+    /// Is `Abandoned`, and no attempt follows, because the caller has stopped.
+    Orphaned,
     /// The attempt may have committed, or may still commit.
     Undecided,
 }
@@ -231,8 +233,13 @@ impl<'a, H: Host> Coordinator<'a, H> {
         let locking = self.lock_parts(attempt, &mut parts);
         let locking = match needs_lease {
             // Boxed, so that it does not enlarge the future of every transaction.
-            true => Box::pin(self.gateway.run_with_lease(attempt, &self.answer_time, locking))
-                .left_future(),
+            true => Box::pin(self.gateway.run_with_lease(
+                self.key.id,
+                attempt,
+                &self.answer_time,
+                locking,
+            ))
+            .left_future(),
             false => locking.right_future(),
         };
         let verdict = match join(locking, self.check_read_ts(begin_ts)).await {
@@ -264,6 +271,11 @@ impl<'a, H: Host> Coordinator<'a, H> {
             Verdict::Abandoned(error) | Verdict::Stalled(_, error) => {
                 resolve(None).await;
                 return Err(error);
+            }
+            Verdict::Orphaned => {
+                let message = "the coordinator of a large transaction lost contact with its caller";
+                resolve(None).await;
+                self.publish_result(Err(Error::Unavailable(message.into())));
             }
             Verdict::Undecided => {
                 let message = "the timestamp service did not answer the request to commit";
@@ -366,6 +378,10 @@ impl<'a, H: Host> Coordinator<'a, H> {
                     );
                     verdict = Some(Verdict::Abandoned(error));
                 }
+            }
+            let has_unsent_parts = answer_count + MAX_PARALLEL_PARTS <= parts.len();
+            if has_unsent_parts && self.gateway.is_caller_silent(self.key.id) {
+                verdict.get_or_insert(Verdict::Orphaned);
             }
         }
         drop(results);

@@ -19,9 +19,10 @@ use torpor_proto::inspection::Inspection;
 use torpor_proto::placement::{Decision, DecisionRequest, Topology};
 use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::AttemptId;
-use torpor_proto::{Error, MonotonicTime, NodeId, RegionId, Timestamp};
+use torpor_proto::{Error, MonotonicTime, NodeId, RegionId, Timestamp, TxnId};
 
 pub use self::admission::{AsyncPermit, AsyncWindow};
+pub(crate) use self::coordinator::MAX_PARALLEL_PARTS;
 use self::registry::Registry;
 use crate::network::{expect_response, run_until};
 use crate::router::Location;
@@ -89,6 +90,8 @@ struct Shared<H> {
     bulk_coordination_window: AsyncWindow,
     /// When an attempt last found each of these regions without a leader.
     stall_times: RwLock<BTreeMap<RegionId, MonotonicTime>>,
+    /// When each transaction with a lease is abandoned, unless its caller sends a `KeepAlive`.
+    caller_deadlines: Mutex<BTreeMap<TxnId, MonotonicTime>>,
     /// An issued timestamp, and when it was received.
     recent_timestamp: Mutex<Option<(Timestamp, MonotonicTime)>>,
 }
@@ -112,6 +115,7 @@ impl<H: Host> Gateway<H> {
                 coordination_window: AsyncWindow::new(window_size, WorkClass::Write),
                 bulk_coordination_window: AsyncWindow::new(window_size, WorkClass::BulkWrite),
                 stall_times: RwLock::default(),
+                caller_deadlines: Mutex::default(),
                 recent_timestamp: Mutex::default(),
             }
         });
@@ -162,6 +166,10 @@ impl<H: Host> Gateway<H> {
             }
             Request::Inspect(inspection) => self.get_host().inspect_store(inspection).boxed(),
             Request::Ping => async { Ok(Response::Done) }.boxed(),
+            Request::KeepAlive(txn) => {
+                self.record_keep_alive(txn);
+                async { Ok(Response::Done) }.boxed()
+            }
             Request::PollFeed(poll) => self.poll_workers(*poll).boxed(),
             Request::GetTimestamp => {
                 async { self.fetch_timestamp().await.map(Response::Timestamp) }.boxed()

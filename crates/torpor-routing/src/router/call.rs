@@ -11,6 +11,7 @@ use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Resp
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
 use super::health::{PING_DELAY, Path, SILENCE_TIMEOUT};
+use super::keep_alive::find_large_txn;
 use super::locate::FALLBACK_DELAY;
 use super::{MAX_TRANSFER_DURATION, Retry, Router};
 use crate::network::run_until;
@@ -106,7 +107,13 @@ impl<N: Network> Router<N> {
                 return Err(Error::Overloaded(message));
             }
             let in_flight_guard = shedder.track_request(cost);
+            let large_txn = find_large_txn(&request);
             let call = self.try_replica(&route, target, path, now, request, retry);
+            let call = match large_txn {
+                // Boxed, so that it does not enlarge the future of every request.
+                Some(txn) => Box::pin(self.run_with_keep_alives(path, txn, call)).left_future(),
+                None => call.right_future(),
+            };
             match call.inspect(|_| drop(in_flight_guard)).await {
                 TryResult::Final(reply) => {
                     self.shared.retry_budget.record_success(now);

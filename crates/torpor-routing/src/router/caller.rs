@@ -70,6 +70,13 @@ impl<N: Network> Router<N> {
         })
     }
 
+    /// Is [`Self::confirm_caller`] without a deadline.
+    pub(super) async fn wait_for_caller(&self) {
+        if let Some(probe) = &self.caller.probe {
+            probe().await
+        }
+    }
+
     /// Follows the choice of a request's timestamp. The first answer can pass a cancellation that is
     /// queued behind the backlog of a pause, so it takes two round trips.
     pub async fn confirm_dated_request(&self, timeout: Duration) -> Result<(), Error> {

@@ -12,6 +12,7 @@ mod disaster;
 mod health;
 mod hedge;
 mod isolation;
+mod keep_alive;
 mod locate;
 mod nodes;
 mod operate;

@@ -29,6 +29,7 @@ impl Caller {
             }) => self.check_operation(operation),
             Request::Coordinate(request) => self.check_txn(&request.txn),
             Request::Ping => Ok(()),
+            Request::KeepAlive(_) => self.check_role(Role::ReadOnly),
             Request::PollFeed(poll) => self.check_poll(poll),
             Request::Inspect(inspection) => match inspection {
                 // The reply's boundaries are masked like those of routes.

@@ -66,7 +66,7 @@ impl<N: Network> PublicService<N> {
         (operations, message)
     }
 
-    /// Is [`Self::begin_call`] for a call that could undo later work if it outlasted its caller.
+    /// Is [`Self::begin_call`] for a call that could undo or block later work if it outlasted its caller.
     fn begin_change<T>(&self, request: Request<T>) -> (Operations<N>, T) {
         let (mut operations, message) = self.begin_call(request);
         let client = operations.client.clone();
@@ -153,7 +153,7 @@ impl<N: Network> Torpor for PublicService<N> {
 
     async fn commit(&self, request: Request<v1::CommitRequest>) -> GrpcResult<v1::CommitResponse> {
         charge_decoded_bytes(&request)?;
-        let (operations, request) = self.begin_call(request);
+        let (operations, request) = self.begin_change(request);
         build_response(operations.commit(request).await)
     }
 

@@ -1,5 +1,7 @@
 //! Transactions in many regions.
 
+use std::time::Duration;
+
 use torpor_proto::{Key, RegionId};
 use torpor_routing::ReadOptions;
 use torpor_sim::{Fault, Pending, get_key};
@@ -26,11 +28,15 @@ fn count_written_keys(script: &mut Script) -> u64 {
 
 /// Slow disks make the commit last longer than the lock timeout and the retention of decisions.
 fn start_slow_commit() -> (Script, Pending<WriteResult>) {
+    start_commit_with_disk_latency(150 * MILLISECOND)
+}
+
+fn start_commit_with_disk_latency(max_latency: Duration) -> (Script, Pending<WriteResult>) {
     let mut config = create_config(3, REGION_COUNT);
     config.member_tuning.decision_retention = 2 * SECOND;
     let mut script = Script::new(config);
     for node in script.get_stores().iter() {
-        script.inject(Fault::SlowDisk { node, max_latency: 150 * MILLISECOND });
+        script.inject(Fault::SlowDisk { node, max_latency });
     }
     let (client, draft) = (script.get_clients()[0], create_draft(&list_keys(), "all"));
     let commit =
@@ -63,4 +69,43 @@ fn locks_of_a_large_attempt_end_within_2_s_of_its_coordinators_failure() {
         .wait_until(2300 * MILLISECOND, |script| script.get_status(region, leader).lock_count == 0);
     let written_count = count_written_keys(&mut script);
     assert!([0, REGION_COUNT].contains(&written_count), "only {written_count} keys are written");
+}
+
+#[test]
+fn locks_of_a_large_attempt_end_within_2_s_of_its_callers_pause() {
+    let (mut script, commit) = start_commit_with_disk_latency(250 * MILLISECOND);
+    script.wait_until(10 * SECOND, |script| script.get_count("locks") > REGION_COUNT / 6);
+    let regions = [1, 2, 3].map(|id| (RegionId(id), script.get_leader(RegionId(id))));
+    let count_locks = |script: &Script| {
+        regions.map(|(region, leader)| script.get_status(region, leader).lock_count)
+    };
+    assert_eq!(count_locks(&script), [1; 3]);
+    let client = script.get_clients()[0];
+    let pause = script.inject(Fault::PauseProcess(client));
+    script.wait_until(2 * SECOND, |script| count_locks(script) == [0; 3]);
+    let lock_count = script.get_count("locks");
+    assert_eq!(count_written_keys(&mut script), 0);
+    script.advance(2 * SECOND);
+    assert_eq!(script.get_count("locks"), lock_count, "another attempt has started");
+
+    script.repair(pause);
+    script.wait_for_commit(commit);
+    assert_eq!(count_written_keys(&mut script), REGION_COUNT);
+}
+
+/// An open bug. The slow processors stand for 10,000 regions on less than one core.
+#[test]
+#[should_panic(expected = "pushes of the locks have starved the commit")]
+fn large_attempt_commits_on_slow_processors() {
+    let mut script = Script::new(create_config(3, 600));
+    script.set_cpu_slowdown(128);
+    let mut keys = Vec::from_iter((1..=600).map(|id| get_key(RegionId(id), 0)));
+    keys.sort();
+    let (client, draft) = (script.get_clients()[0], create_draft(&keys, "all"));
+    let result = script
+        .execute(client, async |session| session.with_timeout(20 * SECOND).commit(draft).await);
+    let (push_count, lock_count) = (script.get_count("lock_pushes"), script.get_count("locks"));
+    let is_starved = result.is_err() && push_count > 5 * lock_count;
+    assert!(!is_starved, "{push_count} pushes of the locks have starved the commit");
+    result.unwrap();
 }

@@ -6,6 +6,7 @@
 use std::mem;
 use std::time::Duration;
 
+use torpor_proto::limits::LOCK_TIMEOUT;
 use torpor_proto::placement::{Decision, DecisionIntent};
 use torpor_proto::request::Response;
 use torpor_proto::txn::{AttemptId, LockRequest, LockResponse, Outcome, RetryKey, TxnIdentity};
@@ -19,9 +20,6 @@ use crate::internal::{Asker, DecisionAnswer};
 use crate::io::Token;
 use crate::region::{Command, Lock};
 use crate::worker::Context;
-
-/// The attempt of a lock this old is aborted, unless it has committed or has a lease.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct LeaderLock {
     lock: Lock,
