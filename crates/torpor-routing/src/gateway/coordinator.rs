@@ -39,6 +39,8 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(60);
 /// An attempt reuses a timestamp up to this age as its `begin_ts`, which saves a round trip.
 const MAX_BEGIN_TS_AGE: Duration = Duration::from_millis(200);
+/// A shorter lack of timestamps is probably a placement election, which no other store can avoid either.
+const MAX_FAILOVER_DURATION: Duration = Duration::from_secs(2);
 pub(crate) const MAX_PARALLEL_PARTS: usize = 256;
 /// How long an attempt keeps its locks and its permit while one of its regions has no leader. It covers
 /// an ordinary failover, during which repeated attempts would add to the backlog.
@@ -106,6 +108,11 @@ impl<H: Host> Gateway<H> {
             return Ok(timestamp);
         }
         self.fetch_timestamp().await.inspect(|timestamp| self.set_recent_timestamp(*timestamp))
+    }
+
+    fn has_long_timestamp_outage(&self) -> bool {
+        let (now, recent_timestamp) = (self.get_host().now(), *self.shared.recent_timestamp.lock());
+        recent_timestamp.is_none_or(|(_, receive_time)| now - receive_time >= MAX_FAILOVER_DURATION)
     }
 
     fn compute_stall_deadline(&self, region: RegionId) -> MonotonicTime {
@@ -222,6 +229,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
         let permit = self.admit_attempt(parts.len()).await?;
         let begin_ts = match self.gateway.get_recent_timestamp().await {
             Ok(begin_ts) => begin_ts,
+            Err(error) if !self.gateway.has_long_timestamp_outage() => return Err(error),
             // Another store may reach the timestamp service, and the caller tries that one next.
             Err(error) => {
                 self.publish_result(Err(error));
