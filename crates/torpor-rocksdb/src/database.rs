@@ -384,8 +384,9 @@ impl Database {
     /// Removes the files, outside level 0, that hold only keys below `end`. This can reveal older
     /// values of such keys.
     pub fn delete_files_before(&self, family: Family, end: &[u8]) {
-        let result = self.db.delete_file_in_range_cf(self.get_handle(family), &[][..], end);
-        result.or_abort(self.get_directory());
+        self.retry_update(|| {
+            self.db.delete_file_in_range_cf(self.get_handle(family), &[][..], end)
+        });
     }
 
     /// Rewrites the whole family through its filter. RocksDB reports an error at the next write.
@@ -512,5 +513,43 @@ mod tests {
             database.store_buffer(&WriteBuffer::new(flush_number, Vec::new()), summary);
             assert!(!database.has_unflushed_memtables(), "flush {flush_number} is not durable");
         }
+    }
+
+    #[test]
+    fn removal_of_files_is_repeated_after_enospc_in_the_manifest() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (directory, budget) = (directories[0].path(), MemoryBudget::new(64 << 20));
+        let mut options = build_database_options(budget)
+            .get_options_from_string("max_manifest_file_size=8192;max_manifest_space_amp_pct=0")
+            .unwrap();
+        options.create_if_missing(true);
+        options.create_missing_column_families(true);
+        let db = DB::open_cf(&options, directory, Family::VARIANTS.iter().map(<&str>::from));
+        let (template, _) = Database::open(directories[1].path(), budget).unwrap();
+        let database = Database { db: db.unwrap(), ..template };
+        let store_key = |key: &[u8]| {
+            let mut updater = database.start_updates();
+            updater.put_value(Family::Deletions, key, &[]);
+            updater.apply_batch();
+            database.flush_memtables();
+        };
+        store_key(b"a");
+        database.compact_family(Family::Deletions);
+        // This key takes the MANIFEST over its limit, so the removal creates a new one.
+        store_key(&[b'z'; 16 << 10]);
+        let initial_bytes = database.get_table_bytes(Family::Deletions);
+        let parse_number = |name: &str| name.trim_matches(|it: char| !it.is_numeric()).parse().ok();
+        let entries = std::fs::read_dir(directory).unwrap().flatten();
+        let numbers = entries.filter_map(|entry| parse_number(entry.file_name().to_str()?));
+        let max_number: u64 = numbers.max().unwrap();
+        for number in max_number + 1..=max_number + 3 {
+            let path = directory.join(format!("MANIFEST-{number:06}"));
+            std::os::unix::fs::symlink("/dev/full", path).unwrap();
+        }
+        database.delete_files_before(Family::Deletions, b"b");
+        let remaining_bytes = database.get_table_bytes(Family::Deletions);
+        assert!(remaining_bytes < initial_bytes);
+        store_key(b"b");
+        assert!(database.get_table_bytes(Family::Deletions) > remaining_bytes);
     }
 }
