@@ -19,7 +19,11 @@ ENOSPC and never ended, also after the disk had grown. Puts and deletes got `dis
 
 1. Every write sets `no_slowdown`, and is repeated outside RocksDB during a stall.
 2. An update counts as waiting for space once a background job has failed since its start.
-3. `ImportBudget` reserves two copies of each chunk, and gets the reserve only once the store would release it.
+3. `ImportBudget` reserves two copies of each chunk, and gets the reserve only once the store would release it. After a refusal,
+   a pull returns to its smallest chunks, since it would otherwise repeat one of 4 MiB that never fits.
+
+The same review found that ENOSPC in the MANIFEST stopped the process while the collector removed expired files. That call is
+now repeated too (`removal_of_files_is_repeated_after_enospc_in_the_manifest`).
 
 With the tester's sequence, RocksDB got ENOSPC in 5 of 8 trials before, and in none of 10 afterwards.
 

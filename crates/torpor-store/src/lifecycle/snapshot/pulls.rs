@@ -194,6 +194,9 @@ impl Pulls {
             let Some(cursor) = next_cursor else { return self.pulls.remove(&region) };
             pull.cursor = cursor;
             pull.chunk_size.record_chunk(env.now - pull.last_request_at);
+        } else {
+            // A full disk may still have space for a smaller chunk.
+            pull.chunk_size.factor = 1;
         }
         self.get_queue(region).push_front(region);
         None
@@ -231,5 +234,58 @@ impl Pulls {
                 && (!pull.has_received_data() || env.now - pull.source_heard_at >= timeout)
         });
         silent_pulls.map(|(region, _)| *region).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use torpor_proto::region::{Peer, RegionDescriptor};
+    use torpor_proto::{KeyRange, NodeId, ReplicaId};
+
+    use super::*;
+    use crate::engine::MemoryEngine;
+    use crate::region::RegionState;
+    use crate::{Control, StoreConfig};
+
+    #[test]
+    fn refused_chunk_is_requested_again_at_the_smallest_size() {
+        let (config, now, region) =
+            (StoreConfig::create_for_test(), MonotonicTime::default(), RegionId(1));
+        let mut output = Output::new(&config, 0);
+        let liveness = Control::new(config.clone(), [], None, now).get_liveness().clone();
+        let env = Environment::new(config, Arc::new(MemoryEngine::new()), liveness, now);
+        let voters = [4, 5, 6].map(|id| Peer { replica: ReplicaId(id), store: NodeId(id) });
+        let state = RegionState::new(RegionDescriptor {
+            id: region,
+            epoch: Default::default(),
+            range: KeyRange::default(),
+            voters: voters.into(),
+            replica_move: None,
+        });
+        let offer = Offer {
+            source: voters[1],
+            recipient: voters[0].replica,
+            leader_term: None,
+            applied: Default::default(),
+            state,
+            is_urgent: false,
+            is_data_needed: false,
+        };
+        let mut pulls = Pulls::new(RateLimit::default());
+        pulls.start_pull(offer, None, now);
+        let factors = [true, true, false].map(|is_written| {
+            pulls.request_chunks(&env, &mut output);
+            let id = pulls.pulls[&region].request.as_ref().unwrap().id;
+            // As after the chunk's arrival: the import takes over the request's count.
+            let pull = pulls.pulls.get_mut(&region).unwrap();
+            (pull.request, pull.import) = (None, Some(id));
+            let chunk = ImportedChunk { log_items: Vec::new(), next_cursor: Some("a".into()) };
+            let result = ImportResult { region, id, imported: is_written.then_some(chunk) };
+            pulls.finish_import(result, &env, &mut output);
+            pulls.pulls[&region].chunk_size.factor
+        });
+        assert_eq!(factors, [2, 4, 1]);
     }
 }
