@@ -1,6 +1,8 @@
 //! Elections and replication over links that reset, delay or hold some of their messages.
 
-use torpor_proto::message::NodeMessage;
+use torpor_proto::Term;
+use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
+use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::region::RegionAction;
 use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, filters};
 
@@ -410,4 +412,25 @@ fn isolated_store_does_not_answer_the_delayed_pre_votes_of_an_outdated_candidate
             assert_eq!(script.count_raft_messages(REGION, start_time), 0);
         });
     }
+}
+
+/// The other voter has raised its term in a listed election, whose refusal changes no term.
+#[test]
+fn voter_that_refuses_a_shorter_log_campaigns_above_the_term_of_that_candidate() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, [candidate, voter]) = script.get_roles();
+        let descriptor = script.inspect_replica(REGION, voter).unwrap().0;
+        let [from, to] = [candidate, voter].map(|it| descriptor.find_peer(it).unwrap().replica);
+        script.hold_messages(voter, candidate, filters::REGION_MESSAGES);
+        script.cut_power(leader);
+        script.restart_node(voter);
+        script.advance(MAX_LAG);
+
+        let (term, body) = (Term(9), RaftBody::PreVoteRequest { last: Default::default() });
+        let body = RegionBody::Raft(RaftMessage { term, body });
+        let message = NodeMessage::Region(RegionMessage { region: REGION, from, to, body });
+        script.deliver_message(candidate, voter, message);
+        script.advance(20 * MILLISECOND);
+        assert_eq!(script.get_status(REGION, voter).term, Term(8));
+    });
 }

@@ -7,7 +7,7 @@ use torpor_proto::check::{LinkState, Probation};
 use torpor_proto::message::RegionBody;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::Peer;
-use torpor_proto::{MonotonicTime, NodeId};
+use torpor_proto::{MonotonicTime, NodeId, Term};
 
 use super::ListPhase;
 use super::timers::TimerKind;
@@ -235,6 +235,7 @@ impl Replica {
     pub(crate) fn admit_pre_vote(
         &mut self,
         candidate: Peer,
+        next_term: Term,
         last: LogPosition,
         context: &mut Context,
     ) -> bool {
@@ -262,6 +263,11 @@ impl Replica {
         } else if !group.is_candidate() && self.may_campaign() {
             // The candidate cannot win this vote, and this may be the only replica that can win.
             context.output.counters.increment(Counter::ForcedCampaigns);
+            // The candidate would refuse a pre-vote for a term that it has already entered.
+            if !self.is_leader() && self.get_claim().is_none() {
+                let term = Term(next_term.0.saturating_sub(1));
+                self.update_group(context, |group| group.observe_term(term));
+            }
             // A fitter candidate keeps its turn, since it may still get the third vote.
             let view = self.get_view(context);
             let is_fitter =

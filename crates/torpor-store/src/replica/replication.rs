@@ -43,7 +43,7 @@ impl Replica {
             *index = context.log_only_followers.limit_acceptance(self, from.replica, *index);
         }
         if let RaftBody::PreVoteRequest { last } = message.body {
-            if !self.admit_pre_vote(from, last, context) {
+            if !self.admit_pre_vote(from, message.term, last, context) {
                 return;
             }
             // The candidate may not know that the joint configuration has ended. It would then need
