@@ -16,6 +16,8 @@ pub(crate) struct NeighborLiveness {
     pub is_synchronized: bool,
     /// The neighbor has had no timestamp during a response timeout in which this store had several, as it still has.
     pub is_starved: bool,
+    /// Its health has just changed, and that of other stores may be about to change likewise.
+    pub has_new_health: bool,
     /// A recent long round trip, in whole round intervals.
     pub round_trip_rounds: u32,
 }

@@ -6,7 +6,7 @@ use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::raft::RaftBody;
 use torpor_proto::region::{MovePhase, RegionAction};
 use torpor_proto::{LogIndex, NodeId};
-use torpor_sim::{Fault, NodeSet, filters, get_key};
+use torpor_sim::{ClusterConfig, Fault, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
@@ -353,4 +353,27 @@ fn parent_whose_voters_have_moved_out_of_reach_vacates_the_range_of_a_child() {
     run_script_with_config(create_config(6, 1), |script| {
         assert!(measure_child_lag_behind_moved_parent(script, false) < SECOND);
     });
+}
+
+/// The stores notice the start and the end of the outage in different rounds.
+#[test]
+fn outage_of_the_service_wakes_no_region_whose_outdated_voter_is_cut_from_the_leader() {
+    for seed in 0..48 {
+        let config = ClusterConfig { seed, ..create_config(3, 1) };
+        run_script_with_config(config, |script| {
+            let (leader, [outdated, _]) = script.get_roles();
+            script.cut_links(leader, outdated);
+            script.advance(SECOND);
+            script.send_action(REGION, RegionAction::PreferLeader(outdated));
+            script.advance(2 * MAX_LAG + 2 * seed as u32 * MILLISECOND);
+
+            let members = NodeSet::MEMBERS.iter().skip(1);
+            let crashes = Vec::from_iter(members.map(|member| script.cut_power(member)));
+            let start = script.get_time();
+            script.advance(MAX_LAG);
+            crashes.into_iter().for_each(|crash| script.repair(crash));
+            script.advance(MAX_LAG);
+            assert_eq!(script.count_raft_messages(REGION, start), 0, "with seed {seed}");
+        });
+    }
 }

@@ -42,6 +42,7 @@ struct Neighbor {
     unestablished_session_count: u32,
     session_started_at: Duration,
     round_ts: Timestamp,
+    health_changed_at: Duration,
     /// When this store first received a timestamp while the neighbor said that it had none.
     starved_since: Option<Duration>,
 }
@@ -211,6 +212,9 @@ impl FailureDetector {
         }
         if message.round_ts > neighbor.round_ts {
             (neighbor.round_ts, neighbor.starved_since) = (message.round_ts, None);
+        }
+        if neighbor.get_health() != message.status.health {
+            neighbor.health_changed_at = now;
         }
         let is_changed = neighbor.liveness.status.as_ref() != Some(&message.status)
             || was_answering != (now < neighbor.get_deadline(tuning));
@@ -385,6 +389,8 @@ impl FailureDetector {
                 is_starved: self.running_time < self.timestamp_received_at + timeout
                     && (neighbor.starved_since)
                         .is_some_and(|time| self.last_timestamp_at >= time + timeout),
+                has_new_health: self.running_time
+                    < neighbor.health_changed_at + self.tuning.leader_timeout,
                 round_trip_rounds: neighbor.round_trip.div_duration_f32(self.tuning.round_interval)
                     as u32,
                 ..neighbor.liveness.clone()

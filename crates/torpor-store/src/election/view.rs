@@ -116,7 +116,9 @@ impl View {
             let is_better = !waiting_status.is_some_and(|it| it.awaits_resuming_member)
                 && ((liveness.is_stable && !awaits_service)
                     || neighbor.is_some_and(|it| it.is_starved));
-            let is_unhealthy = |it| liveness.status.find_link(it) == Some(LinkState::Unhealthy);
+            let is_settled = |it| liveness.find_answering(it).is_some_and(|it| !it.has_new_health);
+            let is_unhealthy =
+                |it| liveness.status.find_link(it) == Some(LinkState::Unhealthy) && is_settled(it);
             PeerView {
                 store,
                 fitness,
@@ -125,6 +127,7 @@ impl View {
                 link: liveness.status.find_link(store),
                 is_synchronized: neighbor.is_some_and(|neighbor| neighbor.is_synchronized),
                 is_cut_from_unhealthy_voter: !liveness.is_suspected(store)
+                    && is_settled(store)
                     && set
                         .voters
                         .iter()
