@@ -434,3 +434,19 @@ fn voter_that_refuses_a_shorter_log_campaigns_above_the_term_of_that_candidate()
         assert_eq!(script.get_status(REGION, voter).term, Term(8));
     });
 }
+
+/// The two links never time out together, so the leader is never down.
+#[test]
+fn leader_whose_slow_links_keep_timing_out_is_replaced() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, followers) = script.get_roles();
+        script.inject(Fault::DelayLinks(Links::between(leader, followers), 60 * MILLISECOND));
+        for follower in followers.into_iter().cycle().take(6) {
+            let delay = script.hold_messages(leader, follower, filters::CHECKS);
+            script.advance(420 * MILLISECOND);
+            script.repair(delay);
+            script.advance(330 * MILLISECOND);
+        }
+        assert_ne!(script.find_leader(REGION), Some(leader));
+    });
+}

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_flow::SlownessDetector;
+use torpor_flow::{SLOW_LATENCY, SlownessDetector};
 use torpor_proto::check::{
     CheckMessage, DiskState, Health, LinkState, Probation, Probe, StoreStatus,
 };
@@ -22,6 +22,8 @@ const MAX_UNESTABLISHED_SESSIONS: u32 = 2;
 const ESTABLISHMENT_ROUNDS: u32 = 2;
 /// Bounds the probation of a store whose leaders stall again whenever they return.
 const MAX_PROBATION_DOUBLINGS: u32 = 6;
+/// The first round trip after an outage can measure that outage.
+const MAX_SLOW_RETURNS: u32 = 1;
 /// A disk counts as slow for this long after a late probe.
 const SLOW_DISK_DURATION: Duration = Duration::from_millis(1500);
 
@@ -35,6 +37,8 @@ struct Neighbor {
     /// When the newest message that it has answered was sent.
     answered_at: Duration,
     round_trips: SlownessDetector,
+    /// How often it has begun to answer again since the last round trip that was not slow.
+    slow_return_count: u32,
     /// A maximum that decays with each sample.
     round_trip: Duration,
     liveness: NeighborLiveness,
@@ -203,6 +207,11 @@ impl FailureDetector {
             self.connected_at = self.connected_at.max(sent_at.min(now));
             let round_trip = now.saturating_sub(sent_at).saturating_sub(echo_delay);
             neighbor.round_trips.record_latency(now, round_trip);
+            if round_trip < SLOW_LATENCY {
+                neighbor.slow_return_count = 0;
+            } else if !was_answering && now < neighbor.get_deadline(tuning) {
+                neighbor.slow_return_count += 1;
+            }
             // After an outage, a sample measures the outage.
             neighbor.round_trip = if was_answering {
                 round_trip.max(neighbor.round_trip * 3 / 4)
@@ -362,7 +371,9 @@ impl FailureDetector {
 
     pub fn get_status(&self) -> StoreStatus {
         let get_link = |(&id, neighbor): (&NodeId, &Neighbor)| {
+            // Each return restarts `round_trips`, so a link that keeps timing out would count as good.
             let is_slow = neighbor.round_trips.is_slow(self.running_time)
+                || neighbor.slow_return_count > MAX_SLOW_RETURNS
                 || neighbor.liveness.status.as_ref().is_some_and(|it| it.has_late_commits);
             match neighbor.get_health() {
                 health if !self.is_answering(neighbor) || !health.can_follow() => None,
