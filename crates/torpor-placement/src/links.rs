@@ -87,6 +87,10 @@ impl Links {
         Some(self.0.get(&peer)?.round_trip?.1)
     }
 
+    pub fn find_round_trip(&self, now: RunningTime, peer: NodeId) -> Option<Duration> {
+        Some(self.find_live_link(now, peer)?.round_trip?.0)
+    }
+
     pub fn are_all_slow(&self, now: RunningTime, voters: [NodeId; 2]) -> bool {
         voters.iter().all(|voter| self.0.get(voter).is_none_or(|link| link.slowness.is_slow(now)))
     }

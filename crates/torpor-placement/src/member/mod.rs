@@ -257,7 +257,7 @@ impl Member {
         let (now, term, leader) = (self.clock.running, self.get_term(), self.get_leader());
         for (id, request) in self.batcher.take_due_batches(now, term, leader) {
             self.counters.add(Counter::BatchesSent, 1);
-            if !self.is_leader_answering() {
+            if !self.is_leader_answering() || self.is_leader_late() {
                 for voter in self.peer_samples.voters.into_iter().filter(|it| Some(*it) != leader) {
                     self.outbox.push((voter, Body::Batch { id, request: request.clone() }));
                 }

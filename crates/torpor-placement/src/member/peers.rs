@@ -19,6 +19,7 @@ use crate::message::{Body, Envelope};
 
 /// The longest silence toward another member, which needs this one's liveness, clock and probe.
 pub(super) const PRESENCE_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_LEADER_ROUND_TRIP: Duration = Duration::from_millis(500);
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(1);
 
 impl Member {
@@ -129,8 +130,19 @@ impl Member {
         if self.election.is_election_running() {
             self.raft.step_down();
         }
-        self.election.handle_leader_contact(self.clock.running, leader);
+        if self.get_leader() != Some(leader) || !self.is_leader_late() {
+            self.election.handle_leader_contact(self.clock.running, leader);
+        }
         true
+    }
+
+    /// Returns whether the leader's messages are too old to show that it still leads. If both followers
+    /// find that, it resigns, but its resignation would be just as late.
+    pub(super) fn is_leader_late(&self) -> bool {
+        let find_round_trip = |peer| self.links.find_round_trip(self.clock.running, peer);
+        let mut round_trips = self.peer_samples.voters.into_iter().filter_map(find_round_trip);
+        self.election.get_leader().and_then(find_round_trip) > Some(MAX_LEADER_ROUND_TRIP)
+            && round_trips.any(|round_trip| round_trip < MAX_PROMPT_ROUND_TRIP / 2)
     }
 
     fn handle_raft_message(&mut self, from: NodeId, message: RaftMessage) {
@@ -147,7 +159,9 @@ impl Member {
                 if has_precedence {
                     return;
                 }
-                if self.is_leader() || self.election.has_live_leader(now) {
+                if self.is_leader()
+                    || (self.election.has_live_leader(now) && !self.is_leader_late())
+                {
                     return;
                 }
                 self.election.handle_pre_vote_request(now, self.raft.is_log_up_to_date(last));

@@ -1,5 +1,6 @@
-//! Elections of the placement service among members that know different parts of a replacement.
+//! Elections of the placement service during replacements and over delayed links.
 
+use torpor_proto::NodeId;
 use torpor_sim::{Fault, Links, NodeSet};
 
 use crate::fixture::*;
@@ -58,5 +59,34 @@ fn stores_find_a_new_member_that_is_the_only_one_in_their_reach() {
         let joining = script.start_member_replacement(replaced);
         script.finish_member_join(joining);
         script.advance(3 * MAX_LAG);
+    });
+}
+
+/// The delay rises in steps, so that no gap between two heartbeats starts an election.
+fn delay_placement_leader(script: &mut Script, receivers: NodeSet) -> NodeId {
+    let leader = script.get_placement_leader().unwrap();
+    for _ in 0..12 {
+        script.inject(Fault::DelayLinks(Links::one_way(leader, receivers), 120 * MILLISECOND));
+        script.advance(60 * MILLISECOND);
+    }
+    leader
+}
+
+#[test]
+fn members_replace_a_late_leader_before_its_resignation_arrives() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let leader = delay_placement_leader(script, NodeSet::MEMBERS);
+        script.wait_until(SECOND, |it| it.get_placement_leader().is_some_and(|it| it != leader));
+    });
+}
+
+#[test]
+fn member_with_a_late_link_to_its_leader_serves_through_the_other_follower() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let follower = (NodeSet::MEMBERS - script.get_placement_leader().unwrap()).to_vec()[0];
+        script.cut_links(script.get_stores(), NodeSet::MEMBERS - follower);
+        let leader = delay_placement_leader(script, follower.into());
+        assert!(script.measure_max_lag(2 * MAX_LAG) < 2 * SECOND);
+        assert_eq!(script.get_placement_leader(), Some(leader));
     });
 }
