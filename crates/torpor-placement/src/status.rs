@@ -303,10 +303,14 @@ mod tests {
         };
         let consumer_summary = FeedSummary { failed_shard_count: 1, lag_ms: 600_000 };
         let one_week = Some(Duration::from_secs(7 * 24 * 3600));
+        let mut feeds = crate::feeds::FeedTable::default();
+        feeds.adopt_recovery(Timestamp::ZERO, Timestamp::ZERO);
+        let recovery_max_hold = feeds.get_feed(RECOVERY_FEED_NAME).unwrap().definition.max_hold;
         for (name, max_hold, expected) in [
             ("daily".into(), one_week, consumer_summary),
             (format!("{HOLD_NAME_PREFIX}daily"), None, Default::default()),
-            (RECOVERY_FEED_NAME.into(), one_week, Default::default()),
+            (RECOVERY_FEED_NAME.into(), recovery_max_hold, Default::default()),
+            (RECOVERY_FEED_NAME.into(), one_week, consumer_summary),
             (RECOVERY_FEED_NAME.into(), None, consumer_summary),
         ] {
             let feed = NamedFeed {

@@ -16,29 +16,24 @@ use torpor_proto::keys::merge_ranges;
 use torpor_proto::limits::check_limit;
 use torpor_proto::named_feed::{
     ConsumeRequest, ConsumerId, FeedDefinition, FeedPosition, FeedTarget, FeedUpdate, MAX_FEEDS,
-    NamedFeed, RECOVERY_FEED_NAME, ShardState, check_feed_end, is_hold_name,
+    NamedFeed, ShardState, check_feed_end, is_hold_name,
 };
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
 pub(crate) use self::order::FeedUsage;
+pub(crate) use self::recovery_hold::{choose_hold_name, is_recovery_hold};
 pub(crate) use self::span_points::LazySpanPoints;
 use self::span_points::SpanCollection;
 
 mod order;
+mod recovery_hold;
 mod span_points;
 #[cfg(test)]
 mod tests;
 
 /// A create that has been delayed for longer is refused.
 const DROP_RECORD_RETENTION: Duration = Duration::from_secs(600);
-/// How long a recovery of the placement service holds the history, unless its feed is dropped.
-const RECOVERY_HOLD: Duration = Duration::from_secs(7 * 24 * 3600);
-
-/// A user's feed can have the same name, so `max_hold` must be that of a recovery too.
-pub(crate) fn is_recovery_hold(feed: &NamedFeed) -> bool {
-    feed.name == RECOVERY_FEED_NAME && feed.definition.max_hold >= Some(RECOVERY_HOLD)
-}
 
 /// The timestamps that a feed can be positioned at.
 pub(crate) struct History {
@@ -245,19 +240,19 @@ impl FeedTable {
         for shard in self.feeds.values_mut().flat_map(|feed| &mut Arc::make_mut(feed).shards) {
             (shard.session, shard.is_attached) = (recovery_ts, false);
         }
-        let age = Duration::from_millis(recovery_ts.physical_ms() - history_ts.physical_ms());
-        let definition =
-            FeedDefinition { max_hold: Some(age + RECOVERY_HOLD), ..Default::default() };
-        let feed = new_feed(RECOVERY_FEED_NAME, recovery_ts, &Arc::new(definition), history_ts);
-        self.feeds.insert(RECOVERY_FEED_NAME.into(), Arc::new(feed));
+        let name = choose_hold_name(&Vec::from_iter(self.list_feeds().cloned()));
+        let definition = Arc::new(recovery_hold::build_definition(history_ts, recovery_ts));
+        let feed = new_feed(&name, recovery_ts, &definition, history_ts);
+        self.feeds.insert(name, Arc::new(feed));
     }
 
     /// A consumer that creates its feed on demand would silently skip the changes of a lost one.
     fn check_not_recovering(&self, name: &str) -> Result<(), Error> {
-        if self.list_feeds().any(is_recovery_hold) {
+        if let Some(hold) = self.list_feeds().find(|feed| is_recovery_hold(feed)) {
             return Err(Error::InvalidArgument(format!(
                 "feed {name:?} may have been lost in a recovery of the placement service; create it \
-                 with a start timestamp, or first drop the feed {RECOVERY_FEED_NAME:?}"
+                 with a start timestamp, or first drop the feed {:?}",
+                hold.name
             )));
         }
         Ok(())

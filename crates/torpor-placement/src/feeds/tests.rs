@@ -280,3 +280,46 @@ fn consumer_must_be_able_to_read_every_key_of_its_feed() {
         assert_eq!(admit_consumer(&fixture, &request), expected);
     }
 }
+
+/// Returns a table with the feed `placement-recovery`, created at 60 s.
+fn create_table_with_recovery_name(max_hold_ms: Option<u64>, start_ms: u64) -> FeedTable {
+    let max_hold = max_hold_ms.map(Duration::from_millis);
+    let definition = Arc::new(FeedDefinition { max_hold, ..Default::default() });
+    let [created_ts, start_ts] = [60_000, start_ms].map(Timestamp::from_physical_ms);
+    let feed = new_feed("placement-recovery", created_ts, &definition, start_ts);
+    let mut table = FeedTable::default();
+    table.load_feed(feed.into(), FeedUsage::default());
+    table
+}
+
+fn list_recovery_holds(table: &FeedTable) -> Vec<&str> {
+    table.list_feeds().filter(|it| is_recovery_hold(it)).map(|it| it.name.as_str()).collect()
+}
+
+const WEEK_MS: u64 = 7 * 24 * 3_600_000;
+
+#[test]
+fn recoveries_keep_a_feed_of_a_user_with_the_name_of_their_hold() {
+    for (max_hold_ms, start_ms) in
+        [(None, 60_000), (Some(WEEK_MS), 60_000), (Some(2 * WEEK_MS), 50_000)]
+    {
+        let mut table = create_table_with_recovery_name(max_hold_ms, start_ms);
+        let mut expected = table.get_feed("placement-recovery").unwrap().clone();
+        assert!(!is_recovery_hold(&expected));
+        for recovery_ts in [70_000, 80_000].map(Timestamp::from_physical_ms) {
+            table.adopt_recovery(Timestamp(1), recovery_ts);
+            expected.shards[0].session = recovery_ts;
+            assert_eq!(*table.get_feed("placement-recovery").unwrap(), expected);
+            assert_eq!(list_recovery_holds(&table), ["placement-recovery-2"]);
+        }
+    }
+}
+
+#[test]
+fn recovery_hold_of_an_earlier_version_is_recognized_and_replaced() {
+    let mut table = create_table_with_recovery_name(Some(WEEK_MS + 10_000), 50_000);
+    assert_eq!(list_recovery_holds(&table), ["placement-recovery"]);
+    let recovery_ts = Timestamp::from_physical_ms(70_000);
+    table.adopt_recovery(Timestamp(1), recovery_ts);
+    assert_eq!(Vec::from_iter(table.list_feeds().map(|it| it.created_ts)), [recovery_ts]);
+}

@@ -74,6 +74,13 @@ pub struct RebuildReport {
     pub history_ts: Timestamp,
 }
 
+impl RebuildReport {
+    /// Returns the name of the feed that holds the history above `history_ts`.
+    pub fn get_hold_name(&self) -> String {
+        crate::feeds::choose_hold_name(&self.feeds)
+    }
+}
+
 pub struct Rebuild {
     state: State,
     survivor_ts: Option<Timestamp>,

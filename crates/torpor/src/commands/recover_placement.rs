@@ -1,7 +1,7 @@
 //! `torpor recover --placement` and `--restored`, which both found a new placement service.
 
 use anyhow::Result;
-use torpor_proto::named_feed::{NamedFeed, RECOVERY_FEED_NAME};
+use torpor_proto::named_feed::NamedFeed;
 use torpor_proto::placement::NodeInfo;
 use torpor_server::{
     InDoubtTxn, MajorityLoss, PlacementRecovery, PlacementRecoveryOptions, RebuildReport,
@@ -42,13 +42,21 @@ pub async fn run(
         return printer
             .print_text("Nothing has changed. Pass --yes to restart the stores and recover.");
     }
-    let members = recovery.run(|report| printer.print_outcome(report, &lost_stores)).await?;
+    let mut hold_name = plan.get_hold_name();
+    let handle_report = |report: RebuildReport| {
+        hold_name = report.get_hold_name();
+        printer.print_outcome(report, &lost_stores)
+    };
+    let members = recovery.run(handle_report).await?;
     let member_ids = members.map(|member| member.id.0);
     printer.print_record(
-        JsonObject::default().add("type", "members").add("ids", member_ids.to_vec()),
+        JsonObject::default()
+            .add("type", "members")
+            .add("ids", member_ids.to_vec())
+            .add("hold", hold_name.as_str()),
         format!(
             "The placement service has the new members {member_ids:?}. The feed \
-             {RECOVERY_FEED_NAME} holds the history for 7 days: drop it once the settings and the \
+             {hold_name} holds the history for 7 days: drop it once the settings and the \
              named feeds are as they should be."
         ),
     )
