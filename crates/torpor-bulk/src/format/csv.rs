@@ -89,13 +89,16 @@ impl Layout {
         Some(Self { key, value, names, is_padded, min_field_count: None })
     }
 
+    fn list_used_columns(&self) -> impl Iterator<Item = usize> {
+        [self.key.text, self.key.base64, self.value.text, self.value.base64].into_iter().flatten()
+    }
+
     fn report_unused_columns(&self, notices: &mut Vec<String>) -> Result<()> {
-        let used = [self.key.text, self.key.base64, self.value.text, self.value.base64];
         for (index, name) in self.names.iter().enumerate() {
-            if used.contains(&Some(index)) || name.is_empty() {
+            if self.list_used_columns().any(|it| it == index) || name.is_empty() {
                 continue;
             }
-            if used.iter().flatten().any(|used_index| self.names[*used_index] == *name) {
+            if self.list_used_columns().any(|used_index| self.names[used_index] == *name) {
                 return Err(invalid_argument(format!("the header has two columns named {name:?}")));
             }
             notices.push(format!("ignored the column {name:?}"));
@@ -162,22 +165,25 @@ impl Layout {
     }
 
     /// The header of a second, joined file can have other columns, or another order.
-    fn is_repeated_header(&self, cells: &[Cell]) -> bool {
-        let is_name = |cell: &Cell| match cell.text.is_ascii() {
-            true => self.names.iter().any(|name| cell.text.trim().eq_ignore_ascii_case(name)),
-            false => self.names.contains(&normalize_name(cell.text)),
+    fn is_repeated_header(&self, cells: &[Cell], options: &CsvOptions) -> bool {
+        let key_name = options.key_column.as_deref().unwrap_or("key").trim();
+        // Spares nearly all rows the normalization of their cells.
+        let may_name_key = |cell: &Cell| {
+            let text = cell.text.trim_start_matches('\u{feff}').trim_start();
+            text.get(..key_name.len()).is_some_and(|start| start.eq_ignore_ascii_case(key_name))
         };
-        let is_repeated = |index: usize| {
-            cells.get(index).is_some_and(is_name)
-                && cells.iter().any(|cell| normalize_name(cell.text) == self.names[index])
-        };
-        [self.key, self.value].iter().filter_map(|it| it.text.or(it.base64)).all(is_repeated)
+        !options.is_headerless
+            && (!key_name.is_ascii() || cells.iter().any(may_name_key))
+            && Self::from_header(cells, options).is_some_and(|other| {
+                // Names that are only in ignored columns are data.
+                other.list_used_columns().any(|index| self.list_used_columns().any(|it| it == index))
+            })
             // An export can hold the key "key" with the value "value".
             && !(self.is_export() && cells.len() == self.names.len() && cells.iter().any(is_blank))
     }
 
-    fn parse_row(&self, cells: &[Cell]) -> Result<Mutation> {
-        if self.is_repeated_header(cells) {
+    fn parse_row(&self, cells: &[Cell], options: &CsvOptions) -> Result<Mutation> {
+        if self.is_repeated_header(cells, options) {
             return Err(invalid_argument(
                 "the row repeats the header; delete it, or import it as data with --no-header",
             ));
@@ -216,6 +222,7 @@ impl Layout {
 pub(crate) struct CsvReader<R> {
     records: RecordReader<R>,
     layout: Layout,
+    options: CsvOptions,
 }
 
 impl<R: BufRead> CsvReader<R> {
@@ -244,14 +251,14 @@ impl<R: BufRead> CsvReader<R> {
             notices.extend(
                 separator_line.last().map(|_| "ignored line 1, which names a delimiter".into()),
             );
-            return Ok(Self { records, layout });
+            return Ok(Self { records, layout, options: options.clone() });
         }
         let (header_end, delimiter, mut layout) = find_header(preamble, options, notices)?;
         layout.min_field_count = find_min_field_count(&preamble[header_end..], delimiter);
         layout.report_unused_columns(notices)?;
         let mut records = RecordReader::new(input, delimiter);
         records.skip_text(&preamble[..header_end])?;
-        Ok(Self { records, layout })
+        Ok(Self { records, layout, options: options.clone() })
     }
 
     pub fn get_line_number(&self) -> u64 {
@@ -261,7 +268,7 @@ impl<R: BufRead> CsvReader<R> {
     pub fn read_row(&mut self) -> Result<Option<Mutation>> {
         while let Some(cells) = self.records.read_record()? {
             if !cells.iter().all(is_blank) {
-                let put = self.layout.parse_row(&cells)?;
+                let put = self.layout.parse_row(&cells, &self.options)?;
                 // The first row can be longer than the preamble.
                 self.layout.min_field_count.get_or_insert(cells.len());
                 return Ok(Some(put));
