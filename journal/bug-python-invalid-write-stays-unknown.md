@@ -7,6 +7,6 @@
 **Cause.** After an unanswered attempt, every error but a conflict counted as concerning only its own attempt.
 
 **Fix.** A store's `too_large` or `invalid_argument` depends only on the request, so it is final. The exceptions stay unknown: the limit on the region count,
-which splits and merges change, `permission_denied`, which a new certificate changes, and `UNIMPLEMENTED` from another program.
+which splits and merges change, a `read_ts` in the future, `permission_denied`, which a new certificate changes, and `UNIMPLEMENTED` from another program.
 
 **Test.** `test_invalid_write_is_refused_after_an_unknown_outcome`.
