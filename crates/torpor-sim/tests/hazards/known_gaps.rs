@@ -37,6 +37,7 @@ fn feed_stays_fresh_if_the_nodes_of_its_own_distant_zone_fail() {
     };
     for seed in 0..32 {
         let lag = measure_zone_loss_lag(seed, 196 * MILLISECOND, start_load);
+        assert!(lag < 4 * SECOND, "a lag of {lag:?} with seed {seed} has another cause");
         assert!(lag < MAX_LAG, "the feed has stalled for {lag:?} with seed {seed}");
     }
 }
