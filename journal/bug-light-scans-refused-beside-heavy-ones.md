@@ -7,6 +7,6 @@
 **Probable cause,** from the code. All scans share one admission window, which estimates a scan's cost before it knows how many deleted rows that passes. A short scan expires after 500 ms
 behind the admitted ones, and its client then refuses four more by itself.
 
-**No fix was tried this time.** A longer wait or a smaller window changes every overload result, and a higher charge for deleted rows has only reduced the refusals. They are retryable.
+**No fix was tried.** A longer wait or a smaller window changes every overload result, and a higher charge for deleted rows has only reduced the refusals. They are retryable.
 
 **Test.** `tests/processes/limits/light_scans_refused_beside_heavy_ones.py`, an expected failure.

@@ -158,7 +158,7 @@ Of 313 mutations, 22 were no longer detected as their entries said. None showed 
 | --- | --- | --- |
 | The restart checker or the consumer's check of checkpoints panicked first, which the tool took for a mere assertion | 6 | The tool knows their messages |
 | A new rule covered for the removed one | `old_disk_serves`, `survivor_answers_replaced_replica` | The first also removes the start grant's check. The second's script sends a higher term |
-| The script missed its situation | `vote_is_not_logged` (the vote went through a list), both of the demoted candidate (it led for 6 ms and removed itself), `frozen_source_confirms` (the leader was deposed 4 ms early), `timestamps_exceed_bound`, `extra_round_pushes_locks` (after a gap, extra rounds are 50 ms apart) | New or stricter scripts |
+| The script missed its situation | `vote_is_not_logged` (the vote went through a list), both of the demoted candidate (it led for 6 ms and removed itself), `frozen_source_confirms` (the leader was deposed 4 ms early), `timestamps_exceed_bound`, `extra_round_pushes_locks` (after a gap, extra rounds are 50 ms apart) | New or stricter scripts. For `frozen_source_confirms`, the script's own assertion of P3 now counts, since no consumer sees the value |
 | The rule had moved | `validation_ignores_span_points` | A span of 5,000 rows reaches the change index. The engine in memory kept index entries that RocksDB drops, and now hides them |
 | The store no longer started, so no checker ran | `checkpoint_precedes_handoff` | The failed recovery counts |
 | The named script had detected it by accident, or no seed did within 150 | 6 | Other tests, and a new script for `lock_does_not_cover_conditions` |
