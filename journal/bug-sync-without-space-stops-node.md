@@ -14,7 +14,8 @@ and space was freed. A copy of the device was then read, as after a power loss:
 
 **Fix.** The log keeps a batch in memory until its sync. After ENOSPC or EDQUOT it writes the batch and its prewritten zeros again, until a sync
 succeeds. That is what a restart did, except that it read the bytes back from the cache. The manifest and a start's tail are repeated
-likewise. Any other error, and a failed sync of a new empty file or a directory alone, is still fatal. Truncating first was not chosen: the start would
+likewise. So are a new segment's creation and the directory's sync at a start, which a model's independent test of this fix found missing.
+The latter is only repeated, as a restart would repeat it. Any other error is still fatal. Truncating first was not chosen: the start would
 then remove an acknowledged batch for a moment.
 
 The store now stays up as `disk stalled`, resumes, and passes `verify` from a copy of its device. With `engine/` on that volume it waited already:

@@ -75,7 +75,8 @@ impl<D: Disk> Log<D> {
         let mut reader = read_segments(&disk, &manifest, &mut replay)?;
         reader.check_tail()?;
         // The previous process may have stopped between renaming the manifest and syncing that.
-        disk.sync_directory().map_err(|error| LogError::Io { path: disk.get_path(""), error })?;
+        retry_until_space(&disk.get_path(""), || disk.sync_directory())
+            .map_err(|error| LogError::Io { path: disk.get_path(""), error })?;
         reader.truncate_tail(&disk.get_path(""))?;
         manifest.remove_obsolete_files(&disk)?;
         Ok(Self {

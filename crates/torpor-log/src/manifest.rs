@@ -43,7 +43,8 @@ impl Segment {
             disk.sync_directory()?;
             Ok((segment, file))
         };
-        create_file().map_err(|error| LogError::Io { path: disk.get_path(&name), error })
+        torpor_files::retry_until_space(&disk.get_path(""), create_file)
+            .map_err(|error| LogError::Io { path: disk.get_path(&name), error })
     }
 }
 
