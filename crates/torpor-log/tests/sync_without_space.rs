@@ -9,7 +9,7 @@ use torpor_log::{Disk, DiskFile, Log, MemoryDisk, Stream};
 
 struct DiscardingDisk {
     disk: MemoryDisk,
-    /// Each sync with writes takes the lowest bit, and fails if that is set.
+    /// Each sync takes the lowest bit, and fails if that is set.
     failure_mask: Rc<Cell<u64>>,
 }
 
@@ -17,6 +17,14 @@ struct DiscardingFile {
     file: <MemoryDisk as Disk>::File,
     failure_mask: Rc<Cell<u64>>,
     unsynced_writes: RefCell<Vec<(u64, Vec<u8>)>>,
+}
+
+fn take_sync_result(failure_mask: &Cell<u64>) -> io::Result<()> {
+    let kinds = [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded];
+    match failure_mask.replace(failure_mask.get() >> 1) & 1 {
+        0 => Ok(()),
+        _ => Err(kinds[failure_mask.get() as usize & 1].into()),
+    }
 }
 
 impl DiscardingDisk {
@@ -54,6 +62,7 @@ impl Disk for DiscardingDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
+        take_sync_result(&self.failure_mask)?;
         self.disk.sync_directory()
     }
 
@@ -85,11 +94,8 @@ impl DiskFile for DiscardingFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let (writes, mask) = (self.unsynced_writes.take(), &self.failure_mask);
-        if !writes.is_empty() && mask.replace(mask.get() >> 1) & 1 == 1 {
-            let kinds = [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded];
-            return Err(kinds[mask.get() as usize & 1].into());
-        }
+        let writes = self.unsynced_writes.take();
+        take_sync_result(&self.failure_mask)?;
         writes.iter().try_for_each(|(offset, bytes)| self.file.write_bytes(*offset, bytes))?;
         self.file.sync()
     }
