@@ -27,12 +27,17 @@ only L, F, x and y are connected, and they must decide a transaction. F, x and y
 partition ends. In run 2, all four fail at the time of that snapshot, and L restarts at the same moment. The running nodes have equal disks and
 messages in both runs. L must not serve in run 1, so it waits in run 2. Only a weaker promise of freshness allows a smaller set.
 
+Among 300 stores one is usually down, so the loss of a zone and a member's restart would stop the cluster. Large zones therefore use other
+intersecting sets: a start tolerates one silent store in eight, up to four in each zone, and a certification needs one more. It counts the zone
+as two stores larger, in case the topologies differ. With a member down, the service of such a cluster needs up to five stores in each of two
+zones, and not one.
+
 ## Cost
 
 - While a member is down, another does not start if stores of two zones are down too, as with a failed zone and one failed store
-  elsewhere. Before, one running store in each of two zones was enough. A store that was removed does not count.
+  elsewhere, unless that store's zone has eight or more. Before, one running store in each of two zones was enough. A store that was removed does not count.
 - Two members issue no timestamp and change nothing while only one zone has running stores. No region has a majority then.
-- With a member down, a decision also waits for a store's sync, and up to twelve stores sync for each renewal of the bound.
+- With a member down, a decision also waits for a store's sync, and up to twelve stores, or 60 in a large cluster, sync for each renewal of the bound.
 - The loss of a zone with round trips of 196 ms, in 400 seeds of the simulator: a median lag of 2.55 s with and without the rule. One
   seed of each reached 3.03 s.
 

@@ -52,13 +52,13 @@ pub enum StartupPhase {
     #[error("the node is waiting for the placement service to confirm that its disk is current")]
     AwaitingWitnesses,
     #[error(
-        "the data directory is a copy, so every other placement member, or every store of two \
+        "the data directory is a copy, so every other placement member, or the stores of two \
          zones, must confirm that it is current. Start them. If a member is lost or has an old disk, \
          run `torpor recover --placement`, or `torpor recover --restored` if stores were restored too"
     )]
     AwaitingAllMembers,
     #[error(
-        "every other placement member, or every store of two zones, must confirm that this member's \
+        "every other placement member, or the stores of two zones, must confirm that this member's \
          disk is current. Start them, or run `torpor recover --placement` if they are lost"
     )]
     AwaitingAbsentWitnesses,

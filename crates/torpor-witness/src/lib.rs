@@ -16,7 +16,7 @@
 //! | Node | Witnesses | Required answer |
 //! | --- | --- | --- |
 //! | Store | Its neighbors, the placement members | Two members, or every store |
-//! | Placement member | The other members, the stores | All other members, or all stores of two zones |
+//! | Placement member | The other members, the stores | All other members, or nearly all stores of two zones |
 //!
 //! Either set includes a node that saw the last acknowledgement: all nodes of the same role include
 //! its receiver, and a majority of the other role includes one that got its report. Requests and
@@ -90,6 +90,17 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// During a replacement, a fourth member is listed.
 const MEMBER_COUNT: usize = 3;
 const MEMBER_MAJORITY: usize = 2;
+
+/// Returns how many of a zone's `store_count` stores can be silent, if that zone confirms a member.
+fn count_tolerated_stores(store_count: usize) -> usize {
+    (store_count / 8).min(4)
+}
+
+/// Returns how many of them certify a member's position. That is more than the member tolerates at its
+/// start, also if its disk then lists two further stores in the zone.
+fn count_certifying_stores(store_count: usize) -> usize {
+    count_tolerated_stores(store_count + 2) + 1
+}
 
 #[derive(Clone, Debug)]
 pub struct WitnessConfig {

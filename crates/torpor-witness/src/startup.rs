@@ -6,7 +6,9 @@ use std::time::Duration;
 use torpor_proto::{MonotonicTime, NodeId};
 
 use crate::message::Route;
-use crate::{MEMBER_MAJORITY, RECORD_INTERVAL, RETRY_INTERVAL, Stamp, WitnessConfig};
+use crate::{
+    MEMBER_MAJORITY, RECORD_INTERVAL, RETRY_INTERVAL, Stamp, WitnessConfig, count_tolerated_stores,
+};
 
 /// Within this time, every running store has sent a heartbeat to a placement member.
 const STORE_DISCOVERY_TIMEOUT: Duration = RECORD_INTERVAL.saturating_mul(2);
@@ -189,6 +191,19 @@ impl Startup {
             .filter(move |store| self.zones.contains_key(store) || Some(*store) > last_store)
     }
 
+    /// Returns whether only silent stores may know this member's last certified position.
+    fn can_silent_stores_certify(&self) -> bool {
+        let mut silent_counts: BTreeMap<_, usize> = BTreeMap::new();
+        for store in self.list_silent_stores() {
+            *silent_counts.entry(self.zones.get(store).ok_or(store)).or_default() += 1;
+        }
+        silent_counts.retain(|zone, silent_count| {
+            let store_count = self.zones.values().filter(|it| Ok(*it) == *zone).count();
+            *silent_count > count_tolerated_stores(store_count)
+        });
+        silent_counts.len() > 1
+    }
+
     fn is_joining(&self, config: &WitnessConfig) -> bool {
         !self.has_served && config.get_other_members().count() > MEMBER_MAJORITY
     }
@@ -231,8 +246,7 @@ impl Startup {
         if !self.has_store_list && self.silence_duration < STORE_DISCOVERY_TIMEOUT {
             return false;
         }
-        // Any two stores of different zones may have certified this member's last position.
-        if !self.is_joining(config) && self.count_zones(self.list_silent_stores(), config) > 1 {
+        if !self.is_joining(config) && self.can_silent_stores_certify() {
             return false;
         }
         let is_store = |node: &NodeId| !config.is_member(*node);

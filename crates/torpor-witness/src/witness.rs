@@ -120,6 +120,7 @@ impl Witness {
     /// Follows the cluster's stores and their zones, from which the required answers follow.
     pub fn set_stores(&mut self, stores: impl IntoIterator<Item = (NodeId, String)>) {
         self.stores = stores.into_iter().collect();
+        self.member_certification.set_zones(self.stores.values());
         if let Some(startup) = &mut self.startup {
             startup.stores.extend(self.stores.keys());
             startup.zones = self.stores.clone();

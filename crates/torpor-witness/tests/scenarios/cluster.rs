@@ -119,7 +119,8 @@ impl Cluster {
             ..create_config(node, self.random.random())
         };
         let (mut witness, record) = recovery.finish(config, log.get_synced_position(), self.now);
-        let get_zone = |store: NodeId| store.min(STORES[2]).to_string();
+        let get_zone =
+            |store| (if store == COORDINATOR { STORES[2] } else { store }.0 % 3).to_string();
         witness.set_stores(self.known_stores.iter().map(|store| (*store, get_zone(*store))));
         log.append(Stream::Witness, &record);
         witness.handle_log_synced(log.sync().unwrap());
@@ -256,7 +257,9 @@ impl Cluster {
             };
             let due_frames: Vec<_> = self.frames.extract_if(.., is_due).collect();
             due_frames.into_iter().for_each(|frame| self.deliver_frame(frame));
-            get_all_nodes().chain([SUCCESSOR]).for_each(|node| self.run_timers(node));
+            Vec::from_iter(self.processes.keys().copied())
+                .into_iter()
+                .for_each(|node| self.run_timers(node));
         }
     }
 

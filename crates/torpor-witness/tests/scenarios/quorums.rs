@@ -253,3 +253,28 @@ fn zone_with_two_members_does_not_confirm_a_member() {
     );
     assert_eq!(cluster.get_status(MEMBERS[1]), Status::Starting);
 }
+
+/// In zones of 16 stores, three certify a position, and a start tolerates two.
+#[test]
+fn member_of_a_large_cluster_starts_unless_the_failed_stores_can_have_certified_it() {
+    let list_stores = |zone_index: u32| (0..16).map(move |it| NodeId(102 + zone_index + 3 * it));
+    for (failed_count, can_certify) in [(2, false), (3, true)] {
+        let mut cluster = Cluster::new(0);
+        let stores = Vec::from_iter((0..3).flat_map(list_stores));
+        cluster.known_stores = stores.clone();
+        cluster.disks.extend(stores.iter().map(|store| (*store, Default::default())));
+        MEMBERS.iter().chain(&stores).for_each(|node| cluster.start_node(*node));
+        cluster.run_for(3000);
+        let failed_stores = Vec::from_iter(list_stores(0).chain(list_stores(1).take(failed_count)));
+        for store in stores.iter().filter(|store| !failed_stores.contains(store)) {
+            cluster.cut_links(*store, MEMBERS.into_iter().chain(failed_stores.clone()));
+        }
+        assert_eq!(cluster.certify_position(MEMBERS[0]), can_certify);
+
+        crash_nodes(&mut cluster, &[&failed_stores[..], &[MEMBERS[1]]].concat());
+        cluster.heal_links();
+        cluster.start_node(MEMBERS[0]);
+        cluster.run_for(2000);
+        assert_eq!(cluster.get_status(MEMBERS[0]) == Status::Starting, can_certify);
+    }
+}
