@@ -15,7 +15,7 @@ outcome. Locks are held in the same way, so no transaction is decided on a lock 
 | --- | --- |
 | Hold every sync until two members confirm | Not built. Elections would need the members, and every commit a further round trip |
 | Ask the members only while a neighbor is silent | Not built. It misses a voter that is slow or has just failed, as in the tests |
-| Hold the commit index instead of the reply | Not built. Resolved timestamps and reads would wait for the members, and stop during their outage |
+| Hold the commit index instead of the reply | Built later. Resolved timestamps and reads then wait for the members too |
 | Ask after 2 ms, whether or not a voter is suspected | The first version. It added 2 ms to every write of a region with a failed voter. |
 | Wait 5 ms also for a voter that is far behind | The second version. A single writer became so much slower that `consumer_leaves_a_replica_that_advances_far_behind` no longer overloaded its slow link |
 
@@ -35,7 +35,7 @@ With round trips of 120 and 180 ms and one zone paused, eight clients made 90 to
 before, in four runs each. The worst lag at the zone's loss was 1.7 to 2.7 s, against 1.8 to 3.1 s. Six earlier runs each, beside other
 tests on the same cores, gave 2.0 to 4.3 s against 2.1 to 4.0 s.
 
-**What remains.** A read or a feed can see a write before it is acknowledged, and such a snapshot can then still lose it. Placement
+**Later fixes.** A read or a feed could [see a write before it was safe](bug-snapshot-loses-write-that-was-read.md). Placement
 members have [a similar rule](bug-snapshot-of-last-placement-write.md).
 
 **Tests.** `old_disks.rs` of the simulator's hazard scripts.

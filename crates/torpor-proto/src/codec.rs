@@ -41,6 +41,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     }
 }
 
+/// Decodes the first fields of a larger value.
+pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    Ok(postcard::take_from_bytes(bytes)?.0)
+}
+
 pub type EncodingCheck = fn(&[u8]) -> Result<(), DecodeError>;
 
 /// Fails unless `bytes` is the encoding of one `T`.

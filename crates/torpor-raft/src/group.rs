@@ -1,11 +1,14 @@
 //! One replica's Raft state machine.
 
+mod commit_hold;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, Message, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, Raft, StateRole};
 use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage};
 use torpor_proto::{LogIndex, ReplicaId, Term, cpu_cache};
 
+use self::commit_hold::CommitHold;
 use crate::Configuration;
 use crate::convert::{
     from_library_entry, from_library_message, to_library_entry, to_library_message,
@@ -50,6 +53,7 @@ pub struct RaftGroup {
     written_hard_state: HardState,
     has_unsent_proposals: bool,
     unconfirmed_entry: Option<UnconfirmedEntry>,
+    commit_hold: CommitHold,
     /// The unanswered probes of followers that awaited a snapshot, the oldest first.
     snapshot_probes: Vec<(ReplicaId, LogIndex)>,
 }
@@ -84,6 +88,7 @@ impl RaftGroup {
             written_hard_state: state.hard_state,
             has_unsent_proposals: false,
             unconfirmed_entry: None,
+            commit_hold: CommitHold::default(),
             snapshot_probes: Vec::new(),
         }
     }
@@ -267,7 +272,7 @@ impl RaftGroup {
         self.is_leader()
             && self.get_last_position() == LogPosition { index, term: self.get_term() }
             && self.raft.raft_log.persisted == index.0
-            && self.get_commit().index < index
+            && self.get_majority_index() < index
     }
 
     /// Drops that entry and steps down. No other leader has counted this copy, so this equals a crash
@@ -525,8 +530,10 @@ impl RaftGroup {
 
     /// Reports that the log write, or the snapshot, that ended at `position` is durable.
     pub fn handle_persisted(&mut self, position: LogPosition) {
+        let previous_commit = self.raft.raft_log.committed;
         self.raft.on_persist_entries(position.index.0, position.term.0);
         self.withhold_unconfirmed_commit();
+        self.withhold_unsafe_commit(previous_commit);
         self.report_applied();
     }
 
@@ -622,8 +629,10 @@ impl RaftGroup {
     }
 
     fn step(&mut self, message: Message) {
+        let previous_commit = self.raft.raft_log.committed;
         self.raft.step(message).expect("raft-rs refuses only proposals, which are never stepped");
         self.withhold_unconfirmed_commit();
+        self.withhold_unsafe_commit(previous_commit);
     }
 }
 

@@ -33,7 +33,7 @@
 //! - A store reports each sync to the members before it acknowledges anything in it, and they log
 //!   that. It does not wait for them. Without two confirmations, it searches for relays. A member
 //!   reports to some stores.
-//! - A leader holds the reply to a write that a voter lacks, until two members have synced the
+//! - A leader holds the commit of a write that a voter lacks, until two members have synced the
 //!   positions of the others: [`Witness::request_certification`].
 //! - The placement leader holds what depends on an entry that a member lacks, until stores of two
 //!   zones have synced the positions of the others: [`Witness::certify_member_log`].

@@ -1,11 +1,11 @@
 //! A node starts from a disk that lacks only its last write, while the other node with it is down.
 
+use torpor_proto::message::NodeMessage;
 use torpor_proto::operator::{OperatorRequest, Setting};
-use torpor_sim::{Fault, MessageFilter, NodeSet, Session, get_key};
+use torpor_routing::Freshness;
+use torpor_sim::{ClusterConfig, Fault, MessageFilter, NodeSet, Session, filters, get_key};
 
 use crate::fixture::*;
-
-const ALL_MESSAGES: MessageFilter = MessageFilter { name: "ALL_MESSAGES", matches: |_| true };
 
 /// The last write follows `before_write`. The lagging replica is down from just before it.
 fn lose_last_write(restores_leader: bool, before_write: impl Fn(&mut Script)) {
@@ -89,7 +89,7 @@ fn lose_last_placement_write(write: impl Fn(&mut Script)) {
             let [restored, failed] =
                 if restores_leader { [leader, follower] } else { [follower, leader] };
             let cut = script.cut_links(lagging, NodeSet::ALL);
-            let delay = script.hold_messages(restored, script.get_stores(), ALL_MESSAGES);
+            let delay = script.hold_messages(restored, script.get_stores(), filters::ALL);
             let old_disk = script.copy_disk(restored);
             write(script);
             script.cut_power(failed);
@@ -135,4 +135,31 @@ fn two_members_issue_no_timestamp_above_a_bound_that_no_two_zones_have_witnessed
         script.repair(crashes[0]);
         script.fetch_timestamp();
     });
+}
+
+/// No witness learns of the write, so it is never acknowledged.
+#[test]
+fn old_disk_loses_no_write_that_a_read_has_returned() {
+    const WITNESS_MESSAGES: MessageFilter = MessageFilter {
+        name: "WITNESS_MESSAGES",
+        matches: |message| matches!(message, NodeMessage::Witness(_)),
+    };
+    // The checkers are omitted, since they let no old disk serve.
+    let script = &mut Script::new(ClusterConfig::default());
+    let (leader, [follower, lagging]) = script.get_roles();
+    let crash = script.cut_power(lagging);
+    script.hold_messages(leader, script.get_members(), WITNESS_MESSAGES);
+    let cut = script.cut_links(follower, script.get_members());
+    let old_disk = script.copy_disk(follower);
+    script.start_put("new");
+    script.advance(50 * MILLISECOND);
+    let first_value = script.read_value(leader, Freshness::default());
+    for node in [script.get_clients()[0], leader] {
+        script.cut_power(node);
+    }
+    script.replace_disk(follower, old_disk);
+    [cut, crash].into_iter().for_each(|fault| script.repair(fault));
+    script.advance(5 * SECOND);
+    let second_value = script.read_value(lagging, Freshness::default()).unwrap();
+    assert!(first_value.is_none_or(|it| it == second_value), "a write that was read is lost");
 }

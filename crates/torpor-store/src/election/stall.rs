@@ -61,7 +61,7 @@ impl Replica {
         let may_step_down =
             self.is_leader() && (can_commit || !self.has_answering_majority(&context.env.liveness));
         let Activity::Awake(awake) = &mut self.activity else { return };
-        let commit_index = awake.group.get_commit().index;
+        let commit_index = awake.group.get_majority_index();
         let has_uncommitted_entry = commit_index < awake.group.get_last_index();
         // A frozen source waits for a message, which a store on probation may never get. Its target's
         // leader may already have used up most of the time.

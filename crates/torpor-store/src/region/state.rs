@@ -53,6 +53,33 @@ pub(crate) enum Command {
     Push(Vec<(AttemptId, Timestamp)>),
 }
 
+/// The variants of [`Command`] in the same order, so that only its tag is decoded.
+#[derive(Deserialize)]
+enum CommandKind {
+    UnhashedWrite,
+    Record,
+    Lock,
+    Resolve,
+    SinglePush,
+    Measure,
+    Admin,
+    Write,
+    Push,
+}
+
+impl Command {
+    /// Returns whether the loss of the applied entry with this `data` could change an answer. A lock
+    /// counts only after its reply, and its end follows from a decision that outlasts that reply.
+    pub fn is_irreplaceable(data: &Bytes) -> bool {
+        use CommandKind::{Lock, Measure, Push, Record, Resolve, SinglePush};
+        !data.is_empty()
+            && !matches!(
+                codec::decode_prefix::<(Epoch, CommandKind)>(data),
+                Ok((_, Record | Lock | Resolve | SinglePush | Measure | Push))
+            )
+    }
+}
+
 /// The size of a region's newest versions, and the changes that were counted when the scan began.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Measurement {

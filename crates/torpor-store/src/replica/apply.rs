@@ -13,6 +13,7 @@ impl Replica {
         if self.is_log_only() {
             return;
         }
+        self.request_certification(context);
         let Activity::Awake(awake) = &mut self.activity else { return };
         let region = self.state.descriptor.id;
         // The entries that a waiting read needs can arrive after the leader's reply.

@@ -9,7 +9,7 @@ use super::{Activity, Awake, FollowerLink, Hibernated, Replica, Role, get_config
 use crate::Counter;
 use crate::feed::RecentWrites;
 use crate::leader_check::Barriers;
-use crate::region::{LogItem, RegionRecord};
+use crate::region::{Command, LogItem, RegionRecord};
 use crate::txn::Pipeline;
 use crate::worker::Context;
 
@@ -84,6 +84,7 @@ impl Replica {
     fn build_group(&mut self, state: DurableState, context: &mut Context) {
         let applied_index = state.applied.index;
         let mut group = RaftGroup::new(self.id, get_configuration(&self.state.descriptor), state);
+        group.hold_commits(Command::is_irreplaceable);
         let (mut barriers, mut pipeline) = (Barriers::default(), None);
         if let Role::Leader { links } = &mut self.role {
             // Leadership is held only in memory, so this process led the term when it hibernated.

@@ -297,14 +297,16 @@ impl Replica {
     pub(crate) fn release_applied_requests(&mut self, context: &mut Context) {
         let applied = self.get_applied();
         let replicated_index = self.release_replicated_replies(&mut context.output);
-        while let Some(waiter) = self.get_pipeline().and_then(|it| it.take_applied(applied.index)) {
-            match waiter {
-                Waiter::Request { token, reply } if replicated_index < applied.index => {
-                    self.hold_reply(token, reply, replicated_index, context)
-                }
-                Waiter::Request { token, reply } => context.output.reply(token, reply),
-                Waiter::Read(requester) => {
-                    context.borrow_reader().send_read_index(self, requester, Some(applied))
+        for index in [replicated_index.min(applied.index), applied.index] {
+            while let Some(waiter) = self.get_pipeline().and_then(|it| it.take_applied(index)) {
+                match waiter {
+                    Waiter::Request { token, reply } if replicated_index < index => {
+                        self.hold_reply(token, reply, replicated_index, context)
+                    }
+                    Waiter::Request { token, reply } => context.output.reply(token, reply),
+                    Waiter::Read(requester) => {
+                        context.borrow_reader().send_read_index(self, requester, Some(applied))
+                    }
                 }
             }
         }

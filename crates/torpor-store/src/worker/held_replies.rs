@@ -1,4 +1,4 @@
-//! Holds a write's reply until no old disk can lose the write.
+//! Holds an entry's commit, or else its reply, until no old disk can lose the entry.
 //!
 //! That is so once every voter has the entry, or once two placement members have logged the log
 //! positions of the region's stores. None of those can then start from a disk that lacks the entry.
@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use torpor_proto::raft::LogPosition;
 use torpor_proto::request::{Reply, Response};
-use torpor_proto::{Error, LogIndex, MonotonicTime, NodeId, RegionId};
+use torpor_proto::{Error, LogIndex, MonotonicTime, NodeId, RegionId, Term};
 
 use super::{Context, Output};
 use crate::io::{Token, WorkerAction};
@@ -21,9 +22,10 @@ const REQUEST_DELAY: Duration = Duration::from_millis(5);
 const HOLD_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct HeldReply {
-    token: Token,
-    response: Response,
+    /// `None` if only the commit of the entry waits.
+    reply: Option<(Token, Response)>,
     index: LogIndex,
+    term: Term,
     /// That of the first [`WorkerAction::WitnessPositions`] after the commit.
     sequence: u64,
     request_time: MonotonicTime,
@@ -44,7 +46,10 @@ impl RegionQueue {
         is_safe: impl Fn(&HeldReply) -> bool,
     ) -> bool {
         while let Some(held) = self.replies.pop_front_if(|held| is_safe(held)) {
-            actions.push(WorkerAction::Reply { token: held.token, reply: Ok(held.response) });
+            actions.extend(
+                held.reply
+                    .map(|(token, response)| WorkerAction::Reply { token, reply: Ok(response) }),
+            );
         }
         !self.replies.is_empty()
     }
@@ -63,8 +68,24 @@ impl HeldReplies {
         (!self.queues.is_empty()).then_some(self.check_time)
     }
 
-    pub fn release_witnessed(&mut self, sequence: u64, actions: &mut Vec<WorkerAction>) {
-        self.queues.retain(|_, queue| queue.release_while(actions, |it| it.sequence <= sequence));
+    /// Returns the last certified entry of each region.
+    pub fn release_witnessed(
+        &mut self,
+        sequence: u64,
+        actions: &mut Vec<WorkerAction>,
+    ) -> Vec<(RegionId, LogPosition)> {
+        let mut positions = Vec::new();
+        self.queues.retain(|region, queue| {
+            let witnessed = queue.replies.iter().take_while(|it| it.sequence <= sequence);
+            positions.extend(
+                witnessed
+                    .map(|it| (it.term, it.index))
+                    .max()
+                    .map(|(term, index)| (*region, LogPosition { index, term })),
+            );
+            queue.release_while(actions, |it| it.sequence <= sequence)
+        });
+        positions
     }
 
     /// Fails the expired replies, and asks the members for those that a voter has left waiting.
@@ -75,14 +96,21 @@ impl HeldReplies {
         let (sequence, expiry_check_time) = (self.next_sequence, now + HOLD_TIMEOUT / 10);
         self.check_time = expiry_check_time;
         self.queues.retain(|region, RegionQueue { replies, .. }| {
+            // A commit never expires, and the last one stands in for the earlier ones.
+            let mut last_commit = None;
             while let Some(held) = replies.pop_front_if(|it| now >= it.request_time + HOLD_TIMEOUT)
             {
+                let Some((token, _)) = held.reply else {
+                    last_commit = Some(held);
+                    continue;
+                };
                 let cause = format!(
                     "region {region} reaches neither its last voter nor two placement members"
                 );
                 let reply = Err(Error::Unavailable(cause));
-                actions.push(WorkerAction::Reply { token: held.token, reply });
+                actions.push(WorkerAction::Reply { token, reply });
             }
+            last_commit.into_iter().for_each(|held| replies.push_front(held));
             if let Some(held) = replies.get(replies.partition_point(|it| it.sequence < sequence)) {
                 self.check_time = self.check_time.min(held.request_time);
             }
@@ -98,15 +126,11 @@ impl HeldReplies {
 }
 
 impl Replica {
-    /// Sends the held replies whose entries every voter has synced. Returns the index up to which they
-    /// all have.
+    /// Sends the held replies whose entries are safe. Returns the last safe index.
     pub(crate) fn release_replicated_replies(&self, output: &mut Output) -> LogIndex {
         let Some(awake) = self.get_awake() else { return LogIndex(0) };
         let descriptor = &self.state.descriptor;
-        let replicas = self.get_links().iter().map(|link| link.peer.replica).chain([self.id]);
-        let voters = replicas.filter(|it| descriptor.is_joint() || descriptor.has_voter(*it));
-        let index =
-            voters.map(|voter| awake.group.get_matched_index(voter)).min().unwrap_or_default();
+        let index = awake.group.get_safe_index();
         let queues = &mut output.held_replies.queues;
         if let Some(queue) = queues.get_mut(&descriptor.id)
             && !queue.release_while(&mut output.actions, |held| held.index <= index)
@@ -116,7 +140,7 @@ impl Replica {
         index
     }
 
-    /// Replaces [`Output::reply`] for a request whose entry is applied, and not yet at every voter.
+    /// Replaces [`Output::reply`] for a request whose entry is applied, and not yet safe.
     pub(crate) fn hold_reply(
         &self,
         token: Token,
@@ -124,9 +148,35 @@ impl Replica {
         replicated_index: LogIndex,
         context: &mut Context,
     ) {
+        let Ok(response) = reply else { return context.output.reply(token, reply) };
+        context.output.admission.take_work(token);
+        self.hold_entry(
+            Some((token, response)),
+            self.get_applied().index,
+            replicated_index,
+            context,
+        );
+    }
+
+    /// Queues the entries whose commit the Raft group has begun to hold.
+    pub(crate) fn request_certification(&self, context: &mut Context) {
+        let Some(awake) = self.get_awake() else { return };
+        let index = awake.group.get_majority_index();
+        let queue = context.output.held_replies.queues.get(&self.get_region_id());
+        let last = queue.and_then(|it| it.replies.iter().rfind(|it| it.reply.is_none()));
+        if index > awake.group.get_commit().index && last.is_none_or(|it| it.index < index) {
+            self.hold_entry(None, index, awake.group.get_safe_index(), context);
+        }
+    }
+
+    fn hold_entry(
+        &self,
+        reply: Option<(Token, Response)>,
+        index: LogIndex,
+        replicated_index: LogIndex,
+        context: &mut Context,
+    ) {
         let Context { output, env, .. } = context;
-        let Ok(response) = reply else { return output.reply(token, reply) };
-        output.admission.take_work(token);
         let (held, descriptor) = (&mut output.held_replies, &self.state.descriptor);
         let is_voter_behind =
             self.get_awake().is_some_and(|it| replicated_index < it.previous_round_applied_index);
@@ -140,7 +190,7 @@ impl Replica {
                 queue.stores.push(link.peer.store);
             }
         }
-        let (index, sequence) = (self.get_applied().index, held.next_sequence);
-        queue.replies.push_back(HeldReply { token, response, index, sequence, request_time });
+        let (term, sequence) = (self.get_term(), held.next_sequence);
+        queue.replies.push_back(HeldReply { reply, term, index, sequence, request_time });
     }
 }

@@ -129,7 +129,15 @@ impl Worker {
             WorkerInput::LogSynced { sequence } => self.handle_log_synced(sequence),
             WorkerInput::PositionsWitnessed { sequence } => {
                 let output = &mut self.context.output;
-                output.held_replies.release_witnessed(sequence, &mut output.actions)
+                for (region, position) in
+                    output.held_replies.release_witnessed(sequence, &mut output.actions)
+                {
+                    self.with_replica(region, |replica, context| {
+                        if replica.is_leader() && replica.get_awake().is_some() {
+                            replica.update_group(context, |group| group.handle_certified(position));
+                        }
+                    });
+                }
             }
             WorkerInput::TaskFinished(result) => self.handle_job_result(result.0),
             WorkerInput::Checkpoint { truncated_sequence } => {
