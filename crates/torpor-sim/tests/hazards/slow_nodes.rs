@@ -124,10 +124,13 @@ fn requests_leave_a_slow_store_and_reads_return() {
             assert!(latency < 30 * MILLISECOND, "{latency:?} with delay_ms {delay_ms}");
 
             script.repair(delay);
-            script.advance(5 * SECOND);
-            local_count.take();
-            measure_max_latency(script, &loops, SECOND);
-            assert_eq!(local_count.get(), reader.success_count.get());
+            // The leadership returns between the two intervals, and any read may then change its store.
+            for pause in [4 * SECOND, SECOND] {
+                script.advance(pause);
+                local_count.take();
+                measure_max_latency(script, &loops, SECOND);
+                assert_eq!(local_count.get(), reader.success_count.get());
+            }
         });
     }
 }
