@@ -101,7 +101,8 @@ pub async fn create_backup(
     let hold =
         HistoryHold::new(client, &format!("backup-{directory_id}"), run_lease).keep_predecessor();
     let old_chunk_count = count_saved_chunks(directory);
-    let write = write_layer(client, LayerWriter::new(directory, manifest, lock.clone()), progress);
+    let write =
+        write_layer(client, LayerWriter::new(client, directory, manifest, lock.clone()), progress);
     let result = hold.run_held(|| held_ts, write).await;
     // The hold stays so that the backup can resume. Without progress, a job that keeps failing would
     // extend it for ever.
@@ -333,6 +334,7 @@ async fn copy_changes(
 
 /// Writes the chunks of the manifest's last layer concurrently, and lists them in order.
 struct LayerWriter {
+    client: Client,
     directory: Arc<Path>,
     /// Each blocking task shares it, since such a task outlives a dropped writer.
     lock: Arc<DirectoryLock>,
@@ -344,8 +346,14 @@ struct LayerWriter {
 }
 
 impl LayerWriter {
-    fn new(directory: &Path, manifest: Manifest, lock: Arc<DirectoryLock>) -> Self {
+    fn new(
+        client: &Client,
+        directory: &Path,
+        manifest: Manifest,
+        lock: Arc<DirectoryLock>,
+    ) -> Self {
         Self {
+            client: client.clone(),
             directory: directory.into(),
             lock,
             // This overwrites the files that an interrupted call wrote but did not list.
@@ -387,7 +395,7 @@ impl LayerWriter {
             has_new_chunk = true;
         }
         if has_new_chunk && Instant::now() >= self.next_save_time {
-            self.save_manifest().await?;
+            self.save_progress().await?;
         }
         Ok(())
     }
@@ -407,9 +415,17 @@ impl LayerWriter {
         Ok(())
     }
 
-    async fn save_manifest(&mut self) -> Result<()> {
-        let (manifest, start_time) = (self.manifest.clone(), Instant::now());
-        self.spawn_write(move |directory| manifest.save(directory)).await??;
+    async fn save_manifest(&self) -> Result<()> {
+        let manifest = self.manifest.clone();
+        self.spawn_write(move |directory| manifest.save(directory)).await?
+    }
+
+    /// Saves the listed chunks with a bound that follows their reads, so that no rolled-back cluster
+    /// continues them.
+    async fn save_progress(&mut self) -> Result<()> {
+        let (client, start_time) = (self.client.clone(), Instant::now());
+        self.get_layer().extend_history(&client).await?;
+        self.save_manifest().await?;
         let interval: Duration = start_time.elapsed() * SAVE_INTERVAL_FACTOR;
         self.next_save_time = start_time + interval;
         Ok(())
@@ -422,9 +438,9 @@ impl LayerWriter {
         }
         if result.is_ok() {
             self.get_layer().cursor = None;
-        }
-        if result.is_ok() || !self.get_layer().chunks.is_empty() {
-            result = result.and(self.save_manifest().await);
+            result = self.save_manifest().await;
+        } else if !self.get_layer().chunks.is_empty() {
+            result = result.and(self.save_progress().await);
         }
         result.map(|()| std::mem::take(&mut self.get_layer().chunks))
     }

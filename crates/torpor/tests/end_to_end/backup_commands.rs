@@ -13,6 +13,7 @@ use torpor_client::{Client, Error, Freshness, NodeId, ReadOptions};
 use torpor_local::{ClusterOptions, LocalCluster};
 use torpor_proto::operator::{OperatorRequest, Setting};
 use torpor_proto::placement::PlacementRequest;
+use torpor_proto::timeline::BOUND_LEAD;
 
 use crate::bulk_support::{Rows, advance_until, assert_rows, generate_rows, load_rows};
 use crate::harness::{BINARY, TEST_TIMEOUT, TestCluster, limit_time, wait_until};
@@ -141,7 +142,13 @@ async fn interrupted_backups_are_refused_and_resume_at_their_timestamp() {
     let chunk_count = file_names.filter(|name| name.to_str().unwrap().ends_with(".zst")).count();
     let obstacle = directory.join(format!("chunk-{:08}.zst", chunk_count + 1));
     std::fs::create_dir(&obstacle).unwrap();
+    let copied_bound_ts = client.get_timestamp().await.unwrap().saturating_add(BOUND_LEAD);
     back_up(&client, &directory).await.unwrap_err();
+    // A cluster that is rolled back to a copy from before the layer's reads refuses this bound.
+    let manifest: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(directory.join("manifest.json")).unwrap()).unwrap();
+    let bound_ts = manifest["backup"]["layers"][1]["bound_ts"].as_str().unwrap();
+    assert!(bound_ts.parse::<u64>().unwrap() > copied_bound_ts.0, "the bound is {bound_ts}");
     let until_flag = format!("--until {}", full.timestamp);
     target.run(&restore_command).await.assert_error(&["incomplete", &until_flag]);
     let verification =
