@@ -14,15 +14,28 @@ Only the members knew the timelines. A rebuilt service had to accept every unkno
 Each store saves the list at its start, when its timestamps jump, and once a minute. The recovery continues the most recent list.
 
 If the members are lost before they serve from the copy, no list knows of the rollback. But no commit or resolved timestamp is above the
-stores' saved timestamps, so the time from there to the recovery is recorded as an outage. That is skipped if a region names a lost
-store, which can have served later, and for `--restored`, whose gap covers every key and can be accepted.
+stores' saved timestamps, so the time from there to the recovery is recorded as an outage. That is skipped for `--restored`, whose gap covers
+every key and can be accepted.
 
-## Cost and limits
+The first version also skipped it if any store was lost, and so accepted every abandoned position. But a majority confirms each resolved
+timestamp, and a store now also saves those of its neighbors' rounds. So the outage is recorded if any region keeps its majority. A valid
+position in it is from a feed whose regions are all lost. It is refused, and its consumer scans the keys that it would have rescanned for the
+gap. If no region keeps its majority, nothing serves before `recover --lost`, whose gap stops every such feed and backup.
 
-One request and one small file for each store and minute. Without a list from after the rollback, positions from the first 3 s after the
-copy pass, and all do if stores are lost too, or if the members served for less than the 100 ms until a store saves the list.
-`recover --restored` covers those cases with its gap.
+## Cost
+
+One request and one small file for each store and minute.
+
+## Open
+
+If no member has served from the copy for the 100 ms until a store saves the list, positions from the first 3 s after the copy pass.
+
+The recovery cannot know of the rollback. In run 1, the cluster is idle, a feed gets a checkpoint 900 ms after the stores' last sync, and every
+node fails. In run 2, the feed also gets a write before that checkpoint, and the stores return to copies of that sync. The members are lost
+in both, the disks and checkpoints are equal, and run 1 must keep its checkpoint. So only [another kind of checkpoint](bug-position-just-after-copy.md#open),
+or the operator's `--restored`, can tell them apart. A more frequent sync would only shorten the interval.
 
 ## Tests
 
-`operations/abandoned_position_after_loss_of_members`, and `abandoned_position_is_refused_after_a_recovery_without_a_survivor`.
+`operations/abandoned_position_after_loss_of_members`, `abandoned_position_is_refused_after_a_recovery_without_a_survivor` and
+`position_is_refused_after_a_rollback_that_no_member_has_seen`.

@@ -86,7 +86,7 @@ pub struct Rebuild {
     survivor_ts: Option<Timestamp>,
     /// At least every timestamp that was issued. The new group starts above it.
     end_ts: Timestamp,
-    /// No commit or resolved timestamp is above this one. `None` if a lost store can have had one.
+    /// No surviving commit, and no resolved timestamp of a region with a majority, is above this one.
     used_ts: Option<Timestamp>,
     undecided_locks: BTreeMap<AttemptId, Vec<LockInventory>>,
     /// The commit decisions in the stores' logs.
@@ -127,12 +127,15 @@ impl Rebuild {
         let end_ts =
             newest_ts.max(Timestamp::from_physical_ms(unix_ms)).saturating_add(TIMESTAMP_MARGIN);
         let running_stores = BTreeSet::from_iter(nodes.stores.iter().map(|(_, info)| info.id));
-        let mut voters = state.directory.regions.totals.copysets.keys().flatten();
+        // A surviving majority has seen every resolved timestamp of its regions. A later one can only be
+        // from a feed whose regions are all lost, and whose keys must be scanned again in any case.
+        let has_surviving_majority = (state.directory.regions.totals.copysets.keys())
+            .any(|voters| voters.iter().filter(|it| running_stores.contains(it)).count() >= 2);
         // A gap over every key stops the feeds anyway, and they can accept it.
         let used_ts = (losses.pending_from_ts.is_none()
             && !inventory.may_lack_timestamps
-            && voters.all(|store| running_stores.contains(store)))
-        .then(|| newest_ts.saturating_add(TIMESTAMP_MARGIN));
+            && has_surviving_majority)
+            .then(|| newest_ts.saturating_add(TIMESTAMP_MARGIN));
         let mut undecided_locks: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for lock in list_current_locks(&inventory.replicas) {
             if state.decisions.get_decision(lock.attempt).is_none() {

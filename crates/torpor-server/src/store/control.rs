@@ -46,7 +46,7 @@ impl ControlDriver {
     }
 
     pub fn get_newest_timestamp(&self) -> Timestamp {
-        self.state.lock().control.get_newest_timestamp()
+        self.state.lock().control.get_timestamp_bound()
     }
 
     pub fn get_slowest_replica(&self) -> Option<(SlowestReplica, RegionDescriptor)> {

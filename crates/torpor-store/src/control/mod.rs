@@ -116,6 +116,7 @@ pub struct Control {
     /// The verdicts on its claims are used at once too.
     last_urgent_round: u64,
     is_round_timestamp_requested: bool,
+    newest_neighbor_ts: Timestamp,
     next_report_at: MonotonicTime,
     latest_report: LatestReport,
     slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
@@ -167,6 +168,7 @@ impl Control {
             is_next_round_urgent: false,
             last_urgent_round: 0,
             is_round_timestamp_requested: false,
+            newest_neighbor_ts: Timestamp::ZERO,
             next_report_at: now,
             latest_report: LatestReport::new(now, creation_grace.is_none()),
             slowest: None,
@@ -182,6 +184,11 @@ impl Control {
     /// Returns the newest timestamp that this store has received.
     pub fn get_newest_timestamp(&self) -> Timestamp {
         self.placement.newest_ts
+    }
+
+    /// Also covers the neighbors' rounds, and so every resolved timestamp that this store has confirmed.
+    pub fn get_timestamp_bound(&self) -> Timestamp {
+        self.placement.newest_ts.max(self.newest_neighbor_ts)
     }
 
     /// Returns the report of the latest round, with the resolved lag as of `now`.
@@ -297,6 +304,7 @@ impl Control {
     }
 
     fn handle_check(&mut self, now: MonotonicTime, from: NodeId, mut message: CheckMessage) {
+        self.newest_neighbor_ts = self.newest_neighbor_ts.max(message.round_ts);
         if message.is_needed {
             self.open_session(from);
         }
