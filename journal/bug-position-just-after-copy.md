@@ -20,9 +20,12 @@ A second design asked the leader to commit a higher bound at once. It would cost
 
 Tests: `operations/position_just_after_copy`, and `position_with_a_bound_above_the_end_of_its_timeline_is_refused`.
 
+An interrupted backup was left out at first. It now takes such a timestamp whenever it saves its progress. That takes a tenth of its time at
+most, since it saves about every 2.5 s. `interrupted_backups_are_refused_and_resume_at_their_timestamp` checks the saved bound.
+
 ## Open
 
-A feed's checkpoint has no such evidence, nor has an interrupted backup. The evidence must become durable after the delivered changes, so a feed would have to
+A feed's checkpoint has no such evidence. The evidence must become durable after the delivered changes, so a feed would have to
 hold every resolved event, and the changes behind it. By this method that adds 250 ms of lag to every feed. By the second, it puts a
 commit of the placement service into each round of each feed, which then stops wherever its consumer cannot reach that service. Neither was built for feeds.
 A digest of the delivered changes needs no wait, but a resumed feed can have other keys or filters, and the history can be collected.
