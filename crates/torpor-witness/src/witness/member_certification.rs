@@ -22,13 +22,15 @@ const RELAYED_SEND_INTERVAL: Duration = Duration::from_millis(20);
 /// Longer than the time between two heartbeats.
 const MAX_STORE_SILENCE: Duration = Duration::from_millis(1500);
 
+type OrderedLogEnd = (Term, LogIndex);
+
 /// The newest log ends of one member that its witnesses have synced.
 #[derive(Debug, Default)]
 struct LoggedEnds {
-    at_members: (Term, LogIndex),
+    at_members: OrderedLogEnd,
     /// The newest ends of as many stores as the zone needs, in ascending order.
-    at_stores: BTreeMap<String, Vec<((Term, LogIndex), NodeId)>>,
-    by_zone: BTreeMap<String, (Term, LogIndex)>,
+    at_stores: BTreeMap<String, Vec<(OrderedLogEnd, NodeId)>>,
+    by_zone: BTreeMap<String, OrderedLogEnd>,
 }
 
 impl LoggedEnds {
@@ -37,7 +39,7 @@ impl LoggedEnds {
         store: NodeId,
         zone: &str,
         required_count: usize,
-        end: (Term, LogIndex),
+        end: OrderedLogEnd,
     ) {
         let ends = self.at_stores.entry(zone.into()).or_default();
         let end = ends.extract_if(.., |it| it.1 == store).fold(end, |end, it| end.max(it.0));
@@ -48,7 +50,7 @@ impl LoggedEnds {
         }
     }
 
-    fn get_certified_end(&self) -> (Term, LogIndex) {
+    fn get_certified_end(&self) -> OrderedLogEnd {
         let mut ends = Vec::from_iter(self.by_zone.values().copied());
         ends.sort_unstable();
         ends.into_iter().nth_back(1).unwrap_or_default().min(self.at_members)
