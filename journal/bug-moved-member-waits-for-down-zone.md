@@ -16,3 +16,4 @@ its copy. So one of the stores must also serve. None can, if the other zone has 
 restored zone beside one that missed the writes, where serving loses them.
 
 **Tests.** `stores_of_two_zones_confirm_a_copied_member`, and the process tests `moved_member_waits_for_down_zone` and `zone_copy_waits`.
+`moved_member_waits_for_restarted_stores` is expected to fail.

@@ -18,7 +18,12 @@ A member starts on the answers of all other members, or of every store outside o
 - `node list`, the checks of `ok-to-stop` and of an old disk, a key's location, and the join of a new member are not held. The last
   must work with one zone of stores, so that the missing member can be replaced.
 - The first version blocked `recover --placement`, which waited for a restarted survivor, which waited for the lost stores. Three process
-  tests showed that. A member that has waited for 5 s now counts as a survivor that does not run.
+  tests showed that. A member that has waited for 5 s now counts as a survivor that does not run. A model's independent test had found the
+  same wait after the loss of two zones, before this change: `operations/recover_accepts_restarted_survivor`.
+- Another independent test found that a start waited for a removed store, since a topology keeps the highest ID. A member now takes the removals
+  from its own log: `operations/removed_store_blocks_member_start`. A drained store still counts until it is removed.
+- The tests in `divergence.rs` had a fourth store down beside a zone, which now keeps a member from starting. They list only three stores
+  since, and the test of a cluster without stores lists none.
 
 ## Why a start needs that many stores
 
@@ -35,13 +40,15 @@ zones, and not one.
 ## Cost
 
 - While a member is down, another does not start if stores of two zones are down too, as with a failed zone and one failed store
-  elsewhere, unless that store's zone has eight or more. Before, one running store in each of two zones was enough. A store that was removed does not count.
+  elsewhere, unless that store's zone has eight or more. Before, one running store in each of two zones was enough. `operations/member_restart_beside_failed_zone_and_store` expects that failure.
 - Two members issue no timestamp and change nothing while only one zone has running stores. No region has a majority then.
 - With a member down, a decision also waits for a store's sync, and up to twelve stores, or 60 in a large cluster, sync for each renewal of the bound.
 - The loss of a zone with round trips of 196 ms, in 400 seeds of the simulator: a median lag of 2.55 s with and without the rule. One
   seed of each reached 3.03 s.
 
 ## What remains
+
+With the stores of two zones down, `ok-to-stop` approves a member whose stop then stalls the service.
 
 Followers serve routes, the topology and the collection point from applied entries that may not be safe. If such an entry is lost, stores
 report their regions again, and a request for collected history fails at the store.

@@ -23,3 +23,4 @@ all three replicas, so every get fails.
 
 **Tests.** `all_stores_confirm_a_store_without_a_placement_majority` and the three tests after it, and the process test
 `store_restart_without_placement_majority`.
+`two_stores_restart_without_placement_majority` is expected to fail.

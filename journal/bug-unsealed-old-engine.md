@@ -13,6 +13,12 @@ its starts, so a weaker bound exists. But full buffers and range deletions raise
 hides one missing checkpoint. So some old engine always equals a current one. File times do not survive a copy.
 The case needs an operator to mix two copies just before the upgrade.
 
-Making such a store wait for every neighbor would not help. It could still vote for the replica that missed the same writes.
+Two runs show that no rule can work. C is down from time 0, and A's engine is copied at time 1. In run 1, A and B acknowledge a write, A finishes a
+checkpoint, and the copy replaces its engine. In run 2, nobody writes, and A's log has equally many syncs, segments and starts, with a checkpoint
+that was interrupted instead. Records before the last finished checkpoint are deleted in both. A and C then start the new version with equal files,
+while B is down. The members remember the same position of A. Run 2 is a majority with intact disks and must serve, so run 1 serves too.
+
+The argument needs B to be down. With B running, a store's first start could compare every region with both other replicas before it votes.
+That was not built: no store could then be upgraded beside a failed neighbor. Merely waiting for every neighbor would not help.
 
 The process test `unsealed_old_engine` shows the loss, and is expected to fail.

@@ -3,6 +3,7 @@
 //! The witness gates every received frame, and the core starts only once the witness has confirmed
 //! that this node's disk is not an old copy.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -137,6 +138,8 @@ pub struct NodeConfig {
     pub topology: Topology,
     /// The stores that share a region with this one.
     pub neighbors: Vec<NodeId>,
+    /// Those in the state of a placement member.
+    pub removed_stores: BTreeSet<NodeId>,
     pub leader_timeout: Duration,
     pub send_interval: Duration,
 }
@@ -171,7 +174,14 @@ impl Node {
         config: NodeConfig,
         peer_listener: std::net::TcpListener,
     ) -> Result<Arc<Self>> {
-        let NodeConfig { membership, topology, neighbors, leader_timeout, send_interval } = config;
+        let NodeConfig {
+            membership,
+            topology,
+            neighbors,
+            removed_stores,
+            leader_timeout,
+            send_interval,
+        } = config;
         let is_log_copied = process.data_directory.is_log_copied()?;
         let witness_config = WitnessConfig {
             node: membership.node,
@@ -185,6 +195,7 @@ impl Node {
         let (mut witness, record) =
             recovered.witness.finish(witness_config, log.get_synced_position(), clock::get_time());
         witness.set_stores(topology.list_store_zones());
+        witness.set_removed_stores(removed_stores);
         log.append(Stream::Witness, &record);
         witness.handle_log_synced(log.sync()?);
 
@@ -290,6 +301,10 @@ impl Node {
     /// The caller may hold the member's lock, since a request alone certifies nothing.
     pub fn certify_member_log(&self, leader: NodeId, position: LogPosition) {
         self.update_witness(|it| it.certify_member_log(clock::get_time(), leader, position));
+    }
+
+    pub fn set_removed_stores(&self, stores: BTreeSet<NodeId>) {
+        self.witness.lock().set_removed_stores(stores);
     }
 
     pub fn advance_stamp(&self, synced_position: SyncPosition, has_data: bool, ends_batch: bool) {

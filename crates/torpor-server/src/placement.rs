@@ -102,7 +102,15 @@ async fn start_node(
     let neighbors = stores.map(|info| info.id).collect();
     let leader_timeout = torpor_store::Tuning::default().get_response_timeout();
     let send_interval = Duration::ZERO;
-    let config = NodeConfig { membership, topology, neighbors, leader_timeout, send_interval };
+    let removed_stores = recovery.list_removed_stores();
+    let config = NodeConfig {
+        membership,
+        topology,
+        neighbors,
+        removed_stores,
+        leader_timeout,
+        send_interval,
+    };
     let replayed_member = &process.recovery_state.replayed_member;
     *replayed_member.lock() = Some(recovery);
     let node =
@@ -340,6 +348,7 @@ impl MemberDriver {
             }
         }
         if is_topology_changed {
+            self.node.set_removed_stores(state.member.list_removed_stores().collect());
             self.node.topology.merge_topology(&state.member.get_topology());
         }
         is_segment_started

@@ -5,7 +5,7 @@ mod dissemination;
 mod divergence;
 mod member_certification;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +36,7 @@ pub struct Witness {
     peers: Peers,
     /// The stores of this node's topology, with their zones.
     stores: BTreeMap<NodeId, String>,
+    removed_stores: BTreeSet<NodeId>,
     /// `None` once the node serves or is stale.
     startup: Option<Startup>,
     synced_position: SyncPosition,
@@ -67,6 +68,7 @@ impl Witness {
             verdict,
             peers,
             stores: BTreeMap::new(),
+            removed_stores: BTreeSet::new(),
             startup: verdict.stale_reason.is_none().then_some(startup),
             synced_position: SyncPosition(0),
             record_position: SyncPosition(0),
@@ -117,9 +119,20 @@ impl Witness {
         }
     }
 
+    /// Follows the removals in a member's state, which a topology cannot show for the highest ID. Such a
+    /// store certifies nothing, and no start waits for it.
+    pub fn set_removed_stores(&mut self, removed_stores: BTreeSet<NodeId>) {
+        if let Some(startup) = &mut self.startup {
+            startup.stores.retain(|store| !removed_stores.contains(store));
+        }
+        self.removed_stores = removed_stores;
+        self.set_stores(self.stores.clone());
+    }
+
     /// Follows the cluster's stores and their zones, from which the required answers follow.
     pub fn set_stores(&mut self, stores: impl IntoIterator<Item = (NodeId, String)>) {
-        self.stores = stores.into_iter().collect();
+        self.stores =
+            stores.into_iter().filter(|it| !self.removed_stores.contains(&it.0)).collect();
         self.member_certification.set_zones(self.stores.values());
         if let Some(startup) = &mut self.startup {
             startup.stores.extend(self.stores.keys());

@@ -196,6 +196,10 @@ impl Member {
         }
     }
 
+    pub fn list_removed_stores(&self) -> impl Iterator<Item = NodeId> {
+        self.state.directory.list_removed_stores()
+    }
+
     /// Lists the named feeds that this member knows of, which can be stale.
     pub fn list_feeds(&self) -> impl Iterator<Item = &NamedFeed> {
         self.state.feeds.list_feeds()

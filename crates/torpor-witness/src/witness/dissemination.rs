@@ -107,7 +107,9 @@ impl Witness {
             Body::Stores(stores) => {
                 if let Some(startup) = &mut self.startup {
                     startup.is_listed |= stores.contains(&self.config.node);
-                    startup.stores.extend(stores);
+                    startup
+                        .stores
+                        .extend(stores.iter().filter(|it| !self.removed_stores.contains(it)));
                     startup.informed_nodes.insert(from);
                 }
             }
