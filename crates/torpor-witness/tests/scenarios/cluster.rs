@@ -193,7 +193,8 @@ impl Cluster {
     pub fn certify_position(&mut self, node: NodeId) -> bool {
         let witness = &mut self.processes.get_mut(&node).unwrap().witness;
         if !MEMBERS.contains(&node) {
-            witness.request_certification(self.now, 0, 0, STORES.to_vec());
+            let followers = STORES.into_iter().filter(|store| *store != node).collect();
+            witness.request_certification(self.now, 0, 0, followers);
         }
         self.certified_nodes.remove(&node);
         (0..1000 / LATENCY_MS).any(|_| {

@@ -177,3 +177,13 @@ fn member_does_not_start_while_both_stores_that_can_have_certified_it_are_down()
     cluster.run_for(200);
     cluster.assert_stale_without_serving(MEMBERS[0]);
 }
+
+#[test]
+fn position_of_a_store_is_certified_only_with_the_answer_of_another_store() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.run_for(500);
+    STORES[1..].iter().for_each(|store| cluster.cut_links(*store, get_all_nodes()));
+    assert!(!cluster.certify_position(STORES[0]), "the members alone have certified it");
+    cluster.heal_links();
+    assert!(cluster.certify_position(STORES[0]));
+}
