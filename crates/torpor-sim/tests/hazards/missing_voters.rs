@@ -5,7 +5,7 @@ use std::time::Duration;
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::raft::RaftBody;
 use torpor_proto::region::{MovePhase, RegionAction};
-use torpor_proto::{LogIndex, NodeId};
+use torpor_proto::{LogIndex, NodeId, Value};
 use torpor_sim::{ClusterConfig, Fault, NodeSet, filters, get_key};
 
 use crate::fixture::*;
@@ -318,6 +318,45 @@ fn child_that_needs_a_returning_voter_does_not_wait_for_its_checkpoint() {
             script.repair(isolation);
             let lag = script.measure_max_lag(2 * MAX_LAG);
             assert!(lag < MAX_LAG, "the feed has stalled for {lag:?}");
+        });
+    }
+}
+
+/// A slow checkpoint delays the deletion, so the restart finds the parent's rows in the child's range.
+#[test]
+fn log_only_child_gets_all_rows_after_a_power_loss_before_the_deletion_of_its_range() {
+    for crash_delay in [Duration::ZERO, 20 * MILLISECOND, SECOND] {
+        run_script_with_config(create_config(3, 1), |script| {
+            let [missing, other] = script.followers;
+            let keys = [0, 1, 2, 3].map(|offset| get_key(REGION, SPLIT_KEY_INDEX + offset));
+            let [unchanged_key, overwritten_key, deleted_key, logged_key] = &keys;
+            for key in [unchanged_key, overwritten_key, deleted_key] {
+                script.put(key, "parent").unwrap();
+            }
+            script.advance(SECOND);
+            script.flush_engine(missing);
+            let isolation = script.cut_links(missing, script.get_stores());
+            script.start_split();
+            script.advance(SECOND);
+            script.put(overwritten_key, "child").unwrap();
+            script.delete_key(deleted_key.clone());
+            script.advance(MAX_LAG);
+
+            script.start_skewed_checkpoint(missing, 0, 2 * MAX_LAG);
+            script.cut_power(other);
+            script.repair(isolation);
+            let commit = script.start_commit(std::slice::from_ref(logged_key), "logged");
+            script.wait_until(MAX_LAG, |it| it.inspect_replica(CHILD, missing).is_some());
+            script.advance(crash_delay);
+            assert!(script.get_count("log_only_starts") > 0);
+            assert_eq!(script.get_count("snapshot_chunks"), 0, "the deletion has ended");
+            script.restart_node(missing);
+
+            script.wait_for_commit(commit);
+            script.advance(MAX_LAG);
+            let values = keys.each_ref().map(|key| script.get(key, missing).unwrap());
+            let expected = [Some("parent"), Some("child"), None, Some("logged")];
+            assert_eq!(values, expected.map(|value| value.map(Value::from)));
         });
     }
 }
