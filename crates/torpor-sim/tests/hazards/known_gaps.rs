@@ -35,11 +35,10 @@ fn feed_stays_fresh_if_the_nodes_of_its_own_distant_zone_fail() {
         script.start_consumer(client, options);
         start_cross_region_writers(script);
     };
-    for seed in 0..32 {
-        let lag = measure_zone_loss_lag(seed, 196 * MILLISECOND, start_load);
-        assert!(lag < 4 * SECOND, "a lag of {lag:?} with seed {seed} has another cause");
-        assert!(lag < MAX_LAG, "the feed has stalled for {lag:?} with seed {seed}");
-    }
+    let lags = (0..32).map(|seed| measure_zone_loss_lag(seed, 196 * MILLISECOND, start_load));
+    let max_lag = lags.max().unwrap();
+    assert!(max_lag < 4 * SECOND, "a lag of {max_lag:?} has another cause");
+    assert!(max_lag < MAX_LAG, "the feed has stalled for {max_lag:?}");
 }
 
 /// The parent cannot tell whether its change has committed, so it keeps its log and the child's range.
