@@ -1,7 +1,7 @@
 //! A store that has missed a split returns with a full disk.
 
 use torpor_proto::NodeId;
-use torpor_sim::{Fault, FaultId};
+use torpor_sim::{Fault, FaultId, filters};
 
 use crate::fixture::*;
 use crate::region_changes::CHILD;
@@ -51,4 +51,21 @@ fn full_store_creates_the_voter_of_a_hibernated_region_when_either_other_one_fai
             assert!(script.inspect_replica(CHILD, full).is_some());
         });
     }
+}
+
+#[test]
+fn full_store_resumes_the_pull_of_a_log_only_voter_after_a_restart() {
+    run_script(|script| {
+        let [full, follower] = script.followers;
+        defer_creation_of_child(script, full);
+        let chunks = script.hold_all_messages(filters::SNAPSHOT_CHUNKS);
+        let pause = script.inject(Fault::PauseProcess(follower));
+        script.wait_until(MAX_LAG, |it| it.inspect_replica(CHILD, full).is_some());
+        script.repair(pause);
+        script.advance(10 * SECOND);
+
+        script.restart_node(full);
+        script.repair(chunks);
+        script.wait_until(2 * MAX_LAG, |it| it.is_hibernated(CHILD));
+    });
 }

@@ -56,7 +56,10 @@ impl Worker {
             return;
         }
         let is_urgent = offer.is_needed_for_majority(&context.env.liveness);
-        let is_deferred = context.env.liveness.disk_state.is_full() && !is_urgent;
+        // A log-only replica cannot hibernate, so its pull is not deferred.
+        let is_deferred = context.env.liveness.disk_state.is_full()
+            && !is_urgent
+            && !self.replicas.contains_key(&descriptor.id);
         if is_deferred && !offer.is_for_voter() {
             return;
         }
