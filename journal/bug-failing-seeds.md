@@ -11,6 +11,9 @@ this work. None violated safety. The goal of no failure in 50,000 seeds is **not
 | 53428db | 4,000,000 to 4,019,999 | 6 |
 | Before d6638dc, with the disk probe | 4,100,000 to 4,103,999 | 2 |
 | The same with a new leader's early bound, without the campaign budget | 4,200,000 to 4,209,999 | 1 |
+| 0877faf with the fixes of elections and snapshots up to 08fbbb4 | 9,100,000 to 9,109,999 | 0 |
+| Just before 08fbbb4 | 9,200,000 to 9,206,999 | 2 |
+| Just before 018047b, with its fixes | 9,300,000 to 9,310,999 | 5 |
 
 ## Fixed
 
@@ -40,6 +43,9 @@ For the two oldest causes, the script was written from their recorded descriptio
 | 4005451 | [Stores miss a new member](bug-stores-miss-new-member.md) | | |
 | 4101400, 1107 | [Answers to delayed messages](bug-answers-to-delayed-messages.md) | | |
 | 201591, 3405054 | [A resuming member](bug-resuming-member-deposes-leaders.md) | | |
+| 9101060 | [A slow former leader wins again](bug-slow-former-leader-wins-again.md) | | |
+| 9100251 | [An outage wakes an outdated voter](bug-outage-wakes-outdated-voter.md) | | |
+| 9203181 | [A late placement leader](bug-late-placement-leader.md) | | |
 | 619231 | [An isolated store campaigns](bug-isolated-store-campaigns.md) | | |
 
 The first rejection of a removed leader also told the new term to replicas that a recovery had replaced, which could then have elected a leader.
@@ -52,7 +58,11 @@ Five of 3,000 seeds failed because the simulated operator's drain began after th
 | Seeds | Cause | What was tried |
 | --- | --- | --- |
 | 607076 | Only a log-only replica can commit an inherited or confirmed split | [Reduced to one transfer](bug-blocking-pull-waits-for-backlog.md). Expected failure |
-| 4006806 | The recovery check sends 40 cross-region writes at once to limits that are scaled down, and one is refused as overloaded | The check was left as it is |
+| 9201094 | 3.8 s of lag. With a limit of one campaign, a region waited for two others. Its winner was a move's outgoing voter, so a second election followed, over links of up to 150 ms | No script |
+| 9304495 | With a retention of 1 s, a feed that was 0.96 s behind ended with `too_old`. After a placement election the timestamps were 0.2 s ahead, and the collection point follows them | No script |
+| 9308468 | A leader woke and probed a follower 0.14 s after a listed return, as the budget of an earlier fault ended | The wake-up is not traced. No script |
+| 9308515 | A store sent over 160 checks in 4 s. A neighbor lost 20% of its messages, and with two claims a round the others kept asking for extra rounds | Not traced further. No script |
+| 4006806, 9301076 | The recovery check sends 40 cross-region writes at once to limits that are scaled down, and one is refused as overloaded | The check was left as it is |
 | 2015860, 2017494, 2018899, 4103825 | Needed work exceeds a budget: an election with a log-only catch-up, a pull's chunks, a catch-up that a transfer made possible, and one of the only voter with timestamps | The checker was left as it is |
 | 4207280 | The scheduler begins moves after the recovery check has found the regions settled, and the audit asks a former voter | Not traced further |
 | 3003908 | [A parent with an uncommitted change keeps the range of its child](bug-parent-with-uncommitted-change-blocks-child.md) | Expected failure |
