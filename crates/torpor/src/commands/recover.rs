@@ -68,6 +68,9 @@ pub async fn run(args: Args) -> Result<()> {
     regions.into_iter().try_for_each(|region| print_region(region, is_json))?;
     if !args.yes {
         print_gaps(client.list_earlier_gaps(&lost).await?)?;
+        print_text(
+            "A store that `torpor node list` shows as down and removed counts as lost too.",
+        )?;
         print_text(PRECONDITION)?;
         return print_text("Nothing has changed. Pass --yes to remove the stores and recover.");
     }
