@@ -3,6 +3,7 @@
 --control pauses the store with SIGSTOP instead, which cancels the move in the same way.
 """
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -18,11 +19,14 @@ VALUE_COUNT, VALUE_BYTES, MAX_ENGINE_BYTES = 300, 100_000, 1_000_000
 
 
 def count_engine_bytes(node):
-    return sum(
-        entry.stat().st_size
-        for entry in os.scandir(f"{node['data_dir']}/engine")
-        if entry.name.endswith(".sst")
-    )
+    while True:
+        # A compaction can remove a file between the listing and its stat.
+        with contextlib.suppress(FileNotFoundError):
+            return sum(
+                entry.stat().st_size
+                for entry in os.scandir(f"{node['data_dir']}/engine")
+                if entry.name.endswith(".sst")
+            )
 
 
 with tempfile.NamedTemporaryFile("w", suffix=".toml") as configuration:
