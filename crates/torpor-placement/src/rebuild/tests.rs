@@ -268,9 +268,19 @@ fn abandoned_position_is_refused_after_a_recovery_without_a_survivor() {
     }
 }
 
-/// The surviving stores have been rolled back from 70 s to 50 s, and no member has served since.
 #[test]
 fn position_is_refused_after_a_rollback_that_no_member_has_seen() {
+    assert_abandoned_position_is_refused(&[4, 5]);
+}
+
+#[test]
+#[should_panic(expected = "the abandoned position is accepted")]
+fn position_is_refused_after_an_unseen_rollback_of_the_only_surviving_store() {
+    assert_abandoned_position_is_refused(&[4]);
+}
+
+/// The surviving stores have been rolled back from 70 s to 50 s, and no member has served since.
+fn assert_abandoned_position_is_refused(store_ids: &[u32]) {
     let create_ts = |seconds: u64| Timestamp::from_physical_ms(1000 * seconds).next();
     let id = TimelineId(create_ts(10));
     let timelines = vec![Timeline { id, previous_end_ts: create_ts(0), is_contiguous: true }];
@@ -278,7 +288,7 @@ fn position_is_refused_after_a_rollback_that_no_member_has_seen() {
     inventory.newest_ts = create_ts(50);
     inventory.timeline_record =
         TimelineRecord { timelines, first_strict_id: None, bound_ts: create_ts(11) };
-    let rebuild = Rebuild::new(&[], &inventory, &create_nodes(&[4, 5]), 90_000).unwrap();
+    let rebuild = Rebuild::new(&[], &inventory, &create_nodes(store_ids), 90_000).unwrap();
     let (state, _) = finish_rebuild(rebuild, &[]).unwrap();
     let position = HistoryPosition { timeline: id, timestamp: create_ts(70), ..Default::default() };
     let result = state.timelines.check_position(position, create_ts(100));
