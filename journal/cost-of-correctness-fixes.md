@@ -186,3 +186,21 @@ witness code changed too. Or followers may be late more often on this machine, s
 | | gRPC | 104, 82.5, 94.2 | 87, 83.7, 77.8 | 8.98, 10.7, 10.2 | 10.7, 11.4, 11.4 |
 
 Through the Rust client, contended transfers lost 13 to 20% of their rate in the three pairs, and gets of 1 MiB 15 to 22%. Neither was profiled.
+
+## With commits that wait for every voter
+
+26897c9 and 6c10845 ran alternately, four times each, on another such machine: `scripts/measure-performance.sh simple remora`, and the failover above with
+`--fault pause`. The virtual CPUs waited for the host for under 1 s in each round, and no run had a violation.
+
+| Load | Figure | 26897c9 | 6c10845 |
+| --- | --- | --- | --- |
+| Simple mix, saturated | Thousand operations/s | 524, 577, 589, 587 | **521, 513, 524, 508** |
+| | Transaction p50, ms | 9.3, 9.5, 9.3, 9.3 | 11.5, 11.7, 11.3, 11.6 |
+| | Transaction p99, ms | 24.3, 17.0, 17.9, 17.8 | 26.0, 27.0, 36.6, 24.3 |
+| | Server CPU per operation, µs | 33.9, 31.5, 30.7, 30.9 | 35.8, 36.5, 35.5, 36.6 |
+| Remora mix, 20,000/s | Transaction p50, ms | 3.26, 3.36, 3.23, 3.28 | 3.82, 3.68, 3.54, 3.58 |
+| A paused store | Worst lag, ms | 557, 457, 774, 537 | 467, 463, 553, 684 |
+| | Transaction p50, ms | 4.6, 4.8, 4.7, 4.5 | 7.2, 6.3, 6.6, 6.3 |
+| | Failed requests, nearly all `not_sent` | 6,088, 1,038, 53, 0 | 0, 2,655, 0, 0 |
+
+So the loss of throughput is real: 11% by the medians. No fix was measured by itself.
