@@ -16,15 +16,21 @@ SCRIPT_TIMEOUT_S = 600
 OPEN_BUGS = tomllib.loads((SCRIPT_DIRECTORY / "open_bugs.toml").read_text())
 
 
+class OpenBugError(Exception):
+    """A script has failed with the symptom of its open bug."""
+
+
 def list_scripts():
     paths = sorted(path for path in SCRIPT_DIRECTORY.glob("*/*.py") if path.stem != "support")
     return [f"{path.parent.name}/{path.stem}" for path in paths]
 
 
 def create_parameter(name):
+    if name not in OPEN_BUGS:
+        return name
     # Not strict, because a script that depends on a race can miss an open bug.
-    marks = [pytest.mark.xfail(reason=OPEN_BUGS[name])] if name in OPEN_BUGS else []
-    return pytest.param(name, marks=marks)
+    mark = pytest.mark.xfail(reason=OPEN_BUGS[name]["reason"], raises=OpenBugError)
+    return pytest.param(name, marks=mark)
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -42,7 +48,7 @@ def test_each_open_bug_has_a_script():
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="network and mount namespaces need root")
 @pytest.mark.parametrize("name", [create_parameter(name) for name in list_scripts()])
-def test_script(name):
+def test_script(name, tmp_path):
     environment = {
         "TORPOR_BINARY": str(SOURCE_DIRECTORY / "target/release/torpor"),
         **os.environ,
@@ -50,10 +56,19 @@ def test_script(name):
         "PYTHONPATH": f"{SCRIPT_DIRECTORY}:{SOURCE_DIRECTORY / 'clients/python/src'}",
     }
     command = [sys.executable, SCRIPT_DIRECTORY / f"{name}.py"]
-    process = subprocess.Popen(command, env=environment, process_group=0)
+    # A pipe would stay open in the script's detached nodes.
+    output_path = tmp_path / "output"
+    with output_path.open("w") as output_file:
+        process = subprocess.Popen(command, env=environment, stdout=output_file, process_group=0)
     try:
-        assert process.wait(SCRIPT_TIMEOUT_S) == 0
+        exit_status = process.wait(SCRIPT_TIMEOUT_S)
     finally:
         # A script stops its detached nodes on SIGTERM.
         with suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGTERM)
+        output = output_path.read_text(errors="replace").rstrip()
+        print(output)
+    last_line = output.rpartition("\n")[2]
+    if exit_status == 1 and name in OPEN_BUGS and OPEN_BUGS[name]["symptom"] in last_line:
+        raise OpenBugError(last_line)
+    assert exit_status == 0
