@@ -96,9 +96,9 @@ fn count_tolerated_stores(store_count: usize) -> usize {
     (store_count / 8).min(4)
 }
 
-/// Returns how many of them certify a member's position. That is more than the member tolerates at its
-/// start, also if its disk then lists two further stores in the zone.
-fn count_certifying_stores(store_count: usize) -> usize {
+/// Returns how many of a zone's `store_count` stores certify a member's position. That is more than the
+/// member tolerates at its start, also if its disk then lists two further stores in the zone.
+pub fn count_certifying_stores(store_count: usize) -> usize {
     count_tolerated_stores(store_count + 2) + 1
 }
 

@@ -1,11 +1,12 @@
 //! Whether nodes can stop together.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_proto::check::DiskState;
 use torpor_proto::operator::OperatorResponse;
 use torpor_proto::{Error, NodeId, Timestamp};
+use torpor_witness::count_certifying_stores;
 
 use super::majority::{
     Defect, EVIDENCE_TIMEOUT, Evidence, MajorityLoss, find_loss, find_reported_defect,
@@ -127,7 +128,10 @@ fn find_member_loss(
             .into()
     } else {
         match count_disconnected_regions(members, stores, min_time, context) {
-            0 => return None,
+            0 if has_witnesses(members, stores, min_time, context) => return None,
+            0 => "only 2 placement members would be running, and they need running stores in two \
+                  zones to answer"
+                .into(),
             region_count => format!(
                 "no remaining store of {region_count} regions has confirmed that it reaches a \
                  remaining placement member"
@@ -152,6 +156,37 @@ fn has_confirmed_majority(
         };
         !stopped.contains(&member) && has_link && log_syncs.has_synced_since(member, min_time)
     })
+}
+
+/// The service answers only once all members have an entry, or stores of two zones certify it.
+fn has_witnesses(
+    members: &BTreeSet<NodeId>,
+    stores: &BTreeSet<NodeId>,
+    min_time: RunningTime,
+    context: &Context,
+) -> bool {
+    let Context { directory, liveness, .. } = *context;
+    let is_running = |it| liveness.is_up(it) && !liveness.is_log_stalled(it);
+    if members.is_empty() && directory.membership.list_members().all(is_running) {
+        return true;
+    }
+    let can_certify = |store| {
+        // A store that has just exited still counts as up. If only stores stop, the audits show that.
+        let has_reported = |member| liveness.has_reported_since(store, member, min_time);
+        !stores.contains(&store)
+            && liveness.is_up(store)
+            && liveness.get_latest_report(store).is_some_and(|it| it.health.can_follow())
+            && (members.is_empty() || directory.membership.list_members().any(has_reported))
+    };
+    let mut stores_by_zone: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (store, zone) in directory.get_topology(context.config).list_store_zones() {
+        stores_by_zone.entry(zone).or_default().push(store);
+    }
+    stores_by_zone.retain(|_, zone_stores| {
+        zone_stores.iter().filter(|store| can_certify(**store)).count()
+            >= count_certifying_stores(zone_stores.len())
+    });
+    stores_by_zone.len() >= 2
 }
 
 /// Counts the regions with a running voter that would get no timestamps without `members` and `stores`.

@@ -175,3 +175,37 @@ fn removal_completes_although_a_voter_reaches_only_a_member_that_is_cut_from_the
         cuts.into_iter().for_each(|cut| script.repair(cut));
     });
 }
+
+#[test]
+fn member_may_not_stop_while_only_one_zone_has_running_stores() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let member = list_members(script)[1];
+        script.cut_power(script.followers[0]);
+        assert!(can_stop(script, member));
+        let outage = script.cut_power(script.followers[1]);
+        for step in 0..3 {
+            script.advance(SECOND / 10);
+            assert!(!can_stop(script, member), "step {step}: two zones have no running store");
+        }
+        script.repair(outage);
+        script.advance(4 * SECOND);
+        assert!(can_stop(script, member));
+    });
+}
+
+#[test]
+#[should_panic(expected = "checks refuse a store of a healthy cluster")]
+fn store_may_stop_while_a_region_splits_each_second() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let mut refusal_count = 0;
+        for index in 0..15 {
+            script.operate(OperatorRequest::Split(format!("key{index:02}").into())).unwrap();
+            script.advance(SECOND);
+            refusal_count += usize::from(!can_stop(script, script.leader));
+        }
+        assert!(
+            refusal_count <= 5,
+            "{refusal_count} of 15 checks refuse a store of a healthy cluster"
+        );
+    });
+}

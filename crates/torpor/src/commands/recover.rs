@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use torpor_api::v1;
-use torpor_client::{Gap, LostRegion, NodeId};
+use torpor_client::{Error, Gap, LostRegion, NodeId};
 use torpor_server::PlacementRecoveryOptions;
 
 use super::feed::format_gap;
@@ -53,7 +53,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let print_text = |text: &str| if is_json { Ok(()) } else { print_line(text) };
     let client = args.client.connect().await?;
-    let regions = client.plan_recovery(&lost).await?;
+    let regions = client.plan_recovery(&lost).await.map_err(explain_plan_error)?;
     let print_gaps = |gaps: Vec<Gap>| gaps.into_iter().try_for_each(|gap| print_gap(gap, is_json));
     if regions.is_empty() {
         let gaps = client.list_earlier_gaps(&lost).await?;
@@ -89,6 +89,16 @@ pub async fn run(args: Args) -> Result<()> {
         report.refused_regions.len()
     );
     Ok(())
+}
+
+fn explain_plan_error(error: Error) -> Error {
+    match error {
+        Error::Unavailable(reason) => Error::Unavailable(format!(
+            "{reason}. If only one zone has running stores, all three placement members must run: \
+             start or replace a missing one first"
+        )),
+        error => error,
+    }
 }
 
 fn print_gap(gap: Gap, is_json: bool) -> Result<()> {
