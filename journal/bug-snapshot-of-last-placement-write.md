@@ -48,8 +48,6 @@ zones, and not one.
 
 ## What remains
 
-With the stores of two zones down, `ok-to-stop` approves a member whose stop then stalls the service.
-
 Followers serve routes, the topology and the collection point from applied entries that may not be safe. If such an entry is lost, stores
 report their regions again, and a request for collected history fails at the store.
 

@@ -165,13 +165,18 @@ impl Scheduler {
         change_name: &str,
         context: &Context,
     ) -> Result<Step, Error> {
-        let Some(delay) = self.find_removal_delay(store.info.id, context) else {
+        // A drain shrinks its zone for the witnesses. They allow for a difference of two stores on a
+        // member's disk: this drain, and the previous one, whose entry is safe but whose commit may not be.
+        let must_wait = state == StoreState::Draining && !context.are_node_changes_safe;
+        let delay = (self.find_removal_delay(store.info.id, context).map(|loss| loss.reason))
+            .or_else(|| must_wait.then(|| "the previous node change is not certified yet".into()));
+        let Some(reason) = delay else {
             return propose_state(store, state);
         };
         let progress = count_replicas(store.info.id, context);
         Ok(make_response(OperatorResponse::Progress(Progress {
             remaining_count: progress.remaining_count.max(1),
-            blocker: Some(format!("the {change_name} has not begun: {}", delay.reason)),
+            blocker: Some(format!("the {change_name} has not begun: {reason}")),
             ..progress
         })))
     }

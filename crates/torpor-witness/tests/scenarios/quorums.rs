@@ -278,3 +278,28 @@ fn member_of_a_large_cluster_starts_unless_the_failed_stores_can_have_certified_
         assert_eq!(cluster.get_status(MEMBERS[0]) == Status::Starting, can_certify);
     }
 }
+
+/// Without the drains, zones of eight need two stores to certify, and a start tolerates one.
+#[test]
+fn last_active_stores_of_two_zones_certify_a_member_whose_start_then_needs_one_of_them() {
+    let mut cluster = Cluster::new(0);
+    let stores = Vec::from_iter((102..126).map(NodeId));
+    let (active_stores, drained_stores) = stores.split_at(3);
+    cluster.known_stores = stores.clone();
+    cluster.drained_stores.extend(drained_stores);
+    cluster.disks.extend(stores.iter().map(|store| (*store, Default::default())));
+    MEMBERS.iter().chain(&stores).for_each(|node| cluster.start_node(*node));
+    cluster.run_for(3000);
+    crash_nodes(&mut cluster, &stores[2..]);
+    assert!(cluster.certify_position(MEMBERS[0]), "two active stores do not certify");
+
+    stores[2..].iter().for_each(|store| cluster.start_node(*store));
+    cluster.run_for(3000);
+    crash_nodes(&mut cluster, &[active_stores[0], active_stores[1], MEMBERS[1]]);
+    cluster.start_node(MEMBERS[0]);
+    cluster.run_for(2000);
+    assert_eq!(cluster.get_status(MEMBERS[0]), Status::Starting);
+    cluster.start_node(active_stores[0]);
+    cluster.run_for(2000);
+    assert_eq!(cluster.get_status(MEMBERS[0]), Status::Serving);
+}
