@@ -244,10 +244,13 @@ impl RaftGroup {
         if is_candidate && !self.raft.store().configuration.has_same_voters(&configuration) {
             self.step_down();
         }
+        let previous_commit = self.raft.raft_log.committed;
         if let Some(change) = self.raft.store().configuration.get_change_to(&configuration) {
             self.raft.apply_conf_change(&change).expect("the configuration changes by one step");
         }
         self.raft.mut_store().configuration = configuration;
+        // `raft-rs` has committed whatever a majority of the new voters holds.
+        self.limit_commit(previous_commit);
     }
 
     /// Returns whether [`Self::take_log_append`] or [`Self::drain_outgoing`] has something new.
@@ -454,8 +457,10 @@ impl RaftGroup {
         }
         let mut votes = std::mem::take(&mut self.raft.msgs);
         votes.retain(|message| message.msg_type == MessageType::MsgRequestVoteResponse);
+        let is_held = self.commit_hold.is_held;
         *self = Self::new(ReplicaId(self.raft.id as u32), configuration, state);
         self.raft.msgs = votes;
+        self.commit_hold.is_held = is_held;
     }
 
     /// Returns one append's worth of the entries after `previous`, if the log holds that entry.
@@ -532,8 +537,7 @@ impl RaftGroup {
     pub fn handle_persisted(&mut self, position: LogPosition) {
         let previous_commit = self.raft.raft_log.committed;
         self.raft.on_persist_entries(position.index.0, position.term.0);
-        self.withhold_unconfirmed_commit();
-        self.withhold_unsafe_commit(previous_commit);
+        self.limit_commit(previous_commit);
         self.report_applied();
     }
 
@@ -631,6 +635,11 @@ impl RaftGroup {
     fn step(&mut self, message: Message) {
         let previous_commit = self.raft.raft_log.committed;
         self.raft.step(message).expect("raft-rs refuses only proposals, which are never stepped");
+        self.limit_commit(previous_commit);
+    }
+
+    /// Must follow every call to `raft-rs` that can advance a leader's commit index.
+    fn limit_commit(&mut self, previous_commit: u64) {
         self.withhold_unconfirmed_commit();
         self.withhold_unsafe_commit(previous_commit);
     }

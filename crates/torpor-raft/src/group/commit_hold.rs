@@ -12,7 +12,7 @@ use crate::Configuration;
 
 #[derive(Default)]
 pub(super) struct CommitHold {
-    is_held: Option<fn(&Bytes) -> bool>,
+    pub(super) is_held: Option<fn(&Bytes) -> bool>,
     /// On the leader, the commit index without the hold.
     majority_index: LogIndex,
     certified_index: LogIndex,
@@ -60,5 +60,69 @@ impl RaftGroup {
         for message in &mut self.raft.msgs {
             message.commit = message.commit.min(index.0);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_proto::raft::{RaftBody, RaftMessage};
+    use torpor_proto::{ReplicaId, Term};
+
+    use super::*;
+    use crate::{DurableState, HardState};
+
+    const APPLIED: LogPosition = LogPosition { index: LogIndex(1), term: Term(1) };
+
+    fn create_configuration() -> Configuration {
+        Configuration::from_voters([1, 2, 3].map(ReplicaId))
+    }
+
+    fn create_group(configuration: Configuration) -> RaftGroup {
+        let state = DurableState::new(HardState { term: Term(1), vote: None }, APPLIED);
+        let mut group = RaftGroup::new(ReplicaId(1), configuration, state);
+        group.hold_commits(|data| !data.is_empty());
+        group
+    }
+
+    /// Elects `group`, and returns the position of a write that only it and replica 3 have synced.
+    fn replicate_write(group: &mut RaftGroup) -> LogPosition {
+        let term = Term(2);
+        let transfer = RaftMessage { term: Term(1), body: RaftBody::TimeoutNow };
+        group.handle_message(ReplicaId(2), transfer);
+        let body = RaftBody::VoteResponse { is_granted: true };
+        group.handle_message(ReplicaId(2), RaftMessage { term, body });
+        let index = group.propose(Bytes::from_static(b"write"));
+        group.take_log_append();
+        group.handle_persisted(LogPosition { index, term });
+        let body = RaftBody::AppendAccepted { index };
+        group.handle_message(ReplicaId(3), RaftMessage { term, body });
+        LogPosition { index, term }
+    }
+
+    #[track_caller]
+    fn assert_held_until_certified(group: &mut RaftGroup, write: LogPosition) {
+        assert_eq!(group.get_majority_index(), write.index);
+        assert!(group.get_commit().index < write.index, "an uncertified write is committed");
+        assert!(group.raft.msgs.iter().all(|message| message.commit < write.index.0));
+        group.handle_certified(write);
+        assert_eq!(group.get_commit(), write);
+    }
+
+    #[test]
+    fn write_that_gains_its_majority_by_a_configuration_change_is_held() {
+        let outgoing_voters = [1, 2, 4].map(ReplicaId).into_iter().collect();
+        let mut group = create_group(Configuration { outgoing_voters, ..create_configuration() });
+        let write = replicate_write(&mut group);
+        assert_eq!(group.get_majority_index(), APPLIED.index);
+        group.set_configuration(create_configuration());
+        assert_held_until_certified(&mut group, write);
+    }
+
+    #[test]
+    fn write_is_held_after_a_rebase_of_the_log() {
+        let mut group = create_group(create_configuration());
+        group.rebase_log(LogPosition { index: LogIndex(5), ..APPLIED }, create_configuration());
+        let write = replicate_write(&mut group);
+        assert_held_until_certified(&mut group, write);
     }
 }
