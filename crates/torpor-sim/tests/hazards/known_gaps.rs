@@ -1,6 +1,7 @@
 //! Scripts that the product does not pass yet. Each test expects its failure, and so fails once the gap
 //! is closed. Then remove `should_panic`, and move the script to the file of its topic.
 
+use torpor_routing::Freshness;
 use torpor_sim::{ConsumerOptions, filters};
 
 use crate::distant_zones::{measure_zone_loss_lag, start_cross_region_writers};
@@ -47,5 +48,23 @@ fn feed_stays_fresh_if_the_nodes_of_its_own_distant_zone_fail() {
 fn child_advances_behind_a_parent_with_an_uncommitted_change() {
     run_script_with_config(create_config(6, 1), |script| {
         assert!(measure_child_lag_behind_moved_parent(script, true) < SECOND);
+    });
+}
+
+/// The write needs every voter or two members. The leader stays, although `follower` reaches both others.
+#[test]
+#[should_panic(expected = "a held commit blocks the get")]
+fn get_succeeds_without_placement_if_a_write_is_pending_behind_a_broken_link() {
+    run_script(|script| {
+        let (leader, [follower, unreachable]) = script.get_roles();
+        let delay = script.hold_messages(follower, leader, filters::APPEND_ACCEPTANCES);
+        script.cut_links(leader, unreachable);
+        script.start_put("new");
+        script.expect_message(filters::APPEND_ACCEPTANCES);
+        script.get_members().iter().for_each(|member| _ = script.cut_power(member));
+        script.repair(delay);
+        script.advance(12 * SECOND);
+        let value = script.read_value(follower, Freshness::default());
+        assert!(value.is_some(), "a held commit blocks the get");
     });
 }
