@@ -118,6 +118,35 @@ fn old_disk_of_a_member_that_lacks_the_bound_of_an_issued_timestamp_does_not_ser
         script.advance(300 * MILLISECOND);
         script.fetch_timestamp();
     });
+
+    // Only one store learns of the bound here, and it fails too.
+    // The checkers are omitted, since they let no old disk serve.
+    let script = &mut Script::new(ClusterConfig::default());
+    let leader = script.get_placement_leader().unwrap();
+    let followers = (script.get_members() - leader).to_vec();
+    // The old disk's own bound is below this, and the leader may still issue timestamps up to it.
+    let max_old_bound = script.fetch_timestamp().saturating_add(SECOND / 2);
+    let store = script.leader;
+    let cuts = [
+        script.cut_links(followers[1], NodeSet::ALL),
+        script.cut_links(script.get_members() | store, script.get_stores() - store),
+    ];
+    let old_disk = script.copy_disk(leader);
+    script.advance(SECOND);
+    let task = async |session: Session<_>| session.get_router().get_timestamp(MAX_LAG).await;
+    let client = script.find_client(store);
+    let timestamp = script.execute(client, task).ok().filter(|it| *it > max_old_bound);
+    script.cut_power(followers[0]);
+    script.cut_power(store);
+    script.replace_disk(leader, old_disk);
+    script.advance(100 * MILLISECOND);
+    cuts.into_iter().for_each(|cut| script.repair(cut));
+    script.advance(5 * SECOND);
+    let is_serving = script.get_serving_nodes().contains(leader);
+    assert!(
+        timestamp.is_none() || !is_serving,
+        "an old disk serves without the bound of {timestamp:?}"
+    );
 }
 
 #[test]
