@@ -19,3 +19,4 @@ A drain therefore begins only once the previous change of a node record is safe:
 **Cost.** A zone with three or more drained stores can tolerate fewer silent ones at a start, as it will after their removal.
 
 **Test.** `last_active_stores_of_two_zones_certify_a_member_whose_start_then_needs_one_of_them`. The wait between two drains has none.
+`member_starts_while_a_zone_and_a_drained_store_are_down` is expected to fail.

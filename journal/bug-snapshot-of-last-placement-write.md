@@ -37,6 +37,12 @@ intersecting sets: a start tolerates one silent store in eight, up to four in ea
 as two stores larger, in case the topologies differ. With a member down, the service of such a cluster needs up to five stores in each of two
 zones, and not one.
 
+## Why two members need stores in two zones
+
+Suppose that L and F answer while only the stores of F's zone run. That zone then fails, L returns to an earlier snapshot, and T and the other stores start.
+No running node has seen the entry, so L cannot tell this from a plain restart during the loss of one zone, in which it must serve.
+`two_members_issue_no_timestamp_above_a_bound_that_no_two_zones_have_witnessed` shows the wait.
+
 ## Cost
 
 - While a member is down, another does not start if stores of two zones are down too, as with a failed zone and one failed store

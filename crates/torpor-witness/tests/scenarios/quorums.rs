@@ -303,3 +303,16 @@ fn last_active_stores_of_two_zones_certify_a_member_whose_start_then_needs_one_o
     cluster.run_for(2000);
     assert_eq!(cluster.get_status(MEMBERS[0]), Status::Serving);
 }
+
+/// A drained store still certifies (journal/bug-drained-stores-stall-placement.md).
+#[test]
+#[should_panic(expected = "the member waits for a drained store")]
+fn member_starts_while_a_zone_and_a_drained_store_are_down() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.drained_stores.insert(COORDINATOR);
+    crash_nodes(&mut cluster, &[COORDINATOR, MEMBERS[1], STORES[0]]);
+    cluster.start_node(MEMBERS[0]);
+    cluster.run_for(3000);
+    let status = cluster.get_status(MEMBERS[0]);
+    assert_eq!(status, Status::Serving, "the member waits for a drained store");
+}
