@@ -175,8 +175,9 @@ impl Layout {
         !options.is_headerless
             && (!key_name.is_ascii() || cells.iter().any(may_name_key))
             && Self::from_header(cells, options).is_some_and(|other| {
-                // Names that are only in ignored columns are data.
+                // Names that are only in ignored columns are data, unless the row has every name.
                 other.list_used_columns().any(|index| self.list_used_columns().any(|it| it == index))
+                    || self.names.iter().all(|name| name.is_empty() || other.names.contains(name))
             })
             // An export can hold the key "key" with the value "value".
             && !(self.is_export() && cells.len() == self.names.len() && cells.iter().any(is_blank))

@@ -82,6 +82,8 @@ fn malformed_row_is_refused_with_its_line_number() {
         ("key,value,note\nkey,comment,value\n", "line 2: the row repeats the header"),
         ("key,value,note\nid,key,value\n", "line 2: the row repeats the header"),
         ("id,key,value\nkey,value,note\n", "line 2: the row repeats the header"),
+        ("key,value,site,owner\nsite,owner,key,value\n", "line 2: the row repeats the header"),
+        ("key,value,site\nid,site,key,value\n", "line 2: the row repeats the header"),
         ("key,value\nkey,value_base64\n", "line 2: the row repeats the header"),
         ("key,value\na,1\nValue,Key\n", "line 3: the row repeats the header"),
         ("key,value,Ü\na,1,n\nkey,value,Ü\n", "line 3: the row repeats the header"),
