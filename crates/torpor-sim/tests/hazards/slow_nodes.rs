@@ -124,12 +124,13 @@ fn requests_leave_a_slow_store_and_reads_return() {
             assert!(latency < 30 * MILLISECOND, "{latency:?} with delay_ms {delay_ms}");
 
             script.repair(delay);
-            // The leadership returns between the two intervals, and any read may then change its store.
-            for pause in [4 * SECOND, SECOND] {
-                script.advance(pause);
+            script.advance(4 * SECOND);
+            // The leadership returns in the second interval, which sends the read in flight elsewhere.
+            for max_remote_count in [0, 1, 0] {
                 local_count.take();
                 measure_max_latency(script, &loops, SECOND);
-                assert_eq!(local_count.get(), reader.success_count.get());
+                let remote_count = reader.success_count.get().abs_diff(local_count.get());
+                assert!(remote_count <= max_remote_count, "{remote_count} remote reads");
             }
         });
     }
