@@ -216,7 +216,9 @@ fn log_only_replica_exports_nothing() {
             panic!("{message:?} is no pull")
         };
         script.advance(MAX_LAG);
+        // No other rule refuses this pull.
         pull.since = Timestamp::ZERO;
+        pull.applied_index = Default::default();
         deliver_body(script, REGION, absent, follower, RegionBody::SnapshotPull(pull));
 
         let (sent, reply) = script.capture_message(filters::SNAPSHOT_CHUNKS, SECOND).unwrap();
