@@ -1,4 +1,4 @@
-# Open: the plan of `recover --lost` does not name a store that it adds
+# The plan of `recover --lost` did not name a store that it adds
 
 **Found by** a model's independent test of the fixes to the operator's tools.
 
@@ -6,6 +6,7 @@
 
 **Cause.** The plan prints regions, and no store IDs.
 
-**Fix.** In part: the plan now states the rule. The IDs are in `LostRegions::lost_stores`, and are not printed yet.
+**Fix.** The command and `Admin.RecoverRegions` name each store of `LostRegions::lost_stores` that the operator did not name, and whose
+removal is incomplete. With `--json` the warning goes to standard error, so the output has no new type of line. A first fix only stated the rule.
 
-**Test.** `operations/recover_plan_omits_store_in_removal.py` is expected to fail.
+**Test.** `operations/recover_plan_omits_store_in_removal.py`. It covers the command's text output.

@@ -28,7 +28,7 @@ impl From<LostRegion> for v1::LostRegion {
 impl From<(Vec<Gap>, Vec<LostRegion>)> for v1::RecoverRegionsResponse {
     fn from((gaps, regions): (Vec<Gap>, Vec<LostRegion>)) -> Self {
         let gaps = gaps.into_iter().map(Into::into).collect();
-        Self { regions: regions.into_iter().map(Into::into).collect(), gaps }
+        Self { regions: regions.into_iter().map(Into::into).collect(), gaps, ..Self::default() }
     }
 }
 

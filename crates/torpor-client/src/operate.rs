@@ -43,6 +43,11 @@ impl Client {
         self.get_router().list_earlier_gaps(lost, self.timeout).await
     }
 
+    /// Lists the stores that a recovery adds to `lost`, because they are down during their removal.
+    pub async fn list_added_lost_stores(&self, lost: &[NodeId]) -> Result<Vec<NodeId>, Error> {
+        self.get_router().list_added_lost_stores(lost, self.timeout).await
+    }
+
     /// Removes the `lost` stores permanently, and rebuilds those regions from their last replicas.
     /// **It can lose acknowledged writes.** The timeout applies to each step.
     pub async fn recover_regions(&self, lost: &[NodeId]) -> Result<RecoveryReport, Error> {

@@ -112,9 +112,13 @@ impl<N: Network> Admin for PublicService<N> {
             true => router.recover_regions(&lost, timeout).await.map(Into::into),
             false => futures::try_join!(
                 router.list_earlier_gaps(&lost, timeout),
-                router.plan_recovery(&lost, timeout)
+                router.plan_recovery(&lost, timeout),
+                router.list_added_lost_stores(&lost, timeout)
             )
-            .map(Into::into),
+            .map(|(gaps, regions, added_stores)| v1::RecoverRegionsResponse {
+                added_lost_store_ids: added_stores.into_iter().map(|store| store.0).collect(),
+                ..(gaps, regions).into()
+            }),
         })
     }
 

@@ -8,7 +8,7 @@ use torpor_server::PlacementRecoveryOptions;
 use super::feed::format_gap;
 use crate::client_args::ClientArgs;
 use crate::format::{JsonObject, describe_range, describe_timestamp};
-use crate::output::{print_json, print_line};
+use crate::output::{print_json, print_line, print_notice};
 
 pub(super) const PRECONDITION: &str = "The lost nodes must never run again: power them off or delete their data first. Two zones that \
      are only paused or disconnected can still serve as the old cluster until they reach a surviving \
@@ -65,12 +65,19 @@ pub async fn run(args: Args) -> Result<()> {
             return print_gaps(gaps);
         }
     }
+    let added_stores =
+        if regions.is_empty() { Vec::new() } else { client.list_added_lost_stores(&lost).await? };
+    for store in added_stores {
+        let warning = format!(
+            "Store {store} is down during its removal, so it counts as lost too, and must never run \
+             again after the recovery."
+        );
+        // Programs can rely on the types of the JSON lines.
+        if is_json { print_notice(warning) } else { print_line(warning)? }
+    }
     regions.into_iter().try_for_each(|region| print_region(region, is_json))?;
     if !args.yes {
         print_gaps(client.list_earlier_gaps(&lost).await?)?;
-        print_text(
-            "A store that `torpor node list` shows as down and removed counts as lost too.",
-        )?;
         print_text(PRECONDITION)?;
         return print_text("Nothing has changed. Pass --yes to remove the stores and recover.");
     }

@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use torpor_proto::disaster::{Gap, GapSpan, RecoveryStep, RemovedPeers, Survivor};
 use torpor_proto::operator::{NodeState, OperatorRequest, OperatorResponse};
 use torpor_proto::region::Peer;
-use torpor_proto::{Error, KeyRange, NodeId, RegionId, Timestamp};
+use torpor_proto::{Error, Key, KeyRange, NodeId, RegionId, Timestamp};
 
 use super::operate::PROGRESS_INTERVAL;
 use super::{ClusterChange, Router};
@@ -49,6 +49,21 @@ impl<N: Network> Router<N> {
     ) -> Result<Vec<Gap>, Error> {
         let response = self.call_step(lost, RecoveryStep::ListEarlierGaps, timeout).await?;
         expect_response!(response, OperatorResponse::Gaps)
+    }
+
+    /// Lists the stores that a recovery counts as lost in addition to `lost`: each is down, and its
+    /// removal has not moved all of its replicas.
+    pub async fn list_added_lost_stores(
+        &self,
+        lost: &[NodeId],
+        timeout: Duration,
+    ) -> Result<Vec<NodeId>, Error> {
+        let response = self.call_step(lost, RecoveryStep::ListRegions(Key::new()), timeout).await?;
+        let mut stores = expect_response!(response, OperatorResponse::LostRegions)?.lost_stores;
+        // `list_nodes` omits a store whose removal is complete.
+        let nodes = self.list_nodes(timeout).await?.nodes;
+        stores.retain(|id| !lost.contains(id) && nodes.iter().any(|node| node.info.id == *id));
+        Ok(stores)
     }
 
     /// Removes the `lost` stores, and recovers each of their regions that has a usable survivor. It
