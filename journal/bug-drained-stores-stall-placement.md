@@ -1,22 +1,22 @@
-# Drained and stopped stores stalled the placement service
+# Open: drained and stopped stores can stall the placement service
 
 **Found by** a model's independent test of the fixes for old disks. It is a regression of 366dd9e.
 
 **Symptom.** Two zones have six stores each, of which five are drained and stopped. `ok-to-stop` approves the stop of a member, and then nothing commits.
 
-**Cause,** by reading. `set_zones` in `member_certification.rs` counts drained stores, so such a zone needs two running stores to certify. `ok-to-stop` lacks that rule.
+**Cause,** by reading. `set_zones` in `member_certification.rs` counts drained stores, so such a zone needs two running stores to certify. `ok-to-stop` now refuses such a stop.
+A stopped, drained store also counts as silent at a member's start, and in a small zone prevents it while another zone is down.
 
-**Fix.** `compute_zone_sizes` counts at most two drained stores of a zone. The certification, a member's start and `ok-to-stop` all use it, so
-the start tolerates fewer silent stores where fewer certify. The two sets intersect if the member's disk lists a zone at most two stores larger.
-A drain therefore begins only once the previous change of a node record is safe: an undetected disk has that entry, and the commit of the one before.
+**Tried, and undone.** ce2cc85 counted at most two drained stores in a zone's size, and began a drain only once the previous one was certified. A model's
+independent review found that this can lose a placement write. An entry is certified once a majority has it, so the third member's disk can lack any number of
+drains. In zones of eight with five drained, one store of each of two zones certified that member, while its snapshot tolerated one silent store in each. A witness
+scenario confirmed it: the member served although both certifying stores were down. The stall loses nothing and ends when the drained stores are started, so it is the lesser bug.
 
 **Rejected, by argument.**
 
+- Beginning a drain only once every member has the previous one: a snapshot from before the drains is still undetected if no store has logged a later position.
 - Counting no drained store: a zone of eight with one drained and stopped would no longer confirm a start.
-- Ignoring drained stores like removed ones: a drain can be undone. The store then certifies entries, and a copy from before the undo would not
-  wait for it. So a stopped, drained store still counts as silent, and in a small zone keeps a member from starting while another zone is down.
+- Ignoring drained stores like removed ones: a drain can be undone. The store then certifies entries, and a copy from before the undo would not wait for it.
+  A removal is safe, because a removed store never answers, so an old disk counts it as silent.
 
-**Cost.** A zone with three or more drained stores can tolerate fewer silent ones at a start, as it will after their removal.
-
-**Test.** `last_active_stores_of_two_zones_certify_a_member_whose_start_then_needs_one_of_them`. The wait between two drains has none.
-`member_starts_while_a_zone_and_a_drained_store_are_down` is expected to fail.
+**Tests,** both expected to fail: `last_active_stores_of_each_zone_certify_a_member` and `member_starts_while_a_zone_and_a_drained_store_are_down`.

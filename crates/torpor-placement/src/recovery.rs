@@ -119,30 +119,16 @@ impl Recovery {
 
     /// Lists the stores whose removal is committed.
     pub fn list_removed_stores(&self) -> BTreeSet<NodeId> {
-        self.list_stores_in_state(StoreState::Removed)
-    }
-
-    /// Lists the stores whose drain is committed and not undone.
-    pub fn list_drained_stores(&self) -> BTreeSet<NodeId> {
-        self.list_stores_in_state(StoreState::Draining)
-    }
-
-    fn list_stores_in_state(&self, store_state: StoreState) -> BTreeSet<NodeId> {
         let Some(RecoveredState { state, raft, .. }) = &self.complete else {
             return BTreeSet::new();
         };
-        let records = state.directory.list_stores().filter(|it| it.state == store_state);
-        let mut stores = BTreeSet::from_iter(records.map(|it| it.info.id));
+        let mut stores = BTreeSet::from_iter(state.directory.list_removed_stores());
         for entry in raft.entries.iter().take((raft.commit.0 - raft.applied.index.0) as usize) {
             if let Ok(Command::Directory(DirectoryCommand::PutNodes(nodes))) =
                 codec::decode(&entry.data)
             {
-                for node in nodes {
-                    match node.state == store_state {
-                        true => stores.insert(node.info.id),
-                        false => stores.remove(&node.info.id),
-                    };
-                }
+                let removed = nodes.iter().filter(|it| it.state == StoreState::Removed);
+                stores.extend(removed.map(|it| it.info.id));
             }
         }
         stores

@@ -140,7 +140,6 @@ pub struct NodeConfig {
     pub neighbors: Vec<NodeId>,
     /// Those in the state of a placement member.
     pub removed_stores: BTreeSet<NodeId>,
-    pub drained_stores: BTreeSet<NodeId>,
     pub leader_timeout: Duration,
     pub send_interval: Duration,
 }
@@ -180,7 +179,6 @@ impl Node {
             topology,
             neighbors,
             removed_stores,
-            drained_stores,
             leader_timeout,
             send_interval,
         } = config;
@@ -198,7 +196,6 @@ impl Node {
             recovered.witness.finish(witness_config, log.get_synced_position(), clock::get_time());
         witness.set_stores(topology.list_store_zones());
         witness.set_removed_stores(removed_stores);
-        witness.set_drained_stores(drained_stores);
         log.append(Stream::Witness, &record);
         witness.handle_log_synced(log.sync()?);
 
@@ -304,10 +301,6 @@ impl Node {
     /// The caller may hold the member's lock, since a request alone certifies nothing.
     pub fn certify_member_log(&self, leader: NodeId, position: LogPosition) {
         self.update_witness(|it| it.certify_member_log(clock::get_time(), leader, position));
-    }
-
-    pub fn set_drained_stores(&self, stores: BTreeSet<NodeId>) {
-        self.witness.lock().set_drained_stores(stores);
     }
 
     pub fn set_removed_stores(&self, stores: BTreeSet<NodeId>) {

@@ -108,7 +108,6 @@ async fn start_node(
         topology,
         neighbors,
         removed_stores,
-        drained_stores: recovery.list_drained_stores(),
         leader_timeout,
         send_interval,
     };
@@ -350,7 +349,6 @@ impl MemberDriver {
         }
         if is_topology_changed {
             self.node.set_removed_stores(state.member.list_removed_stores().collect());
-            self.node.set_drained_stores(state.member.list_drained_stores().collect());
             self.node.topology.merge_topology(&state.member.get_topology());
         }
         is_segment_started

@@ -71,7 +71,6 @@ mod reporter;
 mod startup;
 mod witness;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -91,23 +90,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// During a replacement, a fourth member is listed.
 const MEMBER_COUNT: usize = 3;
 const MEMBER_MAJORITY: usize = 2;
-/// A zone's size includes this many drained stores, so a start tolerates the stop of one as before its drain.
-const MAX_COUNTED_DRAINED_STORES: usize = 2;
-
-/// Returns the store count of each zone, from which its certifying and tolerated counts follow. A drained
-/// store that it omits still certifies, and still counts as silent at a start.
-pub fn compute_zone_sizes(
-    stores: &BTreeMap<NodeId, String>,
-    drained_stores: &BTreeSet<NodeId>,
-) -> BTreeMap<String, usize> {
-    let mut counts: BTreeMap<_, [usize; 2]> = BTreeMap::new();
-    for (store, zone) in stores {
-        counts.entry(zone).or_default()[usize::from(drained_stores.contains(store))] += 1;
-    }
-    BTreeMap::from_iter(counts.into_iter().map(|(zone, [active_count, drained_count])| {
-        (zone.clone(), active_count + drained_count.min(MAX_COUNTED_DRAINED_STORES))
-    }))
-}
 
 /// Returns how many of a zone's `store_count` stores can be silent, if that zone confirms a member.
 fn count_tolerated_stores(store_count: usize) -> usize {

@@ -41,7 +41,6 @@ pub(crate) struct Startup {
     has_served: bool,
     /// The stores of this node's topology, with their zones.
     pub zones: BTreeMap<NodeId, String>,
-    pub zone_sizes: BTreeMap<String, usize>,
     /// The highest ID of a store that the log has a stamp of.
     last_remembered_store: Option<NodeId>,
     /// It grows by one interval for each round of requests, so a pause of this node does not count
@@ -81,7 +80,6 @@ impl Startup {
             has_served,
             silence_duration: Duration::ZERO,
             zones: BTreeMap::new(),
-            zone_sizes: BTreeMap::new(),
             last_remembered_store,
             round_count: 0,
             next_request_time: now,
@@ -200,7 +198,7 @@ impl Startup {
             *silent_counts.entry(self.zones.get(store).ok_or(store)).or_default() += 1;
         }
         silent_counts.retain(|zone, silent_count| {
-            let store_count = zone.map_or(0, |zone| self.zone_sizes[zone]);
+            let store_count = self.zones.values().filter(|it| Ok(*it) == *zone).count();
             *silent_count > count_tolerated_stores(store_count)
         });
         silent_counts.len() > 1

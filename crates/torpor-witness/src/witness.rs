@@ -22,10 +22,7 @@ use crate::peers::Peers;
 use crate::record::{Record, Verdict};
 use crate::reporter::Reporter;
 use crate::startup::Startup;
-use crate::{
-    Action, Incarnation, RECORD_INTERVAL, StaleReason, Stamp, Status, WitnessConfig,
-    compute_zone_sizes,
-};
+use crate::{Action, Incarnation, RECORD_INTERVAL, StaleReason, Stamp, Status, WitnessConfig};
 
 /// A peer that has sent nothing for this long gets no heartbeats, so a removed one costs nothing.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -40,7 +37,6 @@ pub struct Witness {
     /// The stores of this node's topology, with their zones.
     stores: BTreeMap<NodeId, String>,
     removed_stores: BTreeSet<NodeId>,
-    drained_stores: BTreeSet<NodeId>,
     /// `None` once the node serves or is stale.
     startup: Option<Startup>,
     synced_position: SyncPosition,
@@ -73,7 +69,6 @@ impl Witness {
             peers,
             stores: BTreeMap::new(),
             removed_stores: BTreeSet::new(),
-            drained_stores: BTreeSet::new(),
             startup: verdict.stale_reason.is_none().then_some(startup),
             synced_position: SyncPosition(0),
             record_position: SyncPosition(0),
@@ -134,23 +129,15 @@ impl Witness {
         self.set_stores(self.stores.clone());
     }
 
-    /// Follows the stores whose drain has begun in a member's state. See [`compute_zone_sizes`].
-    pub fn set_drained_stores(&mut self, drained_stores: BTreeSet<NodeId>) {
-        self.drained_stores = drained_stores;
-        self.set_stores(self.stores.clone());
-    }
-
     /// Follows the cluster's stores and their zones, from which the required answers follow.
     pub fn set_stores(&mut self, stores: impl IntoIterator<Item = (NodeId, String)>) {
         self.stores =
             stores.into_iter().filter(|it| !self.removed_stores.contains(&it.0)).collect();
-        let zone_sizes = compute_zone_sizes(&self.stores, &self.drained_stores);
+        self.member_certification.set_zones(self.stores.values());
         if let Some(startup) = &mut self.startup {
             startup.stores.extend(self.stores.keys());
             startup.zones = self.stores.clone();
-            startup.zone_sizes = zone_sizes.clone();
         }
-        self.member_certification.store_counts = zone_sizes;
     }
 
     /// Takes the result of every log sync, before anything that depends on it is acknowledged.

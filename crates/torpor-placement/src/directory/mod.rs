@@ -221,10 +221,6 @@ impl Directory {
         nodes.filter(|node| node.role == NodeRole::Store || self.membership.has_member(node.id))
     }
 
-    pub fn list_drained_stores(&self) -> impl Iterator<Item = NodeId> {
-        self.list_stores().filter(|it| it.state == StoreState::Draining).map(|it| it.info.id)
-    }
-
     pub fn list_removed_stores(&self) -> impl Iterator<Item = NodeId> {
         self.list_stores().filter(|it| it.state == StoreState::Removed).map(|it| it.info.id)
     }

@@ -98,10 +98,6 @@ impl HeldOutputs {
             self.bounds.release_items(self.safe_index).last().unwrap_or(self.safe_bound);
     }
 
-    pub fn is_entry_safe(&self, index: LogIndex) -> bool {
-        index <= self.safe_index
-    }
-
     /// Returns whether each member must have its syncs certified.
     pub fn needs_certification(&self) -> bool {
         !self.has_prompt_voters && !self.is_bootstrapping

@@ -164,7 +164,6 @@ impl Member {
     /// Raft has replaced its log by the snapshot whose chunks built `state`.
     fn replace_state(&mut self, state: State) {
         let (applied, hard_state) = (self.raft.get_applied(), self.raft.get_hard_state());
-        self.node_change_index = applied.index;
         self.write_record(&Record::SnapshotEnd { applied, hard_state });
         self.state = state;
         self.discarded_index = applied.index;

@@ -77,8 +77,6 @@ pub struct Member {
     forwarded_messages: Vec<ForwardedMessage>,
     /// Until when the status names each node that has reported its divergence.
     divergence_deadlines: BTreeMap<NodeId, MonotonicTime>,
-    /// No later applied entry has changed a node record.
-    node_change_index: LogIndex,
     /// Another member has applied the removal of this one.
     is_removal_reported: bool,
     /// Set once the process is stopping: when a leader next asks a follower to take over.
@@ -109,7 +107,6 @@ impl Member {
             state: recovered.state,
             log: LogWriter::default(),
             synced_index: discarded_index,
-            node_change_index: discarded_index,
             uncertified_position: None,
             certification_leader: None,
             discarded_index,
@@ -289,7 +286,6 @@ impl Member {
             attempt_expiry_ts: self.state.decisions.get_collection_point(),
             links: &self.links,
             log_syncs: &self.log_syncs,
-            are_node_changes_safe: leadership.held_outputs.is_entry_safe(self.node_change_index),
             directory: &self.state.directory,
             liveness: Liveness::new(
                 &self.clock,

@@ -112,9 +112,6 @@ impl Member {
             if let Command::Directory(DirectoryCommand::UpdateRegions(_)) = command {
                 applied_bytes += REGION_ENTRY_BYTES;
             }
-            if let Command::Directory(DirectoryCommand::PutNodes(_)) = command {
-                self.node_change_index = index;
-            }
             self.apply_command(command);
         }
         true

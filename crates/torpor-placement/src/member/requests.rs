@@ -196,10 +196,6 @@ impl Member {
         }
     }
 
-    pub fn list_drained_stores(&self) -> impl Iterator<Item = NodeId> {
-        self.state.directory.list_drained_stores()
-    }
-
     pub fn list_removed_stores(&self) -> impl Iterator<Item = NodeId> {
         self.state.directory.list_removed_stores()
     }

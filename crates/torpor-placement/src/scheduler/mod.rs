@@ -81,8 +81,6 @@ pub(crate) struct Context<'a> {
     pub liveness: Liveness<'a>,
     pub links: &'a Links,
     pub log_syncs: &'a LogSyncs,
-    /// No member can start from a disk that lacks an applied change of a node record.
-    pub are_node_changes_safe: bool,
     pub config: &'a MemberConfig,
     pub counters: &'a mut Counters,
 }

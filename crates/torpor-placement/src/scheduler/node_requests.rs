@@ -165,18 +165,13 @@ impl Scheduler {
         change_name: &str,
         context: &Context,
     ) -> Result<Step, Error> {
-        // A drain shrinks its zone for the witnesses. They allow for a difference of two stores on a
-        // member's disk: this drain, and the previous one, whose entry is safe but whose commit may not be.
-        let must_wait = state == StoreState::Draining && !context.are_node_changes_safe;
-        let delay = (self.find_removal_delay(store.info.id, context).map(|loss| loss.reason))
-            .or_else(|| must_wait.then(|| "the previous node change is not certified yet".into()));
-        let Some(reason) = delay else {
+        let Some(delay) = self.find_removal_delay(store.info.id, context) else {
             return propose_state(store, state);
         };
         let progress = count_replicas(store.info.id, context);
         Ok(make_response(OperatorResponse::Progress(Progress {
             remaining_count: progress.remaining_count.max(1),
-            blocker: Some(format!("the {change_name} has not begun: {reason}")),
+            blocker: Some(format!("the {change_name} has not begun: {}", delay.reason)),
             ..progress
         })))
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use torpor_proto::check::DiskState;
 use torpor_proto::operator::OperatorResponse;
 use torpor_proto::{Error, NodeId, Timestamp};
-use torpor_witness::{compute_zone_sizes, count_certifying_stores};
+use torpor_witness::count_certifying_stores;
 
 use super::majority::{
     Defect, EVIDENCE_TIMEOUT, Evidence, MajorityLoss, find_loss, find_reported_defect,
@@ -181,13 +181,15 @@ fn has_witnesses(
             && liveness.get_latest_report(store).is_some_and(|it| it.health.can_follow())
             && (members.is_empty() || directory.membership.list_members().any(has_reported))
     };
-    let zones = BTreeMap::from_iter(directory.get_topology(context.config).list_store_zones());
-    let mut zone_sizes = compute_zone_sizes(&zones, &directory.list_drained_stores().collect());
-    zone_sizes.retain(|zone, size| {
-        zones.iter().filter(|it| it.1 == zone && can_certify(*it.0)).count()
-            >= count_certifying_stores(*size)
+    let mut stores_by_zone: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (store, zone) in directory.get_topology(context.config).list_store_zones() {
+        stores_by_zone.entry(zone).or_default().push(store);
+    }
+    stores_by_zone.retain(|_, zone_stores| {
+        zone_stores.iter().filter(|store| can_certify(**store)).count()
+            >= count_certifying_stores(zone_stores.len())
     });
-    zone_sizes.len() >= 2
+    stores_by_zone.len() >= 2
 }
 
 /// Counts the regions with a running voter that would get no timestamps without `members` and `stores`.

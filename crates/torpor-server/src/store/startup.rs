@@ -93,7 +93,6 @@ async fn start_store(
         topology,
         neighbors,
         removed_stores: Default::default(),
-        drained_stores: Default::default(),
         leader_timeout,
         send_interval,
     };

@@ -58,10 +58,6 @@ impl MemberDriver {
         self.topology = self.topology.merge(&self.member.get_topology());
         context.get_server().set_members(Members::from_topology(&self.topology));
         context.get_server().witness.set_stores(self.topology.list_store_zones());
-        context
-            .get_server()
-            .witness
-            .set_drained_stores(self.member.list_drained_stores().collect());
         context.environment.learn_members(&self.topology);
     }
 

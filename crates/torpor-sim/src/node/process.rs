@@ -441,9 +441,6 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
     let (mut witness, record) =
         witness_recovery.finish(config, log.get_synced_position(), MonotonicTime(0));
     witness.set_stores(environment.topology.list_store_zones());
-    if let Recovery::Member(recovery) = &recovery {
-        witness.set_drained_stores(recovery.list_drained_stores());
-    }
     log.append(Stream::Witness, &record);
     witness.handle_log_synced(log.sync().expect("the log syncs"));
     (ServerState { log_writer: LogWriter::new(log), witness, members }, recovery)

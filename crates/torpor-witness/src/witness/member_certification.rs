@@ -59,7 +59,7 @@ impl LoggedEnds {
 
 #[derive(Debug, Default)]
 pub(super) struct MemberCertification {
-    pub store_counts: BTreeMap<String, usize>,
+    store_counts: BTreeMap<String, usize>,
     unsent: Option<MemberLogEnd>,
     send_time: MonotonicTime,
     logged_ends: BTreeMap<NodeId, LoggedEnds>,
@@ -70,6 +70,12 @@ pub(super) struct MemberCertification {
 }
 
 impl MemberCertification {
+    /// `zones` has one item for each store.
+    pub fn set_zones<'a>(&mut self, zones: impl Iterator<Item = &'a String>) {
+        self.store_counts.clear();
+        zones.for_each(|zone| *self.store_counts.entry(zone.clone()).or_default() += 1);
+    }
+
     fn count_required_stores(&self, zone: &str) -> usize {
         count_certifying_stores(self.store_counts.get(zone).copied().unwrap_or_default())
     }

@@ -63,7 +63,6 @@ pub struct Cluster {
     pub copied_nodes: BTreeSet<NodeId>,
     /// The topology of the nodes that start from now on.
     pub known_stores: Vec<NodeId>,
-    pub drained_stores: BTreeSet<NodeId>,
     /// Links whose witness messages arrive only after [`Cluster::heal_links`], even if they are cut.
     pub held_links: BTreeSet<(NodeId, NodeId)>,
     /// The nodes whose position has been certified.
@@ -86,7 +85,6 @@ impl Cluster {
             admitted_counts: BTreeMap::new(),
             copied_nodes: BTreeSet::new(),
             known_stores: STORES.into_iter().chain([COORDINATOR]).collect(),
-            drained_stores: BTreeSet::new(),
             held_links: BTreeSet::new(),
             certified_nodes: BTreeSet::new(),
             members: MEMBERS.to_vec(),
@@ -124,7 +122,6 @@ impl Cluster {
         let get_zone =
             |store| (if store == COORDINATOR { STORES[2] } else { store }.0 % 3).to_string();
         witness.set_stores(self.known_stores.iter().map(|store| (*store, get_zone(*store))));
-        witness.set_drained_stores(self.drained_stores.clone());
         log.append(Stream::Witness, &record);
         witness.handle_log_synced(log.sync().unwrap());
         self.processes.insert(node, Process { witness, log, has_served: false });

@@ -254,6 +254,13 @@ fn zone_with_two_members_does_not_confirm_a_member() {
     assert_eq!(cluster.get_status(MEMBERS[1]), Status::Starting);
 }
 
+fn start_members_and_stores(cluster: &mut Cluster, stores: &[NodeId]) {
+    cluster.known_stores = stores.to_vec();
+    cluster.disks.extend(stores.iter().map(|store| (*store, Default::default())));
+    MEMBERS.iter().chain(stores).for_each(|node| cluster.start_node(*node));
+    cluster.run_for(3000);
+}
+
 /// In zones of 16 stores, three certify a position, and a start tolerates two.
 #[test]
 fn member_of_a_large_cluster_starts_unless_the_failed_stores_can_have_certified_it() {
@@ -261,10 +268,7 @@ fn member_of_a_large_cluster_starts_unless_the_failed_stores_can_have_certified_
     for (failed_count, can_certify) in [(2, false), (3, true)] {
         let mut cluster = Cluster::new(0);
         let stores = Vec::from_iter((0..3).flat_map(list_stores));
-        cluster.known_stores = stores.clone();
-        cluster.disks.extend(stores.iter().map(|store| (*store, Default::default())));
-        MEMBERS.iter().chain(&stores).for_each(|node| cluster.start_node(*node));
-        cluster.run_for(3000);
+        start_members_and_stores(&mut cluster, &stores);
         let failed_stores = Vec::from_iter(list_stores(0).chain(list_stores(1).take(failed_count)));
         for store in stores.iter().filter(|store| !failed_stores.contains(store)) {
             cluster.cut_links(*store, MEMBERS.into_iter().chain(failed_stores.clone()));
@@ -279,38 +283,23 @@ fn member_of_a_large_cluster_starts_unless_the_failed_stores_can_have_certified_
     }
 }
 
-/// Without the drains, zones of eight need two stores to certify, and a start tolerates one.
+/// The witnesses do not know which stores are drained (journal/bug-drained-stores-stall-placement.md).
 #[test]
-fn last_active_stores_of_two_zones_certify_a_member_whose_start_then_needs_one_of_them() {
+#[should_panic(expected = "the active stores do not certify")]
+fn last_active_stores_of_each_zone_certify_a_member() {
     let mut cluster = Cluster::new(0);
-    let stores = Vec::from_iter((102..126).map(NodeId));
-    let (active_stores, drained_stores) = stores.split_at(3);
-    cluster.known_stores = stores.clone();
-    cluster.drained_stores.extend(drained_stores);
-    cluster.disks.extend(stores.iter().map(|store| (*store, Default::default())));
-    MEMBERS.iter().chain(&stores).for_each(|node| cluster.start_node(*node));
-    cluster.run_for(3000);
-    crash_nodes(&mut cluster, &stores[2..]);
-    assert!(cluster.certify_position(MEMBERS[0]), "two active stores do not certify");
-
-    stores[2..].iter().for_each(|store| cluster.start_node(*store));
-    cluster.run_for(3000);
-    crash_nodes(&mut cluster, &[active_stores[0], active_stores[1], MEMBERS[1]]);
-    cluster.start_node(MEMBERS[0]);
-    cluster.run_for(2000);
-    assert_eq!(cluster.get_status(MEMBERS[0]), Status::Starting);
-    cluster.start_node(active_stores[0]);
-    cluster.run_for(2000);
-    assert_eq!(cluster.get_status(MEMBERS[0]), Status::Serving);
+    let stores = Vec::from_iter((102..120).map(NodeId));
+    start_members_and_stores(&mut cluster, &stores);
+    let drained_stores = &stores[3..];
+    crash_nodes(&mut cluster, drained_stores);
+    assert!(cluster.certify_position(MEMBERS[0]), "the active stores do not certify");
 }
 
-/// A drained store still certifies (journal/bug-drained-stores-stall-placement.md).
 #[test]
 #[should_panic(expected = "the member waits for a drained store")]
 fn member_starts_while_a_zone_and_a_drained_store_are_down() {
-    let mut cluster = Cluster::create_serving(0);
-    cluster.drained_stores.insert(COORDINATOR);
-    crash_nodes(&mut cluster, &[COORDINATOR, MEMBERS[1], STORES[0]]);
+    let (mut cluster, drained_store) = (Cluster::create_serving(0), COORDINATOR);
+    crash_nodes(&mut cluster, &[drained_store, MEMBERS[1], STORES[0]]);
     cluster.start_node(MEMBERS[0]);
     cluster.run_for(3000);
     let status = cluster.get_status(MEMBERS[0]);
