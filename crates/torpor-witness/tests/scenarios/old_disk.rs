@@ -169,12 +169,15 @@ fn current_disk_serves_after_a_start_from_an_old_one() {
 
 #[test]
 fn empty_member_does_not_trust_one_member_that_never_saw_it() {
-    let mut cluster = Cluster::new(0);
-    cluster.start_node(MEMBERS[1]);
-    for _ in 0..2 {
-        cluster.start_node(MEMBERS[2]);
-        cluster.run_for(10_000);
-        assert_eq!(cluster.get_status(MEMBERS[2]), Status::Starting);
+    for known_store_count in [0, STORES.len() + 1] {
+        let mut cluster = Cluster::new(0);
+        cluster.known_stores.truncate(known_store_count);
+        cluster.start_node(MEMBERS[1]);
+        for _ in 0..2 {
+            cluster.start_node(MEMBERS[2]);
+            cluster.run_for(10_000);
+            assert_eq!(cluster.get_status(MEMBERS[2]), Status::Starting);
+        }
     }
 }
 
