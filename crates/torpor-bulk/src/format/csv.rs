@@ -164,6 +164,24 @@ impl Layout {
         HEADER.trim_end().split(',').eq(&self.names)
     }
 
+    /// Ignored columns can hold the words `key` and `value`. Such a `row` is data only if it has no
+    /// other name of this header, and a digit in its key or value, which few column names have.
+    fn is_data_row(&self, row: &Self) -> bool {
+        let is_used = |layout: &Self, index| layout.list_used_columns().any(|it| it == index);
+        let mut has_digit = false;
+        for (index, text) in row.names.iter().enumerate() {
+            let is_column_name = match is_used(row, index) {
+                true => is_used(self, index),
+                false => !text.is_empty() && self.names.contains(text),
+            };
+            if is_column_name {
+                return false;
+            }
+            has_digit |= is_used(self, index) && text.contains(char::is_numeric);
+        }
+        has_digit
+    }
+
     /// The header of a second, joined file can have other columns, or another order.
     fn is_repeated_header(&self, cells: &[Cell], options: &CsvOptions) -> bool {
         let key_name = options.key_column.as_deref().unwrap_or("key").trim();
@@ -174,11 +192,7 @@ impl Layout {
         };
         !options.is_headerless
             && (!key_name.is_ascii() || cells.iter().any(may_name_key))
-            && Self::from_header(cells, options).is_some_and(|other| {
-                // Names that are only in ignored columns are data, unless the row has every name.
-                other.list_used_columns().any(|index| self.list_used_columns().any(|it| it == index))
-                    || self.names.iter().all(|name| name.is_empty() || other.names.contains(name))
-            })
+            && Self::from_header(cells, options).is_some_and(|row| !self.is_data_row(&row))
             // An export can hold the key "key" with the value "value".
             && !(self.is_export() && cells.len() == self.names.len() && cells.iter().any(is_blank))
     }
@@ -186,7 +200,8 @@ impl Layout {
     fn parse_row(&self, cells: &[Cell], options: &CsvOptions) -> Result<Mutation> {
         if self.is_repeated_header(cells, options) {
             return Err(invalid_argument(
-                "the row repeats the header; delete it, or import it as data with --no-header",
+                "the row repeats the header; delete it, or import it as data with --no-header, or by \
+                 renaming the key column and passing --key-column",
             ));
         }
         let is_padded_quote =

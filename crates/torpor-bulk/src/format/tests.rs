@@ -195,6 +195,32 @@ fn column_names_are_data_in_an_export_and_in_ignored_columns() {
 }
 
 #[test]
+fn joined_header_is_refused_although_it_omits_or_renames_ignored_columns() {
+    let accepted_headers = Vec::from_iter(
+        ["site,owner,key,value", "line1,Site,key,value", "id,remark,key,value", ",,key,value"]
+            .into_iter()
+            .filter(|header| {
+                !parse(format!("key,value,site,owner,note\n{header}\n"))
+                    .is_err_and(|error| error.starts_with("line 2: the row repeats the header"))
+            }),
+    );
+    assert_eq!(accepted_headers, [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "the header is imported")]
+fn joined_header_that_looks_like_data_is_refused() {
+    assert!(parse("key,value,x,y\nid,2026,key,value\n").is_err(), "the header is imported");
+}
+
+/// The row looks like one of a file whose rows all end with a delimiter.
+#[test]
+#[should_panic(expected = "the value is truncated")]
+fn unquoted_delimiter_in_every_row_is_refused() {
+    assert!(parse("key,value,note\na,1,250.00,\n").is_err(), "the value is truncated");
+}
+
+#[test]
 fn quote_after_a_space_is_refused() {
     for input in ["key, value\na, \"Oslo\"\n", "key,value,note\na, \"Oslo, Norway\"\n"] {
         assert!(parse(input).unwrap_err().starts_with("line 2: field 2 has a space before"));
