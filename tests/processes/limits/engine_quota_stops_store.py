@@ -5,7 +5,6 @@
 
 import errno
 import os
-import subprocess
 
 from harness import wait_until
 from support import IS_CONTROL, Cluster, finish
@@ -28,12 +27,8 @@ int fdatasync(int descriptor) {
 """
 
 with Cluster() as cluster:
-    library, flag_path = cluster.directory / "failing_sync.so", cluster.directory / "over_quota"
     error_number = errno.ENOSPC if IS_CONTROL else errno.EDQUOT
-    options = [f"-DERROR_NUMBER={error_number}", f'-DFLAG_PATH="{flag_path}"']
-    command = ["gcc", "-shared", "-fPIC", *options, "-o", library, "-xc", "-"]
-    subprocess.run(command, input=FAILING_SYNC_SOURCE, text=True, check=True)
-    cluster.env["LD_PRELOAD"] = str(library)
+    flag_path = cluster.preload_library(FAILING_SYNC_SOURCE, f"-DERROR_NUMBER={error_number}")
     cluster.move_to_small_disk(cluster.list_nodes("store")[0], "engine", "200M")
     flag_path.touch()
 

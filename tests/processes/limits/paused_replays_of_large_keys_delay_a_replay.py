@@ -2,6 +2,7 @@
 
 import time
 
+import grpc
 from support import Cluster, build_put, finish, pb
 
 with Cluster() as cluster:
@@ -14,6 +15,11 @@ with Cluster() as cluster:
     paused_calls = [paused_stub.Feed(request) for _ in range(50)]
     time.sleep(2)
     start_time = time.time()
-    list(stub.Feed(request, timeout=60))
+    try:
+        list(stub.Feed(request, timeout=60))
+    except grpc.RpcError as error:
+        # Each further group of paused calls ahead of this one adds 10 s.
+        if error.code() != grpc.StatusCode.DEADLINE_EXCEEDED:
+            raise
     delay_s = time.time() - start_time
     finish(delay_s > 3, "the replay within 3 s", f"{delay_s:.1f} s")

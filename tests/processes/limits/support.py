@@ -174,6 +174,15 @@ class Cluster:
         subprocess.run(["cp", "-a", f"{original}/.", path], check=True)
         self.control_node("start", node["name"]).check_returncode()
 
+    def preload_library(self, source, *options):
+        """Compiles the C `source` for the nodes that start from now on. Returns its FLAG_PATH."""
+        library, flag_path = self.directory / "preload.so", self.directory / "preload_flag"
+        options = [*options, f'-DFLAG_PATH="{flag_path}"']
+        command = ["gcc", "-shared", "-fPIC", *options, "-o", library, "-xc", "-"]
+        subprocess.run(command, input=source, text=True, check=True)
+        self.env["LD_PRELOAD"] = str(library)
+        return flag_path
+
     def fill_disks(self, mounts=None):
         """Takes the last byte of `mounts`, or of each small disk, as another program would."""
         for path in self.mounts if mounts is None else mounts:
@@ -373,13 +382,19 @@ class PythonLagMonitor:
 
     def __init__(self, stores):
         addresses = [store["address"] for store in stores]
-        # A client starts at a random endpoint.
-        while (client := Client(addresses))._connection.get_endpoint().address != addresses[0]:
-            client.close()
-        self.feed = client.subscribe(["charge/"])
-        self.resolved_ts = next(self.feed).resolved_ts
-        assert client._connection.get_endpoint().address == addresses[0]
+        assert wait_until(lambda: self._start_feed(addresses), 30), "the first store serves no feed"
         threading.Thread(target=self._read_batches, daemon=True).start()
+
+    def _start_feed(self, addresses):
+        """A client starts at a random endpoint, and leaves a store that is still starting."""
+        client = Client(addresses)
+        if client._connection.get_endpoint().address == addresses[0]:
+            self.feed = client.subscribe(["charge/"])
+            self.resolved_ts = next(self.feed).resolved_ts
+            if client._connection.get_endpoint().address == addresses[0]:
+                return True
+        client.close()
+        return False
 
     def measure_max_lag_s(self, writer_store, duration_s):
         with self.feed:
