@@ -36,3 +36,23 @@ impl ManualMerges {
         self.0.iter()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a repetition would merge again")]
+    fn merge_is_recognized_after_any_number_of_later_ones() {
+        let mut merges = ManualMerges::default();
+        for key in (0..=MAX_MERGES).map(|index| Key::from(index.to_string())) {
+            merges.add_merge(ManualMerge {
+                boundary: key.clone(),
+                key,
+                range: KeyRange::default(),
+            });
+        }
+        assert!(merges.find_merge(&"1".into()).is_some());
+        assert!(merges.find_merge(&"0".into()).is_some(), "a repetition would merge again");
+    }
+}

@@ -127,6 +127,23 @@ fn failed_condition_stores_no_large_value_on_a_full_disk() {
 }
 
 #[test]
+#[should_panic(expected = "the outcome is Err(DiskFull")]
+fn failed_condition_returns_a_large_value_on_a_full_disk() {
+    run_script(|script| {
+        let (key, leader) = (script.key.clone(), script.leader);
+        let put = start_draft(script, create_draft(std::slice::from_ref(&key), vec![0; 50_000]));
+        script.wait_for_commit(put);
+        script.inject(Fault::FillDisk(leader));
+        script.advance(SECOND);
+        let conditions = vec![Condition { key: key.clone(), expected: Expected::Absent }];
+        let mutations = vec![Mutation::Delete { key }];
+        let commit = start_draft(script, TxnDraft { conditions, mutations, ..Default::default() });
+        let result = script.wait_for_task(commit).unwrap();
+        assert!(matches!(result, Ok(Outcome::ConditionFailed { .. })), "the outcome is {result:?}");
+    });
+}
+
+#[test]
 fn unchanged_key_gives_no_conflict_at_a_snapshot_below_the_collection_point() {
     run_script_with_config(create_collection_config(), |script| {
         let read_key = script.key.clone();

@@ -38,6 +38,18 @@ fn leader_that_commits_late_is_replaced_and_returns_ever_more_rarely() {
 }
 
 #[test]
+#[should_panic(expected = "the repaired store is still on probation")]
+fn leadership_returns_soon_after_the_repair_of_repeated_stalls() {
+    let script = &mut Script::new(create_config(3, 1));
+    overload_links_of(script, script.leader.into());
+    script.wait_until(80 * SECOND, |script| script.get_count("stalled_leaders") == 5);
+    script.repair_all();
+    script.advance(14 * SECOND);
+    let leader = script.find_leader(REGION).unwrap();
+    assert_eq!(leader, script.leader, "the repaired store is still on probation");
+}
+
+#[test]
 fn leader_that_commits_late_stays_if_the_other_voters_are_no_majority() {
     let script = &mut Script::new(create_config(3, 1));
     script.cut_power(script.followers[0]);

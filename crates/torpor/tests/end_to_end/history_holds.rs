@@ -1,5 +1,6 @@
 //! The history that backups, exports and restores hold, across failures and signals.
 
+use std::path::Path;
 use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -10,6 +11,13 @@ use crate::bulk_support::{
     advance_until, collect_current_history, generate_rows, load_rows, send_signal,
 };
 use crate::harness::{RunningCommand, TestCluster, limit_time};
+
+fn copy_backup(original: &Path, copy: &Path) {
+    std::fs::create_dir(copy).unwrap();
+    for entry in std::fs::read_dir(original).unwrap().map(Result::unwrap) {
+        std::fs::copy(entry.path(), copy.join(entry.file_name())).unwrap();
+    }
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn only_a_successful_backup_with_keep_history_changes_the_hold_of_its_directory() {
@@ -23,10 +31,7 @@ async fn only_a_successful_backup_with_keep_history_changes_the_hold_of_its_dire
     let [hold] = client.list_feeds().await.unwrap().try_into().unwrap();
     assert!(hold.definition.max_hold < Some(Duration::from_secs(3600)));
 
-    std::fs::create_dir(&copy).unwrap();
-    for entry in std::fs::read_dir(&original).unwrap().map(Result::unwrap) {
-        std::fs::copy(entry.path(), copy.join(entry.file_name())).unwrap();
-    }
+    copy_backup(&original, &copy);
     for (duration, expected_count) in [("2days", 2), ("0s", 1)] {
         cluster.run_json(&format!("backup {} --keep-history {duration}", copy.display())).await;
         let feeds = client.list_feeds().await.unwrap();
@@ -90,10 +95,7 @@ async fn hold_of_an_earlier_release_is_ended_by_its_directory_and_not_by_a_copy(
     // A new cluster's timestamps can be ahead of the clock, and the file system's are behind it.
     let copy_time = Duration::from_millis(created_ms + 100);
     tokio::time::sleep(copy_time.saturating_sub(UNIX_EPOCH.elapsed().unwrap())).await;
-    std::fs::create_dir(&copy).unwrap();
-    for entry in std::fs::read_dir(&original).unwrap().map(Result::unwrap) {
-        std::fs::copy(entry.path(), copy.join(entry.file_name())).unwrap();
-    }
+    copy_backup(&original, &copy);
     for (directory, lease, is_kept) in [(copy, "1h", true), (original, "0s", false)] {
         cluster.run_json(&format!("backup {} --keep-history {lease}", directory.display())).await;
         let feeds = client.list_feeds().await.unwrap();
@@ -134,4 +136,21 @@ async fn interrupted_full_backup_holds_its_snapshot_for_keep_history() {
         pin!(create_backup(&client, &directory, BackupOptions { keep_history }, &progress));
     advance_until(backup, &progress, |state| state.stage == "Backing up").await;
     assert!(client.list_feeds().await.unwrap()[0].definition.max_hold >= keep_history);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "copy 8 has ended the original's hold")]
+async fn backups_into_many_copies_keep_the_hold_of_the_original() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let original = cluster.directory.path().join("original");
+    cluster.run_json(&format!("backup {} --keep-history 2days", original.display())).await;
+    let [hold] = client.list_feeds().await.unwrap().try_into().unwrap();
+    for index in 1..=8 {
+        let copy = cluster.directory.path().join(format!("copy-{index}"));
+        copy_backup(&original, &copy);
+        cluster.run_json(&format!("backup {} --keep-history 2days", copy.display())).await;
+        let feeds = client.list_feeds().await.unwrap();
+        assert!(feeds.contains(&hold), "copy {index} has ended the original's hold");
+    }
 }
