@@ -1,9 +1,10 @@
-//! Writes that wait for the lock of a cross-region transaction.
+//! Requests that wait for the lock of a cross-region transaction.
 
 use torpor_proto::RegionId;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::region::RegionAction;
 use torpor_proto::request::{RegionOperation, Request};
+use torpor_routing::Freshness;
 use torpor_sim::{FaultId, MessageFilter, Pending, filters, get_key};
 
 use crate::fixture::*;
@@ -33,6 +34,43 @@ fn hold_locks(script: &mut Script) -> FaultId {
 fn start_locked_write(script: &mut Script) -> Pending<WriteResult> {
     let (client, draft) = (script.get_clients()[1], create_draft(&[get_key(REGION, 5)], "single"));
     script.spawn(client, async |session| session.commit(draft).await)
+}
+
+#[test]
+fn lock_delays_no_read_at_an_earlier_timestamp() {
+    run_script(|script| {
+        // This transaction keeps the leader awake, so the next lock requests no timestamp.
+        let decisions = script.hold_all_messages(filters::DECISION_REPLIES);
+        script.start_cross_region_commit();
+        script.advance(100 * MILLISECOND);
+        let read_ts = script.fetch_timestamp();
+        script.advance(500 * MILLISECOND);
+        let commit = script.start_commit(&[script.key.clone(), get_key(NEXT_REGION, 0)], "new");
+        script.wait_until(SECOND, |script| script.get_count("locks") == 4);
+        script.advance(50 * MILLISECOND);
+        let read = script.start_read(script.leader, Freshness::At(read_ts));
+        script.wait_until(100 * MILLISECOND, |_| read.has_ended());
+        assert_eq!(script.wait_for_read(read), Some("old".into()));
+
+        script.repair(decisions);
+        script.wait_for_commit(commit);
+    });
+}
+
+#[test]
+fn first_lock_of_a_woken_leader_waits_for_a_timestamp() {
+    run_script(|script| {
+        let locks = script.hold_all_messages(filters::LOCK_REQUESTS);
+        let commit = script.start_cross_region_commit();
+        script.expect_message(filters::LOCK_REQUESTS);
+        let timestamps = script.hold_all_messages(filters::TIMESTAMP_REPLIES);
+        script.repair(locks);
+        script.advance(100 * MILLISECOND);
+        assert_eq!(script.get_count("locks"), 0);
+
+        script.repair(timestamps);
+        script.wait_for_commit(commit);
+    });
 }
 
 #[test]
