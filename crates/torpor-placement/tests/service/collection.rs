@@ -6,20 +6,25 @@ use torpor_placement::{MEMBER_IDS, Tuning};
 use torpor_proto::named_feed::{FeedDefinition, FeedRequest, FeedResponse, FeedUpdate};
 use torpor_proto::operator::{OperatorRequest, Setting};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::{Error, Timestamp};
 
 use crate::mock_stores::MockCluster;
 use crate::timestamps::get_timestamp;
 
-/// Its feed has a `max_hold` of 90 s.
+/// The feed has a `max_hold` of 90 s.
+fn create_feed(mock: &mut MockCluster, start_ts: Timestamp) -> Result<PlacementResponse, Error> {
+    let request_ts = get_timestamp(&mut mock.cluster, MEMBER_IDS[0]);
+    let max_hold = Some(Duration::from_secs(90));
+    let definition = FeedDefinition { max_hold, ..Default::default() }.into();
+    let update = FeedUpdate::Create { request_ts, definition, start_ts, allows_existing: false };
+    let request = FeedRequest::Update { name: "billing".into(), update, readable_ranges: None };
+    mock.send_request(PlacementRequest::Feed(request))
+}
+
 fn start_cluster_with_feed() -> MockCluster {
     let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
     let start_ts = get_timestamp(&mut mock.cluster, MEMBER_IDS[0]);
-    let max_hold = Some(Duration::from_secs(90));
-    let definition = FeedDefinition { max_hold, ..Default::default() }.into();
-    let update =
-        FeedUpdate::Create { request_ts: start_ts, definition, start_ts, allows_existing: false };
-    let request = FeedRequest::Update { name: "billing".into(), update, readable_ranges: None };
-    mock.send_request(PlacementRequest::Feed(request)).unwrap();
+    create_feed(&mut mock, start_ts).unwrap();
     mock.run_for_seconds(1);
     mock
 }
