@@ -59,7 +59,7 @@ Five of 3,000 seeds failed because the simulated operator's drain began after th
 | --- | --- | --- |
 | 607076 | Only a log-only replica can commit an inherited or confirmed split | [Reduced to one transfer](bug-blocking-pull-waits-for-backlog.md). Expected failure |
 | 9201094 | 3.8 s of lag. With a limit of one campaign, a region waited for two others. Its winner was a move's outgoing voter, so a second election followed, over links of up to 150 ms | No script |
-| 9304495 | With a retention of 1 s, a feed that was 0.96 s behind ended with `too_old`. After a placement election the timestamps were 0.2 s ahead, and the collection point follows them | No script. 9309023 ends likewise, and is not traced |
+| 9304495 | With a retention of 1 s, a feed that was 0.96 s behind ended with `too_old`. After a placement election the timestamps were 0.2 s ahead, and the collection point follows them | [Fixed](bug-election-collects-history-early.md). 9309023 has the same cause |
 | 9308468 | A leader woke and probed a follower 0.14 s after a listed return, as the budget of an earlier fault ended | The wake-up is not traced. No script |
 | 9308515 | A store sent over 160 checks in 4 s. A neighbor lost 20% of its messages, and with two claims a round the others kept asking for extra rounds | Not traced further. No script |
 | 4006806, 9301076 | The recovery check sends 40 cross-region writes at once to limits that are scaled down, and one is refused as overloaded | The check was left as it is |

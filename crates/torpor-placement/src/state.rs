@@ -43,7 +43,8 @@ pub(crate) enum Command {
         name: String,
         update: FeedUpdate,
     },
-    /// Each named feed lowers the point of its own keys.
+    /// Only in logs of earlier formats. It compares `max_hold` with a time that is up to
+    /// `MAX_COLLECTION_STEP` ahead, and a replay must fail the same shards.
     CollectSpans(CollectionPoint),
     /// Precedes the `Advance` that lets the timeline issue its first timestamp.
     StartTimeline(Timeline),
@@ -54,6 +55,8 @@ pub(crate) enum Command {
     },
     /// Replaces `StartTimeline`, which only format 3 holds. See [`Timelines::first_strict_id`].
     StartStrictTimeline(Timeline),
+    /// Each named feed lowers the point of its own keys.
+    CollectHistory(CollectionPoint),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +79,7 @@ impl Command {
             | Self::Reserved(_)
             | Self::UpdateFeed { .. }
             | Self::CollectSpans(_)
+            | Self::CollectHistory(_)
             | Self::UpdateFeedInOrder { .. } => None,
         }
     }
@@ -149,10 +153,8 @@ impl State {
                 self.start_timeline(timeline);
             }
             Command::Directory(command) => self.directory.apply_command(command),
-            Command::CollectSpans(point) => {
-                self.raise_store_point(point);
-                self.span_points.apply_collection(self.feeds.limit_span_points(point.history_ts));
-            }
+            Command::CollectSpans(point) => self.raise_store_point(point, MAX_COLLECTION_STEP),
+            Command::CollectHistory(point) => self.raise_store_point(point, Duration::ZERO),
             Command::UpdateFeedInOrder { name, update, received_ts } => {
                 self.feeds.apply_ordered_update(name, &update, received_ts, &self.get_history());
             }
@@ -168,12 +170,13 @@ impl State {
         self.timelines.add_timeline(timeline, self.store_collection_point.history_ts);
     }
 
-    fn raise_store_point(&mut self, point: CollectionPoint) {
+    fn raise_store_point(&mut self, point: CollectionPoint, clock_lead: Duration) {
         // `point` excludes an unconfirmed step of the timestamps, which must not fail a feed either.
-        let max_age = self.directory.settings.history_retention + MAX_COLLECTION_STEP;
+        let max_age = self.directory.settings.history_retention + clock_lead;
         let current_ts = self.timestamp_bound.min(point.history_ts.saturating_add(max_age));
-        let point = self.feeds.limit_collection(point, current_ts);
-        self.store_collection_point = self.store_collection_point.merge(point);
+        let held_point = self.feeds.limit_collection(point, current_ts);
+        self.store_collection_point = self.store_collection_point.merge(held_point);
+        self.span_points.apply_collection(self.feeds.limit_span_points(point.history_ts));
     }
 
     pub fn get_history(&self) -> History {

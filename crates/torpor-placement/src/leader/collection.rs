@@ -52,27 +52,26 @@ impl StepFilter {
     /// across leader changes.
     fn remove_steps(
         &mut self,
-        (last_issued, now): (Timestamp, MonotonicTime),
+        (elapsed_ts, now): (Timestamp, MonotonicTime),
         retention: Duration,
         ignored_duration: Duration,
         inherited_ts: Option<Timestamp>,
     ) -> Timestamp {
         let (previous_ts, previous_time) = *self.previous.get_or_insert((
-            inherited_ts.map_or(last_issued, |ts| ts.saturating_add(retention)),
+            inherited_ts.map_or(elapsed_ts, |ts| ts.saturating_add(retention)),
             now,
         ));
         let expected_ts = previous_ts.saturating_add(now - previous_time);
-        if last_issued > expected_ts.saturating_add(MAX_COLLECTION_STEP) {
+        if elapsed_ts > expected_ts.saturating_add(MAX_COLLECTION_STEP) {
             self.steps.push((expected_ts, now));
         }
         // A pause between two timestamps is no step.
-        if last_issued != previous_ts {
-            self.previous = Some((last_issued, now));
+        if elapsed_ts != previous_ts {
+            self.previous = Some((elapsed_ts, now));
         }
         self.steps.retain(|(_, time)| now - *time < ignored_duration);
         let oldest_step = self.steps.first();
-        oldest_step
-            .map_or(last_issued, |(ts, time)| last_issued.min(ts.saturating_add(now - *time)))
+        oldest_step.map_or(elapsed_ts, |(ts, time)| elapsed_ts.min(ts.saturating_add(now - *time)))
     }
 }
 
@@ -106,10 +105,10 @@ impl CollectionClock {
     fn compute_point(
         &mut self,
         state: &State,
-        last_issued: Timestamp,
+        elapsed_ts: Timestamp,
         reading: ClockReading,
     ) -> CollectionPoint {
-        let (settings, current) = (&state.directory.settings, (last_issued, reading.monotonic));
+        let (settings, current) = (&state.directory.settings, (elapsed_ts, reading.monotonic));
         let [history_ts, retry_ts] = self.extrapolate_inherited_point(state, reading.monotonic);
         let (retention, window) = (settings.history_retention, settings.retry_window);
         let history_ts = self.history.remove_steps(current, retention, retention, history_ts);
@@ -153,15 +152,15 @@ impl Leadership {
         &mut self,
         raft: &mut RaftGroup,
         state: &State,
-        last_issued: Timestamp,
+        elapsed_ts: Timestamp,
         reading: ClockReading,
         tuning: &Tuning,
     ) {
-        if last_issued == Timestamp::ZERO {
+        if elapsed_ts == Timestamp::ZERO {
             return;
         }
         let current = self.proposed_collection_point.merge(state.store_collection_point);
-        let point = self.collection_clock.compute_point(state, last_issued, reading);
+        let point = self.collection_clock.compute_point(state, elapsed_ts, reading);
         let interval = tuning.collection_interval;
         let delayed = CollectionPoint {
             history_ts: point.history_ts.saturating_sub(interval),
@@ -169,7 +168,7 @@ impl Leadership {
         };
         if current.merge(delayed) != current && raft.get_applied().index >= self.directory_index {
             self.proposed_collection_point = point;
-            raft.propose(Command::CollectSpans(self.proposed_collection_point).encode());
+            raft.propose(Command::CollectHistory(self.proposed_collection_point).encode());
         }
     }
 }

@@ -191,7 +191,8 @@ impl Leadership {
                 self.answers.push((origin, BatchResult::Directory(result)));
             }
         }
-        self.advance_collection_point(raft, state, last_issued, reading, &config.tuning);
+        let elapsed_ts = allocator.get_elapsed_ts();
+        self.advance_collection_point(raft, state, elapsed_ts, reading, &config.tuning);
     }
 
     /// Returns the cluster's time, or zero before the first call of [`Self::run_batches`].

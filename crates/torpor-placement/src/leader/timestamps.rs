@@ -54,6 +54,12 @@ impl TimestampAllocator {
         self.last_issued
     }
 
+    /// Returns the last issued timestamp without its lead over the clock. That lead follows a leader
+    /// change, and is no elapsed time.
+    pub fn get_elapsed_ts(&self) -> Timestamp {
+        self.last_issued.min(self.clock)
+    }
+
     /// Unlike the last issued timestamp, it also advances while nobody asks for one.
     pub fn get_current_ts(&self) -> Timestamp {
         self.last_issued.max(self.clock)

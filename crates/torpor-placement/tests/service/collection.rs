@@ -64,6 +64,55 @@ fn shard_fails_at_once_after_an_outage_that_only_a_follower_has_run_through() {
     assert_ne!(mock.cluster.get_roles()[0], survivor);
 }
 
+fn assert_shard_fails_at_its_max_hold(clock_step_ms: i64) {
+    let mut mock = start_cluster_with_feed();
+    MEMBER_IDS.into_iter().for_each(|member| mock.cluster.crash_member(member));
+    for member in MEMBER_IDS {
+        mock.cluster.get_node(member).clock_offset_ms = clock_step_ms;
+        mock.cluster.restart_member(member);
+    }
+    mock.run_for_seconds(80);
+    assert!(!has_shard_failed(&mut mock), "the shard has failed before its max_hold");
+    mock.run_for_seconds(10);
+    assert!(has_shard_failed(&mut mock), "the shard has not failed after its max_hold");
+}
+
+#[test]
+fn shard_fails_at_its_max_hold_while_a_clock_step_is_ignored() {
+    assert_shard_fails_at_its_max_hold(7_200_000);
+}
+
+/// A step of at most `MAX_COLLECTION_STEP` counts as elapsed time.
+#[test]
+#[should_panic(expected = "the shard has failed before its max_hold")]
+fn shard_fails_at_its_max_hold_after_a_clock_step_below_a_minute() {
+    assert_shard_fails_at_its_max_hold(30_000);
+}
+
+/// A new leader's timestamps start at its predecessor's bound, which is ahead of the clocks.
+#[test]
+fn election_collects_no_history_within_the_retention() {
+    const RETENTION_MS: u64 = 10_000;
+    let tuning = Tuning { collection_interval: Duration::from_millis(10), ..Tuning::default() };
+    let mut mock = MockCluster::start(1, tuning, 1, 10);
+    let changes = vec![Setting::HistoryRetention(Duration::from_millis(RETENTION_MS))];
+    mock.send_operator_request(OperatorRequest::UpdateSettings(changes)).unwrap();
+    mock.run_for_ms(2 * RETENTION_MS);
+    // A slow disk causes a transfer, which takes less time than the lead of the bound.
+    let [leader, follower, _] = mock.cluster.get_roles();
+    mock.cluster.get_node(leader).sync_latency = Duration::from_millis(400);
+    let are_timestamps_ahead = (0..6000).any(|_| {
+        mock.cluster.run_for_ms(10);
+        let issued_ms = get_timestamp(&mut mock.cluster, follower).physical_ms();
+        issued_ms > mock.cluster.get_true_unix_ms() + 100
+    });
+    assert!(are_timestamps_ahead, "no timestamp was 100 ms ahead of the clocks");
+    mock.cluster.run_for_ms(20);
+    let start_ms = mock.cluster.get_true_unix_ms() - RETENTION_MS + 50;
+    let result = create_feed(&mut mock, Timestamp::from_physical_ms(start_ms));
+    assert!(result.is_ok(), "history within the retention is collected: {result:?}");
+}
+
 /// Asserts that a `first_try_ms` from a correct clock is accepted after a corrected step of 2 hours.
 fn assert_corrected_step_refuses_no_write(step_duration_s: u64) {
     let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);

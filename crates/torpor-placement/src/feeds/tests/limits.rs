@@ -123,3 +123,20 @@ fn shard_fails_at_once_after_an_outage_beyond_its_max_hold() {
     let shard = &fixture.state.feeds.get_feed(NAME).unwrap().shards[0];
     assert!(shard.failed_ts.is_some(), "the shard has not failed");
 }
+
+#[test]
+fn entry_of_an_earlier_format_fails_the_same_shard_in_a_replay() {
+    let mut fixture = Fixture::new();
+    fixture.state.directory.settings.history_retention = Duration::from_secs(500);
+    let max_hold = Some(Duration::from_secs(30));
+    fixture.create_feed(1000, FeedDefinition { max_hold, ..Default::default() }).unwrap();
+    fixture.state.timestamp_bound = build_ts(8200);
+    let point = CollectionPoint { history_ts: build_ts(503), first_try_ms: 0 };
+    for (command, expected_ts) in [
+        (Command::CollectHistory(point), None),
+        (Command::CollectSpans(point), Some(build_ts(1063))),
+    ] {
+        fixture.state.apply_command(command);
+        assert_eq!(fixture.state.feeds.get_feed(NAME).unwrap().shards[0].failed_ts, expected_ts);
+    }
+}
