@@ -89,7 +89,7 @@ impl Fixture {
     /// Applies a collection point, and returns the one that stores get, both in seconds.
     fn collect_history(&mut self, seconds: u64) -> u64 {
         let point = CollectionPoint { history_ts: build_ts(seconds), first_try_ms: 0 };
-        self.state.apply_command(Command::CollectSpans(point));
+        self.state.apply_command(Command::CollectHistory(point));
         self.state.store_collection_point.history_ts.physical_ms() / 1000
     }
 
