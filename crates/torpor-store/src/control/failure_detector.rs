@@ -24,8 +24,8 @@ const ESTABLISHMENT_ROUNDS: u32 = 2;
 const MAX_PROBATION_DOUBLINGS: u32 = 6;
 /// The first round trip after an outage can measure that outage.
 const MAX_SLOW_RETURNS: u32 = 1;
-/// A disk counts as slow for this long after a late probe.
-const SLOW_DISK_DURATION: Duration = Duration::from_millis(1500);
+/// A disk counts as slow for this long after a late probe. Several probes in a row can be prompt by chance.
+const SLOW_DISK_DURATION: Duration = Duration::from_secs(2);
 
 /// All times are running times.
 #[derive(Default)]
