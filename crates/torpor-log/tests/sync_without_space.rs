@@ -2,10 +2,11 @@
 
 use std::cell::{Cell, RefCell};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::rc::Rc;
 
-use torpor_log::{Disk, DiskFile, Log, MemoryDisk, Stream};
+use torpor_log::{Disk, DiskFile, FileDisk, Log, MemoryDisk, Stream};
 
 struct DiscardingDisk {
     disk: MemoryDisk,
@@ -140,4 +141,17 @@ fn read_after_crash(disk: &MemoryDisk) -> Vec<Vec<u8>> {
     });
     log.unwrap();
     records
+}
+
+/// A repeated creation relies on this after a failed sync of the directory, as `MemoryDisk` models it.
+#[test]
+fn repeated_creation_of_a_real_file_writes_a_new_directory_entry() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = FileDisk::open(directory.path()).unwrap();
+    // An open file keeps its inode number in use.
+    let [(_file, first_inode), (_, second_inode)] = [(); 2].map(|()| {
+        let file = disk.create_file("segment").unwrap();
+        (file, disk.get_path("segment").metadata().unwrap().ino())
+    });
+    assert_ne!(first_inode, second_inode, "the second creation has kept the directory entry");
 }

@@ -86,9 +86,15 @@ impl Disk for FileDisk {
     }
 
     fn create_file(&self, name: &str) -> io::Result<LogFile> {
-        let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(true);
-        let file = retry_until_space(&self.path, || options.open(self.get_path(name)))?;
+        let path = self.get_path(name);
+        let file = retry_until_space(&self.path, || {
+            // A failed sync of the directory may have dropped the write of an existing entry. Only
+            // a new entry makes the next sync write it again.
+            match fs::remove_file(&path) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+                _ => File::create_new(&path),
+            }
+        })?;
         Ok(LogFile { file, directory: self.path.clone() })
     }
 
