@@ -1,12 +1,17 @@
-# Frequent splits make `ok-to-stop` refuse a healthy cluster (open)
+# Frequent splits made `ok-to-stop` refuse a healthy cluster
 
 **Found by.** A model's independent test of faults. 26897c9 has it too.
 
-**How it shows.** With one split a second, 12 to 14 of 15 checks say "its replicas are catching up", and none without splits.
+**How it showed.** With one split a second, 12 to 14 of 15 checks said "its replicas are catching up", and none without splits.
 
-**Likely cause, not traced.** A new child's follower counts as lagging for a round, which marks its whole store for 1.5 s.
+**Cause.** A new child's leader sends its first probe by starting with an expired retransmission deadline. Every expiry also reported the follower as
+stalled, although this one had not been sent anything. That marked both followers' stores for 1.5 s, which delayed drains and removals too.
 
-**Considered, not built.** Waiting for the mark to end does not help, since the next split renews it. Ignoring it, or the marks of new children,
-leaves only the audits to find a voter that has missed a split, and it has not been shown that they always do. A wrong approval is worse than a wrong refusal.
+**Fix.** The first probe reports nothing. A follower that does not answer it is reported three rounds later, as for any entry, and an unreachable one at once.
+No rule of the placement service changes: a voter that lacks the split has an old resolved timestamp, and fails its audit.
 
-**Test.** `store_may_stop_while_a_region_splits_each_second`, expected to fail.
+**Considered, not built.** Waiting for the mark to end does not help, since the next split renews it. Ignoring every mark of a new child would leave only
+the audits to find a voter that lacks the child, and their counts can hide one during splits.
+
+**Tests.** `store_may_stop_while_a_region_splits_each_second` and `store_may_stop_at_any_time_after_a_split` fail without the fix.
+`store_may_not_stop_from_the_moment_that_another_voter_misses_a_split` passes before and after it.

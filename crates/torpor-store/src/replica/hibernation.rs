@@ -58,6 +58,9 @@ impl Replica {
         let applied = self.get_applied();
         let state = DurableState::new(self.get_hard_state(), applied);
         self.take_leader_role(LogIndex(0), context);
+        if let Role::Leader { links } = &mut self.role {
+            links.iter_mut().for_each(|link| link.is_first_probe_due = true);
+        }
         self.build_group(state, context);
         self.query_inherited_locks(context);
         context.output.needs_extra_round = true;

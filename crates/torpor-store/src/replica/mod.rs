@@ -102,6 +102,8 @@ pub(crate) struct FollowerLink {
     pub has_pulled: bool,
     /// The follower's store was too full to create it at the latest offer.
     pub is_creation_deferred: bool,
+    /// The leader is a split's new child, and no round has probed the follower yet.
+    pub is_first_probe_due: bool,
     /// As of the latest round.
     pub matched_index: LogIndex,
     /// When to send again if `matched_index` has not moved. `None` while nothing is outstanding.
@@ -184,6 +186,7 @@ impl FollowerLink {
             is_current: false,
             has_pulled: false,
             is_creation_deferred: false,
+            is_first_probe_due: false,
             matched_index,
             retransmit_at: None,
         }

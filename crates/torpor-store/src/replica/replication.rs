@@ -302,6 +302,7 @@ impl Replica {
             let has_progress =
                 mem::replace(&mut link.matched_index, matched_index) != matched_index;
             link.has_pulled &= !has_progress;
+            let is_first_probe = mem::take(&mut link.is_first_probe_due);
             let next_retransmit_at = context.env.now + context.env.get_rounds(RETRANSMIT_ROUNDS);
             // A follower that ignores its claim may have dropped its replica, which an append reveals.
             let is_unclaimed =
@@ -327,7 +328,9 @@ impl Replica {
             match link.retransmit_at {
                 Some(deadline) if !has_progress && context.env.now < deadline => continue,
                 Some(_) if !has_progress => {
-                    if self.state.descriptor.has_voter(follower) {
+                    // Before its first probe, a follower has had nothing to answer. One that lacks
+                    // the split is reported after `RETRANSMIT_ROUNDS`, as for any other entry.
+                    if !is_first_probe && self.state.descriptor.has_voter(follower) {
                         context.sessions.record_stalled_voter(link.peer.store);
                     }
                     context.doubts.add(self.state.descriptor.id, context.env.now);
