@@ -166,7 +166,8 @@ fn has_witnesses(
     context: &Context,
 ) -> bool {
     let Context { directory, liveness, .. } = *context;
-    let is_running = |it| liveness.is_up(it) && !liveness.is_log_stalled(it);
+    // A member that has just exited still counts as up.
+    let is_running = |it| context.log_syncs.has_synced_since(it, min_time);
     // Nothing needs a certificate before the regions exist.
     if directory.count_regions() == 0
         || (members.is_empty() && directory.membership.list_members().all(is_running))
@@ -175,11 +176,10 @@ fn has_witnesses(
     }
     let can_certify = |store| {
         // A store that has just exited still counts as up. If only stores stop, the audits show that.
-        let has_reported = |member| liveness.has_reported_since(store, member, min_time);
         !stores.contains(&store)
             && liveness.is_up(store)
             && liveness.get_latest_report(store).is_some_and(|it| it.health.can_follow())
-            && (members.is_empty() || directory.membership.list_members().any(has_reported))
+            && (members.is_empty() || reaches_remaining_member(store, members, min_time, context))
     };
     let mut stores_by_zone: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for (store, zone) in directory.get_topology(context.config).list_store_zones() {
@@ -205,11 +205,20 @@ fn count_disconnected_regions(
     }
     let Context { directory, liveness, .. } = *context;
     let is_connected = |store: &NodeId| {
-        let mut remaining = directory.membership.list_members().filter(|it| !members.contains(it));
-        !stores.contains(store)
-            && remaining.any(|member| liveness.has_reported_since(*store, member, min_time))
+        !stores.contains(store) && reaches_remaining_member(*store, members, min_time, context)
     };
     directory.regions.totals.count_regions(|copyset| {
         copyset.iter().any(|store| liveness.is_up(*store)) && !copyset.iter().any(is_connected)
     })
+}
+
+fn reaches_remaining_member(
+    store: NodeId,
+    stopped_members: &BTreeSet<NodeId>,
+    min_time: RunningTime,
+    context: &Context,
+) -> bool {
+    (context.directory.membership.list_members())
+        .filter(|member| !stopped_members.contains(member))
+        .any(|member| context.liveness.has_reported_since(store, member, min_time))
 }
