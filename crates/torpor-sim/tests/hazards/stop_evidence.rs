@@ -2,7 +2,7 @@
 
 use torpor_proto::NodeId;
 use torpor_proto::operator::{OperatorRequest, OperatorResponse};
-use torpor_sim::{Fault, Links, NodeSet};
+use torpor_sim::{Fault, Links, NodeSet, filters};
 
 use crate::fixture::*;
 use crate::operator_commands::can_stop;
@@ -98,7 +98,7 @@ fn target_of_a_move_may_not_stop_from_the_moment_that_another_voter_fails() {
     for create_fault in [Fault::PauseProcess, Fault::HangDisk] {
         run_script_with_config(create_config(6, 1), |script| {
             let [follower, from] = script.followers;
-            let hold = script.hold_all_messages(torpor_sim::filters::SNAPSHOT_OFFERS);
+            let hold = script.hold_all_messages(filters::SNAPSHOT_OFFERS);
             let to = script.start_move(REGION, from);
             script.advance(MAX_LAG);
             let fault = script.inject(create_fault(follower));
@@ -194,7 +194,39 @@ fn member_may_not_stop_while_only_one_zone_has_running_stores() {
 }
 
 #[test]
-#[should_panic(expected = "checks refuse a store of a healthy cluster")]
+fn only_member_that_the_second_zone_of_witnesses_reaches_may_not_stop() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let member = list_members(script)[1];
+        script.cut_power(script.followers[0]);
+        let cut = script.cut_links(script.followers[1], NodeSet::MEMBERS - member);
+        script.advance(SECOND);
+        assert!(!can_stop(script, member));
+        script.repair(cut);
+        script.advance(SECOND);
+        assert!(can_stop(script, member));
+    });
+}
+
+#[test]
+fn last_witness_of_the_second_zone_may_not_stop_from_the_moment_that_a_member_fails() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let member = list_members(script)[1];
+        let empty_stores = script.get_stores() - script.get_replica_stores(REGION);
+        let witness =
+            empty_stores.iter().find(|it| is_same_zone(*it, script.followers[0])).unwrap();
+        for store in (script.get_stores() - witness).iter() {
+            if !is_same_zone(store, script.leader) {
+                script.cut_power(store);
+            }
+        }
+        script.advance(4 * SECOND);
+        assert!(can_stop(script, witness));
+        script.cut_power(member);
+        assert!(!can_stop(script, witness));
+    });
+}
+
+#[test]
 fn store_may_stop_while_a_region_splits_each_second() {
     run_script_with_config(create_config(3, 1), |script| {
         let mut refusal_count = 0;
@@ -208,4 +240,34 @@ fn store_may_stop_while_a_region_splits_each_second() {
             "{refusal_count} of 15 checks refuse a store of a healthy cluster"
         );
     });
+}
+
+#[test]
+fn store_may_stop_at_any_time_after_a_split() {
+    run_script_with_config(create_config(3, 1), |script| {
+        for index in 0..10 {
+            script.operate(OperatorRequest::Split(format!("key{index}").into())).unwrap();
+            script.advance(index * 150 * MILLISECOND);
+            for store in script.get_stores().iter() {
+                assert!(can_stop(script, store), "store {store} is refused after split {index}");
+            }
+        }
+    });
+}
+
+#[test]
+fn store_may_not_stop_from_the_moment_that_another_voter_misses_a_split() {
+    for delay_ms in [0, 100, 300, 1000, 3000] {
+        run_script_with_config(create_config(3, 1), |script| {
+            let [lagging, stopped] = script.followers;
+            let hold = script.hold_messages(NodeSet::ALL, lagging, filters::REGION_MESSAGES);
+            script.operate(OperatorRequest::Split("key".into())).unwrap();
+            script.wait_until(SECOND, |script| script.is_behind(lagging));
+            script.advance(delay_ms * MILLISECOND);
+            assert!(!can_stop(script, stopped), "delay_ms {delay_ms}");
+            script.repair(hold);
+            script.advance(5 * SECOND);
+            assert!(can_stop(script, stopped), "delay_ms {delay_ms}");
+        });
+    }
 }
