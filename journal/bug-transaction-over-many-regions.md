@@ -18,7 +18,7 @@ the gap, without its lost lock. The recovery now checks the collection point ins
 (`recovery_waits_until_an_attempt_with_a_lease_can_no_longer_commit`).
 
 The lease at first outlived its caller, so the locks of a killed or paused client stayed until the attempt had finished. The caller's router now sends
-five keep-alives a second, and for a gRPC `Commit` each follows an answered PING. After 1 s without one, an attempt that is 2 s old and still has
+five keep-alives a second, and for a gRPC `Commit` only while [no PING is overdue](bug-large-commit-of-distant-caller.md). After 1 s without one, an attempt that is 2 s old and still has
 parts to send is aborted. A `Batch` stream counts as waiting while it is open, because its client need not be reading. A live attempt
 still holds its first locks for over 2 s, since it cannot decide before it has the last.
 

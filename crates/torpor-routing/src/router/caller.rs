@@ -15,6 +15,8 @@ use crate::network::run_until;
 
 /// Makes a round trip to a remote caller. The future completes only if that caller still waits.
 type CallerProbe = Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
+/// Returns at once whether a remote caller answers within its usual round trip.
+type LivenessCheck = Arc<dyn Fn() -> bool + Send + Sync>;
 
 #[derive(Clone, Default)]
 pub(super) struct CallerSettings {
@@ -22,6 +24,7 @@ pub(super) struct CallerSettings {
     memory: Option<Arc<MemoryCharge>>,
     /// A local caller needs none, since it drops the calls that it abandons.
     probe: Option<CallerProbe>,
+    liveness_check: Option<LivenessCheck>,
     pub required_grant: Option<GrantId>,
     /// If set, overload fails no call, and a call has this long after each refusal.
     pub timeout_after_refusal: Option<Duration>,
@@ -39,10 +42,9 @@ impl<N: Network> Router<N> {
     /// Returns a clone whose requests count as those of `client`. The rows that it reads are added to
     /// `memory`, and a read gives `Overloaded` if they do not fit.
     pub fn with_client(&self, client: ClientId, memory: Option<Arc<MemoryCharge>>) -> Self {
-        let probe = self.caller.probe.clone();
         Self::from_parts(
             self.shared.clone(),
-            CallerSettings { client, memory, probe, ..self.caller },
+            CallerSettings { client, memory, ..self.caller.clone() },
         )
     }
 
@@ -70,11 +72,14 @@ impl<N: Network> Router<N> {
         })
     }
 
-    /// Is [`Self::confirm_caller`] without a deadline.
-    pub(super) async fn wait_for_caller(&self) {
-        if let Some(probe) = &self.caller.probe {
-            probe().await
-        }
+    pub fn set_liveness_check(&mut self, check: LivenessCheck) {
+        self.caller.liveness_check = Some(check);
+    }
+
+    /// Each call starts the round trip by which a later one judges. Unlike [`Self::confirm_caller`], it
+    /// proves nothing, so it only decides for how long keys are held.
+    pub(super) fn check_caller_liveness(&self) -> bool {
+        self.caller.liveness_check.as_ref().is_none_or(|check| check())
     }
 
     /// Follows the choice of a request's timestamp. The first answer can pass a cancellation that is

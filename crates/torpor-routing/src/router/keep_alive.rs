@@ -4,7 +4,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{join, select};
+use futures::future::select;
 use torpor_proto::TxnId;
 use torpor_proto::limits::LOCK_TIMEOUT;
 use torpor_proto::request::Request;
@@ -33,14 +33,16 @@ impl<N: Network> Router<N> {
     ) -> T {
         let send_keep_alives = async {
             let network = self.get_network();
+            // Measures the caller's round trip before the coordinator needs a keep-alive.
+            self.check_caller_liveness();
             network.sleep_until(self.compute_deadline(LOCK_TIMEOUT / 2)).await;
             loop {
                 // No reply is awaited for longer, so the interval does not depend on the round trip.
                 let next_time = self.compute_deadline(KEEP_ALIVE_INTERVAL);
-                let keep_alive = self.call_path(path, Request::KeepAlive(txn), next_time);
-                let _ =
-                    join(keep_alive, join(network.sleep_until(next_time), self.wait_for_caller()))
-                        .await;
+                if self.check_caller_liveness() {
+                    let _ = self.call_path(path, Request::KeepAlive(txn), next_time).await;
+                }
+                network.sleep_until(next_time).await;
             }
         };
         select(pin!(call), pin!(send_keep_alives)).await.factor_first().0

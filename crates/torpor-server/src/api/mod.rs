@@ -74,6 +74,8 @@ impl<N: Network> PublicService<N> {
             let client = client.clone();
             async move { client.pinger.wait_for_round_trip().await }.boxed()
         }));
+        let client = operations.client.clone();
+        operations.router.set_liveness_check(Arc::new(move || client.pinger.check_liveness()));
         (operations, message)
     }
 }

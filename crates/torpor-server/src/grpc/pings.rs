@@ -1,6 +1,6 @@
 //! The PING frames of one connection, which keep it open and prove that its callers still wait.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use h2::{Ping, PingPong};
 use tokio::sync::{Notify, watch};
@@ -8,6 +8,10 @@ use tokio::sync::{Notify, watch};
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 /// A client can put an answer just ahead of the cancellations in the same write.
 const REORDERING_DELAY: Duration = Duration::from_millis(5);
+/// A longer measurement probably includes a pause of the client.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(5);
+/// Without it, about every second PING would end as overdue, since round trips vary.
+const JITTER_TOLERANCE: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Pinger {
@@ -19,6 +23,9 @@ pub struct Pinger {
 struct PingCounts {
     sent_count: u64,
     answered_count: u64,
+    /// Of the unanswered PING. `h2` allows only one at a time.
+    send_time: Option<Instant>,
+    last_round_trip: Duration,
 }
 
 impl Pinger {
@@ -27,10 +34,26 @@ impl Pinger {
     pub(super) async fn send_pings(&self, mut pings: PingPong) -> Result<(), h2::Error> {
         loop {
             _ = tokio::time::timeout(KEEPALIVE_INTERVAL, self.is_requested.notified()).await;
-            self.counts.send_modify(|counts| counts.sent_count += 1);
+            let send_time = Instant::now();
+            self.counts.send_modify(|counts| {
+                counts.sent_count += 1;
+                counts.send_time = Some(send_time);
+            });
             pings.ping(Ping::opaque()).await?;
-            self.counts.send_modify(|counts| counts.answered_count += 1);
+            self.counts.send_modify(|counts| {
+                counts.answered_count += 1;
+                counts.send_time = None;
+                counts.last_round_trip = send_time.elapsed().min(MAX_ROUND_TRIP);
+            });
         }
+    }
+
+    /// Returns false while a PING has taken longer than the one before it. Also requests another.
+    pub fn check_liveness(&self) -> bool {
+        let counts = self.counts.borrow();
+        self.is_requested.notify_one();
+        let timeout = counts.last_round_trip + JITTER_TOLERANCE;
+        counts.send_time.is_none_or(|send_time| send_time.elapsed() <= timeout)
     }
 
     /// Waits for the answer to a new PING. A cancellation that the client sent before it precedes
