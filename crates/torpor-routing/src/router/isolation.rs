@@ -47,12 +47,12 @@ impl<N: Network> Router<N> {
         zones.len() == 2
     }
 
-    /// Returns whether this store has neighbors, and hears all of them but those of one zone.
-    pub fn is_connected_to_neighbors(&self) -> bool {
-        let Some(neighbors) = self.get_network().list_silent_neighbors() else { return false };
+    /// Returns whether this store's neighbors are silent in two zones, or `None` if it has no neighbors.
+    pub fn has_lost_neighbors(&self) -> Option<bool> {
+        let neighbors = self.get_network().list_silent_neighbors()?;
         let topology = self.get_topology();
         let stores = topology.nodes.iter().filter(|node| neighbors.contains(&node.id));
-        BTreeSet::from_iter(stores.map(|store| &store.zone)).len() < 2
+        Some(BTreeSet::from_iter(stores.map(|store| &store.zone)).len() >= 2)
     }
 
     /// Returns a few other stores of each zone, first those that are known not to answer.

@@ -35,6 +35,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn add_services<N: Network>(routes: Routes, router: Router<N>) -> Routes {
+    tokio::spawn(isolation::monitor_isolation(router.clone()));
     let service = Arc::new(PublicService { router });
     let routes = routes.add_service(AdminServer::from_arc(service.clone()));
     let service = TorporServer::from_arc(service);
