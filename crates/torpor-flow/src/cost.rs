@@ -104,7 +104,8 @@ pub fn classify_operation(operation: &RegionOperation) -> Option<(WorkClass, Cos
         RegionOperation::Resolve { .. }
         | RegionOperation::RecordOutcome(_)
         | RegionOperation::FindOutcome(_)
-        | RegionOperation::Release(_) => return None,
+        | RegionOperation::Release(_)
+        | RegionOperation::Renew(_) => return None,
     };
     let class = match class {
         _ if !Cost(cost).is_bulk() => class,

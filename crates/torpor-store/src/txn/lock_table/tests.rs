@@ -58,6 +58,7 @@ impl Fixture {
             holds_other_keys,
             reserving_client,
             lifetime: RESERVATION_TIMEOUT,
+            needs_renewal: false,
             deadline,
             payload: number,
         };
