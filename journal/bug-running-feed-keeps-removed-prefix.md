@@ -1,11 +1,19 @@
-# A running feed keeps a prefix that its renewed certificate lacks (open)
+# A running feed kept a prefix that its renewed certificate lacked
 
 **Found by** a model's independent test of the operator's tools.
 
-**Symptom.** `torpor feed --prefix k` still delivers changes after its certificate is renewed for another prefix only.
+**Symptom.** `torpor feed --prefix k` still delivered changes after its certificate was renewed for another prefix only.
 
-**Cause,** inferred and not traced: the subscription outlives the replaced connection, and its polls are not checked against the new prefixes.
+**Cause.** Only the first poll of a subscription names its ranges, so only that one was checked. A later one needed just the
+subscription's ID, on any connection.
 
-**Not fixed, and no fix was tried.** The earlier certificate stays valid, since there is no revocation list, so its holder could read those keys anyway.
+**Fix.** The node that authorizes a poll replaces the ID with a hash of the ID and the caller's prefixes. With other prefixes the
+poll finds no subscription, the consumer starts a new one, and that is checked. No store keeps any state for this.
 
-**Test.** `tests/processes/clients/running_feed_keeps_removed_prefix.py`, an expected failure.
+**Options that lost.** Ranges in every poll can be 32 MiB. Tying a subscription to its connection would end it at each change between the
+direct path and a proxy.
+
+**Cost.** A feed whose prefixes change, but still allow it, subscribes again once.
+
+**Tests.** `tests/processes/clients/running_feed_keeps_removed_prefix.py`, and
+`later_poll_reaches_a_subscription_only_with_the_prefixes_of_the_first`.

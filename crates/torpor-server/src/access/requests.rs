@@ -3,7 +3,8 @@
 //! No pattern here has a wildcard for a variant, or for a field that could hold a key.
 #![deny(clippy::wildcard_enum_match_arm)]
 
-use torpor_proto::feed::FeedPoll;
+use sha2::{Digest, Sha256};
+use torpor_proto::feed::{FeedPoll, SubscriptionId};
 use torpor_proto::inspection::Inspection;
 use torpor_proto::named_feed::{FeedRequest, FeedUpdate};
 use torpor_proto::operator::OperatorRequest;
@@ -11,13 +12,13 @@ use torpor_proto::placement::PlacementRequest;
 use torpor_proto::read::{ReadRequest, ReadTarget};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request};
 use torpor_proto::txn::Txn;
-use torpor_proto::{Error, KeyRange};
+use torpor_proto::{Error, KeyRange, codec};
 
 use super::{Caller, Role};
 use crate::bootstrap::BootstrapRequest;
 
 impl Caller {
-    /// Checks `request`, and narrows a request for routes to the caller's keys.
+    /// Checks `request`, narrows a request for routes to the caller's keys, and binds a poll to them.
     pub fn authorize_request(&self, request: &mut Request) -> Result<(), Error> {
         match request {
             Request::Region(RegionRequest {
@@ -30,7 +31,7 @@ impl Caller {
             Request::Coordinate(request) => self.check_txn(&request.txn),
             Request::Ping => Ok(()),
             Request::KeepAlive(_) => self.check_role(Role::ReadOnly),
-            Request::PollFeed(poll) => self.check_poll(poll),
+            Request::PollFeed(poll) => self.authorize_poll(poll),
             Request::Inspect(inspection) => match inspection {
                 // The reply's boundaries are masked like those of routes.
                 Inspection::GetReport | Inspection::GetSlowestReplica => {
@@ -102,10 +103,11 @@ impl Caller {
     }
 
     /// The first poll fixes the ranges, and a store sends no change outside them, whichever regions
-    /// are added. A later poll needs the subscription's random ID, which only its creator has.
-    fn check_poll(&self, poll: &FeedPoll) -> Result<(), Error> {
+    /// are added. A later poll needs the subscription's random ID, which only its creator has, and the
+    /// prefixes that admitted the first one.
+    fn authorize_poll(&self, poll: &mut FeedPoll) -> Result<(), Error> {
         let FeedPoll {
-            subscription: _,
+            subscription,
             sequence,
             ranges,
             filter: _,
@@ -115,7 +117,17 @@ impl Caller {
             is_immediate: _,
             max_frame_bytes: _,
         } = poll;
+        *subscription = self.derive_subscription_id(*subscription);
         if *sequence == 0 { self.check_feed(ranges) } else { self.check_role(Role::ReadOnly) }
+    }
+
+    /// Returns the ID under which the stores know the caller's subscription `id`. It is the same on every
+    /// connection and through every proxy. With other prefixes it differs, so the caller finds no
+    /// subscription, and its new first poll is checked. The hash is one-way, so no other `id` finds it.
+    fn derive_subscription_id(&self, id: SubscriptionId) -> SubscriptionId {
+        let Some(ranges) = self.get_ranges() else { return id };
+        let digest = Sha256::digest(codec::encode(&(id, ranges)));
+        SubscriptionId(u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes")))
     }
 
     fn authorize_placement(&self, request: &mut PlacementRequest) -> Result<(), Error> {

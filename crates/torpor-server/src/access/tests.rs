@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use prost::Message;
+use torpor_proto::feed::{FeedPoll, SubscriptionId};
 use torpor_proto::inspection::{ContendedKey, Inspection, SlowestReplica};
 use torpor_proto::named_feed::{ConsumerId, FeedRequest, FeedUpdate};
 use torpor_proto::placement::PlacementRequest;
@@ -154,4 +155,29 @@ fn contended_keys_outside_the_prefixes_are_hidden() {
     let masked =
         create_caller("torpor:read-only?prefix=b").mask_reply(&build_reply(&["a1", "b1", "c"]));
     assert_eq!(masked, Some(build_reply(&["b1"])));
+}
+
+#[test]
+fn later_poll_reaches_a_subscription_only_with_the_prefixes_of_the_first() {
+    let get_stored_id = |uri, sequence| {
+        let mut request = Request::PollFeed(Box::new(FeedPoll {
+            subscription: SubscriptionId(1),
+            sequence,
+            ranges: vec![KeyRange::from_prefix(b"k")],
+            filter: Default::default(),
+            removed: Vec::new(),
+            added: Vec::new(),
+            ceiling: Timestamp::MAX,
+            is_immediate: true,
+            max_frame_bytes: None,
+        }));
+        create_caller(uri).authorize_request(&mut request).unwrap();
+        let Request::PollFeed(poll) = request else { unreachable!("the request is a poll") };
+        poll.subscription
+    };
+    for uri in ["torpor:read-only", "torpor:read-only?prefix=k&prefix=z"] {
+        let id = get_stored_id(uri, 0);
+        assert_eq!(get_stored_id(uri, 1), id, "{uri}");
+        assert_ne!(get_stored_id("torpor:read-only?prefix=z", 1), id, "{uri}");
+    }
 }
