@@ -140,7 +140,21 @@ async fn fetch_topology(address: &str, config: &ClientConfig) -> Result<Discover
         clock: Arc::default(),
     };
     let (connection, identity) = Connection::open(&target).await?;
-    let request = Request::Placement(Box::new(PlacementRequest::GetTopology));
+    Ok(Discovery {
+        topology: request_topology(&connection, PlacementRequest::GetTopology).await?,
+        address: target.address,
+        node: identity.node,
+        connection,
+        clock: target.clock,
+        skipped_addresses: Vec::new(),
+    })
+}
+
+pub async fn request_topology(
+    connection: &Connection,
+    request: PlacementRequest,
+) -> Result<Topology, DialError> {
+    let request = Request::Placement(request.into());
     let reply = match connection.submit(&request, (Instant::now() + ATTEMPT_TIMEOUT).into()) {
         Ok(receiver) => receiver.await.ok(),
         Err(_) => None,
@@ -150,14 +164,7 @@ async fn fetch_topology(address: &str, config: &ClientConfig) -> Result<Discover
     if let Response::Placement(response) = response
         && let PlacementResponse::Topology(topology) = *response
     {
-        return Ok(Discovery {
-            topology,
-            address: target.address,
-            node: identity.node,
-            connection,
-            clock: target.clock,
-            skipped_addresses: Vec::new(),
-        });
+        return Ok(topology);
     }
     Err(create_dial_error("the answer is not a topology"))
 }

@@ -8,10 +8,10 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
-use torpor_proto::placement::Topology;
+use torpor_proto::placement::{PlacementRequest, Topology};
 use torpor_proto::{ClusterId, NodeId};
 
-use super::discovery::discover_cluster;
+use super::discovery::{discover_cluster, request_topology};
 use crate::ClientConfig;
 
 /// The duration of an outage before the first discovery, and the time between two.
@@ -38,8 +38,8 @@ impl Rediscovery {
         *self.outage.lock() = None;
     }
 
-    /// Returns the result of a discovery that an earlier failure of this outage has started. Only
-    /// a node above `last_node` counts, since an older one could bring outdated addresses back.
+    /// Returns the result of a discovery that an earlier failure of this outage has started. A node
+    /// up to `last_node` could bring outdated addresses back, so it counts only if it is current.
     pub fn handle_failure(&self, runtime: &Handle, last_node: Option<NodeId>) -> Option<Topology> {
         let (mut outage, now) = (self.outage.lock(), Instant::now());
         let outage =
@@ -50,13 +50,18 @@ impl Rediscovery {
             return result.ok().flatten();
         }
         if now >= outage.next_discovery_time {
-            // The first endpoint that answers can be an older node.
+            // The first endpoint that answers can be a stale node.
             let mut config = self.config.clone();
             let offset = rand::random_range(..config.endpoints.len());
             config.endpoints.rotate_left(offset);
             let discovery = async move {
                 let discovery = discover_cluster(&config).await.ok()?;
-                (discovery.node > last_node).then_some(discovery.topology)
+                if discovery.node > last_node {
+                    return Some(discovery.topology);
+                }
+                // A member without a leader refuses this request, also through a store.
+                let request = PlacementRequest::GetTopologyAbove(NodeId(0));
+                request_topology(&discovery.connection, request).await.ok()
             };
             outage.task = Some(AbortOnDropHandle::new(runtime.spawn(discovery)));
         }
