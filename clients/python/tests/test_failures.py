@@ -177,6 +177,15 @@ def test_invalid_write_is_refused_after_an_unknown_outcome(proxy, key_length, ex
         proxy.client.resend_commit(raised.value.request)
 
 
+@pytest.mark.parametrize("code", ["too_large", "invalid_argument"])
+def test_refusal_without_the_trailer_of_an_invalid_commit_is_not_final(client, proxy, prefix, code):
+    """A limit such as the region count can refuse a resend of a transaction that has committed."""
+    proxy.commit_faults = ["lost", code]
+    with pytest.raises(torpor.OutcomeUnknownError):
+        proxy.client.put(prefix, "first")
+    assert client.get(prefix) == b"first"
+
+
 def test_refusal_of_the_first_attempt_keeps_its_code(proxy, prefix):
     proxy.commit_faults = ["disk_full", "code_of_a_later_version"]
     with pytest.raises(torpor.DiskFullError):

@@ -10,6 +10,8 @@ use crate::v1;
 pub const ERROR_CODE_TRAILER: &str = "torpor-error-code";
 /// Marks an `overloaded` that one key's queue caused. Sending the request again only adds to it.
 pub const CONTENDED_TRAILER: &str = "torpor-contended";
+/// Marks a refusal of a commit that its own contents cause, so that no try of it can have committed.
+pub const INVALID_COMMIT_TRAILER: &str = "torpor-invalid-commit";
 /// In a placement member's refusal of a public call: some stores' addresses, separated by commas.
 pub const STORES_TRAILER: &str = "torpor-stores";
 /// Clients limit the trailers to 8 KiB, and percent-encoding can triple a message.
@@ -33,6 +35,16 @@ pub fn to_status(error: Error) -> Status {
     status.metadata_mut().insert(ERROR_CODE_TRAILER, trailer);
     if let Error::Contended(_) = error {
         status.metadata_mut().insert(CONTENDED_TRAILER, MetadataValue::from_static("true"));
+    }
+    status
+}
+
+/// Is [`to_status`] for an error of a step that validates a commit without any state of the cluster.
+pub fn to_validation_status(error: Error) -> Status {
+    let is_invalid = matches!(error, Error::TooLarge(_) | Error::InvalidArgument(_));
+    let mut status = to_status(error);
+    if is_invalid {
+        status.metadata_mut().insert(INVALID_COMMIT_TRAILER, MetadataValue::from_static("true"));
     }
     status
 }

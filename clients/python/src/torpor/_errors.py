@@ -125,10 +125,7 @@ def convert_rpc_error(rpc_error: grpc.RpcError, address: str) -> TorporError:
         return ContendedError(message)
     error = _CLASSES_BY_CODE.get(code, TorporError)(message)
     error.code = code
-    # The regions that a request spans, and the cluster's time, can differ between two attempts.
-    may_change = "region count" in message or "in the future" in message
-    is_invalid = isinstance(error, TooLargeError | InvalidArgumentError)
-    error._is_request_invalid = is_invalid and not may_change
+    error._is_request_invalid = "torpor-invalid-commit" in trailers
     return error
 
 

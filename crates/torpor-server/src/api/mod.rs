@@ -16,7 +16,7 @@ use futures::FutureExt;
 use futures::stream::{self, BoxStream};
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
-use torpor_api::error::to_status;
+use torpor_api::error::{to_status, to_validation_status};
 use torpor_api::named_feed::{parse_request_ts, parse_seek_target, parse_start_checkpoint};
 use torpor_api::v1::admin_server::AdminServer;
 use torpor_api::v1::torpor_server::{Torpor, TorporServer};
@@ -157,7 +157,8 @@ impl<N: Network> Torpor for PublicService<N> {
     async fn commit(&self, request: Request<v1::CommitRequest>) -> GrpcResult<v1::CommitResponse> {
         charge_decoded_bytes(&request)?;
         let (operations, request) = self.begin_change(request);
-        build_response(operations.commit(request).await)
+        let prepared = operations.prepare_commit(request).await.map_err(to_validation_status)?;
+        build_response(operations.send_commit(&prepared).await)
     }
 
     /// The messages of both directions are in a [`StreamExtension`].

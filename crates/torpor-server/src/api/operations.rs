@@ -9,9 +9,9 @@ use torpor_api::v1::operation::Request;
 use torpor_api::v1::operation_result::Response;
 use torpor_api::write::parse_identity;
 use torpor_flow::{MemoryCharge, estimate_coordination_cost};
-use torpor_proto::Error;
 use torpor_proto::limits::{MAX_READ_KEYS, MAX_TXN_KEYS};
 use torpor_proto::txn::{Outcome, Txn};
+use torpor_proto::{Error, MonotonicTime};
 use torpor_routing::{CommitRequest, Network, ReadOptions, Router};
 
 use crate::access::{Caller, Role};
@@ -19,6 +19,12 @@ use crate::grpc::ClientConnection;
 
 /// The handles of one key in a decoded request, in its copies for retries, and in its result.
 const ENTRY_BYTES: usize = 256;
+
+pub struct PreparedCommit {
+    txn: Txn,
+    may_be_resent: bool,
+    deadline: MonotonicTime,
+}
 
 pub trait DecodedSize {
     /// Returns the memory of the running request, apart from its keys and values. One with more entries
@@ -113,15 +119,31 @@ impl<N: Network> Operations<N> {
     }
 
     pub async fn commit(&self, request: v1::CommitRequest) -> Result<v1::CommitResponse, Error> {
+        self.send_commit(&self.prepare_commit(request).await?).await
+    }
+
+    /// Its `TooLarge` and `InvalidArgument` must depend only on `request`: clients take them as final.
+    pub async fn prepare_commit(
+        &self,
+        request: v1::CommitRequest,
+    ) -> Result<PreparedCommit, Error> {
         let request = CommitRequest::try_from(request)?;
         self.caller.check_commit(&request.mutations, &request.conditions, &request.read_set)?;
         let may_be_resent = request.id.is_some();
         let deadline = self.router.get_network().now() + self.timeout;
         let txn = self.router.prepare_dated_txn(request, self.timeout).await?;
-        let timeout = deadline - self.router.get_network().now();
-        let commit = self.admit_and_commit(&txn, timeout);
+        Ok(PreparedCommit { txn, may_be_resent, deadline })
+    }
+
+    pub async fn send_commit(
+        &self,
+        prepared: &PreparedCommit,
+    ) -> Result<v1::CommitResponse, Error> {
+        let PreparedCommit { txn, may_be_resent, deadline } = prepared;
+        let timeout = *deadline - self.router.get_network().now();
+        let commit = self.admit_and_commit(txn, timeout);
         let outcome = match may_be_resent {
-            true => self.router.confirm_refusal(&txn, timeout, commit).await,
+            true => self.router.confirm_refusal(txn, timeout, commit).await,
             false => commit.await,
         };
         outcome?.try_into()
