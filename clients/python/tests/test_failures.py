@@ -1,9 +1,11 @@
 """Killed and paused stores, and responses that are lost after a commit."""
 
 import contextlib
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import grpc
 import pytest
@@ -317,3 +319,30 @@ def test_new_client_retries_and_reports_a_connection_limit(monkeypatch):
         client.put("key", "value")
     server.stop(None).wait()
     assert refusal_count >= 3
+
+
+@pytest.mark.parametrize("operation", ["get", "put", "feed"])
+def test_consecutive_hung_endpoints_cost_one_attempt(
+    cluster, client, prefix, monkeypatch, operation
+):
+    start_ts = client.put(prefix, "")
+    with contextlib.ExitStack() as cleanup:
+        listeners = [
+            cleanup.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(6)
+        ]
+        hung_addresses = [f"127.0.0.1:{it.getsockname()[1]}" for it in listeners]
+        addresses = [*hung_addresses, *cluster.stores.values()]
+        client = torpor.Client(addresses, timeout=TIMEOUT_S, cluster_id=cluster.id)
+        connection = cleanup.enter_context(client)._connection
+        connection._index = 0
+        report_failure = Mock(wraps=connection.report_failure)
+        monkeypatch.setattr(connection, "report_failure", report_failure)
+        match operation:
+            case "get":
+                client.get(prefix)
+            case "put":
+                client.put(prefix, "")
+            case "feed":
+                next(cleanup.enter_context(client.subscribe([prefix], after=start_ts)))
+        failed_addresses = {call.args[0].address for call in report_failure.call_args_list}
+        assert failed_addresses.intersection(hung_addresses) == {hung_addresses[0]}

@@ -12,7 +12,12 @@ from typing import NamedTuple, NoReturn, TypeVar
 
 import grpc
 
-from torpor._discovery import CLUSTER_HEADER, discover_cluster_id
+from torpor._discovery import (
+    CLUSTER_HEADER,
+    SILENCE_TIMEOUT_S,
+    discover_cluster_id,
+    find_answering_address,
+)
 from torpor._errors import (
     RETRYABLE_ERRORS,
     ConflictError,
@@ -117,6 +122,8 @@ class Connection:
         self._endpoints = [self._create_endpoint(address) for address in addresses]
         # Spreads many clients over the stores.
         self._index = random.randrange(len(addresses))
+        # The endpoint before `_index` gave no answer, and those after it can share its fault.
+        self._needs_probe = False
         self._lock = threading.Lock()
         self._is_closed = False
         self._time_sample: TimeSample | None = None
@@ -133,6 +140,8 @@ class Connection:
             raise ValueError("the client is closed")
         if not self._metadata:
             self._discover_cluster(min(timeout, self.timeout))
+        elif self._needs_probe:
+            self._skip_silent_endpoints(min(timeout, self.timeout, FIRST_ATTEMPT_TIMEOUT_S) / 2)
         return self._endpoints[self._index]
 
     def report_failure(self, endpoint: Endpoint, error: TorporError) -> None:
@@ -145,6 +154,7 @@ class Connection:
             if self._is_closed or endpoint is not self._endpoints[self._index]:
                 return
             self._index = (self._index + 1) % len(self._endpoints)
+            self._needs_probe = isinstance(error, TransportError) and len(self._endpoints) > 2
             if isinstance(error, RedirectError):
                 self._add_stores(error.store_addresses)
         # A store closes a connection when its certificate expires.
@@ -261,6 +271,22 @@ class Connection:
         with self._lock:
             if cluster_id is not None and not self._metadata:
                 self._metadata.append((CLUSTER_HEADER, cluster_id))
+
+    def _skip_silent_endpoints(self, timeout: float) -> None:
+        """Probes the current endpoint alone first, so that one failure dials only one other."""
+        with self._lock:
+            endpoints, index = self._endpoints, self._index
+        # The last one has just failed.
+        candidates = (endpoints[index:] + endpoints[:index])[:-1]
+        address = find_answering_address(
+            {it.address: it.channel for it in candidates[:1]}, min(SILENCE_TIMEOUT_S, timeout / 2)
+        ) or find_answering_address({it.address: it.channel for it in candidates}, timeout)
+        with self._lock:
+            if self._index == index:
+                self._needs_probe = False
+                if address is not None:
+                    offset = [it.address for it in candidates].index(address)
+                    self._index = (index + offset) % len(endpoints)
 
     def _reload_credentials(self) -> None:
         """Keeps the current credentials while the files are invalid, as during their renewal."""

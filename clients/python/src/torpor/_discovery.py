@@ -1,4 +1,4 @@
-"""Decides which cluster a list of endpoints means. A reused address can belong to another one."""
+"""Probes endpoints: which of them answer, and which cluster they mean, as addresses get reused."""
 
 import contextlib
 import queue
@@ -13,6 +13,8 @@ CLUSTER_HEADER = "torpor-cluster-id"
 HEALTH_CHECK_METHOD = "/grpc.health.v1.Health/Check"
 # Once one endpoint has named its cluster, the others are skipped after this much silence.
 SILENCE_TIMEOUT_S = 0.25
+# A proxy need not forward health checks.
+ANSWER_CODES = (grpc.StatusCode.OK, grpc.StatusCode.UNIMPLEMENTED)
 
 
 def discover_cluster_id(channels: Mapping[str, grpc.Channel], timeout: float) -> str | None:
@@ -29,7 +31,7 @@ def discover_cluster_id(channels: Mapping[str, grpc.Channel], timeout: float) ->
                 voters.setdefault(cluster_id, []).append(address)
                 if len(voters[cluster_id]) > len(channels) // 2:
                     return cluster_id
-            elif call.code() not in (grpc.StatusCode.OK, grpc.StatusCode.UNIMPLEMENTED):
+            elif call.code() not in ANSWER_CODES:
                 failures.append(f"{call.details()} (endpoint {address})")
                 if call.code() == grpc.StatusCode.RESOURCE_EXHAUSTED:
                     overload_error = OverloadedError(failures[-1])
@@ -42,6 +44,20 @@ def discover_cluster_id(channels: Mapping[str, grpc.Channel], timeout: float) ->
     if len(failures) == len(channels):
         raise overload_error or UnavailableError(f"unavailable: {failures[-1]}")
     return next(iter(voters), None)
+
+
+def find_answering_address(channels: Mapping[str, grpc.Channel], timeout: float) -> str | None:
+    """Prefers the order of `channels` to speed, so that repeated failures lead to each in turn."""
+    candidates, answered = list(channels), set()
+    with contextlib.closing(probe_endpoints(channels, timeout)) as probes:
+        for address, call, _ in probes:
+            if call.code() in ANSWER_CODES:
+                answered.add(address)
+            else:
+                candidates.remove(address)
+            if candidates and candidates[0] in answered:
+                break
+    return next((address for address in candidates if address in answered), None)
 
 
 def probe_endpoints(
