@@ -1,11 +1,17 @@
 //! A node starts from a disk that lacks only its last write, while the other node with it is down.
 
+use futures::TryStreamExt;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::operator::{OperatorRequest, Setting};
-use torpor_routing::Freshness;
+use torpor_routing::{ClusterChange, Freshness};
 use torpor_sim::{ClusterConfig, Fault, MessageFilter, NodeSet, Session, filters, get_key};
 
 use crate::fixture::*;
+
+const WITNESS_MESSAGES: MessageFilter = MessageFilter {
+    name: "WITNESS_MESSAGES",
+    matches: |message| matches!(message, NodeMessage::Witness(_)),
+};
 
 /// The last write follows `before_write`. The lagging replica is down from just before it.
 fn lose_last_write(restores_leader: bool, before_write: impl Fn(&mut Script)) {
@@ -169,10 +175,6 @@ fn two_members_issue_no_timestamp_above_a_bound_that_no_two_zones_have_witnessed
 /// No witness learns of the write, so it is never acknowledged.
 #[test]
 fn old_disk_loses_no_write_that_a_read_has_returned() {
-    const WITNESS_MESSAGES: MessageFilter = MessageFilter {
-        name: "WITNESS_MESSAGES",
-        matches: |message| matches!(message, NodeMessage::Witness(_)),
-    };
     // The checkers are omitted, since they let no old disk serve.
     let script = &mut Script::new(ClusterConfig::default());
     let (leader, [follower, lagging]) = script.get_roles();
@@ -191,4 +193,55 @@ fn old_disk_loses_no_write_that_a_read_has_returned() {
     script.advance(5 * SECOND);
     let second_value = script.read_value(lagging, Freshness::default()).unwrap();
     assert!(first_value.is_none_or(|it| it == second_value), "a write that was read is lost");
+}
+
+/// `voter` forgets its vote for `first_leader` and wins the same term. `third` gets the appends of both.
+#[test]
+fn replicas_agree_if_an_append_arrives_after_an_old_disk_has_voted_again() {
+    // The checkers are omitted, since they let no old disk serve.
+    let script = &mut Script::new(ClusterConfig::default());
+    let (voter, [first_leader, third]) = script.get_roles();
+    let (members, clients) = (script.get_members(), script.get_clients());
+    let transfer = script.hold_all_messages(filters::TRANSFERS);
+    let change = ClusterChange::TransferLeader { key: script.key.clone(), to: first_leader };
+    script.spawn(clients[0], async move |session| {
+        session.get_router().follow_change(change, MAX_LAG).try_collect::<Vec<_>>().await
+    });
+    script.expect_message(filters::TRANSFERS);
+
+    // Only `first_leader` learns of the vote. It sends its write to `third` in a retransmission.
+    let old_disk = script.copy_disk(voter);
+    let cut = script.cut_links(voter, members | NodeSet::from(third));
+    script.hold_messages(first_leader, NodeSet::ALL, WITNESS_MESSAGES);
+    script.hold_messages(first_leader, third, filters::CHECKS);
+    script.hold_messages(first_leader, third, filters::VOTE_REQUESTS);
+    let first_appends = script.hold_messages(first_leader, third, filters::APPENDS);
+    script.repair(transfer);
+    script.wait_for_new_leader(SECOND);
+    script.start_put("first");
+    script.advance(800 * MILLISECOND);
+
+    script.cut_power(clients[0]);
+    script.cut_links(first_leader, NodeSet::ALL - third);
+    script.hold_messages(third, first_leader, WITNESS_MESSAGES);
+    script.hold_messages(third, voter, filters::CAMPAIGN_STARTS);
+    script.replace_disk(voter, old_disk);
+    script.repair(cut);
+    let second_appends = script.hold_messages(voter, third, filters::APPENDS);
+    script.wait_until(MAX_LAG, |it| it.get_serving_nodes().contains(voter));
+    script.inject(Fault::PauseProcess(first_leader));
+    script.expect_message(filters::GRANTED_VOTES);
+    for appends in [first_appends, second_appends] {
+        script.repair(appends);
+        script.advance(5 * MILLISECOND);
+    }
+
+    let [first, second] = [first_leader, voter].map(|store| script.get_status(REGION, store));
+    assert_eq!((first.leader, second.leader), (Some(first_leader), Some(voter)));
+    assert_eq!(first.term, second.term);
+
+    let key = script.key.clone();
+    script.execute(clients[1], async move |session| session.put(key, "second").await).unwrap();
+    let value = script.read_value(third, Freshness::default()).expect("third serves reads");
+    assert_eq!(value, "second", "a replica lacks an acknowledged write");
 }
