@@ -33,17 +33,6 @@ certification would have exposed A, and if C had had the entry too, it would ele
 write that anybody has seen, and takes later timestamps. B confirms nothing more: it has A's stamp, so it drops A's frames, and
 [stops](bug-silent-divergence.md) before it handles one of C.
 
-One case is not excluded. An append of B can be delayed for over 750 ms, and reach C after the second election. C then takes it for the new leader's
-entry with that index and term. B must also stay silent throughout A's start. It has not been reproduced. Holding a new leader's appends until its
-votes are certified would close it, and would add a round trip to the members to every failover. That was not built.
-
-`replicas_agree_if_an_append_arrives_after_an_old_disk_has_voted_again` forces two leaders in one term, and delivers B's write to C
-between C's vote and A's first append. The replicas still agree, because C [defers and drops](bug-answers-to-delayed-messages.md) the messages of a
-long-silent neighbor. With that rule disabled, the script's next put fails. B's checks have then been held for 2 s or more: 0.5 s until B sent the write
-to C, 0.75 s for A's start, and 0.75 s until its campaign. Releasing them just before or after the append changed nothing. An append that arrived
-50 ms after the election was harmless too. This protection depends on timing, so the case stays open.
-
-Two other rules would cost a failover nothing. A follower could ignore the appends of a second leader of its term, or raise its term when it gets one.
-Neither is complete, since a follower forgets its leader at a pre-vote or a restart. No script needs them, and they were not adopted.
+B's uncommitted entries could still [make the replicas differ](bug-forgotten-vote.md).
 
 **Test.** `old_disk_loses_no_write_that_a_read_has_returned`, which failed before the fix.

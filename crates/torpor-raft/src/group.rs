@@ -1,6 +1,7 @@
 //! One replica's Raft state machine.
 
 mod commit_hold;
+mod election_hold;
 
 use bytes::Bytes;
 use raft::eraftpb::{self, Message, MessageType};
@@ -54,6 +55,8 @@ pub struct RaftGroup {
     has_unsent_proposals: bool,
     unconfirmed_entry: Option<UnconfirmedEntry>,
     commit_hold: CommitHold,
+    /// The followers to which this leader sends nothing until its election is certified.
+    held_followers: Vec<ReplicaId>,
     /// The unanswered probes of followers that awaited a snapshot, the oldest first.
     snapshot_probes: Vec<(ReplicaId, LogIndex)>,
 }
@@ -89,6 +92,7 @@ impl RaftGroup {
             has_unsent_proposals: false,
             unconfirmed_entry: None,
             commit_hold: CommitHold::default(),
+            held_followers: Vec::new(),
             snapshot_probes: Vec::new(),
         }
     }
@@ -190,6 +194,9 @@ impl RaftGroup {
         if is_transfer && self.is_pre_candidate() && message.term == self.get_term() {
             self.step_down();
         }
+        if let RaftBody::Append { .. } = message.body {
+            self.end_disputed_term(from, message.term);
+        }
         if let RaftBody::AppendAccepted { index } = message.body
             && message.term == self.get_term()
         {
@@ -262,6 +269,14 @@ impl RaftGroup {
     pub fn observe_term(&mut self, term: Term) {
         if term.0 > self.raft.term {
             self.raft.become_follower(term.0, INVALID_ID);
+        }
+    }
+
+    /// Enters the next term if this replica [excludes](HardState::excludes_leader) `leader` from `term`.
+    /// Ignoring it would not do: among the four voters of a move, it can be the only leader.
+    pub fn end_disputed_term(&mut self, leader: ReplicaId, term: Term) {
+        if self.get_hard_state().excludes_leader(ReplicaId(self.raft.id as u32), leader, term) {
+            self.observe_term(Term(term.0 + 1));
         }
     }
 
@@ -425,6 +440,7 @@ impl RaftGroup {
         position: LogPosition,
         configuration: Configuration,
     ) -> bool {
+        self.end_disputed_term(from, term);
         let mut message = Message { from: from.0.into(), term: term.0, ..Default::default() };
         message.msg_type = MessageType::MsgSnapshot;
         message.set_snapshot(make_snapshot(position, &configuration));
@@ -560,6 +576,7 @@ impl RaftGroup {
     /// Drains the messages. A leader's appends need no sync: it counts its own entries only once
     /// they are durable (Raft thesis, section 10.2.1). A pre-vote changes no durable state.
     pub fn drain_outgoing(&mut self) -> impl Iterator<Item = Outgoing> {
+        self.drop_premature_appends();
         self.raft.msgs.drain(..).map(|library_message| {
             let to = ReplicaId(library_message.to as u32);
             if library_message.msg_type == MessageType::MsgSnapshot {
@@ -635,6 +652,10 @@ impl RaftGroup {
     fn step(&mut self, message: Message) {
         let previous_commit = self.raft.raft_log.committed;
         self.raft.step(message).expect("raft-rs refuses only proposals, which are never stepped");
+        if self.is_leader() && self.raft.vote == self.raft.id {
+            self.raft.vote = HardState::WINNER_VOTE.0.into();
+            self.record_election();
+        }
         self.limit_commit(previous_commit);
     }
 

@@ -41,6 +41,7 @@ impl RaftGroup {
         if position.term == self.get_term() {
             self.commit_hold.certified_index = self.commit_hold.certified_index.max(position.index);
             self.withhold_unsafe_commit(self.raft.raft_log.committed);
+            self.release_held_followers();
         }
     }
 

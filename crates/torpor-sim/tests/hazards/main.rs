@@ -11,6 +11,7 @@ mod distant_zones;
 mod failover;
 mod feed;
 mod fixture;
+mod forgotten_votes;
 mod full_disks;
 mod held_history;
 mod hibernation;

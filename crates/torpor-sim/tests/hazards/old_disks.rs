@@ -8,7 +8,7 @@ use torpor_sim::{ClusterConfig, Fault, MessageFilter, NodeSet, Session, filters,
 
 use crate::fixture::*;
 
-const WITNESS_MESSAGES: MessageFilter = MessageFilter {
+pub const WITNESS_MESSAGES: MessageFilter = MessageFilter {
     name: "WITNESS_MESSAGES",
     matches: |message| matches!(message, NodeMessage::Witness(_)),
 };

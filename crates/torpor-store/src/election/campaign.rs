@@ -8,6 +8,7 @@ use torpor_proto::message::RegionBody;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::Peer;
 use torpor_proto::{MonotonicTime, NodeId, Term};
+use torpor_raft::HardState;
 
 use super::ListPhase;
 use super::timers::TimerKind;
@@ -118,7 +119,8 @@ impl Replica {
     /// Doubles with each election that produced no leader, so that slow disks can finish one. A
     /// voter starts to double later than a candidate, so that a slow candidate loses its turn.
     pub(crate) fn draw_election_timeout(&self, context: &mut Context) -> Duration {
-        let first_doubling = if self.get_hard_state().vote == Some(self.id) { 1 } else { 3 };
+        let own_votes = [self.id, HardState::WINNER_VOTE].map(Some);
+        let first_doubling = if own_votes.contains(&self.get_hard_state().vote) { 1 } else { 3 };
         let election_count = self.get_term().0 - self.get_applied().term.0;
         let doubling_count = election_count.saturating_sub(first_doubling).min(2);
         let duration = self.get_turn_duration(context) * (1 << doubling_count);

@@ -288,7 +288,8 @@ impl Replica {
                 context.elections.timers.require_campaign(item.region, deadline);
             }
             ElectionStep::GrantVote if phase == Some(ListPhase::Candidate) => {
-                self.enter_list_phase(ListPhase::Elected, self.get_hard_state(), context);
+                let hard_state = HardState { term, vote: Some(HardState::WINNER_VOTE) };
+                self.enter_list_phase(ListPhase::Elected, hard_state, context);
                 self.broadcast_election_item(ElectionStep::Append, context);
             }
             ElectionStep::Append if term >= self.get_newest_term() => {

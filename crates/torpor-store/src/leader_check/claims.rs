@@ -107,6 +107,12 @@ impl Replica {
             let verdict = Verdict { region, term: newest_term, accepted_at: None };
             return context.sessions.send_verdict(from, verdict);
         }
+        // A leader whose claim is ignored sends an append, which ends the term.
+        if let Some(leader) = self.state.descriptor.find_peer(from)
+            && self.get_hard_state().excludes_leader(self.id, leader.replica, claim.term)
+        {
+            return;
+        }
         if self.is_leader() && self.get_awake().is_none() {
             self.step_down_hibernated(context);
         }

@@ -88,8 +88,12 @@ impl Replica {
         awake.touch(region, context);
         let group = &mut awake.group;
         let previous = (group.get_term(), group.get_leader());
+        let previous_hard_state = group.get_hard_state();
         let result = update(group);
         let (term, leader) = (group.get_term(), group.get_leader());
+        if group.get_hard_state() != previous_hard_state {
+            self.revoke_disputed_claim(context);
+        }
         if (term, leader) == previous {
             return result;
         }
@@ -111,6 +115,17 @@ impl Replica {
             self.await_claim(self.draw_election_timeout(context), context);
         }
         result
+    }
+
+    /// A vote for another replica in the claim's own term can [elect a second leader](torpor_raft::HardState::excludes_leader).
+    fn revoke_disputed_claim(&mut self, context: &mut Context) {
+        if let Some(claim) = self.get_claim().filter(|claim| claim.term == self.get_term())
+            && let Some(candidate) = self.get_hard_state().vote.and_then(|it| self.find_replica(it))
+            && candidate.store != claim.store
+        {
+            self.revoke_claim(claim.term, context);
+            self.await_claim(self.draw_election_timeout(context), context);
+        }
     }
 
     fn await_claim(&self, timeout: Duration, context: &mut Context) {

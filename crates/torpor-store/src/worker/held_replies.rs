@@ -132,7 +132,9 @@ impl Replica {
         let descriptor = &self.state.descriptor;
         let index = awake.group.get_safe_index();
         let queues = &mut output.held_replies.queues;
-        if let Some(queue) = queues.get_mut(&descriptor.id)
+        // Only a certification releases the held followers, so its request must stay.
+        if !awake.group.has_held_followers()
+            && let Some(queue) = queues.get_mut(&descriptor.id)
             && !queue.release_while(&mut output.actions, |held| held.index <= index)
         {
             queues.remove(&descriptor.id);
@@ -158,13 +160,15 @@ impl Replica {
         );
     }
 
-    /// Queues the entries whose commit the Raft group has begun to hold.
+    /// Queues the entries whose commit the Raft group has begun to hold, and an election that holds followers.
     pub(crate) fn request_certification(&self, context: &mut Context) {
         let Some(awake) = self.get_awake() else { return };
         let index = awake.group.get_majority_index();
         let queue = context.output.held_replies.queues.get(&self.get_region_id());
         let last = queue.and_then(|it| it.replies.iter().rfind(|it| it.reply.is_none()));
-        if index > awake.group.get_commit().index && last.is_none_or(|it| it.index < index) {
+        if (index > awake.group.get_commit().index && last.is_none_or(|it| it.index < index))
+            || (awake.group.has_held_followers() && last.is_none_or(|it| it.term < self.get_term()))
+        {
             self.hold_entry(None, index, awake.group.get_safe_index(), context);
         }
     }

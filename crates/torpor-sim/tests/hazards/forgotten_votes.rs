@@ -1,0 +1,157 @@
+//! A store starts from a disk that lacks only its last vote, so one term gets two leaders.
+//!
+//! The checkers are omitted, since they let no old disk serve.
+
+use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
+use torpor_proto::raft::{RaftBody, RaftMessage};
+use torpor_proto::region::MovePhase;
+use torpor_routing::Freshness;
+use torpor_sim::{ClusterConfig, Fault, NodeSet, filters};
+
+use crate::fixture::*;
+use crate::old_disks::WITNESS_MESSAGES;
+
+/// A leader begins no requested transfer during a move, so this delivers the message itself.
+fn elect_first_follower(script: &mut Script) {
+    let (voter, [first_leader, _]) = script.get_roles();
+    let (descriptor, status) = script.inspect_replica(REGION, voter).unwrap();
+    let [from, to] = [voter, first_leader].map(|it| descriptor.find_peer(it).unwrap().replica);
+    let body = RegionBody::Raft(RaftMessage { term: status.term, body: RaftBody::TimeoutNow });
+    let transfer = NodeMessage::Region(RegionMessage { region: REGION, from, to, body });
+    script.deliver_message(voter, first_leader, transfer);
+    assert_eq!(script.wait_for_new_leader(SECOND), first_leader);
+}
+
+/// Elects `followers[0]` with the vote of `leader`, which no other node witnesses, and starts a write.
+/// After `before_restart`, `leader` starts from a disk without that vote.
+fn forget_vote<T>(script: &mut Script, before_restart: impl FnOnce(&mut Script) -> T) -> T {
+    let (voter, [first_leader, _]) = script.get_roles();
+    let old_disk = script.copy_disk(voter);
+    let cut = script.cut_links(voter, (script.get_members() | script.get_stores()) - first_leader);
+    script.hold_messages(first_leader, NodeSet::ALL, WITNESS_MESSAGES);
+    elect_first_follower(script);
+    script.start_put("first");
+    let result = before_restart(script);
+
+    script.cut_power(script.get_clients()[0]);
+    script.replace_disk(voter, old_disk);
+    script.repair(cut);
+    script.wait_until(MAX_LAG, |it| it.get_serving_nodes().contains(voter));
+    result
+}
+
+fn put_second_value(script: &mut Script) {
+    let (client, key) = (script.get_clients()[1], script.key.clone());
+    script.execute(client, async move |session| session.put(key, "second").await).unwrap();
+}
+
+/// The first leader's messages reach `third` after the second election. `third` has been paused, so it has
+/// not suspected that leader for long enough to defer them.
+fn deliver_first_leader_late(is_won_by_third: bool) {
+    for seed in 0..16 {
+        let script = &mut Script::new(ClusterConfig { seed, ..ClusterConfig::default() });
+        let (voter, [first_leader, third]) = script.get_roles();
+        let (winner, loser) = if is_won_by_third { (third, voter) } else { (voter, third) };
+        let late_messages = script.hold_messages(first_leader, third, filters::ALL);
+        let campaigns = script.hold_messages(loser, winner, filters::CAMPAIGN_STARTS);
+        let pause = forget_vote(script, |script| {
+            script.advance(150 * MILLISECOND);
+            let pause = script.inject(Fault::PauseProcess(third));
+            script.advance(650 * MILLISECOND);
+            script.cut_links(first_leader, NodeSet::ALL - third);
+            script.hold_messages(third, first_leader, filters::ALL);
+            pause
+        });
+        script.advance(800 * MILLISECOND);
+        script.repair(pause);
+        script.wait_until(MAX_LAG, |it| it.get_status(REGION, winner).leader == Some(winner));
+        let terms = [first_leader, winner].map(|store| script.get_status(REGION, store).term);
+        assert_eq!(terms[0], terms[1]);
+        script.repair(late_messages);
+        script.repair(campaigns);
+        script.advance(400 * MILLISECOND);
+
+        put_second_value(script);
+        script.advance(SECOND);
+        for store in [voter, third] {
+            assert_eq!(script.read_value(store, Freshness::default()).unwrap(), "second");
+        }
+    }
+}
+
+#[test]
+fn voter_of_the_second_leader_accepts_nothing_from_the_first() {
+    deliver_first_leader_late(false);
+}
+
+#[test]
+fn second_leader_accepts_nothing_from_the_first() {
+    deliver_first_leader_late(true);
+}
+
+/// No message is late here: the second election does not ask the learner.
+#[test]
+fn learner_keeps_no_entry_of_the_first_leader() {
+    let script = &mut Script::new(create_config(6, 1));
+    let [first_leader, third] = script.followers;
+    let learner = script.start_move(REGION, first_leader);
+    let promotion = script.hold_messages(learner, NodeSet::ALL, filters::APPEND_ACCEPTANCES);
+    script.wait_until(MAX_LAG, |it| it.get_move_phase(learner).is_some());
+    script.advance(300 * MILLISECOND);
+    script.cut_links(first_leader, third);
+    forget_vote(script, |script| {
+        script.advance(800 * MILLISECOND);
+        script.cut_power(first_leader);
+    });
+
+    put_second_value(script);
+    script.repair(promotion);
+    script.wait_for_move(REGION, learner);
+    script.advance(SECOND);
+    assert_eq!(script.read_value(learner, Freshness::default()).unwrap(), "second");
+}
+
+/// The first election needs the outgoing and the incoming voter, and the second neither.
+#[test]
+fn incoming_voter_gets_no_entry_of_the_outgoing_one_before_the_certification() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (leader, [outgoing, third]) = script.get_roles();
+        let incoming = script.start_move(REGION, outgoing);
+        script.wait_until(MAX_LAG, |it| it.get_move_phase(leader) == Some(MovePhase::Joint));
+        script.hold_messages(NodeSet::ALL, leader, filters::APPEND_ACCEPTANCES);
+        script.advance(200 * MILLISECOND);
+        script.cut_links(outgoing, third);
+        let certification = script.hold_messages(outgoing, NodeSet::ALL, WITNESS_MESSAGES);
+        elect_first_follower(script);
+        let applied_index = script.get_status(REGION, outgoing).applied_index;
+        let has_committed =
+            |it: &Script| it.get_status(REGION, outgoing).applied_index > applied_index;
+        script.advance(100 * MILLISECOND);
+        assert!(!has_committed(script), "the incoming voter has accepted an entry");
+
+        script.repair(certification);
+        script.wait_until(50 * MILLISECOND, has_committed);
+        script.repair_all();
+        script.wait_for_move(REGION, incoming);
+    });
+}
+
+#[test]
+fn claim_of_the_second_leader_replaces_that_of_the_first() {
+    let script = &mut Script::new(ClusterConfig::default());
+    let (voter, [first_leader, third]) = script.get_roles();
+    script.put_value("awake");
+    script.advance(200 * MILLISECOND);
+    script.hold_messages(first_leader, third, filters::REGION_MESSAGES);
+    script.hold_messages(third, voter, filters::CAMPAIGN_STARTS);
+    let term = forget_vote(script, |script| {
+        script.advance(300 * MILLISECOND);
+        script.inject(Fault::PauseProcess(first_leader));
+        script.get_status(REGION, first_leader).term
+    });
+
+    put_second_value(script);
+    assert_eq!(script.get_status(REGION, voter).term, term);
+    script.advance(2 * MAX_LAG);
+    assert!(script.get_age(script.get_resolved_ts(voter)) < SECOND, "the leader has no acceptance");
+}

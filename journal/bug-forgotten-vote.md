@@ -1,0 +1,44 @@
+# A forgotten vote made replicas differ
+
+**Found by** the model that [held the commits of writes](bug-snapshot-loses-write-that-was-read.md#a-forgotten-vote), by argument. The simulator reproduces it.
+It has not been run on real processes.
+
+**How it showed.** A votes for B, and no other node witnesses that. B appends a write and becomes silent. A starts from a snapshot without the vote, and A and C
+elect a second leader of the same term.
+
+| Schedule | Result |
+| --- | --- |
+| C was paused, and B's messages reach it just after its vote for A | C serves B's unacknowledged write instead of an acknowledged one, or panics on its timestamp |
+| The same, but C wins | C panics on B's claim |
+| C accepted B's claim before its vote for A | It never answers A's claim, so A's resolved timestamp stalls |
+| The region has a learner, and B crashes. No message is late | The learner keeps B's write, becomes a voter, and serves it instead of an acknowledged one |
+
+The last one had not been foreseen. A first script, without the pause, showed no difference, because C [defers and drops](bug-answers-to-delayed-messages.md) the messages
+of a long-silent neighbor. Neither did 32 schedules in which C restarted.
+
+**Cause.** Raft takes entries with the same index and term for equal.
+
+**Fix.**
+
+- The second election needs C's vote, which C refuses if it has an entry of B. From then on, its durable vote tells the two leaders apart. A winner
+  replaces its own vote by a marker, since a candidate that has lost must still follow. A replica that has won, or has voted for a rival, drops that leader's claim. On its append or offer, it enters
+  the next term. The rule for appends also applies to placement members, but has no script there.
+- The second election does not need a learner, nor the outgoing and the incoming voter of a joint configuration. So a new leader sends a learner nothing until a certification
+  has covered its votes. If it is one of those two voters, it treats the other likewise. A's old disk is then detected.
+
+| Option | Why not |
+| --- | --- |
+| A restarted replica skips the next term | It may have voted in a later one, and listed elections need consecutive terms |
+| Each replica campaigns in terms of its own | B's uncommitted entries could then outrank committed ones |
+| Every leader waits for the certification | It adds a round trip to each failover, which has [no margin](bug-zone-loss-with-zone-delay.md) |
+| A leader passes its voters' stamps to its followers | It would cover every kind of message, but needs an announcement for each election, and a way to fence the leader |
+
+**Cost.** After an election during a move, the move waits for one round trip to the members. So does a joint region whose new leader is its outgoing or incoming voter, while
+one of the other two is down. Among four voters, a vote for the loser can cause one more election.
+
+**Not covered**, by argument, and not reproduced:
+
+- A commit notice does not say that its sender leads, so C accepts a late one of B. It can then apply an entry of the second leader before that is committed.
+- A placement member's successor is a learner that gets a new leader's entries at once.
+
+**Tests.** `forgotten_votes.rs`, and `replicas_agree_if_an_append_arrives_after_an_old_disk_has_voted_again`.
