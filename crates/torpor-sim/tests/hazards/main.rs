@@ -36,6 +36,7 @@ mod region_changes;
 mod resolved_timestamps;
 mod restarts;
 mod routes;
+mod silent_merges;
 mod slow_nodes;
 mod stop_evidence;
 mod timestamp_service;

@@ -185,7 +185,10 @@ impl Replica {
     /// A replica that is cut from its leader misses the merge's end, and would relay in every round.
     /// A slow log sync releases the local messages of many rounds at once, of which one is relayed.
     fn relay_to_leader(&mut self, leader: Peer, body: RegionBody, context: &mut Context) {
-        if !context.env.liveness.is_answering(leader.store) {
+        // The leader takes no further step until its change commits, which can wait for the placement service.
+        if !context.env.liveness.is_answering(leader.store)
+            || self.find_unapplied_change().is_some()
+        {
             return;
         }
         if let Activity::Awake(awake) = &mut self.activity {

@@ -37,7 +37,7 @@ impl Doubts {
         self.regions.range(first..).copied()
     }
 
-    /// A snapshot is waiting for a range, which a removed replica may still hold.
+    /// A removed replica may hold the range of a waiting snapshot, or send messages that nobody answers.
     pub fn expedite(&mut self, now: MonotonicTime) {
         self.check_at = self.check_at.map(|time| time.min(now + EXPEDITED_DOUBT_DELAY));
     }

@@ -51,7 +51,7 @@ impl Replica {
                 .is_some_and(|idle| idle < context.env.config.tuning.get_response_timeout())
     }
 
-    fn find_unapplied_change(&self) -> Option<LogPosition> {
+    pub(crate) fn find_unapplied_change(&self) -> Option<LogPosition> {
         let append = self.get_awake()?.group.get_unapplied_append();
         let mut entries = (append.first_index.0..).map(LogIndex).zip(append.entries);
         let (index, entry) =

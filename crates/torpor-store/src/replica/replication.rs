@@ -302,6 +302,9 @@ impl Replica {
         let pulling_follower = pulling_followers
             .map(|link| link.peer.replica)
             .find(|it| !is_offer_urgent(self, *it, &context.sessions, &context.env));
+        // If a merge has absorbed the region in this store's absence, no replica is left to reject the claim.
+        let may_be_removed = context.env.liveness.status.probation == Some(Probation::AfterAbsence)
+            && self.is_in_doubt(context);
         let Activity::Awake(awake) = &mut self.activity else { return };
         // One round's entries stay, so that a new leader can serve a follower that is just behind.
         let applied_index = awake.group.get_applied().index;
@@ -349,6 +352,9 @@ impl Replica {
                         context.sessions.record_stalled_voter(link.peer.store);
                     }
                     context.doubts.add(self.state.descriptor.id, context.env.now);
+                    if may_be_removed {
+                        context.doubts.expedite(context.env.now);
+                    }
                     link.has_pulled = false;
                     if pulling_follower != Some(follower) {
                         context.output.counters.increment(Counter::Retransmissions);
