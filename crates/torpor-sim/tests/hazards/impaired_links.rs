@@ -450,3 +450,22 @@ fn leader_whose_slow_links_keep_timing_out_is_replaced() {
         assert_ne!(script.find_leader(REGION), Some(leader));
     });
 }
+
+/// Each reset of a session repeats its claims, and every round with unsent claims asks all neighbors for one.
+#[test]
+fn lossy_neighbor_causes_a_bounded_rate_of_extra_rounds() {
+    for seed in 0..4 {
+        let mut config = ClusterConfig { seed, worker_counts: vec![1; 6], ..create_config(6, 36) };
+        config.store_tuning.max_claims_per_round = 1;
+        let mut script = Script::new(config);
+        let fault = Fault::DegradeLinks {
+            links: Links::one_way(script.leader, script.get_stores()),
+            loss_percent: 20,
+            max_delay: Default::default(),
+            is_reordering: false,
+        };
+        script.inject(fault);
+        script.advance(10 * SECOND);
+        script.run_checkers();
+    }
+}

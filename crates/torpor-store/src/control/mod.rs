@@ -40,6 +40,10 @@ use crate::read::PlacementContact;
 use crate::{Counter, Counters, StoreConfig};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// Neighbors whose sessions with a third store keep resetting ask for extra rounds without end.
+const MAX_SUSTAINED_ROUNDS_PER_INTERVAL: u32 = 3;
+/// A burst can take the rounds of this much time in addition, so that a failover waits for none.
+const ROUND_BURST_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Output {
@@ -108,6 +112,8 @@ pub struct Control {
     next_round_at: MonotonicTime,
     /// The earliest time for an extra round.
     next_extra_round_at: MonotonicTime,
+    /// When the token bucket of the rounds is full again.
+    round_budget_time: MonotonicTime,
     needs_extra_round: bool,
     /// Until then extra rounds are further apart, since more messages would cause more gaps.
     unreliable_until: MonotonicTime,
@@ -163,6 +169,7 @@ impl Control {
             phase: Phase::Idle,
             next_round_at: now,
             next_extra_round_at: now,
+            round_budget_time: now,
             needs_extra_round: false,
             unreliable_until: now,
             is_next_round_urgent: false,
@@ -662,5 +669,16 @@ impl Control {
         let pause =
             (3 * (now - running.started_at)).max(self.config.tuning.round_interval / divisor);
         self.next_extra_round_at = now + pause;
+        // This store's unsent claims are finite, and its resolved timestamps wait for them.
+        if !self.is_next_round_urgent {
+            self.charge_round_budget(now);
+        }
+    }
+
+    fn charge_round_budget(&mut self, now: MonotonicTime) {
+        let cost = self.config.tuning.round_interval / MAX_SUSTAINED_ROUNDS_PER_INTERVAL;
+        self.round_budget_time = self.round_budget_time.max(now) + cost;
+        let pause = (self.round_budget_time - now).saturating_sub(ROUND_BURST_DURATION);
+        self.next_extra_round_at = self.next_extra_round_at.max(now + pause);
     }
 }
