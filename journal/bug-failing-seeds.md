@@ -47,6 +47,9 @@ For the two oldest causes, the script was written from their recorded descriptio
 | 9100251 | [An outage wakes an outdated voter](bug-outage-wakes-outdated-voter.md) | | |
 | 9203181 | [A late placement leader](bug-late-placement-leader.md) | | |
 | 619231 | [An isolated store campaigns](bug-isolated-store-campaigns.md) | | |
+| 172 | [An absorbed leader keeps probing](bug-absorbed-leader-keeps-probing.md) | | |
+| 9400045 | [Merge reports during a held rollback](bug-merge-reports-during-held-rollback.md) | | |
+| 9308515 | [Unbounded extra rounds](bug-unbounded-extra-rounds.md) | | |
 
 The first rejection of a removed leader also told the new term to replicas that a recovery had replaced, which could then have elected a leader.
 An existing script caught that before it was committed.
@@ -61,7 +64,6 @@ Five of 3,000 seeds failed because the simulated operator's drain began after th
 | 9201094 | 3.8 s of lag. With a limit of one campaign, a region waited for two others. Its winner was a move's outgoing voter, so a second election followed, over links of up to 150 ms | No script |
 | 9304495 | With a retention of 1 s, a feed that was 0.96 s behind ended with `too_old`. After a placement election the timestamps were 0.2 s ahead, and the collection point follows them | [Fixed](bug-election-collects-history-early.md). 9309023 has the same cause |
 | 9308468 | A leader woke and probed a follower 0.14 s after a listed return, as the budget of an earlier fault ended | The wake-up is not traced. No script |
-| 9308515 | A store sent over 160 checks in 4 s. A neighbor lost 20% of its messages, and with two claims a round the others kept asking for extra rounds | Not traced further. No script |
 | 4006806, 9301076 | The recovery check sends 40 cross-region writes at once to limits that are scaled down, and one is refused as overloaded | The check was left as it is |
 | 2015860, 2017494, 2018899, 4103825 | Needed work exceeds a budget: an election with a log-only catch-up, a pull's chunks, a catch-up that a transfer made possible, and one of the only voter with timestamps | The checker was left as it is |
 | 4207280 | The scheduler begins moves after the recovery check has found the regions settled, and the audit asks a former voter | Not traced further |
