@@ -147,3 +147,21 @@ fn step_that_outlasts_the_retry_window_refuses_no_write_after_its_correction() {
 fn step_that_outlasts_the_history_retention_refuses_no_write_after_its_correction() {
     assert_corrected_step_refuses_no_write(40);
 }
+
+#[test]
+#[should_panic(expected = "after a step of 7200000 ms")]
+fn retry_window_ends_on_time_after_a_clock_step() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    let changes = vec![Setting::RetryWindow(Duration::from_secs(5))];
+    mock.send_operator_request(OperatorRequest::UpdateSettings(changes)).unwrap();
+    for (offset_ms, duration_s) in [(0, 20), (7_200_000, 150)] {
+        MEMBER_IDS.into_iter().for_each(|id| mock.cluster.get_node(id).clock_offset_ms = offset_ms);
+        for _ in 0..duration_s {
+            get_timestamp(&mut mock.cluster, MEMBER_IDS[0]);
+            mock.run_for_seconds(1);
+        }
+        let now_ms = get_timestamp(&mut mock.cluster, MEMBER_IDS[0]).physical_ms();
+        let age_ms = now_ms - mock.get_store(4).collection_point.first_try_ms;
+        assert!(age_ms < 20_000, "the window is {age_ms} ms after a step of {offset_ms} ms");
+    }
+}
