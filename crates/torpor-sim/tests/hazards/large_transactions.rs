@@ -53,6 +53,20 @@ fn attempt_that_makes_progress_is_neither_aborted_nor_expired() {
     assert_eq!(count_written_keys(&mut script), REGION_COUNT);
 }
 
+/// An open bug.
+#[test]
+#[should_panic(expected = "the lock has outlasted its timeout")]
+fn lock_of_a_live_large_attempt_ends_within_2_s() {
+    let (mut script, _commit) = start_slow_commit();
+    let has_lock = |script: &Script| script.get_status(RegionId(1), script.leader).lock_count > 0;
+    script.wait_until(10 * SECOND, has_lock);
+    let has_ended = (0..30).any(|_| {
+        script.advance(100 * MILLISECOND);
+        !has_lock(&script)
+    });
+    assert!(has_ended, "the lock has outlasted its timeout by 1 s");
+}
+
 #[test]
 fn locks_of_a_large_attempt_end_within_2_s_of_its_coordinators_failure() {
     let (mut script, _commit) = start_slow_commit();

@@ -120,6 +120,20 @@ fn distant_deletion_passes_hot_keys_and_delays_their_writers_by_few_round_trips(
     }
 }
 
+/// An open bug.
+#[test]
+#[should_panic(expected = "a live deletion stalled the key")]
+fn distant_deletion_delays_no_writer_beyond_an_ordinary_reservation() {
+    let mut script = Script::new(ClusterConfig::default());
+    let keys = list_keys(&script, 1);
+    let writer = start_overwriting(&mut script, &keys);
+    let start_ts = script.fetch_timestamp();
+    let deletion = start_deletion(&mut script, start_ts, 1500 * MILLISECOND);
+    assert_eq!(script.wait_for_task(deletion), Some(Ok(vec![1])));
+    let max_wait = writer.max_latency.get();
+    assert!(max_wait < 800 * MILLISECOND, "a live deletion stalled the key for {max_wait:?}");
+}
+
 /// The deletion stops just after it has asked for `reservation_count` reservations of 2 s or more.
 fn check_wait_behind_dead_deletion(mut script: Script, reservation_count: usize) {
     let keys = list_keys(&script, 1);
