@@ -9,4 +9,4 @@
 **Fix.** The command and `Admin.RecoverRegions` name each store of `LostRegions::lost_stores` that the operator did not name, and whose
 removal is incomplete. With `--json` the warning goes to standard error, so the output has no new type of line. A first fix only stated the rule.
 
-**Test.** `operations/recover_plan_omits_store_in_removal.py`. It covers the command's text output.
+**Test.** `operations/recover_plan_omits_store_in_removal.py`. It covers the command's text output and `added_lost_store_ids`.
