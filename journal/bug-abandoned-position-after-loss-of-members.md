@@ -19,8 +19,8 @@ every key and can be accepted.
 
 The first version also skipped it if any store was lost, and so accepted every abandoned position. But a majority confirms each resolved
 timestamp, and a store now also saves those of its neighbors' rounds. So the outage is recorded if any region keeps its majority. A valid
-position in it is from a feed whose regions are all lost. It is refused, and its consumer scans the keys that it would have rescanned for the
-gap. If no region keeps its majority, nothing serves before `recover --lost`, whose gap stops every such feed and backup.
+position in it is from a feed whose regions are all lost. It [stops at the gap](bug-position-of-lost-stores-refused.md).
+If no region keeps its majority, nothing serves before `recover --lost`, whose gap stops every such feed and backup.
 
 ## Cost
 

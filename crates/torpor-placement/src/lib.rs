@@ -16,6 +16,7 @@ mod io;
 mod leader;
 mod links;
 mod log;
+mod lost_position;
 mod member;
 mod message;
 mod point_age;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use torpor_proto::timeline::{
-    HistoryPosition, Timeline, TimelineId, TimelineRecord, TimelineStatus,
+    HistoryPosition, Outage, Timeline, TimelineId, TimelineRecord, TimelineStatus,
 };
 use torpor_proto::{Error, Timestamp};
 
@@ -55,11 +55,7 @@ impl Timelines {
             || self.has_missed_outage(position)
             || self.is_bound_abandoned(position)
         {
-            return Err(Error::InvalidArgument(format!(
-                "timestamp {timestamp} is from an abandoned history: every node of the cluster was \
-                 rolled back to an earlier copy; discard the data derived from that history, and \
-                 start a new feed, export or full backup"
-            )));
+            return Err(position.create_abandoned_error());
         }
         if timestamp > current_ts {
             return Err(Error::InvalidArgument(format!(
@@ -68,6 +64,20 @@ impl Timelines {
             )));
         }
         Ok(())
+    }
+
+    /// Returns the outage that holds `position`, if a recovery of the placement service has recorded it,
+    /// and the position's timeline was not abandoned before.
+    pub fn find_recovery_outage(&self, position: HistoryPosition) -> Option<Outage> {
+        let outage = self.list_from(position.timestamp).next()?.get_outage()?;
+        let is_from_recovery = !self.list_from(outage.from_ts).next()?.is_contiguous;
+        let timeline = position.timeline.min(TimelineId(outage.from_ts));
+        let start = HistoryPosition { timeline, timestamp: outage.from_ts, ..Default::default() };
+        (is_from_recovery
+            && outage.contains(position.timestamp)
+            && position.timeline.0 < outage.to_ts
+            && self.check_position(start, outage.to_ts).is_ok())
+        .then_some(outage)
     }
 
     /// `history_ts` is the start of the retained history.

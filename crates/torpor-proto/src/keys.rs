@@ -108,6 +108,20 @@ pub fn merge_ranges(mut ranges: Vec<KeyRange>) -> Vec<KeyRange> {
     ranges
 }
 
+/// Returns the parts of `ranges` that are not in `removed`. All three are sorted and disjoint.
+pub fn subtract_ranges(ranges: &[KeyRange], removed: &[KeyRange]) -> Vec<KeyRange> {
+    let mut parts = Vec::new();
+    for range in ranges {
+        parts.push(range.clone());
+        let first_index = removed.partition_point(|other| !other.ends_after(&range.start));
+        for other in removed[first_index..].iter().take_while(|other| other.overlaps(range)) {
+            let last_part = parts.pop().expect("the part that `other` overlaps remains");
+            parts.extend(last_part.subtract(other));
+        }
+    }
+    parts
+}
+
 /// Escapes backslashes, control characters and invalid UTF-8, so that data can neither forge a line
 /// nor drive the terminal.
 pub fn escape_bytes(bytes: &[u8]) -> String {

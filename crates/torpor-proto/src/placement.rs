@@ -11,7 +11,7 @@ use crate::named_feed::{FeedRequest, FeedResponse};
 use crate::operator::{OperatorRequest, OperatorResponse, RequestTime};
 use crate::region::{RegionCommand, RegionDescriptor};
 use crate::span_points::SpanPoints;
-use crate::timeline::{HistoryPosition, TimelineRecord, TimelineStatus};
+use crate::timeline::{FeedKeys, HistoryPosition, TimelineRecord, TimelineStatus};
 use crate::txn::AttemptId;
 use crate::{ClusterId, Error, Key, KeyRange, NodeId, ReplicaId, Timestamp};
 
@@ -302,6 +302,9 @@ pub enum PlacementRequest {
     },
     /// Like `Operate`, but a delayed request neither acts after its deadline nor undoes a later one.
     OperateAt(OperatorRequest, RequestTime),
+    /// Follows a refusal of `CheckHistory`. Gives `Done` if lost stores can have served the position for
+    /// these keys, and gaps cover them all. Gives `Unavailable` until their regions are recovered.
+    CheckLostPosition(HistoryPosition, FeedKeys),
 }
 
 pub fn hash_split_keys(keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> u64 {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Timestamp;
+use crate::{Error, KeyRange, Timestamp};
 
 /// A shorter interval between two timelines is no [`Outage`]. An ordinary failover stays below it,
 /// and the time from a copy of every node to the restart from that copy exceeds it.
@@ -61,6 +61,26 @@ pub struct HistoryPosition {
     pub timestamp: Timestamp,
     /// Zero, or a later timestamp that was issued before the end of `timeline`.
     pub bound_ts: Timestamp,
+}
+
+impl HistoryPosition {
+    pub fn create_abandoned_error(&self) -> Error {
+        Error::InvalidArgument(format!(
+            "timestamp {} is from an abandoned history: every node of the cluster was \
+             rolled back to an earlier copy; discard the data derived from that history, and \
+             start a new feed, export or full backup",
+            self.timestamp
+        ))
+    }
+}
+
+/// The keys for which a feed has reached a position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedKeys {
+    /// No range at all means no key.
+    Ranges(Vec<KeyRange>),
+    /// Those of this named feed.
+    Named(String),
 }
 
 /// This history has issued no timestamp strictly between `from_ts` and `to_ts`.

@@ -124,6 +124,10 @@ impl Member {
                 let record = self.state.timelines.get_record(self.state.timestamp_bound);
                 return Ok(PlacementResponse::Timelines(record));
             }
+            PlacementRequest::CheckLostPosition(position, keys) => {
+                self.state.check_lost_position(*position, keys)?;
+                return Ok(PlacementResponse::Done);
+            }
             PlacementRequest::GetRoutes { range, limit } => directory.get_routes(range, *limit),
             PlacementRequest::GetRoutesOfRanges { ranges, limit } => {
                 directory.get_routes_of_ranges(ranges, *limit)

@@ -118,6 +118,7 @@ impl Member {
             | PlacementRequest::GetRoutes { .. }
             | PlacementRequest::GetRoutesOfRanges { .. }
             | PlacementRequest::GetTimelines
+            | PlacementRequest::CheckLostPosition(..)
             | PlacementRequest::GetLastRoutes { .. } => return self.start_read(token, request),
             PlacementRequest::GetStatus => Ok(PlacementResponse::Status(self.get_status())),
             PlacementRequest::ReportDivergence(node) => {

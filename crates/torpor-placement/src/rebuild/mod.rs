@@ -128,7 +128,7 @@ impl Rebuild {
             newest_ts.max(Timestamp::from_physical_ms(unix_ms)).saturating_add(TIMESTAMP_MARGIN);
         let running_stores = BTreeSet::from_iter(nodes.stores.iter().map(|(_, info)| info.id));
         // A surviving majority has seen every resolved timestamp of its regions. A later one can only be
-        // from a feed whose regions are all lost, and whose keys must be scanned again in any case.
+        // from a feed whose regions are all lost, which `State::check_lost_position` accepts.
         let has_surviving_majority = (state.directory.regions.totals.copysets.keys())
             .any(|voters| voters.iter().filter(|it| running_stores.contains(it)).count() >= 2);
         // A gap over every key stops the feeds anyway, and they can accept it.

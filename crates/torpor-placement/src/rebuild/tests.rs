@@ -4,7 +4,7 @@ use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
 use torpor_proto::named_feed::{ConsumerId, FeedUpdate, RECOVERY_FEED_NAME};
 use torpor_proto::placement::{CollectionPoint, Decision, NodeRole};
 use torpor_proto::region::{Peer, RegionDescriptor};
-use torpor_proto::timeline::{HistoryPosition, TimelineRecord};
+use torpor_proto::timeline::{FeedKeys, HistoryPosition, TimelineRecord};
 use torpor_proto::{Epoch, RegionId, ReplicaId, codec};
 
 use super::*;
@@ -239,7 +239,6 @@ fn recorded_loss_becomes_a_gap_below_the_retained_history_and_outlasts_all_membe
 /// A rollback at 30 s has abandoned the history after 20 s. The stores have run until 50 s.
 #[test]
 fn abandoned_position_is_refused_after_a_recovery_without_a_survivor() {
-    let create_ts = |seconds: u64| Timestamp::from_physical_ms(1000 * seconds).next();
     let timelines = [(0, 10), (20, 30)].map(|(previous_end, start)| Timeline {
         id: TimelineId(create_ts(start)),
         previous_end_ts: create_ts(previous_end),
@@ -256,9 +255,7 @@ fn abandoned_position_is_refused_after_a_recovery_without_a_survivor() {
         let rebuild = Rebuild::new(&[], &inventory, &create_nodes(stores), 90_000).unwrap();
         let (state, _) = finish_rebuild(rebuild, &[]).unwrap();
         let is_accepted = |(timeline_seconds, seconds)| {
-            let (timeline, timestamp) =
-                (TimelineId(create_ts(timeline_seconds)), create_ts(seconds));
-            let position = HistoryPosition { timeline, timestamp, ..Default::default() };
+            let position = create_position(timeline_seconds, seconds);
             state.timelines.check_position(position, create_ts(100)).is_ok()
         };
         assert_eq!([(10, 25), (22, 25)].map(is_accepted), [false; 2]);
@@ -281,7 +278,22 @@ fn position_is_refused_after_an_unseen_rollback_of_the_only_surviving_store() {
 
 /// The surviving stores have been rolled back from 70 s to 50 s, and no member has served since.
 fn assert_abandoned_position_is_refused(store_ids: &[u32]) {
-    let create_ts = |seconds: u64| Timestamp::from_physical_ms(1000 * seconds).next();
+    let timelines = rebuild_after_outage(store_ids).timelines;
+    let result = timelines.check_position(create_position(10, 70), create_ts(100));
+    assert!(result.is_err(), "the abandoned position is accepted");
+}
+
+fn create_ts(seconds: u64) -> Timestamp {
+    Timestamp::from_physical_ms(1000 * seconds).next()
+}
+
+fn create_position(timeline_seconds: u64, seconds: u64) -> HistoryPosition {
+    let timeline = TimelineId(create_ts(timeline_seconds));
+    HistoryPosition { timeline, timestamp: create_ts(seconds), ..Default::default() }
+}
+
+/// The timeline has started at 10 s, the stores know of 50 s, and the recovery runs at 90 s.
+fn rebuild_after_outage(store_ids: &[u32]) -> State {
     let id = TimelineId(create_ts(10));
     let timelines = vec![Timeline { id, previous_end_ts: create_ts(0), is_contiguous: true }];
     let mut inventory = create_inventory([create_replica(1, 1, ["", ""], &[])]);
@@ -289,10 +301,30 @@ fn assert_abandoned_position_is_refused(store_ids: &[u32]) {
     inventory.timeline_record =
         TimelineRecord { timelines, first_strict_id: None, bound_ts: create_ts(11) };
     let rebuild = Rebuild::new(&[], &inventory, &create_nodes(store_ids), 90_000).unwrap();
-    let (state, _) = finish_rebuild(rebuild, &[]).unwrap();
-    let position = HistoryPosition { timeline: id, timestamp: create_ts(70), ..Default::default() };
-    let result = state.timelines.check_position(position, create_ts(100));
-    assert!(result.is_err(), "the abandoned position is accepted");
+    finish_rebuild(rebuild, &[]).unwrap().0
+}
+
+#[test]
+fn lost_position_needs_gaps_over_its_keys() {
+    let mut state = rebuild_after_outage(&[4, 5]);
+    let gaps = [("a", "c", 50, 95), ("c", "e", 50, 96), ("f", "g", 80, 97), ("g", "h", 20, 30)];
+    let gaps = gaps.map(|(start, end, from_seconds, to_seconds)| Gap {
+        spans: vec![GapSpan { range: KeyRange::new(start, end), from_ts: create_ts(from_seconds) }],
+        to_ts: create_ts(to_seconds),
+    });
+    state.directory.gaps = gaps.to_vec().into();
+    let is_accepted = |position, start: &'static str, end: &'static str| {
+        let keys = FeedKeys::Ranges(vec![KeyRange::new(start, end)]);
+        state.check_lost_position(position, &keys).is_ok()
+    };
+    assert!(is_accepted(create_position(10, 70), "b", "e"));
+    assert!(is_accepted(create_position(60, 70), "b", "e"));
+    for (start, end) in [("", "c"), ("b", "f"), ("f", "g"), ("g", "h")] {
+        assert!(!is_accepted(create_position(10, 70), start, end), "{start}..{end}");
+    }
+    // No recovery has recorded the first outage, and the second timeline is unknown.
+    assert!(!is_accepted(create_position(0, 5), "b", "e"));
+    assert!(!is_accepted(create_position(99, 70), "b", "e"));
 }
 
 #[test]

@@ -4,9 +4,10 @@ use std::fmt::{self, Write};
 use std::str::FromStr;
 
 use torpor_proto::feed::Shard;
+use torpor_proto::keys::get_successor;
 use torpor_proto::named_feed::{ConsumerId, FeedPosition, FeedTarget};
 use torpor_proto::timeline::{HistoryPosition, TimelineId};
-use torpor_proto::{ClusterId, Error, Key, Timestamp};
+use torpor_proto::{ClusterId, Error, Key, KeyRange, Timestamp};
 
 use super::DeliveredSpan;
 
@@ -69,6 +70,14 @@ impl Checkpoint {
         let timestamp =
             self.delivered_spans.iter().fold(self.timestamp, |ts, span| ts.max(span.timestamp));
         HistoryPosition { timeline: self.timeline, timestamp, bound_ts: self.bound_ts }
+    }
+
+    /// Yields overlapping ranges, each with the timestamp up to which it has been delivered.
+    pub(super) fn list_progress(&self) -> impl Iterator<Item = (KeyRange, Timestamp)> {
+        let spans = self.delivered_spans.iter().map(|span| {
+            (KeyRange::new(span.first_key.clone(), get_successor(&span.last_key)), span.timestamp)
+        });
+        spans.chain([(KeyRange::default(), self.timestamp)])
     }
 
     /// Returns the position, if the checkpoint is from `cluster`. Only

@@ -9,6 +9,7 @@ mod event;
 mod frontier;
 mod gap_filter;
 mod initial_scan;
+mod lost_position;
 mod named;
 mod old_values;
 mod options;
@@ -33,7 +34,7 @@ use torpor_proto::disaster::Gap;
 use torpor_proto::feed::{FeedFilter, FeedFrame};
 use torpor_proto::named_feed::ConsumerId;
 use torpor_proto::request::{Reply, Response};
-use torpor_proto::timeline::TimelineStatus;
+use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp, Value};
 
 use self::alignment::RegionAlignment;
@@ -111,6 +112,8 @@ pub struct Feed<N> {
     error: Option<Error>,
 }
 
+type HistoryCompletion = fn(Result<TimelineStatus, Error>) -> Completion;
+
 enum Completion {
     /// Holds the time for which the tick was scheduled.
     Tick(MonotonicTime),
@@ -130,7 +133,9 @@ enum Completion {
     /// Holds whether the store answered on the direct path.
     Probe(NodeId, bool),
     HistoryCheck(Result<TimelineStatus, Error>),
-    IdleHistoryCheck(Result<(), Error>),
+    IdleHistoryCheck(Result<TimelineStatus, Error>),
+    /// One of those two checks has refused the position, and continues with the feed's keys.
+    RefusedPosition(HistoryPosition, Error, HistoryCompletion),
     AddressRefresh,
     Discovery,
     ScanPage(Result<Page, Error>),
@@ -402,6 +407,9 @@ impl<N: Network> Feed<N> {
                 for (store, frame) in self.timeline_guard.finish_check(result)? {
                     self.handle_poll_result(store, Ok(Ok(Response::Feed(frame))))?;
                 }
+            }
+            Completion::RefusedPosition(position, refusal, build_completion) => {
+                self.start_lost_position_check(position, refusal, build_completion);
             }
             Completion::Probe(store, true) => {
                 self.connections.entry(store).and_modify(Connection::use_direct_path);

@@ -8,6 +8,7 @@ use torpor_proto::named_feed::{
     NamedFeed,
 };
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::timeline::FeedKeys;
 use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
 
 use super::options::{Subscription, normalize_ranges};
@@ -50,6 +51,7 @@ impl<N: Network> Router<N> {
     pub async fn resolve_feed_start(
         &self,
         checkpoint: &Checkpoint,
+        definition: &FeedDefinition,
         timeout: Duration,
     ) -> Result<Timestamp, Error> {
         let shard = checkpoint.validate_for_cluster(self.get_topology().cluster)?.shard;
@@ -69,7 +71,9 @@ impl<N: Network> Router<N> {
                  --from {start_ts}, and then run `torpor feed seek NAME --to CHECKPOINT`"
             )));
         }
-        self.check_history(checkpoint.get_history_position(), timeout).await.map(|_| start_ts)
+        let keys = FeedKeys::Ranges(normalize_ranges(definition.ranges.clone())?);
+        self.check_checkpoint(checkpoint, keys, self.compute_deadline(timeout)).await?;
+        Ok(start_ts)
     }
 
     /// Once this returns, the cluster keeps every change that the feed has not acknowledged.
@@ -93,7 +97,7 @@ impl<N: Network> Router<N> {
         let request_ts = self.resolve_request_ts(request_ts, timeout).await?;
         // The placement leader compares the start only with a bound, which is ahead of the present.
         if let Some(start_ts) = start_ts.filter(|start_ts| *start_ts > request_ts) {
-            self.resolve_start(&FeedStart::After(start_ts), deadline).await?;
+            self.check_start_ts(start_ts, deadline).await?;
         }
         let (definition, start_ts) = (Arc::new(definition), start_ts.unwrap_or(request_ts));
         let update = FeedUpdate::Create { request_ts, definition, start_ts, allows_existing };
@@ -129,7 +133,7 @@ impl<N: Network> Router<N> {
         let update =
             FeedUpdate::Acknowledge { consumer: get_consumer(name, checkpoint)?, position };
         let deadline = self.compute_deadline(timeout);
-        self.check_history(checkpoint.get_history_position(), timeout).await?;
+        self.check_checkpoint(checkpoint, FeedKeys::Named(name.into()), deadline).await?;
         let request = FeedRequest::Update { name: name.into(), update, readable_ranges };
         self.call_feeds(request, deadline).await.map(drop)
     }
@@ -163,7 +167,7 @@ impl<N: Network> Router<N> {
         }
         let (first_ts, (target, _)) = futures::try_join!(
             self.resolve_request_ts(request_ts, timeout),
-            self.resolve_start(&target, deadline)
+            self.resolve_start(&target, FeedKeys::Named(name.into()), deadline)
         )?;
         let build_update = |request_ts: Timestamp| {
             let target =

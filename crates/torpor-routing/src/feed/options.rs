@@ -8,7 +8,7 @@ use torpor_proto::limits::{
     MAX_ORIGIN_BYTES, MAX_READ_KEYS, MAX_SKIPPED_ORIGINS, check_limit, check_range,
 };
 use torpor_proto::named_feed::{ConsumeRequest, ConsumerId, FeedPosition, FeedTarget};
-use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
+use torpor_proto::timeline::{FeedKeys, HistoryPosition, TimelineStatus};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, Timestamp};
 
 use super::{Checkpoint, DeliveredSpan, Feed};
@@ -160,7 +160,11 @@ impl<N: Network> Router<N> {
         let FeedOptions { delivery, has_old_values, skipped_origins, accepted_gaps, .. } = options;
         let ranges = normalize_ranges(options.ranges)?;
         let fresh_ts = self.get_timestamp(timeout).await?;
-        let (target, timeline_status) = self.resolve_start(&options.start, deadline).await?;
+        let keys = match &options.named {
+            Some(named) => FeedKeys::Named(named.name.clone()),
+            None => FeedKeys::Ranges(ranges.clone()),
+        };
+        let (target, timeline_status) = self.resolve_start(&options.start, keys, deadline).await?;
         let mut start = target.as_ref().map_or(fresh_ts.into(), |target| target.position.clone());
         if options.has_initial_scan && !matches!(options.start, FeedStart::Checkpoint(_)) {
             start.scan_key = Some(Key::new());
@@ -208,31 +212,38 @@ impl<N: Network> Router<N> {
     pub(super) async fn resolve_start(
         &self,
         start: &FeedStart,
+        keys: FeedKeys,
         deadline: MonotonicTime,
     ) -> Result<(Option<FeedTarget>, TimelineStatus), Error> {
-        let (target, position) = match start {
-            FeedStart::Now => (None, HistoryPosition::default()),
-            // A plain timestamp can be computed, so one in an outage proves no rollback.
+        Ok(match start {
+            FeedStart::Now => (None, self.check_start_ts(Timestamp::ZERO, deadline).await?),
             &FeedStart::After(timestamp) => (
                 Some(FeedTarget { position: timestamp.into(), shard: None }),
-                HistoryPosition::default(),
+                self.check_start_ts(timestamp, deadline).await?,
             ),
-            FeedStart::Checkpoint(checkpoint) => {
-                let target = checkpoint.validate_for_cluster(self.get_topology().cluster)?;
-                (Some(target), checkpoint.get_history_position())
-            }
-        };
-        let status = self.check_history(position, deadline - self.get_network().now()).await?;
-        if let FeedStart::After(start_ts) = *start
-            && start_ts > status.current_ts
-        {
+            FeedStart::Checkpoint(checkpoint) => (
+                Some(checkpoint.validate_for_cluster(self.get_topology().cluster)?),
+                self.check_checkpoint(checkpoint, keys, deadline).await?,
+            ),
+        })
+    }
+
+    /// Refuses only the future. A plain timestamp can be computed, so one in an outage proves no rollback.
+    pub(super) async fn check_start_ts(
+        &self,
+        start_ts: Timestamp,
+        deadline: MonotonicTime,
+    ) -> Result<TimelineStatus, Error> {
+        let timeout = deadline - self.get_network().now();
+        let status = self.check_history(HistoryPosition::default(), timeout).await?;
+        if start_ts > status.current_ts {
             return Err(Error::InvalidArgument(format!(
                 "the feed's start timestamp {start_ts} is in the future; \
                  the cluster's current timestamp is {}",
                 status.current_ts
             )));
         }
-        Ok((target, status))
+        Ok(status)
     }
 }
 

@@ -7,11 +7,12 @@ use futures::FutureExt;
 use futures::future::{Either, FusedFuture, select};
 use torpor_proto::feed::FeedFrame;
 use torpor_proto::request::{Reply, Request, Response};
+use torpor_proto::timeline::{FeedKeys, HistoryPosition};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
 use super::connection::MAX_HANDSHAKE_TIMEOUT;
 use super::placeholders::defer_large_writes;
-use super::{Completion, Connection, Feed, ROUTE_LOAD_TIMEOUT};
+use super::{Completion, Connection, Feed, HistoryCompletion, ROUTE_LOAD_TIMEOUT};
 use crate::network::run_until;
 use crate::router::{MAX_TRANSFER_DURATION, Path};
 use crate::{CallError, Network, Router};
@@ -175,9 +176,39 @@ defer_large_writes(writes, max_bytes as usize);
 
     fn hold_frame(&mut self, store: NodeId, frame: Box<FeedFrame>) {
         let Some(position) = self.timeline_guard.hold_frame(store, frame) else { return };
+        self.start_history_check(position, Completion::HistoryCheck);
+    }
+
+    fn start_history_check(
+        &mut self,
+        position: HistoryPosition,
+        build_completion: HistoryCompletion,
+    ) {
         let router = self.router.clone();
         self.calls.push(Box::pin(async move {
-            Completion::HistoryCheck(router.check_history(position, HISTORY_CHECK_TIMEOUT).await)
+            match router.check_history(position, HISTORY_CHECK_TIMEOUT).await {
+                Err(refusal @ Error::InvalidArgument(_)) => {
+                    Completion::RefusedPosition(position, refusal, build_completion)
+                }
+                result => build_completion(result),
+            }
+        }));
+    }
+
+    pub(super) fn start_lost_position_check(
+        &mut self,
+        position: HistoryPosition,
+        refusal: Error,
+        build_completion: HistoryCompletion,
+    ) {
+        let (router, keys) = (self.router.clone(), FeedKeys::Ranges(self.ranges.to_vec()));
+        let start = self.get_checkpoint(self.start_ts);
+        let progress = self.frontier.list_progress().chain(start.list_progress()).collect();
+        self.calls.push(Box::pin(async move {
+            let deadline = router.compute_deadline(HISTORY_CHECK_TIMEOUT);
+            build_completion(
+                router.check_lost_position(position, refusal, keys, progress, deadline).await,
+            )
         }));
     }
 
@@ -191,11 +222,7 @@ defer_large_writes(writes, max_bytes as usize);
             return;
         }
         self.has_idle_history_check = true;
-        let (router, position) = (self.router.clone(), self.timeline_guard.get_position());
-        self.calls.push(Box::pin(async move {
-            let result = router.check_history(position, HISTORY_CHECK_TIMEOUT).await;
-            Completion::IdleHistoryCheck(result.map(drop))
-        }));
+        self.start_history_check(self.timeline_guard.get_position(), Completion::IdleHistoryCheck);
     }
 
     /// Lists the stores to try, in order, as proxies for `store`: its neighbors that answer polls,

@@ -11,6 +11,7 @@ use torpor_proto::operator::OperatorRequest;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::read::{ReadRequest, ReadTarget};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request};
+use torpor_proto::timeline::FeedKeys;
 use torpor_proto::txn::Txn;
 use torpor_proto::{Error, KeyRange, codec};
 
@@ -150,6 +151,13 @@ impl Caller {
                     allowed.contains_range(&KeyRange::new(allowed.start.clone(), range.end.clone()))
                         && range.ends_after(&allowed.start)
                 })
+            }
+            PlacementRequest::CheckLostPosition(_, FeedKeys::Named(name)) => {
+                self.check_named_feed_consumer(name)
+            }
+            PlacementRequest::CheckLostPosition(_, FeedKeys::Ranges(ranges)) => {
+                self.check_role(Role::ReadOnly)?;
+                ranges.iter().try_for_each(|range| self.check_range(Role::ReadOnly, range))
             }
             PlacementRequest::Feed(request) => self.authorize_named_feed_request(request),
             PlacementRequest::Operate(OperatorRequest::ListGaps(ranges)) => self.check_feed(ranges),

@@ -199,13 +199,15 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::CreateFeedRequest>,
     ) -> GrpcResult<v1::NamedFeed> {
-        let (Operations { router, timeout, .. }, mut request) = self.begin_change(request);
+        let (Operations { router, timeout, .. }, request) = self.begin_change(request);
         let (name, request_ts) = (request.name.clone(), parse_request_ts(request.request_ts));
-        if let Some(checkpoint) = parse_start_checkpoint(&request).map_err(to_status)? {
-            let start_ts = router.resolve_feed_start(&checkpoint, timeout).await;
-            request.from_ts = Some(start_ts.map_err(to_status)?.0);
+        let checkpoint = parse_start_checkpoint(&request).map_err(to_status)?;
+        let mut options =
+            torpor_routing::CreateFeedOptions::try_from(request).map_err(to_status)?;
+        if let Some(checkpoint) = checkpoint {
+            let start_ts = router.resolve_feed_start(&checkpoint, &options.definition, timeout);
+            options.start_ts = Some(start_ts.await.map_err(to_status)?);
         }
-        let options = request.try_into().map_err(to_status)?;
         build_response(
             router.create_feed(&name, options, request_ts, timeout).await.map(Into::into),
         )

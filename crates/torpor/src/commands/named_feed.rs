@@ -137,7 +137,7 @@ async fn create_feed(args: CreateArgs) -> Result<()> {
         Some(FeedStart::After(start_ts)) => Some(start_ts),
         Some(FeedStart::Checkpoint(checkpoint)) => {
             let (router, timeout) = (connection.get_router(), connection.get_timeout());
-            Some(router.resolve_feed_start(&checkpoint, timeout).await?)
+            Some(router.resolve_feed_start(&checkpoint, &definition, timeout).await?)
         }
         _ => None,
     };

@@ -145,6 +145,15 @@ impl Frontier {
         spans.map(|id| self.spans[id].get_range()).chain(gaps.map(|gap| gap.range.clone()))
     }
 
+    /// Yields overlapping ranges, each with the timestamp up to which it has been emitted. It visits
+    /// every span.
+    pub fn list_progress(&self) -> impl Iterator<Item = (KeyRange, Timestamp)> {
+        let spans = self.spans.list_ids();
+        let floors = self.gaps.values().chain(self.floors.values().flatten());
+        (spans.map(|id| (self.spans[id].get_range(), self.get_resolved_ts(id))))
+            .chain(floors.map(|floor| (floor.range.clone(), floor.resolved_ts)))
+    }
+
     pub fn get_newest_ts(&self) -> Timestamp {
         self.newest_ts
     }
