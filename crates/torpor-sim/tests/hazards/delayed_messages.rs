@@ -1,6 +1,8 @@
 //! Messages that arrive long after their cause must leave an idle region silent.
 
 use torpor_proto::NodeId;
+use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
+use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
 use torpor_routing::Freshness;
 use torpor_sim::{Fault, Links, filters};
 
@@ -112,6 +114,26 @@ fn store_that_cannot_send_does_not_answer_delayed_pre_votes() {
         script.advance(3 * MAX_LAG);
 
         script.repair(delay);
+        assert_store_stays_silent(script, voter);
+    });
+}
+
+/// The voter has already entered the pre-vote's term, and the candidate's return releases the deferred request.
+#[test]
+fn returning_store_does_not_refuse_a_delayed_pre_vote() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, [voter, candidate]) = script.get_roles();
+        script.cut_links(voter, leader);
+        let cut = script.cut_links(voter, candidate);
+        script.advance(MAX_LAG);
+        let (descriptor, status) = script.inspect_replica(REGION, voter).unwrap();
+        let [from, to] = [candidate, voter].map(|it| descriptor.find_peer(it).unwrap().replica);
+        let last = LogPosition { index: status.applied_index, term: status.term };
+        let request = RaftMessage { term: status.term, body: RaftBody::PreVoteRequest { last } };
+        let message = RegionMessage { region: REGION, from, to, body: RegionBody::Raft(request) };
+        script.deliver_message(candidate, voter, NodeMessage::Region(message));
+
+        script.repair(cut);
         assert_store_stays_silent(script, voter);
     });
 }

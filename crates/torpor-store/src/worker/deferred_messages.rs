@@ -63,9 +63,13 @@ impl Worker {
         match message {
             PeerMessage::Region(RegionMessage {
                 region,
-                body: RegionBody::Raft(RaftMessage { body: RaftBody::PreVoteRequest { last }, .. }),
+                body:
+                    RegionBody::Raft(RaftMessage { body: RaftBody::PreVoteRequest { last }, term }),
                 ..
-            }) => !is_outdated(*region, *last),
+            }) => {
+                !is_outdated(*region, *last)
+                    && self.replicas.get(region).is_none_or(|it| it.get_term() < *term)
+            }
             PeerMessage::Elections(ElectionList { step: ElectionStep::RequestPreVote, items }) => {
                 items.retain(|item| !is_outdated(item.region, item.last));
                 !items.is_empty()
