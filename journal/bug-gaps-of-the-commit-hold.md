@@ -6,11 +6,13 @@
 
 **Cause.** The entry needs every voter or two members, and the leader stays although another voter reaches both others.
 
-**Options.** Neither was built.
+**Options.** None was built.
 
 | Option | Obstacle |
 | --- | --- |
 | Let the hold expire | It reopens [the loss](bug-snapshot-loses-write-that-was-read.md) |
+| Answer the get with the applied value | That is linearizable for the key, but the write already has its timestamp. The get would precede later commits that ended before it began |
+| Cancel the write by a later entry | One old disk could lose that entry and keep the write, so it would be held too |
 | Hand over to the voter that reaches both others | It needs a new rule for elections without timestamps, and does not help while a store is down |
 
 **Test.** `get_succeeds_without_placement_if_a_write_is_pending_behind_a_broken_link`, an expected failure.
