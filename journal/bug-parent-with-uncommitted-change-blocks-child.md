@@ -1,11 +1,15 @@
 # A parent with an uncommitted change keeps the range of its child
 
-**Found by** the simulator's seed 3003908, whose recorded description a script now confirms. **Open.**
+**Found by** the simulator's seed 3003908, whose recorded description a script now confirms. **Fixed** for a child that has not changed since the split, and otherwise **open**.
 
 **How it shows.** A leader is cut off with a change in its log. The others split the region, and move both of the parent's other replicas to stores that the former
 leader does not reach. When the child needs that store's vote, it stalls until the parent reaches one of its present voters.
 
 **Cause.** An outdated parent is dropped only if its log has no change. Otherwise it may have helped to commit one, and the entries after it.
+
+**Fix.** If the child's epoch directly follows the parent's, the split ended that epoch. A change of the peers in the parent's log has then lost, and the parent is dropped.
+
+**What remains.** A later epoch of the child proves nothing, and an uncommitted split or step of a merge may be committed.
 
 | Option | Why not |
 | --- | --- |
@@ -14,5 +18,6 @@ leader does not reach. When the child needs that store's vote, it stalls until t
 
 Neither was built: each touches the rules that keep a second copy, for a stall that needs two faults and four changes.
 
-**Tests.** `child_advances_behind_a_parent_with_an_uncommitted_change` is an expected failure. Without the change,
+**Tests.** `parent_whose_uncommitted_change_lost_to_the_split_vacates_the_range_of_a_child` fails without the fix.
+`changed_child_advances_behind_a_parent_with_an_uncommitted_change` is an expected failure. Without the change,
 `parent_whose_voters_have_moved_out_of_reach_vacates_the_range_of_a_child` passes.

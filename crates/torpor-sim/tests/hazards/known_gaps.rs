@@ -42,12 +42,12 @@ fn feed_stays_fresh_if_the_nodes_of_its_own_distant_zone_fail() {
     assert!(max_lag < MAX_LAG, "the feed has stalled for {max_lag:?}");
 }
 
-/// The parent cannot tell whether its change has committed, so it keeps its log and the child's range.
+/// The child's epoch no longer shows that the parent's change has lost, so the parent keeps the child's range.
 #[test]
 #[should_panic(expected = "P4 resolved timestamp freshness")]
-fn child_advances_behind_a_parent_with_an_uncommitted_change() {
+fn changed_child_advances_behind_a_parent_with_an_uncommitted_change() {
     run_script_with_config(create_config(6, 1), |script| {
-        assert!(measure_child_lag_behind_moved_parent(script, true) < SECOND);
+        assert!(measure_child_lag_behind_moved_parent(script, true, true) < SECOND);
     });
 }
 

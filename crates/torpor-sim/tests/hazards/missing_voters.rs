@@ -366,6 +366,7 @@ fn log_only_child_gets_all_rows_after_a_power_loss_before_the_deletion_of_its_ra
 pub fn measure_child_lag_behind_moved_parent(
     script: &mut Script,
     has_uncommitted_change: bool,
+    has_child_changed: bool,
 ) -> Duration {
     let (missing, followers) = script.get_roles();
     let isolation = script.cut_links(missing, script.get_stores());
@@ -375,6 +376,9 @@ pub fn measure_child_lag_behind_moved_parent(
     script.advance(MAX_LAG);
     script.start_split();
     script.advance(SECOND);
+    if has_child_changed {
+        script.send_action(CHILD, RegionAction::PreferLeader(followers[0]));
+    }
     for from in followers {
         let to = script.start_move(REGION, from);
         script.wait_for_move(REGION, to);
@@ -390,7 +394,14 @@ pub fn measure_child_lag_behind_moved_parent(
 #[test]
 fn parent_whose_voters_have_moved_out_of_reach_vacates_the_range_of_a_child() {
     run_script_with_config(create_config(6, 1), |script| {
-        assert!(measure_child_lag_behind_moved_parent(script, false) < SECOND);
+        assert!(measure_child_lag_behind_moved_parent(script, false, false) < SECOND);
+    });
+}
+
+#[test]
+fn parent_whose_uncommitted_change_lost_to_the_split_vacates_the_range_of_a_child() {
+    run_script_with_config(create_config(6, 1), |script| {
+        assert!(measure_child_lag_behind_moved_parent(script, true, false) < SECOND);
     });
 }
 

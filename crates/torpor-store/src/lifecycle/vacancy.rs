@@ -59,6 +59,16 @@ impl Replica {
         Some(LogPosition { index, term: entry.term })
     }
 
+    /// Another region owns some of this replica's keys in `owner_epoch`. If that is the next epoch, a split
+    /// or a merge has ended this one. A change of the peers would have ended it too, so none has committed.
+    fn may_hold_committed_change(&self, owner_epoch: Epoch) -> bool {
+        let Some(awake) = self.get_awake() else { return false };
+        let is_next_epoch = owner_epoch.0 == self.state.descriptor.epoch.0 + 1;
+        let entries = awake.group.get_unapplied_append().entries;
+        let mut changes = entries.iter().filter_map(AdminCommand::from_entry);
+        changes.any(|change| !is_next_epoch || !matches!(change, AdminCommand::SetPeers { .. }))
+    }
+
     /// This log holds the committed entry that ends `epoch`. So its first unapplied change, which is
     /// that entry or an earlier one, is committed.
     pub(crate) fn handle_change_notice(&mut self, epoch: Epoch, context: &mut Context) {
@@ -82,7 +92,7 @@ impl Worker {
                 candidates.get_or_insert_with(|| self.list_regions_without_working_leader());
             for holder in self.list_outdated_holders(candidates, *region, *epoch, range) {
                 let replica = self.replicas.get_mut(&holder).expect("the holder was just listed");
-                if replica.find_unapplied_change().is_some() {
+                if replica.may_hold_committed_change(*epoch) {
                     replica.commit_confirmed_splits(
                         Epoch(replica.state.descriptor.epoch.0 + 1),
                         &mut self.context,
@@ -130,7 +140,7 @@ impl Worker {
     /// Another region owns those keys in a later epoch, so the holder's next change has committed. If
     /// its log lacks that entry, the two other voters committed it, and both have everything before
     /// it. So dropping the holder leaves every acknowledged write on a majority. A holder with an unapplied
-    /// change is never dropped. It applies that change, if it is a confirmed split.
+    /// change that may have committed is never dropped. It applies that change, if it is a confirmed split.
     fn list_outdated_holders(
         &self,
         candidates: &BTreeSet<RegionId>,
