@@ -14,6 +14,7 @@ this work. None violated safety. The goal of no failure in 50,000 seeds is **not
 | 0877faf with the fixes of elections and snapshots up to 08fbbb4 | 9,100,000 to 9,109,999 | 0 |
 | Just before 08fbbb4 | 9,200,000 to 9,206,999 | 2 |
 | Just before 018047b, with its fixes | 9,300,000 to 9,310,999 | 5 |
+| Shortly after a2619112, with the fixes for 172 and 1107 of this range | 0 to 3,999 | 1 |
 
 ## Fixed
 
@@ -66,10 +67,13 @@ Five of 3,000 seeds failed because the simulated operator's drain began after th
 | 9308468 | A leader woke and probed a follower 0.14 s after a listed return, as the budget of an earlier fault ended | The wake-up is not traced. No script |
 | 4006806, 9301076 | The recovery check sends 40 cross-region writes at once to limits that are scaled down, and one is refused as overloaded | The check was left as it is |
 | 2015860, 2017494, 2018899, 4103825 | Needed work exceeds a budget: an election with a log-only catch-up, a pull's chunks, a catch-up that a transfer made possible, and one of the only voter with timestamps | The checker was left as it is |
+| 3052 | A read repeated its query in each round over a link that delayed it by up to 2.5 s. The last answer followed the read's budget | It resembles 612350 below. The checker was left as it is |
 | 4207280 | The scheduler begins moves after the recovery check has found the regions settled, and the audit asks a former voter | Not traced further |
-| 3003908 | [A parent with an uncommitted change keeps the range of its child](bug-parent-with-uncommitted-change-blocks-child.md) | Expected failure |
+| 3003908 | [A parent with an uncommitted change keeps the range of its child](bug-parent-with-uncommitted-change-blocks-child.md) | Fixed for an unchanged child. Expected failure |
 | 3304724 | During faults among the members, a leader is replaced that the checker counts as having timestamps | Not traced. It resembles 3405054 and 4006649 |
 | 3103761 | A removed replica in a joint configuration sends one round of pre-votes 6 s after its restart | Not traced further |
+
+9201094, 9301076 and 9308468 pass at da9036c and at af0a09f5. Their schedules have changed, so that shows no fix.
 
 ## Recorded cases that break no promise
 
