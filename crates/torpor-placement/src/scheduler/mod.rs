@@ -46,6 +46,7 @@ use self::operations::Operations;
 use self::pass::Pass;
 use self::pass_timer::PassTimer;
 use self::request_order::RequestOrder;
+pub(crate) use self::stop_check::check_join_witnesses;
 use self::view::View;
 use crate::clock::RunningTime;
 use crate::config::{MemberConfig, SchedulerTuning};
