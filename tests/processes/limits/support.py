@@ -27,6 +27,25 @@ IS_CONTROL = "--control" in sys.argv
 MIB = 1 << 20
 # The watchdog ends the run when the nodes together exceed this resident size.
 MAX_TOTAL_RSS_BYTES = 14 << 30
+FAILING_SYNC_SOURCE = r"""
+#include <errno.h>
+#include <fnmatch.h>
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int sync_file(long call_number, int descriptor) {
+    char link[64], path[512] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    if (readlink(link, path, sizeof path - 1) > 0 && !fnmatch(PATH_PATTERN, path, 0)
+        && !access(FLAG_PATH, F_OK)) {
+        errno = ERROR_NUMBER;
+        return -1;
+    }
+    return syscall(call_number, descriptor);
+}
+int fdatasync(int descriptor) { return sync_file(SYS_fdatasync, descriptor); }
+int fsync(int descriptor) { return sync_file(SYS_fsync, descriptor); }
+"""
 
 
 def enter_namespaces():
@@ -181,6 +200,31 @@ class Cluster:
         command = ["gcc", "-shared", "-fPIC", *options, "-o", library, "-xc", "-"]
         subprocess.run(command, input=source, text=True, check=True)
         self.env["LD_PRELOAD"] = str(library)
+        return flag_path
+
+    def fail_engine_syncs(self, path_pattern, error_number):
+        """Fails the first store's syncs of `path_pattern`, and writes until a flush has failed.
+
+        Returns a file whose removal ends the fault.
+        """
+        options = [f"-DERROR_NUMBER={error_number}", f'-DPATH_PATTERN="{path_pattern}"']
+        flag_path = self.preload_library(FAILING_SYNC_SOURCE, *options)
+        store = self.list_nodes("store")[0]
+        self.move_to_small_disk(store, "engine", "200M")
+
+        def is_store_ready():
+            with contextlib.suppress(OSError):
+                return urllib.request.urlopen(f"http://{store['http_address']}/readyz")
+
+        assert wait_until(is_store_ready, 60), "the store has not started"
+        flag_path.touch()
+
+        def write_and_check_failure():
+            value = os.urandom(250_000).hex()
+            result = self.run_command("put", value[:8], "--value-file", "-", stdin=value)
+            return "disk_full" in result.stderr or self.list_stopped_nodes()
+
+        assert wait_until(write_and_check_failure, 60), "no flush has failed"
         return flag_path
 
     def fill_disks(self, mounts=None):
