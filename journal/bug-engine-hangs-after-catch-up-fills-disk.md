@@ -33,8 +33,8 @@ has ended. With 19 files in level 0, its last step already did.
 **Wrong guesses.** The logs showed a failed compaction beside each failed flush, and the stripped stacks suggested a wait in `Flush`. Neither is
 needed: the test hangs without a compaction. RocksDB's pull requests 11872 and 15132 describe other hangs of the same recovery.
 
-**Left open.** By RocksDB's source, an atomic flush does not roll its memtables back if the sync of the *directory* fails, so
-ENOSPC from that call would block the recovery until a restart. It was not reproduced.
+**A suspicion that a test did not confirm.** By a reading of RocksDB's source, ENOSPC from the sync of the *directory* would block the recovery until a
+restart. `limits/engine_directory_sync_without_space.py` injects that error into a flush for 6 s. The store resumes by itself, and passes `verify` after a kill.
 
 **Tests.** `torpor-rocksdb/tests/full_disk.rs` empties RocksDB's thread pools until the stall exists, links the next table files to
 `/dev/full`, and then lets the jobs run. Without the fix, one flush hangs, and the other is never reported as waiting. The
