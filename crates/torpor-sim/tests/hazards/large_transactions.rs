@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use torpor_proto::{Key, RegionId};
+use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
+use torpor_proto::placement::ToPlacement;
+use torpor_proto::{Key, RegionId, Value};
 use torpor_routing::ReadOptions;
-use torpor_sim::{Fault, Pending, get_key};
+use torpor_sim::{Fault, MessageFilter, Pending, get_key};
 
 use crate::fixture::*;
 
@@ -122,4 +124,46 @@ fn large_attempt_commits_on_slow_processors() {
     let is_starved = result.is_err() && push_count > 5 * lock_count;
     assert!(!is_starved, "{push_count} pushes of the locks have starved the commit");
     result.unwrap();
+}
+
+/// An open bug. The simulator delivers such an offer, but the server's links drop it.
+#[test]
+#[should_panic(expected = "the offer exceeds the frame limit")]
+fn snapshot_offer_of_a_region_with_many_large_locks_fits_a_frame() {
+    const DECISION_REQUESTS: MessageFilter = MessageFilter {
+        name: "DECISION_REQUESTS",
+        matches: |message| {
+            use ToPlacement::{Decisions, Relayed};
+            matches!(message, NodeMessage::ToPlacement(Decisions { .. } | Relayed { .. }))
+        },
+    };
+    const OVERSIZED_OFFERS: MessageFilter = MessageFilter {
+        name: "OVERSIZED_OFFERS",
+        matches: |message| {
+            matches!(message, NodeMessage::Region(RegionMessage {
+                body: RegionBody::SnapshotOffer { state, .. }, ..
+            }) if state.len() >= 256 << 20)
+        },
+    };
+    let mut config = create_config(3, 2);
+    // A store with 2 workers coordinates 3 such transactions at once. This is the window of 32 workers.
+    config.store_tuning.max_queued_cost.0 *= 16;
+    let mut script = Script::new(config);
+    let (participant, follower) = script.get_next_region_roles();
+    let crash = script.cut_power(follower);
+    script.hold_all_messages(DECISION_REQUESTS);
+    script.put(&get_key(NEXT_REGION, 0), "new").unwrap();
+    script.advance(3 * SECOND);
+    let (client, value) = (script.get_clients()[0], Value::from(vec![0; 1 << 20]));
+    for txn_index in 0..37 {
+        let keys = Vec::from_iter((1..=7).map(|it| get_key(NEXT_REGION, 7 * txn_index + it)));
+        let mut draft = create_draft(&keys, value.clone());
+        draft.mutations.extend(create_draft(&[get_key(REGION, txn_index)], "small").mutations);
+        script.spawn(client, async |session| session.with_timeout(20 * SECOND).commit(draft).await);
+    }
+    script.wait_until(10 * SECOND, |it| it.get_status(NEXT_REGION, participant).lock_count == 37);
+    script.hold_all_messages(OVERSIZED_OFFERS);
+    script.repair(crash);
+    let offer = script.wait_for_message(OVERSIZED_OFFERS, MAX_LAG);
+    assert!(offer.is_none(), "the offer exceeds the frame limit of 256 MiB");
 }
