@@ -32,6 +32,8 @@ const FRAME_BUDGET_PER_WINDOW_BYTE: usize = 32;
 /// The holder of a reservation finds a stream for its commit, however many callers wait for it.
 const MAX_STREAMS: usize = MAX_RESERVING_CALLS + 256;
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const UNARY_WRITE_PATHS: [&str; 3] =
+    ["/torpor.v1.Torpor/Put", "/torpor.v1.Torpor/Delete", "/torpor.v1.Torpor/Commit"];
 
 pub fn serve_connection(
     mut socket: AcceptedConnection,
@@ -107,6 +109,7 @@ async fn serve_call(
     client: Arc<ClientConnection>,
 ) -> Result<(), h2::Error> {
     let (mut head, stream) = request.into_parts();
+    let is_unary_write = UNARY_WRITE_PATHS.contains(&head.uri.path());
     let body = if head.uri.path() == BATCH_PATH {
         head.extensions.insert(open_batch_body(stream, client.clone()));
         Body::empty()
@@ -119,7 +122,7 @@ async fn serve_call(
         response = router.oneshot(request) => response,
         reason = poll_fn(|context| responder.poll_reset(context)) => return Err(reason?.into()),
     };
-    send_response(response, responder, &client).await
+    send_response(response, responder, &client, is_unary_write).await
 }
 
 fn spawn_connection(mut connection: BoxFuture<'static, ()>, client: Arc<ClientConnection>) {

@@ -64,6 +64,7 @@ pub async fn send_response(
     response: Response,
     mut responder: SendResponse<Bytes>,
     client: &ClientConnection,
+    is_unary_write: bool,
 ) -> Result<(), h2::Error> {
     let (mut head, body) = response.into_parts();
     let body = head.extensions.remove().map_or(body, build_body);
@@ -74,7 +75,7 @@ pub async fn send_response(
         return Ok(());
     }
     let memory = account.as_ref().map_or(&client.memory, |account| &account.0);
-    let mut sender = BodySender { stream, client, memory, call_charge };
+    let mut sender = BodySender { stream, client, memory, call_charge, is_unary_write };
     match sender.send_chunks(body).await {
         Ok(Some(trailers)) => sender.stream.send_trailers(trailers),
         Ok(None) => sender.stream.send_data(Bytes::new(), true),
@@ -88,6 +89,7 @@ struct BodySender<'a> {
     memory: &'a Arc<MemoryAccount>,
     /// The request and the rows of a unary call. It ends with the first chunk, which encodes them.
     call_charge: Option<Arc<MemoryCharge>>,
+    is_unary_write: bool,
 }
 
 impl BodySender<'_> {
@@ -110,7 +112,11 @@ impl BodySender<'_> {
     async fn send_chunk(&mut self, mut chunk: Bytes) -> Result<(), Status> {
         self.call_charge = None;
         if chunk.len() < MIN_CHARGED_CHUNK_BYTES {
-            self.claim_window(1).await?;
+            // An eviction would report a committed write as `unavailable`, and free no memory. Only a
+            // failed condition, which has written nothing, can make the response larger.
+            if !self.is_unary_write {
+                self.claim_window(1).await?;
+            }
             return Ok(self.stream.send_data(chunk, false)?);
         }
         let charge = self.memory.create_charge(chunk.len());
