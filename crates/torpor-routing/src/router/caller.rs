@@ -60,10 +60,15 @@ impl<N: Network> Router<N> {
     }
 
     /// Proves that the caller had not given up when this was called. So no earlier write or request
-    /// can be one that it sent afterwards.
+    /// can be one that it sent afterwards. The first answer can pass a cancellation that is queued behind
+    /// the backlog of a pause, so it takes two round trips.
     pub(super) async fn confirm_caller(&self, deadline: MonotonicTime) -> Result<(), Error> {
         let Some(probe) = &self.caller.probe else { return Ok(()) };
-        run_until(self.get_network(), deadline, probe()).await.ok_or_else(|| {
+        let round_trips = async {
+            probe().await;
+            probe().await;
+        };
+        run_until(self.get_network(), deadline, round_trips).await.ok_or_else(|| {
             Error::Unavailable(
                 "the caller has not answered an HTTP/2 PING within the timeout, so it may have \
                  abandoned the call; send it again"
@@ -82,12 +87,9 @@ impl<N: Network> Router<N> {
         self.caller.liveness_check.as_ref().is_none_or(|check| check())
     }
 
-    /// Follows the choice of a request's timestamp. The first answer can pass a cancellation that is
-    /// queued behind the backlog of a pause, so it takes two round trips.
+    /// Follows the choice of a request's timestamp.
     pub async fn confirm_dated_request(&self, timeout: Duration) -> Result<(), Error> {
-        let deadline = self.compute_deadline(timeout);
-        self.confirm_caller(deadline).await?;
-        self.confirm_caller(deadline).await
+        self.confirm_caller(self.compute_deadline(timeout)).await
     }
 
     /// Returns the deadline of a call that a store has just answered.
