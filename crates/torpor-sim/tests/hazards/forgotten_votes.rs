@@ -155,3 +155,36 @@ fn claim_of_the_second_leader_replaces_that_of_the_first() {
     script.advance(2 * MAX_LAG);
     assert!(script.get_age(script.get_resolved_ts(voter)) < SECOND, "the leader has no acceptance");
 }
+
+/// No disk is old here. The follower's descriptor names an earlier replica on the leader's store, so its
+/// vote for the leader looks like one for a rival.
+#[test]
+fn follower_with_a_stale_descriptor_keeps_no_claim_whose_update_it_ignores() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let [successor, follower] = script.followers;
+        script.hold_messages(NodeSet::ALL - successor, follower, filters::REGION_MESSAGES);
+        let election = script.hold_messages(successor, follower, filters::REGION_MESSAGES);
+        let offers = script.hold_messages(successor, follower, filters::SNAPSHOT_OFFERS);
+        let other_store = script.start_move(REGION, successor);
+        script.wait_for_move(REGION, other_store);
+        assert_eq!(script.start_move(REGION, other_store), successor);
+        script.wait_for_move(REGION, successor);
+        script.advance(200 * MILLISECOND);
+        elect_first_follower(script);
+        script.advance(300 * MILLISECOND);
+        assert_eq!(script.get_status(REGION, follower).leader, Some(successor));
+        script.repair(election);
+        script.expect_message(filters::SNAPSHOT_OFFERS);
+
+        // The snapshot reaches the last index of the first claim, and lacks the write.
+        script.hold_messages(successor, follower, filters::APPENDS);
+        let claimed_index = script.get_status(REGION, successor).applied_index;
+        let commit_ts = script.put_value("new");
+        script.advance(150 * MILLISECOND);
+        script.repair(offers);
+        script.hold_messages(successor, follower, filters::SNAPSHOT_OFFERS);
+        script.advance(SECOND);
+        assert_eq!(script.get_status(REGION, follower).applied_index, claimed_index);
+        assert!(script.get_resolved_ts(follower) < commit_ts, "resolved_ts covers a missing write");
+    });
+}

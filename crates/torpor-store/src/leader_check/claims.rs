@@ -107,10 +107,16 @@ impl Replica {
             let verdict = Verdict { region, term: newest_term, accepted_at: None };
             return context.sessions.send_verdict(from, verdict);
         }
-        // A leader whose claim is ignored sends an append, which ends the term.
+        // A leader whose claim is ignored sends an append, which ends the term. If the descriptor only
+        // names an earlier replica on that store, the leader repeats its claim until this one catches up.
         if let Some(leader) = self.state.descriptor.find_peer(from)
             && self.get_hard_state().excludes_leader(self.id, leader.replica, claim.term)
         {
+            // Without this update, the held claim would apply later rounds to an outdated last index.
+            if self.get_claimant() == Some(from) {
+                self.revoke_claim(claim.term, context);
+                self.postpone_campaign(self.draw_election_timeout(context), context);
+            }
             return;
         }
         if self.is_leader() && self.get_awake().is_none() {
