@@ -27,6 +27,27 @@ pub struct CsvOptions {
     pub value_column: Option<String>,
 }
 
+impl CsvOptions {
+    /// Refuses the options that select other fields than JSON Lines has. The options that describe
+    /// only the CSV syntax cannot change a row, so they get a notice.
+    pub(super) fn check_for_json_lines(&self, notices: &mut Vec<String>) -> Result<()> {
+        for (field, column) in [("key", &self.key_column), ("value", &self.value_column)] {
+            if let Some(column) = column
+                && normalize_name(column).trim_end_matches("_base64") != field
+            {
+                return Err(invalid_argument(format!(
+                    "--{field}-column {column:?} applies only to CSV, and the input is read as JSON \
+                     Lines; omit the flag, or pass --format csv"
+                )));
+            }
+        }
+        if self.delimiter.is_some() || self.is_headerless {
+            notices.push("--delimiter and --no-header have no effect on JSON Lines".into());
+        }
+        Ok(())
+    }
+}
+
 /// The indexes of the two columns that can hold a key, or a value.
 #[derive(Clone, Copy)]
 struct Columns {
@@ -224,7 +245,7 @@ impl Layout {
             index >= column_count || self.names.get(index).is_some_and(String::is_empty)
         };
         // A column without a name before the data holds row numbers.
-        let first_index = self.key.text.or(self.key.base64).unwrap_or_default();
+        let first_index = self.list_used_columns().min().unwrap_or_default();
         let mut later_cells = cells.iter().enumerate().skip(first_index);
         if let Some((index, _)) =
             later_cells.find(|(index, cell)| is_unnamed(*index) && !cell.text.trim().is_empty())

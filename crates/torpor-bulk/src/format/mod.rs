@@ -97,13 +97,17 @@ impl<'a> RowReader<'a> {
         preamble_reader.read_to_end(&mut preamble).context("cannot read the input")?;
         let input = Cursor::new(preamble.clone()).chain(text);
         let input: Box<dyn BufRead> = Box::new(BufReader::with_capacity(READ_BUFFER_BYTES, input));
+        let is_blank = preamble.trim_ascii_start().is_empty() && preamble.len() < PREAMBLE_BYTES;
         let format = match (options.format, preamble.trim_ascii_start()) {
             // A blank input has no rows in either format.
-            (_, []) if preamble.len() < PREAMBLE_BYTES => Format::JsonLines,
+            _ if is_blank => Format::JsonLines,
             (Some(format), _) => format,
             (None, [b'{', ..] | [b'[', b'{' | b'\r' | b'\n', ..]) => Format::JsonLines,
             (None, _) => Format::Csv,
         };
+        if format == Format::JsonLines && !is_blank {
+            options.csv.check_for_json_lines(notices)?;
+        }
         Ok(match format {
             Format::Csv => {
                 Self::Csv(Box::new(CsvReader::open(input, &preamble, &options.csv, notices)?))

@@ -66,6 +66,32 @@ fn columns_can_have_other_names_or_none() {
 }
 
 #[test]
+fn csv_options_for_json_lines_are_refused_or_reported() {
+    const ROW: &[u8] = br#"{"key":"a","value":"b"}"#;
+    let count_notices = |input: &[u8], csv| {
+        let (options, mut notices) = (InputOptions { csv, ..Default::default() }, Vec::new());
+        RowReader::open(input, &options, &mut notices).map(|_| notices.len())
+    };
+    let name_columns = |key: &str, value: &str| CsvOptions {
+        key_column: Some(key.into()),
+        value_column: Some(value.into()),
+        ..Default::default()
+    };
+    for (key, value, flag) in [("value", "key", "--key-column"), ("key", "key", "--value-column")] {
+        let error = count_notices(ROW, name_columns(key, value)).unwrap_err();
+        assert!(error.to_string().contains(flag), "{error}");
+        assert_eq!(count_notices(b"\n", name_columns(key, value)).unwrap(), 0);
+    }
+    for (csv, expected_count) in [
+        (name_columns("Key", "value_base64"), 0),
+        (CsvOptions { delimiter: Some(b';'), ..Default::default() }, 1),
+        (CsvOptions { is_headerless: true, ..Default::default() }, 1),
+    ] {
+        assert_eq!(count_notices(ROW, csv).unwrap(), expected_count);
+    }
+}
+
+#[test]
 fn malformed_row_is_refused_with_its_line_number() {
     let oversized_value = format!("key,value\na,{}\n", "v".repeat(MAX_VALUE_BYTES + 1));
     let endless_row = format!("key,value\na,\"{}", "v\n".repeat(MAX_ROW_TEXT_BYTES));
@@ -74,6 +100,8 @@ fn malformed_row_is_refused_with_its_line_number() {
             "title\r\nkey,value\r\na,\"1\r\n2\"\r\n\r\nb,1,5\r\n",
             "line 6: field 3 belongs to no column",
         ),
+        ("value,,key\n1,5,a\n", "line 2: field 2 belongs to no column"),
+        ("key_base64,,key,value\n,5,a,1\n", "line 2: field 2 belongs to no column"),
         ("key,value\na\n", "line 2: the row has no value"),
         ("key,value\n,1\n", "line 2: key is empty"),
         ("key,value\na,\"1\nb,2\n", "line 2: field 2 has no closing quote"),
