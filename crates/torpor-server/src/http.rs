@@ -60,6 +60,6 @@ async fn get_readiness(State(process): State<Arc<Process>>) -> (StatusCode, Stri
             "the member has not replaced its predecessor yet\n".into(),
         ),
         Ok(_) => (StatusCode::OK, "ready\n".into()),
-        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+        Err(phase) => (StatusCode::SERVICE_UNAVAILABLE, process.explain_phase(&phase) + "\n"),
     }
 }

@@ -100,6 +100,8 @@ pub struct Process {
     pub recovery_state: RecoveryState,
     identity: Mutex<Identity>,
     phase: Mutex<StartupPhase>,
+    /// Not part of `phase`: it can quote an endpoint's phase, and two nodes would nest it endlessly.
+    join_blocker: Mutex<Option<String>>,
     node: OnceLock<Arc<Node>>,
 }
 
@@ -198,6 +200,7 @@ impl Process {
             recovery_state: RecoveryState::default(),
             identity: Mutex::new(identity),
             phase: Mutex::new(StartupPhase::Starting),
+            join_blocker: Mutex::new(None),
             node: OnceLock::new(),
         });
         process.health.set_service_status("", ServingStatus::NotServing).await;
@@ -242,6 +245,28 @@ impl Process {
 
     pub fn get_phase(&self) -> StartupPhase {
         self.phase.lock().clone()
+    }
+
+    pub fn set_join_blocker(&self, blocker: String) {
+        *self.join_blocker.lock() = Some(blocker);
+    }
+
+    /// Returns the known cause of the wait in `phase`, or else that phase's general advice.
+    pub fn explain_phase(&self, phase: &StartupPhase) -> String {
+        let cause = match phase {
+            StartupPhase::AwaitingInit | StartupPhase::Joining => {
+                (self.join_blocker.lock().as_ref())
+                    .map(|blocker| format!("the node is joining through --endpoints: {blocker}"))
+            }
+            StartupPhase::AwaitingWitnesses
+            | StartupPhase::AwaitingAllMembers
+            | StartupPhase::AwaitingAbsentWitnesses => {
+                let mismatch = self.node.get().and_then(|it| it.transport.find_recent_mismatch());
+                mismatch.map(|it| format!("the node is waiting for its peers, and {it}"))
+            }
+            _ => None,
+        };
+        cause.unwrap_or_else(|| phase.to_string())
     }
 
     /// Registers the started `node`, and waits until its witnesses let it serve.

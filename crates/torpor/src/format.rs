@@ -143,6 +143,14 @@ pub fn describe_timestamp(timestamp: u64) -> String {
     }
 }
 
+/// Describes the time after `timestamp`, which has no lower bound if `timestamp` is 0.
+pub fn describe_period_after(timestamp: u64) -> String {
+    match timestamp {
+        0 => "since the cluster's creation".into(),
+        _ => format!("after {}", describe_timestamp(timestamp)),
+    }
+}
+
 /// Aligns `rows` under `header`. The result has no final newline.
 pub fn format_table<const N: usize>(
     header: [&str; N],
@@ -179,5 +187,11 @@ mod tests {
     #[test]
     fn text_output_escapes_separators_and_terminal_controls() {
         assert_eq!(escape_bytes(b"caf\xc3\xa9\t\n\\\x1b\xff\""), r#"café\t\n\\\u{1b}\xff""#);
+    }
+
+    #[test]
+    fn period_after_timestamp_zero_is_the_whole_history() {
+        assert_eq!(describe_period_after(0), "since the cluster's creation");
+        assert_eq!(describe_period_after(1), "after 1 (1970-01-01T00:00:00.000Z)");
     }
 }

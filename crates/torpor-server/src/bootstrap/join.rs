@@ -18,6 +18,16 @@ pub fn create_join_request(process: &Process, replaces: Option<NodeId>) -> Place
     PlacementRequest::Join { token: identity.token, zone: identity.zone, addresses, replaces }
 }
 
+/// Repeats `attempt` without a timeout, and publishes its latest error at `/readyz`.
+async fn retry_join<T>(
+    process: &Process,
+    attempt: impl AsyncFn() -> Result<T, Error>,
+) -> Result<T, Error> {
+    process.set_join_blocker("its first request has no answer yet".into());
+    let record_error = |error: &Error| process.set_join_blocker(error.to_string());
+    retry_attempt(None, async || attempt().await.inspect_err(record_error)).await
+}
+
 /// Makes a new store wait for a cluster at `endpoints`, and join it.
 pub async fn join_store(
     process: &Process,
@@ -33,7 +43,7 @@ pub async fn join_store(
             endpoints.call_placement(cluster, create_join_request(process, replaces)).await?,
         ))
     };
-    let membership = match retry_attempt(None, attempt).await? {
+    let membership = match retry_join(process, attempt).await? {
         (_, PlacementResponse::Joined { cluster, store }) => Membership { cluster, node: store },
         (cluster, PlacementResponse::Removed(node)) => {
             match process.stop_removed_node(Membership { cluster, node }).await {}
@@ -63,7 +73,12 @@ pub async fn join_member(
         let request = PlacementRequest::JoinMember { token, zone, addresses, replaces };
         Ok((cluster, endpoints.call_placement(cluster, request).await?))
     };
-    match retry_attempt(None, attempt).await? {
+    // The founders of a new cluster can have `endpoints` too, and do wait for `torpor init`.
+    let response = match replaces.is_some() || process.get_identity().predecessor.is_some() {
+        true => retry_join(process, attempt).await?,
+        false => retry_attempt(None, attempt).await?,
+    };
+    match response {
         (cluster, PlacementResponse::JoinedMember { member, founders, topology }) => {
             process.data_directory.write_topology(&topology)?;
             process.update_identity(|identity| {

@@ -59,12 +59,19 @@ async fn dial_peer(link: &Link) -> Option<AcceptedDial> {
         let dial = handshake::dial(&address, transport.credentials.as_ref(), hello);
         match timeout(HANDSHAKE_TIMEOUT, dial).await {
             Ok(Ok(accepted_dial)) => return Some(accepted_dial),
-            Ok(Err(HandshakeError::Refused(reason))) => transport.report_refusal(&address, &reason),
+            Ok(Err(HandshakeError::Refused(reason))) => {
+                transport.report_refusal(&address, &reason);
+                // After any other refusal, another node has the address, so `peer` may be lost.
+                if reason.starts_with(handshake::VERSION_REFUSAL_PREFIX) {
+                    transport.record_mismatch(peer, &reason);
+                }
+            }
             Ok(Err(HandshakeError::Fenced(generation))) => {
                 transport.get_handler().handle_fence(generation)
             }
             Ok(Err(HandshakeError::Frame(FrameError::Io(error)))) if is_tls_error(&error) => {
                 transport.report_refusal(&address, &format!("TLS: {error}"));
+                transport.record_mismatch(peer, "see the TLS error in the log");
             }
             Ok(Err(HandshakeError::Frame(FrameError::Io(error))))
                 if error.kind() == ErrorKind::ConnectionRefused =>

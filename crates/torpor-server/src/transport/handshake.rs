@@ -20,6 +20,8 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HANDSHAKE_BYTES: usize = 4 << 10;
 const MIN_PROTOCOL_VERSION: u32 = 4;
 const MAX_PROTOCOL_VERSION: u32 = 4;
+/// Every release begins its refusal of a protocol version with this text.
+pub const VERSION_REFUSAL_PREFIX: &str = "the dialer supports protocol versions";
 
 #[derive(Debug, thiserror::Error)]
 pub enum HandshakeError {
@@ -67,7 +69,7 @@ impl Hello {
         let version = self.max_version.min(MAX_PROTOCOL_VERSION);
         if version < self.min_version.max(MIN_PROTOCOL_VERSION) {
             return Err(format!(
-                "the dialer supports protocol versions {} to {}, and the acceptor \
+                "{VERSION_REFUSAL_PREFIX} {} to {}, and the acceptor \
                  {MIN_PROTOCOL_VERSION} to {MAX_PROTOCOL_VERSION}; upgrade one release at a time",
                 self.min_version, self.max_version
             ));

@@ -49,6 +49,8 @@ use crate::topology::TopologyCache;
 const SWEEPS_PER_SILENCE_TIMEOUT: u32 = 6;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
+/// A node that waits for a peer dials it again within this time.
+const MISMATCH_EXPIRY: Duration = Duration::from_secs(5);
 
 pub trait FrameHandler: Send + Sync {
     /// Returns the first message of a new connection to `peer`.
@@ -82,6 +84,7 @@ pub struct Transport {
     links: RwLock<FxHashMap<(NodeId, Lane), Arc<Link>>>,
     calls: PendingCalls,
     last_refusal_log: Mutex<Option<Instant>>,
+    last_mismatch: Mutex<Option<(Instant, String)>>,
 }
 
 impl Transport {
@@ -109,6 +112,7 @@ impl Transport {
             links: RwLock::default(),
             calls: PendingCalls::new(),
             last_refusal_log: Mutex::new(None),
+            last_mismatch: Mutex::new(None),
         })
     }
 
@@ -265,6 +269,17 @@ impl Transport {
             *last_log = Some(Instant::now());
             tracing::warn!(address, reason, "a peer handshake failed");
         }
+    }
+
+    fn record_mismatch(&self, peer: NodeId, reason: &str) {
+        let description = format!("the handshake with node {peer} fails: {reason}");
+        *self.last_mismatch.lock() = Some((Instant::now(), description));
+    }
+
+    /// Describes a recent dial that failed because of a protocol version or TLS.
+    pub fn find_recent_mismatch(&self) -> Option<String> {
+        let (time, description) = self.last_mismatch.lock().clone()?;
+        (time.elapsed() < MISMATCH_EXPIRY).then_some(description)
     }
 
     async fn sweep_links(self: Arc<Self>, period: Duration) {

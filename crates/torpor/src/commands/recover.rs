@@ -7,7 +7,7 @@ use torpor_server::PlacementRecoveryOptions;
 
 use super::feed::format_gap;
 use crate::client_args::ClientArgs;
-use crate::format::{JsonObject, describe_range, describe_timestamp};
+use crate::format::{JsonObject, describe_period_after, describe_range};
 use crate::output::{print_json, print_line, print_notice};
 
 pub(super) const PRECONDITION: &str = "The lost nodes must never run again: power them off or delete their data first. Two zones that \
@@ -114,8 +114,8 @@ fn print_gap(gap: Gap, is_json: bool) -> Result<()> {
 
 pub(super) fn describe_gap(gap: &Gap) -> String {
     format!(
-        "Commits after {} may be lost in {} spans. Feeds over them stop until --accept-gap {}.",
-        describe_timestamp(gap.get_from_ts().0),
+        "Commits {} may be lost in {} spans. Feeds over them stop until --accept-gap {}.",
+        describe_period_after(gap.get_from_ts().0),
         gap.spans.len(),
         gap.to_ts
     )
@@ -131,7 +131,7 @@ fn print_region(region: LostRegion, is_json: bool) -> Result<()> {
         });
     }
     let loss = match refusal.is_empty() {
-        true => format!("commits after {} may be lost", describe_timestamp(complete_ts)),
+        true => format!("commits {} may be lost", describe_period_after(complete_ts)),
         false => format!("needs `torpor restore`, because {refusal}"),
     };
     print_line(format_args!("Region {region_id}, {}: {loss}", describe_range(range)))

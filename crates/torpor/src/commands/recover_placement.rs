@@ -9,7 +9,7 @@ use torpor_server::{
 
 use super::feed::format_gap;
 use super::recover::describe_gap;
-use crate::format::{JsonObject, describe_range, describe_timestamp};
+use crate::format::{JsonObject, describe_period_after, describe_range};
 use crate::output::{print_json, print_line};
 
 pub async fn run(
@@ -105,17 +105,17 @@ impl Printer {
             .add_timestamp("history_ts", history_ts.0);
         let loss = match survivor_ts {
             Some(ts) => format!(
-                "A member survives. Changes to settings, drains and named feeds after {} are lost.",
-                describe_timestamp(ts.0)
+                "A member survives. Changes to settings, drains and named feeds {} are lost.",
+                describe_period_after(ts.0)
             ),
             None => "No member survives. All settings, drains and named feeds are lost.".into(),
         };
-        let history_start = describe_timestamp(history_ts.0);
+        let history_period = describe_period_after(history_ts.0);
         let regions = match self.has_majority_loss {
             true => format!("Of the {region_count} regions, those that are not listed above"),
             false => format!("The {region_count} regions"),
         };
-        let kept = format!("{regions} keep the history that they have after {history_start}.");
+        let kept = format!("{regions} keep the history that they have {history_period}.");
         self.print_record(object, format!("{loss}\n{kept}"))?;
         for NodeInfo { id, .. } in lost_stores {
             self.print_record(
@@ -140,8 +140,8 @@ impl Printer {
             self.print_record(
                 object.add("shard", index).add_timestamp("acknowledged_ts", acknowledged_ts),
                 format!(
-                    "Feed {name}, shard {index}: acknowledgements after {} are lost.",
-                    describe_timestamp(acknowledged_ts)
+                    "Feed {name}, shard {index}: acknowledgements {} are lost.",
+                    describe_period_after(acknowledged_ts)
                 ),
             )?;
         }

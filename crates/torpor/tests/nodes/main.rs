@@ -7,4 +7,5 @@ mod disk_full;
 mod faults;
 mod harness;
 mod lifecycle;
+mod readiness;
 mod replacement;
