@@ -11,7 +11,7 @@ use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::timeline::FeedKeys;
 use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
 
-use super::options::{Subscription, normalize_ranges};
+use super::options::{Subscription, check_request_ts, normalize_ranges};
 use super::{Checkpoint, FeedStart};
 use crate::network::expect_response;
 use crate::{Network, Router};
@@ -39,10 +39,7 @@ impl<N: Network> Router<N> {
         let fresh_ts = self.get_timestamp(timeout).await?;
         match request_ts {
             None => self.confirm_dated_request(timeout).await.map(|()| fresh_ts),
-            Some(request_ts) if request_ts <= fresh_ts => Ok(request_ts),
-            Some(request_ts) => Err(Error::InvalidArgument(format!(
-                "request_ts {request_ts} is in the future; pass a timestamp from GetTimestamp"
-            ))),
+            Some(request_ts) => check_request_ts(request_ts, fresh_ts).map(|()| request_ts),
         }
     }
 

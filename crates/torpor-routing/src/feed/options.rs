@@ -190,8 +190,12 @@ impl<N: Network> Router<N> {
             },
         };
         if let Some(NamedShard { name, shard_index }) = options.named {
-            if options.resumed_session.or(options.request_ts).is_none() {
-                self.confirm_dated_request(deadline - self.get_network().now()).await?;
+            match (options.resumed_session, options.request_ts) {
+                (Some(_), _) => {}
+                (None, Some(request_ts)) => check_request_ts(request_ts, fresh_ts)?,
+                (None, None) => {
+                    self.confirm_dated_request(deadline - self.get_network().now()).await?
+                }
             }
             let request = ConsumeRequest {
                 session: options.resumed_session.or(options.request_ts).unwrap_or(fresh_ts),
@@ -245,6 +249,17 @@ impl<N: Network> Router<N> {
         }
         Ok(status)
     }
+}
+
+/// A request from the future would supersede later ones. The placement leader compares `request_ts` only
+/// with a bound, which is ahead of the present.
+pub(super) fn check_request_ts(request_ts: Timestamp, fresh_ts: Timestamp) -> Result<(), Error> {
+    if request_ts > fresh_ts {
+        return Err(Error::InvalidArgument(format!(
+            "request_ts {request_ts} is in the future; pass a timestamp from GetTimestamp"
+        )));
+    }
+    Ok(())
 }
 
 pub(super) fn normalize_ranges(ranges: Vec<KeyRange>) -> Result<Vec<KeyRange>, Error> {
