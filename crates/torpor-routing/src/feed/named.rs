@@ -267,9 +267,19 @@ impl<N: Network> Router<N> {
         deadline: MonotonicTime,
     ) -> Result<FeedResponse, Error> {
         request.validate()?;
+        // A consumer waits for these. Each follows an answer of the placement leader to `check_history`,
+        // so an outage does not multiply them.
+        let is_hedged = matches!(
+            request,
+            FeedRequest::Consume { .. }
+                | FeedRequest::Update { update: FeedUpdate::Acknowledge { .. }, .. }
+        );
         let (request, network) = (PlacementRequest::Feed(request), self.get_network());
         loop {
-            let response = self.call_placement(request.clone(), deadline - network.now()).await?;
+            let response = match is_hedged {
+                true => self.send_consumer_request(&request, deadline).await?,
+                false => self.call_placement(request.clone(), deadline - network.now()).await?,
+            };
             match expect_response!(response, PlacementResponse::Feed)? {
                 FeedResponse::Deferred => {}
                 response => return Ok(response),

@@ -1,4 +1,4 @@
-//! Reads from the placement service on several paths at once, for a caller with a latency bound.
+//! Calls the placement service on several paths at once, for a caller with a latency bound.
 //!
 //! Sequential tries are too slow for that: a store can answer promptly and yet be cut from every
 //! member, and its timeout grows with each try.
@@ -13,6 +13,7 @@ use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse, Top
 use torpor_proto::request::{Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
+use super::health::SILENCE_TIMEOUT;
 use super::nodes::Distance;
 use super::{Retry, Router};
 use crate::Network;
@@ -53,10 +54,27 @@ impl<N: Network> Router<N> {
         }
         let deadline = retry.deadline;
         let primary = pin!(self.call_candidates(&candidates, request, retry));
-        match select(primary, Box::pin(self.send_hedges(request, deadline))).await {
-            Either::Left((result, _)) => result,
-            Either::Right((response, _)) => Ok(response),
+        select(primary, Box::pin(self.send_hedges(request, deadline))).await.factor_first().0
+    }
+
+    /// Sends `request` for a named feed's consumer. A store's own tries pass at most one proxy, and a
+    /// relay adds another hop. The hedges start only once a retry is due, and the leader treats both
+    /// alike. A client's own tries already include a relay.
+    pub(crate) async fn send_consumer_request(
+        &self,
+        request: &PlacementRequest,
+        deadline: MonotonicTime,
+    ) -> Result<PlacementResponse, Error> {
+        let mut retry = Retry::new(deadline);
+        let primary = pin!(self.call_member(request, &mut retry));
+        if !self.shared.nodes.is_in_store() {
+            return primary.await;
         }
+        let hedges = Box::pin(async {
+            self.get_network().sleep_until(self.compute_deadline(SILENCE_TIMEOUT)).await;
+            self.send_hedges(request, deadline).await
+        });
+        select(primary, hedges).await.factor_first().0
     }
 
     /// Returns a topology that may be stale. The hedges reach members that have replaced all known ones.
@@ -68,29 +86,28 @@ impl<N: Network> Router<N> {
             loop {
                 sleep(TOPOLOGY_HEDGE_DELAY).await;
                 let hedges = pin!(self.send_hedges(&request, deadline));
-                if let Either::Left((response, _)) =
+                if let Either::Left((result, _)) =
                     select(hedges, pin!(sleep(5 * HEDGE_INTERVAL))).await
                 {
-                    return response;
+                    return result;
                 }
             }
         });
-        let response = match select(primary, hedges).await {
-            Either::Left((result, _)) => result?,
-            Either::Right((response, _)) => response,
-        };
+        let response = select(primary, hedges).await.factor_first().0?;
         expect_response!(response, PlacementResponse::Topology)
     }
 
-    /// Stays pending if no hedge succeeds, so that the primary request reports the error.
+    /// Stays pending if no hedge succeeds, so that the primary request reports the error. Only the final
+    /// refusal of a feed request is returned, since a consumer must learn that it is fenced.
     async fn send_hedges(
         &self,
         request: &PlacementRequest,
         deadline: MonotonicTime,
-    ) -> PlacementResponse {
+    ) -> Result<PlacementResponse, Error> {
         let network = self.get_network();
         network.sleep_until(network.now() + HEDGE_INTERVAL).await;
         let start_time = network.now();
+        let is_feed_request = matches!(request, PlacementRequest::Feed(_));
         let hedges = self.list_hedge_nodes().into_iter().zip(0..).map(|(node, index)| async move {
             network.sleep_until(start_time + HEDGE_INTERVAL * u32::ilog2(index + 1)).await;
             self.wait_for_link_capacity().await;
@@ -99,13 +116,14 @@ impl<N: Network> Router<N> {
                 Ok(Ok(Response::Placement(response))) => {
                     // A suspected store is no proxy, and this one may be the only reachable node.
                     self.record_contact(node);
-                    Some(*response)
+                    Some(Ok(*response))
                 }
+                Ok(Err(error)) if is_feed_request && !error.is_retryable() => Some(Err(error)),
                 Ok(_) | Err(_) => None,
             }
         });
         match FuturesUnordered::from_iter(hedges).filter_map(future::ready).next().await {
-            Some(response) => response,
+            Some(result) => result,
             None => pending().await,
         }
     }
