@@ -26,14 +26,17 @@ If no region keeps its majority, nothing serves before `recover --lost`, whose g
 
 One request and one small file for each store and minute.
 
-## Open
+## The first 3 s
 
-If no member has served from the copy for the 100 ms until a store saves the list, positions from the first 3 s after the copy pass.
+If no member has served from the copy for the 100 ms until a store saves the list, timestamps from the first 3 s after the copy pass.
 
 The recovery cannot know of the rollback. In run 1, the cluster is idle, a feed gets a checkpoint 900 ms after the stores' last sync, and every
 node fails. In run 2, the feed also gets a write before that checkpoint, and the stores return to copies of that sync. The members are lost
-in both, the disks and checkpoints are equal, and run 1 must keep its checkpoint. So only [another kind of checkpoint](bug-position-just-after-copy.md#open),
+in both, the disks and checkpoints are equal, and run 1 must keep its checkpoint. So only [the digest in a checkpoint](bug-position-just-after-copy.md#feeds),
 or the operator's `--restored`, can tell them apart. A more frequent sync would only shorten the interval.
+
+If no region keeps its majority, not even a digest can. A survivor that was merely behind has the same disk as one that was rolled back, and lacks the
+same changes. Its valid position must not be refused, so both stop at the gap over every key, and no consumer continues with abandoned data.
 
 ## Tests
 

@@ -23,11 +23,32 @@ Tests: `operations/position_just_after_copy`, and `position_with_a_bound_above_t
 An interrupted backup was left out at first. It now takes such a timestamp whenever it saves its progress. That takes a tenth of its time at
 most, since it saves about every 2.5 s. `interrupted_backups_are_refused_and_resume_at_their_timestamp` checks the saved bound.
 
+## Feeds
+
+For a feed, that evidence would have to become durable before each resolved event. By the first method that adds 250 ms of lag to every feed. By the
+second, it puts a commit of the placement service into each round of each feed. Neither was built. Neither helps
+[if the members are lost too](bug-abandoned-position-after-loss-of-members.md#the-first-3-s), where the interval is 3 s, also for backups and exports.
+
+The disks are equal after a crash and after a rollback, so the evidence must describe what the consumer has received. The last commit timestamp
+is not enough, by a counterexample: the copy has a commit at 101 in one region, and lacks one at 100 that was in progress in another.
+
+So a checkpoint holds a digest of its last 4 s: a sum over the commit timestamps and their change counts, and a hash of the feed's keys and filter.
+If an outage starts within 4 s after it, a second feed reads that interval again, and a different sum refuses the position. That applies to a resume,
+`feed seek`, `feed create --from`, an incremental backup, and a running feed that has lost its subscriptions. A backup or an export reads the interval
+once to get its digest. A valid position is never refused: the digest states a fact of its history, and any doubt accepts it.
+
+`operations/checkpoint_just_after_copy` had 8 of 8 abandoned positions accepted before, and has none now.
+
+### Cost
+
+- The checkpoint of a feed with recent changes has about 28 more characters, and earlier versions refuse it. `Checkpoint` has a new field.
+- A feed keeps up to 24 KiB of totals, and replays 4 s of changes when it continues from just before an outage.
+- Each backup and export takes up to 2 s longer.
+- A named feed's consumer is refused only after it has fenced its predecessor. A replay before the start would have to fit in the caller's timeout.
+
 ## Open
 
-A feed's checkpoint has no such evidence. The evidence must become durable after the delivered changes, so a feed would have to
-hold every resolved event, and the changes behind it. By this method that adds 250 ms of lag to every feed. By the second, it puts a
-commit of the placement service into each round of each feed, which then stops wherever its consumer cannot reach that service. Neither was built for feeds.
-A digest of the delivered changes needs no wait, but a resumed feed can have other keys or filters, and the history can be collected.
+[The manual](../docs/placement.md#timelines) lists the positions whose digest is missing or cannot be compared. A running feed also does not verify
+the changes that it has received above its resolved timestamp. And a feed without recent changes has no digest, so it misses a write that only the copy commits.
 
 `position_between_a_copy_of_running_nodes_and_their_bound_is_refused` expects that failure.

@@ -208,7 +208,7 @@ mod tests {
     }
 
     /// An open bug: the copy of a running member has a bound that is ahead of its last timestamp, and
-    /// the checkpoint of a feed has no `bound_ts`.
+    /// the checkpoint of a feed has no `bound_ts`. Only its digest can refuse it, and that of a scan has none.
     #[test]
     #[should_panic = "the abandoned position is accepted"]
     fn position_between_a_copy_of_running_nodes_and_their_bound_is_refused() {

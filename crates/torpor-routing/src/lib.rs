@@ -13,8 +13,8 @@ mod transaction;
 mod verify;
 
 pub use feed::{
-    Checkpoint, CheckpointTable, CreateFeedOptions, DeliveredSpan, Delivery, Feed, FeedEvent,
-    FeedOptions, FeedStart, FeedStatus, NamedShard, RegionTable, is_placeholder,
+    ChangeDigest, Checkpoint, CheckpointTable, CreateFeedOptions, DeliveredSpan, Delivery, Feed,
+    FeedEvent, FeedOptions, FeedStart, FeedStatus, NamedShard, RegionTable, is_placeholder,
     matches_placeholder,
 };
 pub use gateway::{AsyncPermit, AsyncWindow, Gateway, GatewayNetwork, Host};

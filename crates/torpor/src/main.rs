@@ -41,7 +41,7 @@ enum Command {
     /// Commit one transaction, given as JSON on standard input
     Txn(commands::txn::Args),
     /// Print the change feed as JSON Lines, or manage named feeds
-    Feed(commands::feed::Args),
+    Feed(Box<commands::feed::Args>),
     /// Load rows from a CSV or JSON Lines file
     Import(commands::import::Args),
     /// Write one snapshot as CSV or JSON Lines
@@ -94,7 +94,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Delete(args) => block_on_current_thread(commands::delete::run(args)),
         Command::Scan(args) => block_on(commands::scan::run(args)),
         Command::Txn(args) => block_on_current_thread(commands::txn::run(args)),
-        Command::Feed(args) => block_on(commands::feed::run(args)),
+        Command::Feed(args) => block_on(commands::feed::run(*args)),
         Command::Import(args) => block_on(commands::import::run(args)),
         Command::Export(args) => block_on(commands::export::run(args)),
         Command::Backup(args) => block_on(commands::backup::run(args)),

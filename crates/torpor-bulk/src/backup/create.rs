@@ -12,7 +12,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use tokio::task::{JoinHandle, spawn_blocking};
 use torpor_client::{
-    Client, Error, FeedEvent, FeedOptions, FeedStart, Key, KeyRange, TimelineId, Timestamp,
+    Checkpoint, Client, Error, FeedEvent, FeedOptions, FeedStart, Key, KeyRange, TimelineId,
+    Timestamp,
 };
 use torpor_proto::keys::get_successor;
 
@@ -173,6 +174,12 @@ async fn write_layer(
     }
     let layer = writer.get_layer();
     let timestamp = layer.timestamp;
+    if layer.chunks.is_empty() {
+        let digest = client.get_router().compute_digest(KeyRange::default(), timestamp).await;
+        let checkpoint =
+            Checkpoint { digest, ..Checkpoint::new(client.get_topology().cluster, timestamp) };
+        layer.checkpoint = digest.map(|_| checkpoint.to_string());
+    }
     let result = match layer.cursor.clone().expect("the layer is incomplete") {
         Cursor::Key(start) => {
             progress.start_stage("Backing up", None);
@@ -261,7 +268,17 @@ async fn begin_layer(client: &Client, directory: &Path) -> Result<(Manifest, boo
     }
     let timestamp = client.get_timestamp().await?;
     let position = manifest.layers.last().map(Layer::get_position).unwrap_or_default();
-    let TimelineId(timeline) = match client.check_history(position).await {
+    let check_last_layer = async {
+        let timeline = client.check_history(position).await?;
+        if let Some(text) = manifest.layers.last().and_then(|layer| layer.checkpoint.as_ref()) {
+            client
+                .get_router()
+                .verify_snapshot_digest(&text.parse()?, client.get_timeout())
+                .await?;
+        }
+        Ok(timeline)
+    };
+    let TimelineId(timeline) = match check_last_layer.await {
         Err(error @ Error::InvalidArgument(_)) => Err(error).context(BackupGap)?,
         result => result?,
     };
@@ -274,6 +291,7 @@ async fn begin_layer(client: &Client, directory: &Path) -> Result<(Manifest, boo
         timestamp,
         timeline,
         bound_ts: Timestamp::ZERO,
+        checkpoint: None,
         chunks: Vec::new(),
         cursor: Some(cursor),
     });

@@ -35,6 +35,9 @@ pub(super) struct Layer {
     /// See [`HistoryPosition::bound_ts`]. It follows every read of a complete layer.
     #[serde(default, with = "decimal")]
     pub bound_ts: Timestamp,
+    /// The text of a checkpoint at `timestamp`, if that has a digest of the last changes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<String>,
     /// Every file is synced before it is listed. The first layer's are in key order, and the other
     /// layers' in commit order.
     pub chunks: Vec<Chunk>,
@@ -170,8 +173,14 @@ mod tests {
     fn every_flipped_bit_is_detected() {
         let directory = tempfile::tempdir().unwrap();
         let (timestamp, timeline) = (Timestamp(u64::MAX), Timestamp(1));
-        let layer =
-            Layer { timestamp, timeline, bound_ts: timestamp, chunks: Vec::new(), cursor: None };
+        let layer = Layer {
+            timestamp,
+            timeline,
+            bound_ts: timestamp,
+            checkpoint: None,
+            chunks: Vec::new(),
+            cursor: None,
+        };
         let manifest = Manifest { id: "1".into(), cluster_id: "2".into(), layers: vec![layer] };
         manifest.save(directory.path()).unwrap();
         let loaded = Manifest::load(directory.path()).unwrap().unwrap();

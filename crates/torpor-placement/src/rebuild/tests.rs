@@ -270,6 +270,7 @@ fn position_is_refused_after_a_rollback_that_no_member_has_seen() {
     assert_abandoned_position_is_refused(&[4, 5]);
 }
 
+/// The lost stores can have served the same position. Its feed stops at a gap over every key instead.
 #[test]
 #[should_panic(expected = "the abandoned position is accepted")]
 fn position_is_refused_after_an_unseen_rollback_of_the_only_surviving_store() {

@@ -9,7 +9,7 @@ use torpor_proto::named_feed::{ConsumerId, FeedPosition, FeedTarget};
 use torpor_proto::timeline::{HistoryPosition, TimelineId};
 use torpor_proto::{ClusterId, Error, Key, KeyRange, Timestamp};
 
-use super::DeliveredSpan;
+use super::{ChangeDigest, DeliveredSpan};
 
 /// The second is that of a checkpoint with a bound.
 const FORMAT_PREFIXES: [&str; 2] = ["cp1-", "cp2-"];
@@ -31,6 +31,8 @@ pub struct Checkpoint {
     pub consumer: Option<ConsumerId>,
     /// What per-region delivery has delivered above `timestamp`, while a region had stalled.
     pub delivered_spans: Vec<DeliveredSpan>,
+    /// Of the last changes. It is ignored unless it ends at `timestamp`.
+    pub digest: Option<ChangeDigest>,
 }
 
 impl Checkpoint {
@@ -43,7 +45,12 @@ impl Checkpoint {
             scan_key: None,
             consumer: None,
             delivered_spans: Vec::new(),
+            digest: None,
         }
+    }
+
+    pub(super) fn get_digest(&self) -> Option<ChangeDigest> {
+        self.digest.filter(|digest| digest.from_ts < digest.to_ts && digest.to_ts == self.timestamp)
     }
 
     /// Returns whether the change of `key` at `commit_ts` precedes this checkpoint.
@@ -106,6 +113,14 @@ impl Checkpoint {
         if let Some(field) = fields.next_if(|field| field.starts_with('h')) {
             checkpoint.bound_ts = Timestamp(parse_number(field.get(1..))?);
         }
+        if let Some(field) = fields.next_if(|field| field.starts_with('v')) {
+            checkpoint.digest = Some(ChangeDigest {
+                from_ts: Timestamp(timestamp.0.checked_sub(parse_number(field.get(1..))?)?),
+                to_ts: timestamp,
+                selection_hash: parse_number(fields.next())?.try_into().ok()?,
+                change_hash: parse_number(fields.next())?.try_into().ok()?,
+            });
+        }
         if let Some(field) = fields.next_if(|field| field.starts_with('s')) {
             let index = parse_number(field.get(1..))?.try_into().ok()?;
             let shard = Shard::from((index, parse_number(fields.next())?.try_into().ok()?));
@@ -133,6 +148,11 @@ impl fmt::Display for Checkpoint {
         let has_bound = self.bound_ts != Timestamp::ZERO;
         if has_bound {
             write!(fields, "-h{:x}", self.bound_ts.0)?;
+        }
+        if let Some(ChangeDigest { from_ts, to_ts, selection_hash, change_hash }) =
+            self.get_digest()
+        {
+            write!(fields, "-v{:x}-{selection_hash:x}-{change_hash:x}", to_ts.0 - from_ts.0)?;
         }
         if let Some(ConsumerId { shard, session }) = consumer {
             let (index, encoded_count): (u32, u32) = (*shard).into();
@@ -194,7 +214,9 @@ mod tests {
             timestamp: Timestamp(0x200),
         };
         let plain = Checkpoint::new(ClusterId(0xabc), Timestamp(0x123));
-        let bounded = Checkpoint { bound_ts: Timestamp(0x300), ..plain.clone() };
+        let (from_ts, to_ts) = (Timestamp(0x100), plain.timestamp);
+        let digest = Some(ChangeDigest { from_ts, to_ts, selection_hash: 5, change_hash: 6 });
+        let bounded = Checkpoint { bound_ts: Timestamp(0x300), digest, ..plain.clone() };
         variants.chain([bounded, Checkpoint { delivered_spans: vec![span; 2], ..plain }]).collect()
     }
 

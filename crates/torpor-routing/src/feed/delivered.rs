@@ -8,6 +8,7 @@ use torpor_proto::timeline::TimelineId;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Key, Timestamp};
 
+use super::change_digest::{ChangeDigest, DigestRecorder};
 use super::{Checkpoint, FeedEvent};
 
 /// The text form has twice as many bytes, and must fit in one command-line argument of 128 KiB.
@@ -43,11 +44,31 @@ struct Entries {
     byte_count: usize,
     /// The latest timeline that the subscription has confirmed after its start.
     timeline: TimelineId,
+    digests: DigestRecorder,
 }
 
 impl CheckpointTable {
     pub fn new(start: Checkpoint) -> Self {
         Self { start, entries: Arc::default() }
+    }
+
+    /// Returns a table whose checkpoints have digests of the events that it is given.
+    pub(super) fn with_digests(
+        start: Checkpoint,
+        selection_hash: u32,
+        until_ts: Timestamp,
+    ) -> Self {
+        let digests = DigestRecorder::new(selection_hash, &start, until_ts);
+        Self { start, entries: Arc::new(Mutex::new(Entries { digests, ..Entries::default() })) }
+    }
+
+    pub(super) fn record_events(&self, events: &[FeedEvent]) {
+        let digests = &mut self.entries.lock().digests;
+        events.iter().for_each(|event| digests.record_event(event));
+    }
+
+    pub(super) fn get_digest(&self, timestamp: Timestamp) -> Option<ChangeDigest> {
+        self.entries.lock().digests.get_digest(timestamp)
     }
 
     pub fn get_start_ts(&self) -> Timestamp {
@@ -57,7 +78,8 @@ impl CheckpointTable {
     /// Returns the checkpoint of a [`FeedEvent::Resolved`]. Request them in ascending order.
     pub fn get_checkpoint(&self, timestamp: Timestamp) -> Checkpoint {
         let mut checkpoint = self.get_inherited_checkpoint(timestamp);
-        let Entries { spans, byte_count, timeline } = &mut *self.entries.lock();
+        let Entries { spans, byte_count, timeline, digests } = &mut *self.entries.lock();
+        checkpoint.digest = digests.get_digest(timestamp);
         checkpoint.timeline = checkpoint.timeline.max(*timeline);
         checkpoint.delivered_spans.extend(spans.get(&timestamp).into_iter().flatten().cloned());
         if let Some((&kept_ts, _)) = spans.range(..timestamp).nth_back(KEPT_CHECKPOINT_COUNT) {

@@ -2,6 +2,7 @@
 
 mod alignment;
 mod assembler;
+mod change_digest;
 mod checkpoint;
 mod connection;
 mod delivered;
@@ -16,6 +17,7 @@ mod options;
 mod order;
 mod placeholders;
 mod polling;
+mod replay;
 mod route_loads;
 mod status;
 mod timeline;
@@ -39,6 +41,8 @@ use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp, Value
 
 use self::alignment::RegionAlignment;
 use self::assembler::{OldValueRequest, TxnAssembler};
+pub use self::change_digest::ChangeDigest;
+use self::change_digest::hash_selection;
 pub use self::checkpoint::Checkpoint;
 use self::connection::Connection;
 pub use self::delivered::{CheckpointTable, DeliveredSpan};
@@ -136,6 +140,8 @@ enum Completion {
     IdleHistoryCheck(Result<TimelineStatus, Error>),
     /// One of those two checks has refused the position, and continues with the feed's keys.
     RefusedPosition(HistoryPosition, Error, HistoryCompletion),
+    /// The check for `HistoryCheck` continues with the feed's last changes.
+    AcceptedPosition(TimelineStatus),
     AddressRefresh,
     Discovery,
     ScanPage(Result<Page, Error>),
@@ -165,19 +171,24 @@ impl<N: Network> Feed<N> {
             max_txn_bytes,
             until_ts,
             delivered_spans,
+            digest,
         } = subscription;
         let (start_ts, now) = (start.timestamp, router.get_network().now());
         let mut frontier = Frontier::new(ranges.clone(), start_ts, fresh_ts, delivery);
         let alignment = (delivery == Delivery::PerRegion)
             .then(|| RegionAlignment::new(&mut frontier, until_ts));
+        let checkpoint = Checkpoint {
+            consumer: session.as_ref().map(|(_, consumer)| *consumer),
+            timeline: timeline_status.timeline,
+            delivered_spans,
+            digest,
+            ..Checkpoint::new(router.get_topology().cluster, start_ts)
+        };
+        let selection_hash = hash_selection(&ranges, &filter);
+        let checkpoints = CheckpointTable::with_digests(checkpoint, selection_hash, until_ts);
         let mut feed = Self {
-            checkpoints: CheckpointTable::new(Checkpoint {
-                consumer: session.as_ref().map(|(_, consumer)| *consumer),
-                timeline: timeline_status.timeline,
-                delivered_spans,
-                ..Checkpoint::new(router.get_topology().cluster, start_ts)
-            }),
-            timeline_guard: TimelineGuard::new(timeline_status),
+            timeline_guard: TimelineGuard::new(timeline_status, checkpoints.get_digest(start_ts)),
+            checkpoints,
             has_idle_history_check: false,
             router,
             start_ts,
@@ -298,6 +309,7 @@ impl<N: Network> Feed<N> {
                 is_idle = true;
                 break;
             };
+            let recorded_count = self.events.len();
             self.error = self.handle_completion(completion).err();
             let released_count = self.events.len();
             self.collect_events();
@@ -306,6 +318,7 @@ impl<N: Network> Feed<N> {
             if self.gap_filter.is_active() {
                 self.filter_events(released_count);
             }
+            self.checkpoints.record_events(&self.events[recorded_count..]);
         }
         if !self.events.is_empty() {
             // Some can have arrived before the limit was set.
@@ -408,6 +421,7 @@ impl<N: Network> Feed<N> {
                     self.handle_poll_result(store, Ok(Ok(Response::Feed(frame))))?;
                 }
             }
+            Completion::AcceptedPosition(status) => self.start_digest_check(status),
             Completion::RefusedPosition(position, refusal, build_completion) => {
                 self.start_lost_position_check(position, refusal, build_completion);
             }

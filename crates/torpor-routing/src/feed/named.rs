@@ -69,7 +69,10 @@ impl<N: Network> Router<N> {
             )));
         }
         let keys = FeedKeys::Ranges(normalize_ranges(definition.ranges.clone())?);
-        self.check_checkpoint(checkpoint, keys, self.compute_deadline(timeout)).await?;
+        let deadline = self.compute_deadline(timeout);
+        let status = self.check_checkpoint(checkpoint, keys, deadline).await?;
+        let ranges = async { Ok(definition.ranges.clone()) };
+        self.verify_stored_checkpoint(checkpoint, ranges, status, deadline).await?;
         Ok(start_ts)
     }
 
@@ -162,13 +165,22 @@ impl<N: Network> Router<N> {
         if let FeedStart::Checkpoint(checkpoint) = &target {
             checkpoint.check_has_one_timestamp()?;
         }
-        let (first_ts, (target, _)) = futures::try_join!(
+        let (first_ts, (resolved_target, status)) = futures::try_join!(
             self.resolve_request_ts(request_ts, timeout),
             self.resolve_start(&target, FeedKeys::Named(name.into()), deadline)
         )?;
+        if let FeedStart::Checkpoint(checkpoint) = &target {
+            let ranges = async {
+                let feeds = self.list_feeds(deadline - self.get_network().now()).await?;
+                let feed = feeds.into_iter().find(|feed| feed.name == name);
+                Ok(feed.map(|feed| feed.definition.ranges.clone()).unwrap_or_default())
+            };
+            self.verify_stored_checkpoint(checkpoint, ranges, status, deadline).await?;
+        }
         let build_update = |request_ts: Timestamp| {
-            let target =
-                target.clone().unwrap_or(FeedTarget { position: request_ts.into(), shard: None });
+            let target = resolved_target
+                .clone()
+                .unwrap_or(FeedTarget { position: request_ts.into(), shard: None });
             FeedUpdate::Seek { request_ts, shard_index, target }
         };
         let response = self

@@ -11,7 +11,7 @@ use torpor_proto::named_feed::{ConsumeRequest, ConsumerId, FeedPosition, FeedTar
 use torpor_proto::timeline::{FeedKeys, HistoryPosition, TimelineStatus};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, Timestamp};
 
-use super::{Checkpoint, DeliveredSpan, Feed};
+use super::{ChangeDigest, Checkpoint, DeliveredSpan, Feed};
 use crate::ranges::merge_ranges;
 use crate::{Network, Router};
 
@@ -99,6 +99,32 @@ pub(super) struct Subscription {
     pub max_txn_bytes: Option<usize>,
     pub until_ts: Timestamp,
     pub delivered_spans: Vec<DeliveredSpan>,
+    pub digest: Option<ChangeDigest>,
+}
+
+impl Subscription {
+    /// Returns an ordered subscription that the router reads itself, and that records no digests.
+    pub fn new_internal(
+        ranges: Vec<KeyRange>,
+        filter: FeedFilter,
+        start_ts: Timestamp,
+        timeline_status: TimelineStatus,
+    ) -> Self {
+        Self {
+            ranges,
+            start: start_ts.into(),
+            fresh_ts: timeline_status.current_ts,
+            timeline_status,
+            delivery: Delivery::Ordered,
+            filter,
+            accepted_gaps: Vec::new(),
+            session: None,
+            max_txn_bytes: None,
+            until_ts: Timestamp::ZERO,
+            delivered_spans: Vec::new(),
+            digest: None,
+        }
+    }
 }
 
 impl FeedOptions {
@@ -184,6 +210,10 @@ impl<N: Network> Router<N> {
             session: None,
             max_txn_bytes: options.max_txn_bytes,
             until_ts: options.until_ts.unwrap_or(Timestamp::MAX),
+            digest: match &options.start {
+                FeedStart::Checkpoint(checkpoint) => checkpoint.digest,
+                FeedStart::Now | FeedStart::After(_) => None,
+            },
             delivered_spans: match options.start {
                 FeedStart::Checkpoint(checkpoint) => checkpoint.delivered_spans,
                 FeedStart::Now | FeedStart::After(_) => Vec::new(),

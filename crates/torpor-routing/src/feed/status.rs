@@ -11,8 +11,8 @@ use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::timeline::TimelineStatus;
 use torpor_proto::{Error, KeyRange, MonotonicTime, RegionId, Timestamp};
 
+use super::Feed;
 use super::options::{Subscription, normalize_ranges};
-use super::{Delivery, Feed};
 use crate::network::run_until;
 use crate::{Network, RegionInfo, Router};
 
@@ -74,20 +74,8 @@ impl<N: Network> Router<N> {
         deadline: MonotonicTime,
     ) -> Result<Vec<KeyRange>, Error> {
         let filter = FeedFilter { shard: Shard::NONE, ..FeedFilter::default() };
-        let (start, delivery) = (fresh_ts.into(), Delivery::Ordered);
-        let subscription = Subscription {
-            ranges,
-            start,
-            fresh_ts,
-            timeline_status: TimelineStatus { current_ts: fresh_ts, ..Default::default() },
-            delivery,
-            filter,
-            accepted_gaps: Vec::new(),
-            session: None,
-            max_txn_bytes: None,
-            until_ts: Timestamp::MAX,
-            delivered_spans: Vec::new(),
-        };
+        let status = TimelineStatus { current_ts: fresh_ts, ..Default::default() };
+        let subscription = Subscription::new_internal(ranges, filter, fresh_ts, status);
         let mut feed = Feed::new(self.clone(), subscription);
         // The filter selects no transaction, so the first event is a resolved timestamp.
         match run_until(self.get_network(), deadline, feed.read_events()).await {

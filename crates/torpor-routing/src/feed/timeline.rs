@@ -4,6 +4,8 @@ use torpor_proto::feed::FeedFrame;
 use torpor_proto::timeline::{HistoryPosition, MIN_OUTAGE_DURATION, TimelineStatus};
 use torpor_proto::{Error, NodeId, Timestamp};
 
+use super::ChangeDigest;
+
 /// Holds back the frames that may follow a rollback, until the placement service has confirmed the
 /// feed's position.
 ///
@@ -13,13 +15,23 @@ pub(super) struct TimelineGuard {
     /// Its `current_ts` also follows the frames that have been used.
     status: TimelineStatus,
     has_lost_subscriptions: bool,
+    /// No outage that ends up to this timestamp needs a replay of the feed's last changes.
+    verified_ts: Timestamp,
     /// Not empty exactly while a check is in progress.
     held_frames: Vec<(NodeId, Box<FeedFrame>)>,
 }
 
 impl TimelineGuard {
-    pub fn new(status: TimelineStatus) -> Self {
-        Self { status, has_lost_subscriptions: false, held_frames: Vec::new() }
+    /// A `start_digest` that needs a replay makes the first frame start a check.
+    pub fn new(status: TimelineStatus, start_digest: Option<ChangeDigest>) -> Self {
+        let needs_replay = start_digest.is_some_and(|it| it.needs_replay(&status, Timestamp::ZERO));
+        let verified_ts = if needs_replay { Timestamp::ZERO } else { status.current_ts };
+        Self { status, has_lost_subscriptions: needs_replay, verified_ts, held_frames: Vec::new() }
+    }
+
+    /// A subscription that has outlasted an outage shows that it was no rollback.
+    pub fn needs_replay(&self, digest: &ChangeDigest, status: &TimelineStatus) -> bool {
+        self.has_lost_subscriptions && digest.needs_replay(status, self.verified_ts)
     }
 
     pub fn handle_loss_of_all_subscriptions(&mut self) {
@@ -55,7 +67,10 @@ impl TimelineGuard {
         result: Result<TimelineStatus, Error>,
     ) -> Result<Vec<(NodeId, Box<FeedFrame>)>, Error> {
         match result {
-            Ok(status) => (self.status, self.has_lost_subscriptions) = (status, false),
+            Ok(status) => {
+                self.verified_ts = status.current_ts;
+                (self.status, self.has_lost_subscriptions) = (status, false);
+            }
             Err(error) if error.is_retryable() => {}
             Err(error) => return Err(error),
         }
@@ -84,7 +99,7 @@ mod tests {
 
     #[test]
     fn timestamp_jump_or_loss_of_all_subscriptions_needs_a_successful_check() {
-        let mut guard = TimelineGuard::new(TimelineStatus::default());
+        let mut guard = TimelineGuard::new(TimelineStatus::default(), None);
         assert!(admit_at(&mut guard, 900) && admit_at(&mut guard, 1800));
         assert!(!admit_at(&mut guard, 2900));
         guard.handle_loss_of_all_subscriptions();
@@ -98,7 +113,7 @@ mod tests {
     #[test]
     fn minimum_in_an_outage_is_published_as_its_start() {
         let outages = vec![Outage { from_ts: Timestamp(10), to_ts: Timestamp(20) }];
-        let guard = TimelineGuard::new(TimelineStatus { outages, ..Default::default() });
+        let guard = TimelineGuard::new(TimelineStatus { outages, ..Default::default() }, None);
         let published = [9, 10, 19, 20, 21].map(|ts| guard.exclude_outage(Timestamp(ts)).0);
         assert_eq!(published, [9, 10, 10, 20, 21]);
     }
