@@ -15,7 +15,7 @@ Other checkpoints are moved to the start of the outage, but the last one has the
 A checkpoint holds the latest timeline that its feed has confirmed. A feed confirms the timeline after an outage before it passes
 that outage, so every checkpoint in it is accepted, also one from `Feed::get_checkpoint`. Two ways to accept an abandoned position ended too:
 
-- The first timestamp of a millisecond was exempt, for `--until` with a time. Now only checkpoints of 0.1.0 are, which have no timeline.
+- The first timestamp of a millisecond was exempt, for `--until` with a time. Checkpoints of 0.1.0 [stayed so at first](bug-abandoned-backup-of-first-release.md).
 - The list dropped its oldest timeline at 4,096. It now drops only those below the retained history.
 
 ## Rejected by reasoning

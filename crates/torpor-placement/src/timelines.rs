@@ -93,18 +93,14 @@ impl Timelines {
         id != TimelineId::UNKNOWN && !self.list_from(id.0).next().is_some_and(is_possible)
     }
 
-    /// A position in an outage of this history has a later timeline. Without any timeline, the first
-    /// timestamp of a millisecond stands for a time that a user chose. The service starts no batch there.
+    /// A position in an outage of this history has a later timeline. One of release 0.1.0 has none, but
+    /// precedes every outage of its history, since that release recorded none.
     fn is_timestamp_abandoned(
         &self,
         HistoryPosition { timeline, timestamp, .. }: HistoryPosition,
     ) -> bool {
         let outage = self.list_from(timestamp).next().and_then(Timeline::get_outage);
-        let is_chosen_time = timeline == TimelineId::UNKNOWN
-            && timestamp == Timestamp::from_physical_ms(timestamp.physical_ms());
-        timestamp > timeline.0
-            && !is_chosen_time
-            && outage.is_some_and(|outage| outage.contains(timestamp))
+        timestamp > timeline.0 && outage.is_some_and(|outage| outage.contains(timestamp))
     }
 
     /// Detects a history that was still running when this one resumed from a copy of it.
@@ -170,7 +166,7 @@ mod tests {
     }
 
     #[test]
-    fn issued_timestamp_in_an_outage_is_refused_and_a_time_is_accepted() {
+    fn timestamp_in_an_outage_is_refused_without_a_later_timeline() {
         let timelines = create_timelines([(0, 10, true), (20, 30, true)]);
         for timeline_seconds in [0, 10] {
             for (seconds, expected) in
@@ -180,7 +176,7 @@ mod tests {
             }
         }
         let time = Timestamp::from_physical_ms(25_000);
-        assert_eq!([0, 10, 30].map(|it| is_accepted(&timelines, it, time)), [true, false, true]);
+        assert_eq!([0, 10, 30].map(|it| is_accepted(&timelines, it, time)), [false, false, true]);
         assert!(is_accepted(&timelines, 30, create_ts(25)));
     }
 

@@ -71,7 +71,6 @@ impl TimestampAllocator {
             return None;
         }
         let floor = self.clock.min(self.committed_bound.saturating_sub(MIN_HEADROOM));
-        // The first timestamp of a millisecond is left for the times that users choose.
         let first = self.last_issued.max(floor).next();
         let last = Timestamp(first.0 + count - 1);
         (last <= self.committed_bound).then(|| {
