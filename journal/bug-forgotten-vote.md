@@ -36,9 +36,16 @@ of a long-silent neighbor. Neither did 32 schedules in which C restarted.
 **Cost.** After an election during a move, the move waits for one round trip to the members. So does a joint region whose new leader is its outgoing or incoming voter, while
 one of the other two is down. Among four voters, a vote for the loser can cause one more election.
 
-**Not covered**, by argument, and not reproduced:
+The fix caused [a regression](bug-ignored-claim-update.md), which is fixed.
 
-- A commit notice does not say that its sender leads, so C accepts a late one of B. It can then apply an entry of the second leader before that is committed.
-- A placement member's successor is a learner that gets a new leader's entries at once.
+**Not covered.** The simulator reproduces these cases for 9 and 7 of 10 seeds. They are expected failures in `known_gaps.rs`. No fix has been built for either.
+
+- A commit notice does not say that its sender leads, so C accepts a late one of B. It then applies a write of the second leader that only C has synced.
+  B must have committed an entry that needs no certification, such as a lock, and its appends to C must be lost. Without the notice, the script passes.
+  C cannot simply ignore the notices of replicas that it did not vote for: demoted, log-only and removed replicas send them too, and elections depend on those.
+  The leader's notice needs a mark of its own.
+- A placement member's successor is a learner that gets a new leader's entries at once. It keeps B's entries, becomes a voter, and as the leader answers with
+  B's unacknowledged setting **in place of an acknowledged one**. If A restarts with its current disk, the script passes. The members would have to hold
+  their learner until a certification, as the stores do.
 
 **Tests.** `forgotten_votes.rs`, and `replicas_agree_if_an_append_arrives_after_an_old_disk_has_voted_again`.

@@ -22,15 +22,17 @@ fn elect_first_follower(script: &mut Script) {
     assert_eq!(script.wait_for_new_leader(SECOND), first_leader);
 }
 
-/// Elects `followers[0]` with the vote of `leader`, which no other node witnesses, and starts a write.
+/// Elects `followers[0]` with the vote of `leader`, which no other node witnesses.
 /// After `before_restart`, `leader` starts from a disk without that vote.
-fn forget_vote<T>(script: &mut Script, before_restart: impl FnOnce(&mut Script) -> T) -> T {
+pub fn forget_vote_after<T>(
+    script: &mut Script,
+    before_restart: impl FnOnce(&mut Script) -> T,
+) -> T {
     let (voter, [first_leader, _]) = script.get_roles();
     let old_disk = script.copy_disk(voter);
     let cut = script.cut_links(voter, (script.get_members() | script.get_stores()) - first_leader);
     script.hold_messages(first_leader, NodeSet::ALL, WITNESS_MESSAGES);
     elect_first_follower(script);
-    script.start_put("first");
     let result = before_restart(script);
 
     script.cut_power(script.get_clients()[0]);
@@ -38,6 +40,14 @@ fn forget_vote<T>(script: &mut Script, before_restart: impl FnOnce(&mut Script) 
     script.repair(cut);
     script.wait_until(MAX_LAG, |it| it.get_serving_nodes().contains(voter));
     result
+}
+
+/// Like `forget_vote_after`, and starts a write at the first leader.
+fn forget_vote<T>(script: &mut Script, before_restart: impl FnOnce(&mut Script) -> T) -> T {
+    forget_vote_after(script, |script| {
+        script.start_put("first");
+        before_restart(script)
+    })
 }
 
 fn put_second_value(script: &mut Script) {

@@ -1,13 +1,16 @@
 //! Scripts that the product does not pass yet. Each test expects its failure, and so fails once the gap
 //! is closed. Then remove `should_panic`, and move the script to the file of its topic.
 
+use torpor_proto::operator::{OperatorRequest, Setting};
 use torpor_routing::Freshness;
-use torpor_sim::{ConsumerOptions, filters};
+use torpor_sim::{ClusterConfig, ConsumerOptions, Fault, NodeSet, filters, get_key};
 
 use crate::distant_zones::{measure_zone_loss_lag, start_cross_region_writers};
 use crate::fixture::*;
+use crate::forgotten_votes::forget_vote_after;
 use crate::log_only::start_endless_pull;
 use crate::missing_voters::measure_child_lag_behind_moved_parent;
+use crate::old_disks::WITNESS_MESSAGES;
 
 /// The failed leader may have committed the split, so its successor cannot withdraw it.
 #[test]
@@ -83,4 +86,124 @@ fn get_succeeds_without_placement_if_a_write_is_pending_behind_a_broken_link() {
         let value = script.read_value(follower, Freshness::default());
         assert!(value.is_some(), "a held commit blocks the get");
     });
+}
+
+/// The log-only replica ignores appends once it holds 64 MiB, and the majority needs it.
+#[test]
+#[should_panic(expected = "the feed has stalled")]
+fn feed_stays_fresh_if_a_log_only_replica_reaches_its_byte_limit() {
+    let script = &mut Script::new(create_config(3, 1));
+    start_endless_pull(script);
+    script.cut_power(script.followers[1]);
+    script.wait_for_count("log_only_starts", MAX_LAG);
+
+    let (client, value) = (script.get_clients()[0], torpor_proto::Value::from(vec![0; 1 << 20]));
+    let puts = (0..80).take_while(|_| {
+        let (key, value) = (script.key.clone(), value.clone());
+        script.advance(50 * MILLISECOND);
+        script
+            .execute(client, async move |it| it.with_timeout(SECOND).put(key, value).await)
+            .is_ok()
+    });
+    let committed_mib = puts.count();
+    assert!(committed_mib >= 64, "a failure after {committed_mib} MiB has another cause");
+    assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG, "the feed has stalled");
+}
+
+/// A lock needs no certification, so the first leader commits it. Its appends to `third` never arrive.
+#[test]
+#[should_panic(expected = "an uncommitted entry is applied")]
+fn late_commit_notice_of_the_first_leader_commits_no_entry_of_the_second() {
+    for seed in 0..8 {
+        let script = &mut Script::new(ClusterConfig { seed, ..ClusterConfig::default() });
+        let (voter, [first_leader, third]) = script.get_roles();
+        // A hibernated follower would take the entry of the election from the claim.
+        script.put_value("awake");
+        script.advance(200 * MILLISECOND);
+        script.hold_messages(first_leader, third, filters::VOTE_REQUESTS);
+        script.hold_messages(first_leader, third, filters::APPENDS);
+        script.hold_messages(third, voter, filters::CAMPAIGN_STARTS);
+        let notices = script.hold_messages(first_leader, third, filters::COMMIT_NOTICES);
+        let term = forget_vote_after(script, |script| {
+            script.advance(20 * MILLISECOND);
+            let acceptances =
+                script.hold_messages(voter, first_leader, filters::APPEND_ACCEPTANCES);
+            let draft = create_draft(&[get_key(REGION, 5), get_key(NEXT_REGION, 5)], "first");
+            let client = script.find_client(first_leader);
+            script.spawn(client, async |session| session.commit(draft).await);
+            script.expect_message(filters::LOCK_REQUESTS);
+            script.advance(500 * MILLISECOND);
+            script.repair(acceptances);
+            script.expect_message(filters::COMMIT_NOTICES);
+            script.advance(MILLISECOND);
+            script.inject(Fault::PauseProcess(first_leader));
+            script.cut_power(client);
+            script.get_status(REGION, first_leader).term
+        });
+        script.wait_until(MAX_LAG, |it| it.get_status(REGION, voter).leader == Some(voter));
+        assert_eq!(script.get_status(REGION, voter).term, term);
+        script.advance(20 * MILLISECOND);
+
+        // Only `third` syncs this write.
+        script.inject(Fault::HangDisk(voter));
+        let (client, key) = (script.find_client(third), script.key.clone());
+        script.spawn(client, async move |session| session.put(key, "second").await);
+        script.advance(50 * MILLISECOND);
+        let applied_index = script.get_status(REGION, third).applied_index;
+        script.repair(notices);
+        script.advance(50 * MILLISECOND);
+        let status = script.get_status(REGION, third);
+        assert_eq!(status.applied_index, applied_index, "an uncommitted entry is applied");
+    }
+}
+
+/// The successor of `third` is a learner during both elections, so the second one does not ask it.
+#[test]
+#[should_panic(expected = "the successor lacks an acknowledged setting")]
+fn successor_of_a_member_keeps_no_entry_of_the_first_leader_of_a_repeated_term() {
+    for seed in 0..8 {
+        let create_update = |seconds: u32| {
+            OperatorRequest::UpdateSettings(vec![Setting::HistoryRetention(seconds * SECOND)])
+        };
+        let script = &mut Script::new(ClusterConfig { seed, ..create_config(3, 1) });
+        let third = script.get_placement_leader().unwrap();
+        let electors = NodeSet::MEMBERS - third;
+        let joining = script.start_member_replacement(third);
+        let successor = script.finish_member_join(joining);
+        let successor_cut = script.cut_links(successor, NodeSet::MEMBERS);
+        script.advance(100 * MILLISECOND);
+        let old_disks = Vec::from_iter(electors.iter().map(|it| (it, script.copy_disk(it))));
+        let election_cut = script.cut_links(electors, NodeSet::ALL - electors);
+        script.wait_until(MAX_LAG, |it| it.get_placement_leader().is_some_and(|it| it != third));
+        let first_leader = script.get_placement_leader().unwrap();
+        let (voter, old_disk) = old_disks.into_iter().find(|it| it.0 != first_leader).unwrap();
+
+        script.hold_messages(first_leader, NodeSet::ALL, WITNESS_MESSAGES);
+        let cuts = [
+            script.cut_links(voter, NodeSet::ALL - first_leader),
+            script.cut_links(third, NodeSet::ALL),
+        ];
+        script.repair(election_cut);
+        script.repair(successor_cut);
+        for seconds in 7000..7030 {
+            script.start_operation(create_update(seconds), SECOND);
+        }
+        script.advance(2 * SECOND);
+        script.cut_power(first_leader);
+        script.replace_disk(voter, old_disk);
+        cuts.into_iter().for_each(|cut| script.repair(cut));
+        let acknowledged = script.operate(create_update(9000)).unwrap();
+        script.wait_until(2 * MAX_LAG, |it| !it.is_replacing_member());
+
+        // Only a leader answers with its settings.
+        for _ in 0..20 {
+            script.advance(2 * SECOND);
+            if script.get_placement_leader() != Some(successor) {
+                script.restart_node(voter);
+            }
+        }
+        assert_eq!(script.get_placement_leader(), Some(successor));
+        let current = script.operate(OperatorRequest::UpdateSettings(Vec::new())).unwrap();
+        assert_eq!(current, acknowledged, "the successor lacks an acknowledged setting");
+    }
 }
