@@ -9,4 +9,4 @@
 | A `Feed` call ends if its store fails | A store that lacks memory ends a call that is unread for 10 s | Otherwise paused calls block other replays without a limit. Reading a half-sent transaction again is untried | `limits/unread_feed_call_is_ended.py` |
 | A region with a majority lags by at most 3 s | Two members issue no timestamps with one store left in a large zone | With fewer witnesses, a member would need every store of a zone to start, or could start from an old disk | `feed_stays_fresh_with_two_members_and_one_store_of_a_large_zone` |
 
-Two further breaches were fixed: [a dead bulk command](bug-dead-bulk-command-stalls-key.md) and [a store without replicas](bug-store-without-replicas-refuses-feed.md).
+A further breach was fixed: [a store without replicas](bug-store-without-replicas-refuses-feed.md). The fix for [a dead bulk command](bug-dead-bulk-command-stalls-key.md) was undone.

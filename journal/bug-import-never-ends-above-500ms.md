@@ -33,6 +33,6 @@ four round trips for each key. `import --if-absent` takes the same path, since a
 again for a delayed commit, so the commit now names its grant. A commit of several keys that a split has divided is not sent to a
 coordinator, which would not check.
 
-**Cost.** The writers of a hot key wait for a distant command's round trip, also above 0.5 s. [Renewals](bug-dead-bulk-command-stalls-key.md) were added later, for a command that dies.
+**Cost.** The writers of a hot key wait for a distant command's round trip, also above 0.5 s. [Renewals](bug-dead-bulk-command-stalls-key.md) were tried later, and undone, for a command that dies.
 
 **Tests.** `tests/processes/bulk/hot_key_beyond_a_reservation.py`, and the simulator's `prefix_deletions.rs`.

@@ -104,8 +104,7 @@ pub fn classify_operation(operation: &RegionOperation) -> Option<(WorkClass, Cos
         RegionOperation::Resolve { .. }
         | RegionOperation::RecordOutcome(_)
         | RegionOperation::FindOutcome(_)
-        | RegionOperation::Release(_)
-        | RegionOperation::Renew(_) => return None,
+        | RegionOperation::Release(_) => return None,
     };
     let class = match class {
         _ if !Cost(cost).is_bulk() => class,

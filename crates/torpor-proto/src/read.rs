@@ -51,8 +51,6 @@ pub struct ReserveRequest {
     pub needs_read: bool,
     /// Counted from the grant. The leader limits it to `MAX_RESERVATION_LIFETIME`.
     pub lifetime: Duration,
-    /// The reservation also ends after `RESERVATION_TIMEOUT` without a `RegionOperation::Renew`.
-    pub needs_renewal: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

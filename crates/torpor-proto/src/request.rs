@@ -51,12 +51,7 @@ impl Request {
         match self {
             Self::Region(RegionRequest { operation, .. }) => match operation {
                 RegionOperation::Commit(txn) => !txn.read_set.spans.is_empty(),
-                _ => matches!(
-                    operation,
-                    RegionOperation::Reserve(_)
-                        | RegionOperation::Release(_)
-                        | RegionOperation::Renew(_)
-                ),
+                _ => matches!(operation, RegionOperation::Reserve(_) | RegionOperation::Release(_)),
             },
             _ => matches!(self, Self::Coordinate(_) | Self::PollFeed(_) | Self::Ping),
         }
@@ -168,8 +163,6 @@ pub enum RegionOperation {
     /// At the leader of the anchor key. Gives `Response::Outcome` if the transaction has one, `Busy`
     /// while a try of it is in progress there, and otherwise `Response::Done`. It executes nothing.
     FindOutcome(Box<(RetryKey, ContentHash)>),
-    /// At the leader: the owner of this reservation is still running. Gives `Response::Done`.
-    Renew(TxnId),
 }
 
 impl RegionOperation {

@@ -49,7 +49,6 @@ impl<N: Network> Router<N> {
                 holds_other_keys: !held_keys.is_empty(),
                 needs_read: true,
                 lifetime: RESERVATION_TIMEOUT,
-                needs_renewal: false,
             };
             let key = if held_keys.is_empty() { &first_key } else { &request.keys[0] }.clone();
             match self.reserve_region(&key, request, deadline).await {
@@ -126,23 +125,13 @@ impl<N: Network> Router<N> {
 
     /// Makes one try to end the reservations of `owner` in the regions of `keys`. They expire anyway.
     pub(crate) async fn release_keys(&self, owner: TxnId, keys: impl Iterator<Item = &Key>) {
-        let deadline = self.compute_deadline(SILENCE_TIMEOUT);
-        self.notify_leaders(RegionOperation::Release(owner), keys, deadline).await
-    }
-
-    /// Sends `operation` once to the cached leader of each region of `keys`, and ignores the replies.
-    pub(super) async fn notify_leaders(
-        &self,
-        operation: RegionOperation,
-        keys: impl Iterator<Item = &Key>,
-        deadline: MonotonicTime,
-    ) {
         let routes =
             keys.filter_map(|key| self.find_cached(Position::At(key), |page, i| page.routes[i]));
         let leaders = BTreeMap::from_iter(routes.map(|route| (route.region, route.stores[0])));
         let releases = leaders.into_iter().map(|(region, leader)| {
-            let request = Request::Region(RegionRequest::new(region, operation.clone()));
-            self.get_network().call(leader, request, deadline)
+            let request =
+                Request::Region(RegionRequest::new(region, RegionOperation::Release(owner)));
+            self.get_network().call(leader, request, self.compute_deadline(SILENCE_TIMEOUT))
         });
         join_all(releases).await;
     }

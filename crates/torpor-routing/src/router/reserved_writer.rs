@@ -3,15 +3,12 @@
 //! A commit must replace no write that follows its caller's departure, and a leader cannot tell such a write
 //! from one that only follows the sending of the commit. So the other writers have to wait for one round
 //! trip: the caller reserves the keys, and the leader refuses the commit unless that reservation still holds.
-//! A reservation that outlasts `RESERVATION_TIMEOUT` needs renewals, so that it ends with its caller.
 
-use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::select;
 use torpor_proto::limits::{MAX_RESERVATION_LIFETIME, RESERVATION_TIMEOUT};
 use torpor_proto::read::ReserveRequest;
-use torpor_proto::request::{GrantId, RegionOperation, Response};
+use torpor_proto::request::{GrantId, Response};
 use torpor_proto::txn::{Mutation, Outcome};
 use torpor_proto::{Error, Key, MonotonicTime, TxnId};
 
@@ -26,17 +23,12 @@ const MAX_GROUP_BYTES: usize = 16 << 10;
 const RESERVATION_AGE_MS: u64 = 60_000;
 /// The tries that a group gets whatever the timeout. Five of them reach `MAX_RESERVATION_LIFETIME`.
 const MIN_TRY_COUNT: usize = 10;
-const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
-/// After this many reservations that have ended before their lifetime, the others need no renewals. On a
-/// slow link those wait behind large messages, so that no commit would succeed.
-const MAX_LAPSE_COUNT: usize = 2;
 
 /// Writes a batch in groups of keys, one after another.
 pub struct ReservedWriter<N> {
     router: Router<N>,
     timeout: Duration,
     lifetime: Duration,
-    lapse_count: usize,
     /// The tries since the last commit, and when they end.
     try_count: usize,
     deadline: MonotonicTime,
@@ -45,8 +37,8 @@ pub struct ReservedWriter<N> {
 pub struct Reservation {
     /// The number of reserved keys, at least 1.
     pub key_count: usize,
-    pub(super) first_key: Key,
-    pub(super) owner: TxnId,
+    first_key: Key,
+    owner: TxnId,
     grant: GrantId,
     grant_time: MonotonicTime,
 }
@@ -54,7 +46,7 @@ pub struct Reservation {
 impl<N: Network> ReservedWriter<N> {
     pub fn new(router: &Router<N>, timeout: Duration) -> Self {
         let (lifetime, deadline) = (RESERVATION_TIMEOUT, router.compute_deadline(timeout));
-        Self { router: router.clone(), timeout, lifetime, lapse_count: 0, try_count: 0, deadline }
+        Self { router: router.clone(), timeout, lifetime, try_count: 0, deadline }
     }
 
     /// Reserves the first keys of `mutations`, which are ascending and not empty. Gives `Conflict` once
@@ -76,12 +68,9 @@ impl<N: Network> ReservedWriter<N> {
                 holds_other_keys: false,
                 needs_read: false,
                 lifetime: self.lifetime,
-                needs_renewal: self.needs_renewal(),
             };
             let deadline = router.compute_deadline(self.timeout);
-            // The first renewals must be on their way before the grant is known.
-            let call = router.reserve_region(&first_key, request, deadline);
-            match self.run_with_renewals(owner.id, &first_key, call).await {
+            match router.reserve_region(&first_key, request, deadline).await {
                 Ok((keys, response)) => {
                     return Ok(Reservation {
                         key_count: keys.len(),
@@ -106,15 +95,10 @@ impl<N: Network> ReservedWriter<N> {
     ) -> Result<Option<Outcome>, Error> {
         let (router, timeout) =
             (self.router.with_required_reservation(reservation.grant), self.timeout);
-        let commit = async {
-            router.confirm_caller(router.compute_deadline(timeout)).await?;
-            let request = CommitRequest { id: Some(reservation.owner), ..request };
-            let txn = router.prepare_dated_txn(request, timeout).await?;
-            Ok::<_, Error>((router.commit_txn(&txn, timeout).await, txn))
-        };
-        let (result, txn) =
-            self.run_with_renewals(reservation.owner, &reservation.first_key, commit).await?;
-        let outcome = match result {
+        router.confirm_caller(router.compute_deadline(timeout)).await?;
+        let request = CommitRequest { id: Some(reservation.owner), ..request };
+        let txn = router.prepare_dated_txn(request, timeout).await?;
+        let outcome = match router.commit_txn(&txn, timeout).await {
             Err(Error::Conflict) => None,
             // A resend after a lost reply finds no reservation either.
             Err(error @ Error::OutcomeUnknown(_)) => {
@@ -123,13 +107,9 @@ impl<N: Network> ReservedWriter<N> {
             result => Some(result?),
         };
         match outcome {
-            // The keys can be stalled for the lifetime, so one slow try at most doubles it.
+            // A caller that dies stalls the keys for the lifetime, so one slow try at most doubles it.
             None => {
                 let round_trip = router.get_network().now() - reservation.grant_time;
-                // A leader ends any reservation up to half of `RESERVATION_TIMEOUT` early.
-                self.lapse_count += usize::from(
-                    self.needs_renewal() && round_trip + RESERVATION_TIMEOUT / 2 < self.lifetime,
-                );
                 self.lifetime = (2 * round_trip.min(self.lifetime))
                     .clamp(RESERVATION_TIMEOUT, MAX_RESERVATION_LIFETIME);
             }
@@ -143,35 +123,6 @@ impl<N: Network> ReservedWriter<N> {
     pub async fn release_group(&mut self, reservation: Reservation) {
         self.router.release_keys(reservation.owner, [&reservation.first_key].into_iter()).await;
         self.reset_tries();
-    }
-
-    /// Runs `call`, and meanwhile renews the reservation of `owner` in the region of `key`.
-    pub(super) async fn run_with_renewals<T>(
-        &self,
-        owner: TxnId,
-        key: &Key,
-        call: impl Future<Output = T>,
-    ) -> T {
-        if !self.needs_renewal() {
-            return call.await;
-        }
-        let router = &self.router;
-        let send_renewals = async {
-            loop {
-                // No reply is awaited for longer, so the interval does not depend on the round trip.
-                let next_time = router.compute_deadline(RENEWAL_INTERVAL);
-                if router.check_caller_liveness() {
-                    let renewal = RegionOperation::Renew(owner);
-                    router.notify_leaders(renewal, [key].into_iter(), next_time).await;
-                }
-                router.get_network().sleep_until(next_time).await;
-            }
-        };
-        select(pin!(call), pin!(send_renewals)).await.factor_first().0
-    }
-
-    fn needs_renewal(&self) -> bool {
-        self.lifetime > RESERVATION_TIMEOUT && self.lapse_count < MAX_LAPSE_COUNT
     }
 
     fn reset_tries(&mut self) {

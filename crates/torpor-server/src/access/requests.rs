@@ -84,9 +84,7 @@ impl Caller {
             }
             RegionOperation::FindOutcome(it) => self.check_key(Role::ReadOnly, &it.0.anchor_key),
             // Only the owner knows the transaction's random ID.
-            RegionOperation::Release(_) | RegionOperation::Renew(_) => {
-                self.check_role(Role::ReadWrite)
-            }
+            RegionOperation::Release(_) => self.check_role(Role::ReadWrite),
             RegionOperation::GetReplicaStatus => self.check_role(Role::ReadOnly),
             RegionOperation::MeasureHistory(_) => self.check_every_key(Role::ReadOnly),
             RegionOperation::DescribeSurvivor | RegionOperation::Checksum(_) => {

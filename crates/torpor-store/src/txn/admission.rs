@@ -104,7 +104,6 @@ impl Proposer<'_> {
             holds_other_keys: proposal.holds_other_keys(),
             reserving_client: matches!(proposal, Proposal::Reserve(_)).then_some(submission.client),
             lifetime: proposal.get_reservation_lifetime(),
-            needs_renewal: matches!(&proposal, Proposal::Reserve(request) if request.needs_renewal),
             deadline: if may_wait { submission.deadline.min(now + MAX_LOCK_WAIT) } else { now },
             payload: (submission, hold),
         };
@@ -124,10 +123,6 @@ impl Proposer<'_> {
     pub fn expire_waits(&mut self) {
         let (now, round_interval) = (self.context.env.now, self.context.env.get_rounds(1));
         self.pipeline.table.expire(now, round_interval);
-    }
-
-    pub fn renew_reservation(&mut self, owner: TxnId) {
-        self.pipeline.table.renew_reservation(owner, self.context.env.now);
     }
 
     pub fn release_reservation(&mut self, owner: TxnId) {

@@ -229,11 +229,6 @@ impl Replica {
         context.output.reply(token, Ok(Response::Done));
     }
 
-    pub(crate) fn renew_reservation(&mut self, token: Token, owner: TxnId, context: &mut Context) {
-        self.with_proposer(context, |proposer| proposer.renew_reservation(owner));
-        context.output.reply(token, Ok(Response::Done));
-    }
-
     pub(crate) fn resolve_lock(
         &mut self,
         token: Token,

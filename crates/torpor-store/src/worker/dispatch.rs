@@ -73,7 +73,6 @@ impl Worker {
                 replica.submit(create_submission(Proposal::Reserve(request)), context)
             }
             RegionOperation::FindOutcome(it) => replica.find_outcome(token, &it.0, it.1, context),
-            RegionOperation::Renew(owner) => replica.renew_reservation(token, owner, context),
             RegionOperation::Release(owner) => replica.release_reservation(token, owner, context),
             RegionOperation::Resolve { txn, attempt, epoch, commit_ts } => {
                 replica.resolve_lock(token, txn, attempt, epoch, commit_ts, context);

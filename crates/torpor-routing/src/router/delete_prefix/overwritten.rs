@@ -55,8 +55,7 @@ impl<N: Network> Deletion<N> {
             };
             // The writers add too much history in one round trip. They add none while they wait.
             if refusal_count >= 2 {
-                let read = self.retain_existing(&mut candidates);
-                writer.run_with_renewals(reservation.owner, &reservation.first_key, read).await?;
+                self.retain_existing(&mut candidates).await?;
             }
             let last_key = deletes[reservation.key_count - 1].key();
             let group = &candidates.keys[..candidates.keys.partition_point(|key| key <= last_key)];

@@ -220,7 +220,7 @@ impl Model {
                 Ok(Response::Read(self.serve_read(store, ReadRequest { target, consistency })))
             }
             RegionOperation::Reserve(_) => Err(Error::StaleRoute(region)),
-            RegionOperation::Release(_) | RegionOperation::Renew(_) => Ok(Response::Done),
+            RegionOperation::Release(_) => Ok(Response::Done),
             RegionOperation::MeasureHistory(_) => panic!("the mock has no named feeds"),
             RegionOperation::Read(read) if read.target.is_within(range) => {
                 Ok(Response::Read(self.serve_read(store, read)))

@@ -36,8 +36,6 @@ struct Entry<T> {
     hold: Hold,
     reserving_client: Option<ClientId>,
     lifetime: Duration,
-    /// Set if the reservation needs renewals. They never extend it beyond its expiry.
-    renewal_deadline: Option<MonotonicTime>,
     /// When the reservation that this entry has taken over ends. Repeating it does not extend it.
     inherited_expiry: Option<MonotonicTime>,
     state: State<T>,
@@ -77,12 +75,6 @@ impl<T> Entry<T> {
         match &self.state {
             State::Waiting(wait) => wait.oldest_owner,
             _ => self.owner,
-        }
-    }
-
-    fn record_renewal(&mut self, now: MonotonicTime) {
-        if let Some(deadline) = &mut self.renewal_deadline {
-            *deadline = now + RESERVATION_TIMEOUT;
         }
     }
 
@@ -172,7 +164,6 @@ impl<T> LockTable<T> {
             hold,
             reserving_client: None,
             lifetime: Duration::ZERO,
-            renewal_deadline: None,
             inherited_expiry: None,
             state,
             successors,
@@ -232,12 +223,6 @@ impl<T> LockTable<T> {
             || self.index.list_conflicts(footprint, |id, _| is_logged(id)).next().is_some()
     }
 
-    pub fn renew_reservation(&mut self, owner: TxnId, now: MonotonicTime) {
-        if let Some(entry) = self.entries.get_mut(&owner) {
-            entry.record_renewal(now);
-        }
-    }
-
     /// Ends the entry of `owner` if it is for `hold`, also if it still waits.
     pub fn release(&mut self, owner: TxnId, hold: Hold, now: MonotonicTime) {
         if self.entries.get(&owner).is_some_and(|entry| entry.hold == hold) {
@@ -265,10 +250,7 @@ impl<T> LockTable<T> {
         });
         let is_expired = |entry: &Entry<T>| match &entry.state {
             State::Waiting(wait) => wait.deadline <= now,
-            State::Reserved { expiry } => {
-                *expiry <= now + lead_time.min(RESERVATION_TIMEOUT / 2)
-                    || entry.renewal_deadline.is_some_and(|deadline| deadline <= now)
-            }
+            State::Reserved { expiry } => *expiry <= now + lead_time.min(RESERVATION_TIMEOUT / 2),
             State::Granted | State::Logged => false,
         };
         let expired = self.entries.values().filter(|entry| is_expired(entry));
@@ -393,7 +375,6 @@ impl<T> LockTable<T> {
             holds_other_keys,
             reserving_client,
             lifetime,
-            needs_renewal,
             mut deadline,
             payload,
         } = request;
@@ -431,7 +412,6 @@ impl<T> LockTable<T> {
             hold,
             reserving_client,
             lifetime,
-            renewal_deadline: needs_renewal.then_some(now + RESERVATION_TIMEOUT),
             inherited_expiry,
             state,
             successors,
@@ -446,7 +426,6 @@ impl<T> LockTable<T> {
     /// The caller removes an entry that is to hold nothing.
     fn grant_entry(&mut self, id: TxnId, now: MonotonicTime) -> Hold {
         let entry = self.get_entry(id);
-        entry.record_renewal(now);
         let (hold, state) = match entry.hold {
             Hold::Reservation => {
                 let expiry = entry.inherited_expiry.unwrap_or(now + entry.lifetime);

@@ -97,8 +97,6 @@ pub(crate) struct Request<T> {
     pub reserving_client: Option<ClientId>,
     /// How long a `Hold::Reservation` lasts.
     pub lifetime: Duration,
-    /// It also ends after `RESERVATION_TIMEOUT` without a renewal.
-    pub needs_renewal: bool,
     /// The caller has left by then.
     pub deadline: MonotonicTime,
     pub payload: T,

@@ -58,7 +58,6 @@ impl Fixture {
             holds_other_keys,
             reserving_client,
             lifetime: RESERVATION_TIMEOUT,
-            needs_renewal: false,
             deadline,
             payload: number,
         };
