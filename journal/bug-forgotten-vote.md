@@ -48,4 +48,9 @@ The fix caused [a regression](bug-ignored-claim-update.md), which is fixed.
   B's unacknowledged setting **in place of an acknowledged one**. If A restarts with its current disk, the script passes. The members would have to hold
   their learner until a certification, as the stores do.
 
+Two more cases are known only from reading, and have no script:
+
+- If C accepts the claim of B while it campaigns awake, and then wins, it panics on the assertion in `win_election`.
+- The `Append` step of a listed election does not check the vote, so C can accept the empty entry of B.
+
 **Tests.** `forgotten_votes.rs`, and `replicas_agree_if_an_append_arrives_after_an_old_disk_has_voted_again`.

@@ -20,4 +20,4 @@ a follower that does not know the leader at all. Comparing stores instead would 
 
 **Cost.** Such a follower does not confirm its leader until it has the current descriptor.
 
-**Test.** `follower_with_a_stale_descriptor_keeps_no_claim_whose_update_it_ignores`.
+**Tests.** `follower_with_a_stale_descriptor_keeps_no_claim_whose_update_it_ignores`, and `operations/ignored_claim_update.py` on real processes.

@@ -108,6 +108,10 @@ impl HeldOutputs {
         awaited_index.map_or(RunningTime::MAX, |(_, deadline)| deadline)
     }
 
+    pub(super) fn get_safe_index(&self) -> LogIndex {
+        self.safe_index
+    }
+
     /// Returns zero until an entry of this term is safe.
     pub(super) fn get_safe_bound(&self) -> Timestamp {
         self.safe_bound

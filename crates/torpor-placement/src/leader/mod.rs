@@ -122,6 +122,11 @@ impl Leadership {
         }
     }
 
+    /// Returns whether an entry of this term is safe. No old disk can then repeat the election.
+    pub fn is_election_safe(&self) -> bool {
+        self.held_outputs.get_safe_index() >= self.first_index
+    }
+
     pub fn add_batch(&mut self, member: NodeId, id: BatchId, request: BatchRequest) {
         let required_sequence = self.followers.request_confirmation(member);
         let origin = Origin { member, id, required_sequence };

@@ -1,8 +1,9 @@
-//! A store starts from a disk that lacks only its last vote, so one term gets two leaders.
+//! A node starts from a disk that lacks only its last vote, so one term gets two leaders.
 //!
 //! The checkers are omitted, since they let no old disk serve.
 
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
+use torpor_proto::operator::{OperatorRequest, Setting};
 use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::region::MovePhase;
 use torpor_routing::Freshness;
@@ -197,4 +198,80 @@ fn follower_with_a_stale_descriptor_keeps_no_claim_whose_update_it_ignores() {
         assert_eq!(script.get_status(REGION, follower).applied_index, claimed_index);
         assert!(script.get_resolved_ts(follower) < commit_ts, "resolved_ts covers a missing write");
     });
+}
+
+/// The successor of `third` is a learner during both elections, so the second one does not ask it.
+#[test]
+fn successor_of_a_member_keeps_no_entry_of_the_first_leader_of_a_repeated_term() {
+    for seed in 0..8 {
+        let create_update = |seconds: u32| {
+            OperatorRequest::UpdateSettings(vec![Setting::HistoryRetention(seconds * SECOND)])
+        };
+        let script = &mut Script::new(ClusterConfig { seed, ..create_config(3, 1) });
+        let third = script.get_placement_leader().unwrap();
+        let electors = NodeSet::MEMBERS - third;
+        let joining = script.start_member_replacement(third);
+        let successor = script.finish_member_join(joining);
+        let successor_cut = script.cut_links(successor, NodeSet::MEMBERS);
+        script.advance(100 * MILLISECOND);
+        let old_disks = Vec::from_iter(electors.iter().map(|it| (it, script.copy_disk(it))));
+        let election_cut = script.cut_links(electors, NodeSet::ALL - electors);
+        script.wait_until(MAX_LAG, |it| it.get_placement_leader().is_some_and(|it| it != third));
+        let first_leader = script.get_placement_leader().unwrap();
+        let (voter, old_disk) = old_disks.into_iter().find(|it| it.0 != first_leader).unwrap();
+
+        script.hold_messages(first_leader, NodeSet::ALL, WITNESS_MESSAGES);
+        let cuts = [
+            script.cut_links(voter, NodeSet::ALL - first_leader),
+            script.cut_links(third, NodeSet::ALL),
+        ];
+        script.repair(election_cut);
+        script.repair(successor_cut);
+        for seconds in 7000..7030 {
+            script.start_operation(create_update(seconds), SECOND);
+        }
+        script.advance(2 * SECOND);
+        script.cut_power(first_leader);
+        script.replace_disk(voter, old_disk);
+        cuts.into_iter().for_each(|cut| script.repair(cut));
+        let acknowledged = script.operate(create_update(9000)).unwrap();
+        script.wait_until(2 * MAX_LAG, |it| !it.is_replacing_member());
+
+        // Only a leader answers with its settings.
+        for _ in 0..20 {
+            script.advance(2 * SECOND);
+            if script.get_placement_leader() != Some(successor) {
+                script.restart_node(voter);
+            }
+        }
+        assert_eq!(script.get_placement_leader(), Some(successor));
+        let current = script.operate(OperatorRequest::UpdateSettings(Vec::new())).unwrap();
+        assert_eq!(current, acknowledged, "the successor lacks an acknowledged setting");
+    }
+}
+
+/// The replaced member is down, so only a certification by the stores makes the election safe.
+#[test]
+fn successor_of_a_failed_member_catches_up_once_the_election_is_certified() {
+    for seed in 0..8 {
+        let script = &mut Script::new(ClusterConfig { seed, ..create_config(3, 1) });
+        let leader = script.get_placement_leader().unwrap();
+        let replaced = (NodeSet::MEMBERS - leader).to_vec()[0];
+        script.cut_power(replaced);
+        let joining = script.start_member_replacement(replaced);
+        let successor = script.finish_member_join(joining);
+        let successor_cut = script.cut_links(successor, NodeSet::MEMBERS);
+        let outages = Vec::from_iter(script.get_stores().iter().map(|it| script.cut_power(it)));
+        let election_cut = script.cut_links(leader, NodeSet::ALL);
+        script.advance(2 * SECOND);
+        script.repair(election_cut);
+        script.repair(successor_cut);
+        script.advance(2 * MAX_LAG);
+        assert!(script.get_placement_leader().is_some());
+        assert!(script.is_replacing_member(), "the learner has entries of an uncertified term");
+
+        outages.into_iter().for_each(|outage| script.repair(outage));
+        script.wait_until(2 * MAX_LAG, |it| !it.is_replacing_member());
+        script.put_value("new");
+    }
 }

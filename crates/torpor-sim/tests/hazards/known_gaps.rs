@@ -1,7 +1,6 @@
 //! Scripts that the product does not pass yet. Each test expects its failure, and so fails once the gap
 //! is closed. Then remove `should_panic`, and move the script to the file of its topic.
 
-use torpor_proto::operator::{OperatorRequest, Setting};
 use torpor_routing::Freshness;
 use torpor_sim::{ClusterConfig, ConsumerOptions, Fault, NodeSet, filters, get_key};
 
@@ -154,56 +153,5 @@ fn late_commit_notice_of_the_first_leader_commits_no_entry_of_the_second() {
         script.advance(50 * MILLISECOND);
         let status = script.get_status(REGION, third);
         assert_eq!(status.applied_index, applied_index, "an uncommitted entry is applied");
-    }
-}
-
-/// The successor of `third` is a learner during both elections, so the second one does not ask it.
-#[test]
-#[should_panic(expected = "the successor lacks an acknowledged setting")]
-fn successor_of_a_member_keeps_no_entry_of_the_first_leader_of_a_repeated_term() {
-    for seed in 0..8 {
-        let create_update = |seconds: u32| {
-            OperatorRequest::UpdateSettings(vec![Setting::HistoryRetention(seconds * SECOND)])
-        };
-        let script = &mut Script::new(ClusterConfig { seed, ..create_config(3, 1) });
-        let third = script.get_placement_leader().unwrap();
-        let electors = NodeSet::MEMBERS - third;
-        let joining = script.start_member_replacement(third);
-        let successor = script.finish_member_join(joining);
-        let successor_cut = script.cut_links(successor, NodeSet::MEMBERS);
-        script.advance(100 * MILLISECOND);
-        let old_disks = Vec::from_iter(electors.iter().map(|it| (it, script.copy_disk(it))));
-        let election_cut = script.cut_links(electors, NodeSet::ALL - electors);
-        script.wait_until(MAX_LAG, |it| it.get_placement_leader().is_some_and(|it| it != third));
-        let first_leader = script.get_placement_leader().unwrap();
-        let (voter, old_disk) = old_disks.into_iter().find(|it| it.0 != first_leader).unwrap();
-
-        script.hold_messages(first_leader, NodeSet::ALL, WITNESS_MESSAGES);
-        let cuts = [
-            script.cut_links(voter, NodeSet::ALL - first_leader),
-            script.cut_links(third, NodeSet::ALL),
-        ];
-        script.repair(election_cut);
-        script.repair(successor_cut);
-        for seconds in 7000..7030 {
-            script.start_operation(create_update(seconds), SECOND);
-        }
-        script.advance(2 * SECOND);
-        script.cut_power(first_leader);
-        script.replace_disk(voter, old_disk);
-        cuts.into_iter().for_each(|cut| script.repair(cut));
-        let acknowledged = script.operate(create_update(9000)).unwrap();
-        script.wait_until(2 * MAX_LAG, |it| !it.is_replacing_member());
-
-        // Only a leader answers with its settings.
-        for _ in 0..20 {
-            script.advance(2 * SECOND);
-            if script.get_placement_leader() != Some(successor) {
-                script.restart_node(voter);
-            }
-        }
-        assert_eq!(script.get_placement_leader(), Some(successor));
-        let current = script.operate(OperatorRequest::UpdateSettings(Vec::new())).unwrap();
-        assert_eq!(current, acknowledged, "the successor lacks an acknowledged setting");
     }
 }
