@@ -1,6 +1,6 @@
 # A parent with an uncommitted change keeps the range of its child
 
-**Found by** the simulator's seed 3003908, whose recorded description a script now confirms. **Fixed** for a child that has not changed since the split, and otherwise **open**.
+**Found by** the simulator's seed 3003908, whose recorded description a script now confirms. **Open**, unless the split was the only change since.
 
 **How it shows.** A leader is cut off with a change in its log. The others split the region, and move both of the parent's other replicas to stores that the former
 leader does not reach. When the child needs that store's vote, it stalls until the parent reaches one of its present voters.
@@ -10,6 +10,7 @@ leader does not reach. When the child needs that store's vote, it stalls until t
 **Fix.** If the child's epoch directly follows the parent's, the split ended that epoch. A change of the peers in the parent's log has then lost, and the parent is dropped.
 
 **What remains.** A later epoch of the child proves nothing, and an uncommitted split or step of a merge may be committed.
+A model's independent test of this fix never saw it act on real processes (9 runs): the placement service repeats the lost change before the split, which makes the child's epoch a later one.
 
 | Option | Why not |
 | --- | --- |
