@@ -39,6 +39,10 @@ once to get its digest. A valid position is never refused: the digest states a f
 
 `operations/checkpoint_just_after_copy` had 8 of 8 abandoned positions accepted before, and has none now.
 
+At first, an ordered feed's replay had no timeout. A model's independent test of this fix found two regressions after a plain crash of every node: a feed of
+25 MB/s stalled for 9 to 10 s, and `feed seek` failed while a region had no majority. Every replay now ends after 1.5 s, and then accepts the position as before
+the digest. So a busy feed gains nothing. Letting the stores compute the sum is untried. `operations/seek_beside_stalled_region` fails without the timeout.
+
 ### Cost
 
 - The checkpoint of a feed with recent changes has about 28 more characters, and earlier versions refuse it. `Checkpoint` has a new field.
@@ -48,7 +52,7 @@ once to get its digest. A valid position is never refused: the digest states a f
 
 ## Open
 
-[The manual](../docs/placement.md#timelines) lists the positions whose digest is missing or cannot be compared. A running feed also does not verify
+[The manual](../docs/placement.md#timelines) lists the positions whose digest is missing or cannot be compared. That includes a named feed's own checkpoint once the copy is older than the retention. A running feed also does not verify
 the changes that it has received above its resolved timestamp. And a feed without recent changes has no digest, so it misses a write that only the copy commits.
 
 `position_between_a_copy_of_running_nodes_and_their_bound_is_refused` expects that failure.

@@ -18,8 +18,6 @@ use crate::router::{MAX_TRANSFER_DURATION, Path};
 use crate::{CallError, Network, Router};
 
 const HISTORY_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
-/// In per-region delivery, a region without a majority must not hold back the others.
-const PER_REGION_REPLAY_TIMEOUT: Duration = Duration::from_secs(1);
 const LIVE_STORE_GRACE: Duration = Duration::from_secs(1);
 /// A poll waits for a round, so a shorter one causes no ping.
 const NORMAL_POLL_DURATION: Duration = Duration::from_millis(250);
@@ -189,18 +187,10 @@ defer_large_writes(writes, max_bytes as usize);
             .filter(|digest| self.timeline_guard.needs_replay(digest, &status));
         let (router, ranges, filter) =
             (self.router.clone(), self.ranges.clone(), self.filter.clone());
-        let deadline =
-            self.alignment.as_ref().map(|_| router.compute_deadline(PER_REGION_REPLAY_TIMEOUT));
         self.calls.push(Box::pin(async move {
             let Some(digest) = digest else { return Completion::HistoryCheck(Ok(status)) };
             let replay = router.verify_digest(digest, ranges.to_vec(), filter, status.clone());
-            let result = match deadline {
-                None => replay.await,
-                Some(deadline) => {
-                    run_until(router.get_network(), deadline, replay).await.unwrap_or(Ok(()))
-                }
-            };
-            Completion::HistoryCheck(result.map(|()| status))
+            Completion::HistoryCheck(replay.await.map(|()| status))
         }));
     }
 

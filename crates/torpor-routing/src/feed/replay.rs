@@ -17,6 +17,8 @@ const ORDER_BUFFER_BYTES: usize = 1 << 20;
 const MAX_FRAME_BYTES: usize = 256 << 10;
 /// A backup or an export without a digest is better than none.
 const SNAPSHOT_DIGEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// A valid position is the usual case, and its feed must stay within 3 s at any load.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_millis(1500);
 
 impl<N: Network> Router<N> {
     /// Returns the digest for the checkpoint of a snapshot of `range` at `to_ts`, unless there are no
@@ -66,7 +68,7 @@ impl<N: Network> Router<N> {
         })?
     }
 
-    /// Refuses a `digest` whose changes this history provably lacks. It waits for every region of `ranges`.
+    /// Refuses a `digest` whose changes this history provably lacks. It accepts one that it cannot read in time.
     pub(super) async fn verify_digest(
         &self,
         digest: ChangeDigest,
@@ -79,7 +81,12 @@ impl<N: Network> Router<N> {
         }
         let filter = FeedFilter { has_old_values: false, ..filter };
         let subscription = Subscription::new_internal(ranges, filter, digest.from_ts, status);
-        match self.hash_changes(subscription, digest.to_ts).await {
+        let replay = Box::pin(self.hash_changes(subscription, digest.to_ts));
+        let deadline = self.compute_deadline(VERIFICATION_TIMEOUT);
+        let Some(result) = run_until(self.get_network(), deadline, replay).await else {
+            return Ok(());
+        };
+        match result {
             Ok(change_hash) if change_hash != digest.change_hash => {
                 let position = HistoryPosition { timestamp: digest.to_ts, ..Default::default() };
                 Err(position.create_abandoned_error())
