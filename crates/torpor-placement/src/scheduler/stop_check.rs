@@ -162,7 +162,7 @@ fn has_confirmed_majority(
 /// store does not count, since it starts only once its own entry is certified.
 pub(crate) fn check_join_witnesses(step: Step, context: &Context) -> Result<Step, Error> {
     let Step::Propose(DirectoryCommand::PutNodes(changes)) = &step else { return Ok(step) };
-    let zone = &changes[0].info.zone;
+    let zone = &changes.last().expect("the last change is the joining store").info.zone;
     let [current_count, required_count] = [&[], &changes[..]].map(|changes| {
         count_certifying_stores(
             group_stores_by_zone(changes, context).get(zone).map_or(0, Vec::len),
