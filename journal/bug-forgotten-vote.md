@@ -38,15 +38,23 @@ one of the other two is down. Among four voters, a vote for the loser can cause 
 
 The fix caused [a regression](bug-ignored-claim-update.md), which is fixed.
 
-**Not covered.** The simulator reproduces these cases for 9 and 7 of 10 seeds. They are expected failures in `known_gaps.rs`. No fix has been built for either.
+**A member's successor** had the learner's bug too. It kept B's entries, became a voter, and as the leader lacked an acknowledged setting.
+A placement leader now sends a learner no append or snapshot until an entry of its term is safe. Only voters make an entry safe, and the hold follows the applied membership,
+so no majority waits for a held member. Before the regions exist, an applied entry counts as safe.
+The cost: after an election, a replacement waits for the next retransmission, which comes every 100 ms. If a voter is down, it also waits until the stores certify the other two.
+
+The first script for this case was wrong, and still failed with the fix. Its successor had not started, since it could not reach its witnesses. The wrong setting came from
+requests that had timed out and ran late: the simulator sends them without the time that `OperatorCall` adds. A partition of the members alone gave that result for 6 of 8 seeds.
+The present script sends no such requests, lets the successor start, and isolates it during the second election. It fails without the fix.
+
+**Not covered.** No fix has been built for either case. The simulator reproduces the first for 9 of 10 seeds, as an expected failure in `known_gaps.rs`. The second is by argument, and has no script.
 
 - A commit notice does not say that its sender leads, so C accepts a late one of B. It then applies a write of the second leader that only C has synced.
   B must have committed an entry that needs no certification, such as a lock, and its appends to C must be lost. Without the notice, the script passes.
   C cannot simply ignore the notices of replicas that it did not vote for: demoted, log-only and removed replicas send them too, and elections depend on those.
   The leader's notice needs a mark of its own.
-- A placement member's successor is a learner that gets a new leader's entries at once. It keeps B's entries, becomes a voter, and as the leader answers with
-  B's unacknowledged setting **in place of an acknowledged one**. If A restarts with its current disk, the script passes. The members would have to hold
-  their learner until a certification, as the stores do.
+- Members hold only a learner. If B has applied the joint configuration, the successor is a voter and gets its entries at once. If B is also the member that is being replaced,
+  A and C can repeat the election without either. Holding that voter needs another condition for its release, since a safe entry may then depend on it.
 
 Two more cases are known only from reading, and have no script:
 

@@ -204,15 +204,14 @@ fn follower_with_a_stale_descriptor_keeps_no_claim_whose_update_it_ignores() {
 #[test]
 fn successor_of_a_member_keeps_no_entry_of_the_first_leader_of_a_repeated_term() {
     for seed in 0..8 {
-        let create_update = |seconds: u32| {
-            OperatorRequest::UpdateSettings(vec![Setting::HistoryRetention(seconds * SECOND)])
-        };
         let script = &mut Script::new(ClusterConfig { seed, ..create_config(3, 1) });
         let third = script.get_placement_leader().unwrap();
         let electors = NodeSet::MEMBERS - third;
         let joining = script.start_member_replacement(third);
         let successor = script.finish_member_join(joining);
-        let successor_cut = script.cut_links(successor, NodeSet::MEMBERS);
+        let replication =
+            script.hold_messages(NodeSet::MEMBERS, successor, filters::MEMBER_MESSAGES);
+        script.wait_until(MAX_LAG, |it| it.get_serving_nodes().contains(successor));
         script.advance(100 * MILLISECOND);
         let old_disks = Vec::from_iter(electors.iter().map(|it| (it, script.copy_disk(it))));
         let election_cut = script.cut_links(electors, NodeSet::ALL - electors);
@@ -226,15 +225,16 @@ fn successor_of_a_member_keeps_no_entry_of_the_first_leader_of_a_repeated_term()
             script.cut_links(third, NodeSet::ALL),
         ];
         script.repair(election_cut);
-        script.repair(successor_cut);
-        for seconds in 7000..7030 {
-            script.start_operation(create_update(seconds), SECOND);
-        }
-        script.advance(2 * SECOND);
+        script.repair(replication);
+        script.advance(6 * SECOND);
         script.cut_power(first_leader);
+        // The successor's messages would tell the voters of the first leader's term.
+        let successor_cut = script.cut_links(successor, NodeSet::ALL);
         script.replace_disk(voter, old_disk);
         cuts.into_iter().for_each(|cut| script.repair(cut));
-        let acknowledged = script.operate(create_update(9000)).unwrap();
+        let settings = vec![Setting::HistoryRetention(9000 * SECOND)];
+        let acknowledged = script.operate(OperatorRequest::UpdateSettings(settings)).unwrap();
+        script.repair(successor_cut);
         script.wait_until(2 * MAX_LAG, |it| !it.is_replacing_member());
 
         // Only a leader answers with its settings.
@@ -260,12 +260,15 @@ fn successor_of_a_failed_member_catches_up_once_the_election_is_certified() {
         script.cut_power(replaced);
         let joining = script.start_member_replacement(replaced);
         let successor = script.finish_member_join(joining);
-        let successor_cut = script.cut_links(successor, NodeSet::MEMBERS);
+        let replication =
+            script.hold_messages(NodeSet::MEMBERS, successor, filters::MEMBER_MESSAGES);
+        script.wait_until(MAX_LAG, |it| it.get_serving_nodes().contains(successor));
+        script.advance(100 * MILLISECOND);
         let outages = Vec::from_iter(script.get_stores().iter().map(|it| script.cut_power(it)));
         let election_cut = script.cut_links(leader, NodeSet::ALL);
         script.advance(2 * SECOND);
         script.repair(election_cut);
-        script.repair(successor_cut);
+        script.repair(replication);
         script.advance(2 * MAX_LAG);
         assert!(script.get_placement_leader().is_some());
         assert!(script.is_replacing_member(), "the learner has entries of an uncertified term");

@@ -2,14 +2,13 @@
 //! is closed. Then remove `should_panic`, and move the script to the file of its topic.
 
 use torpor_routing::Freshness;
-use torpor_sim::{ClusterConfig, ConsumerOptions, Fault, NodeSet, filters, get_key};
+use torpor_sim::{ClusterConfig, ConsumerOptions, Fault, filters, get_key};
 
 use crate::distant_zones::{measure_zone_loss_lag, start_cross_region_writers};
 use crate::fixture::*;
 use crate::forgotten_votes::forget_vote_after;
 use crate::log_only::start_endless_pull;
 use crate::missing_voters::measure_child_lag_behind_moved_parent;
-use crate::old_disks::WITNESS_MESSAGES;
 
 /// The failed leader may have committed the split, so its successor cannot withdraw it.
 #[test]
