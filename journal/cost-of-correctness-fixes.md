@@ -204,3 +204,21 @@ Through the Rust client, contended transfers lost 13 to 20% of their rate in the
 | | Failed requests, nearly all `not_sent` | 6,088, 1,038, 53, 0 | 0, 2,655, 0, 0 |
 
 So the loss of throughput is real: 11% by the medians. No fix was measured by itself.
+
+## The final fixes
+
+The same commands with 26897c9 and aed7e6e, alternately, four times each. The virtual CPUs waited for the host for 0.5 to 3.8 s in each run, and no run had a violation.
+
+| Load | Figure | 26897c9 | aed7e6e |
+| --- | --- | --- | --- |
+| Simple mix, saturated | Thousand operations/s | 515, 553, 578, 591 | **498, 469, 513, 482** |
+| | Transaction p50, ms | 9.4, 10.2, 9.7, 9.3 | 12.2, 12.8, 11.7, 12.6 |
+| | Transaction p99, ms | 26.1, 18.2, 17.5, 17.0 | 30.1, 29.3, 22.4, 24.1 |
+| | Server CPU per operation, µs | 34.5, 32.4, 30.8, 30.4 | 37.4, 38.8, 36.5, 38.8 |
+| Remora mix, 20,000/s | Transaction p50, ms | 3.20, 3.38, 3.36, 3.31 | 3.95, 3.98, 4.16, 3.97 |
+| | Worst lag, ms | 206, 205, 206, 206 | 305, 309, 207, 208 |
+| A paused store | Worst lag, ms | 455, 549, 545, 467 | 459, 561, 459, 463 |
+| | Transaction p50, ms | 4.5, 5.2, 4.9, 5.8 | 6.5, 7.0, 7.0, 7.0 |
+| | Failed requests, nearly all `not_sent` | 0, 1,740, 0, 6,400 | 2,473, 1,808, 0, 2,895 |
+
+The throughput is 13% lower by the medians. 6c10845 was not in this series, so the difference from its 11% may be noise.
