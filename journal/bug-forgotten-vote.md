@@ -62,3 +62,6 @@ Two more cases are known only from reading, and have no script:
 - The `Append` step of a listed election does not check the vote, so C can accept the empty entry of B.
 
 **Tests.** `forgotten_votes.rs`, and `replicas_agree_if_an_append_arrives_after_an_old_disk_has_voted_again`.
+
+**Effect on the mutation checks.** A demoted candidate that wins sends an append to itself as a learner, which now ends its term. So `demoted_candidate_confirms`
+survives: its script shows no stale read while this third guard stands. Holding a store's messages to itself in that script changed nothing.
