@@ -15,6 +15,7 @@ this work. None violated safety. The goal of no failure in 50,000 seeds is **not
 | Just before 08fbbb4 | 9,200,000 to 9,206,999 | 2 |
 | Just before 018047b, with its fixes | 9,300,000 to 9,310,999 | 5 |
 | Shortly after a2619112, with the fixes for 172 and 1107 of this range | 0 to 3,999 | 1 |
+| aed7e6e, in a run of 50,000 that was stopped early | 9,700,000 to 9,728,999 | 11 |
 
 ## Fixed
 
@@ -72,6 +73,9 @@ Five of 3,000 seeds failed because the simulated operator's drain began after th
 | 3003908 | [A parent with an uncommitted change keeps the range of its child](bug-parent-with-uncommitted-change-blocks-child.md) | Fixed for an unchanged child. Expected failure |
 | 3304724 | During faults among the members, a leader is replaced that the checker counts as having timestamps | Not traced. It resembles 3405054 and 4006649 |
 | 3103761 | A removed replica in a joint configuration sends one round of pre-votes 6 s after its restart | Not traced further |
+| 9707484, 9719108, 9727477 | A consumer lags by over 3 s | Not traced. No script |
+| 9701357, 9711179, 9729045 | A store sends over 160 checks to one neighbor in 4 s, despite the bound on extra rounds | Not traced. No script |
+| 9701665, 9708710, 9711592, 9716452, 9717660, 9721571 | A region sends a message without a budget | Not traced. No script |
 
 9201094, 9301076 and 9308468 pass at da9036c and at af0a09f5. Their schedules have changed, so that shows no fix.
 
