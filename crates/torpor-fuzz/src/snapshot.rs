@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tempfile::TempDir;
+use torpor_engine::{Engine, MemoryEngine, WriteBatch};
 use torpor_proto::message::{DataChunk, RegionBody, RegionMessage, SnapshotPull};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{KeyRange, LogIndex, MonotonicTime, NodeId, ReplicaId, Term, Timestamp, codec};
 use torpor_rocksdb::RocksEngine;
-use torpor_store::engine::{Engine, MemoryEngine, WriteBatch};
 use torpor_store::{Recovery, StoreConfig, Tuning, WorkerInput};
 
 const EXPORT_BYTES: usize = 256;

@@ -12,12 +12,12 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Exp, Zipf};
 use rustix::time::{ClockId, clock_gettime};
+use torpor_engine::{Engine, Version, WriteBatch};
 use torpor_proto::txn::{
     CommittedWrite, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord, TxnHeader,
 };
 use torpor_proto::{Key, KeyRange, Timestamp, TxnId, Value};
 use torpor_rocksdb::RocksEngine;
-use torpor_store::engine::{Engine, Version, WriteBatch};
 
 /// The allocator of the `torpor` binary.
 #[global_allocator]

@@ -11,9 +11,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use foldhash::fast::RandomState;
 use parking_lot::{Mutex, RwLock};
+use torpor_engine::WriteBatch;
 use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_proto::{KeyRange, RegionId, Timestamp, codec, cpu_cache};
-use torpor_store::engine::WriteBatch;
 
 use crate::database::Summary;
 use crate::format::{

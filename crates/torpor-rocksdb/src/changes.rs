@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use torpor_engine::{ChangePage, MAX_CHANGE_PAGE_STEPS};
 use torpor_proto::feed::Shard;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{KeyRange, Timestamp};
-use torpor_store::engine::{ChangePage, MAX_CHANGE_PAGE_STEPS};
 
 use crate::database::Family;
 use crate::error::OrAbort;

@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use rocksdb::DBRawIterator;
+use torpor_engine::Version;
 use torpor_proto::Timestamp;
-use torpor_store::engine::Version;
 
 use crate::error::OrAbort;
 use crate::format::{

@@ -19,9 +19,9 @@ use rocksdb::{
 };
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
+use torpor_engine::{CacheMiss, Version};
 use torpor_files::{SPACE_RETRY_INTERVAL, exposes_stale_blocks, retry_until_space};
 use torpor_proto::{Timestamp, codec};
-use torpor_store::engine::{CacheMiss, Version};
 
 use crate::OpenError;
 use crate::buffer::WriteBuffer;
@@ -473,7 +473,7 @@ mod tests {
             let create_write = |ts| {
                 CommittedWrite::new(Timestamp(ts), Default::default(), mutations.clone()).into()
             };
-            let mut batch = torpor_store::engine::WriteBatch::default();
+            let mut batch = torpor_engine::WriteBatch::default();
             batch.writes.extend(timestamps.map(create_write));
             let buffer = WriteBuffer::new(flush_number, Vec::new());
             buffer.insert_batch(&mut batch);

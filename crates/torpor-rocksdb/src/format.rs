@@ -11,9 +11,9 @@
 
 use bytes::{Buf, BufMut};
 use smallvec::SmallVec;
+use torpor_engine::Version;
 use torpor_proto::txn::{CommittedWrite, Mutation, RetryKey, RetryRecord};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId, Value, codec};
-use torpor_store::engine::Version;
 
 pub const REGION_SPACE: u8 = b'm';
 pub const RETRY_SPACE: u8 = b'r';

@@ -38,6 +38,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::ReadTier;
 use strum::VariantArray;
+use torpor_engine::{
+    CacheMiss, ChangePage, Engine, FlushBacklog, HistoryReader, Version, WriteBatch,
+};
 use torpor_files::Volume;
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
@@ -45,9 +48,6 @@ use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::{RecordedOutcome, RetryKey};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, codec};
-use torpor_store::engine::{
-    CacheMiss, ChangePage, Engine, FlushBacklog, HistoryReader, Version, WriteBatch,
-};
 
 use crate::background::BackgroundThread;
 pub use crate::background::lower_thread_priority;

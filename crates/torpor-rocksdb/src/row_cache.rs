@@ -7,9 +7,9 @@ use std::hash::BuildHasher;
 use foldhash::quality::RandomState;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
+use torpor_engine::Version;
 use torpor_proto::txn::Mutation;
 use torpor_proto::{Timestamp, Value, cpu_cache};
-use torpor_store::engine::Version;
 
 const SET_BYTES: usize = 4 << 10;
 const MAX_ROW_BYTES: usize = SET_BYTES / 2;

@@ -8,8 +8,8 @@ use std::time::Duration;
 use std::{iter, thread};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use torpor_engine::WriteBatch;
 use torpor_proto::{Key, KeyRange, Timestamp, cpu_cache};
-use torpor_store::engine::WriteBatch;
 
 use crate::OpenError;
 use crate::buffer::WriteBuffer;
@@ -246,8 +246,8 @@ impl Storage {
 
 #[cfg(test)]
 mod tests {
+    use torpor_engine::{Engine, FlushBacklog};
     use torpor_proto::txn::{CommittedWrite, Mutation};
-    use torpor_store::engine::{Engine, FlushBacklog};
 
     use super::*;
     use crate::RocksEngine;

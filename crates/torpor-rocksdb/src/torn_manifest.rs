@@ -42,7 +42,7 @@ fn find_record_end(content: &[u8], mut offset: usize) -> Option<usize> {
 
 #[cfg(test)]
 mod tests {
-    use torpor_store::engine::Engine;
+    use torpor_engine::Engine;
 
     use super::*;
     use crate::RocksEngine;

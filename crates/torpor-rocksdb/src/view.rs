@@ -5,9 +5,9 @@ use std::iter;
 use std::sync::Arc;
 
 use rocksdb::ReadTier;
+use torpor_engine::{CacheMiss, HistoryReader, Version};
 use torpor_proto::txn::RetryRecord;
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
-use torpor_store::engine::{CacheMiss, HistoryReader, Version};
 
 use crate::buffer::WriteBuffer;
 use crate::cursor::Cursor;

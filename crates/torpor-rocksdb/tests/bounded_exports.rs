@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use torpor_engine::{Engine, WriteBatch};
 use torpor_proto::message::DataChunk;
 use torpor_proto::txn::{
     CommittedWrite, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord,
 };
 use torpor_proto::{KeyRange, Timestamp, TxnId};
 use torpor_rocksdb::RocksEngine;
-use torpor_store::engine::{Engine, WriteBatch};
 
 const ITEM_COUNT: u64 = 200;
 static VALUE: [u8; 100_000] = [1; _];

@@ -11,6 +11,7 @@ use std::{fs, thread};
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use torpor_engine::{Engine, WriteBatch};
 use torpor_proto::feed::Shard;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
@@ -19,7 +20,6 @@ use torpor_proto::txn::{
 };
 use torpor_proto::{Key, KeyRange, Timestamp, TxnId};
 use torpor_rocksdb::RocksEngine;
-use torpor_store::engine::{Engine, WriteBatch};
 
 const MEMORY_BYTES: usize = 8 << 20;
 const ROW_COUNT: u64 = 500;

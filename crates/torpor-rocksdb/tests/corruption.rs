@@ -8,10 +8,10 @@ use std::time::Duration;
 use std::{env, fs};
 
 use tempfile::TempDir;
+use torpor_engine::{Engine, WriteBatch};
 use torpor_proto::txn::{CommittedWrite, Mutation, TxnHeader};
 use torpor_proto::{Key, Timestamp};
 use torpor_rocksdb::{OpenError, RocksEngine, read_flush_number};
-use torpor_store::engine::{Engine, WriteBatch};
 
 const MEMORY_BYTES: usize = 8 << 20;
 const ROW_COUNT: u64 = 2000;

@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rocksdb::Env;
+use torpor_engine::{Engine, WriteBatch};
 use torpor_proto::Timestamp;
 use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_rocksdb::{RocksEngine, read_flush_number};
-use torpor_store::engine::{Engine, WriteBatch};
 
 const MEMORY_BYTES: usize = 8 << 20;
 const VALUE_BYTES: usize = 64 << 10;

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use torpor_engine::{Engine, MAX_CHANGE_PAGE_STEPS, WriteBatch};
 use torpor_proto::feed::Shard;
 use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_proto::{KeyRange, Timestamp};
 use torpor_rocksdb::RocksEngine;
-use torpor_store::engine::{Engine, MAX_CHANGE_PAGE_STEPS, WriteBatch};
 
 #[test]
 fn search_through_the_writes_of_other_keys_takes_several_pages_and_misses_nothing() {

@@ -79,9 +79,9 @@ impl DataDirectory {
 mod tests {
     use std::fs;
 
+    use torpor_engine::Engine;
     use torpor_proto::{ClusterId, NodeId};
     use torpor_rocksdb::RocksEngine;
-    use torpor_store::engine::Engine;
 
     use super::*;
 

@@ -9,8 +9,8 @@ use torpor_proto::raft::{Entry, LogPosition};
 use torpor_proto::{Epoch, KeyRange, LogIndex, Timestamp, TxnId, codec};
 
 use crate::Worker;
-use crate::engine::Engine;
 use crate::region::{Command, Lock, RegionState, RetainedCopy};
+use torpor_engine::Engine;
 
 const CHANGE_PAGE_BYTES: usize = 4 << 20;
 
@@ -133,8 +133,8 @@ mod tests {
     use torpor_proto::{RegionId, Term};
 
     use super::*;
-    use crate::engine::{MemoryEngine, WriteBatch};
     use crate::region::LockContent;
+    use torpor_engine::{MemoryEngine, WriteBatch};
 
     fn create_lock(nonce: u64) -> Lock {
         let content = LockContent {

@@ -9,7 +9,6 @@ mod config;
 mod control;
 mod counters;
 mod election;
-pub mod engine;
 mod feed;
 pub mod formats;
 mod internal;

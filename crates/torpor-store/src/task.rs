@@ -11,13 +11,13 @@ use torpor_proto::request::{Reply, Response};
 use torpor_proto::{Error, KeyRange, MonotonicTime, NodeId, Timestamp};
 
 use crate::admin::{MeasureJob, MeasureResult};
-use crate::engine::Engine;
 use crate::feed::{CatchUp, CatchUpResult, count_history_bytes};
 use crate::io::Token;
 use crate::lifecycle::{Export, Import, ImportResult};
 use crate::read::{Lookup, compute_checksum};
 use crate::txn::Prefetch;
 use crate::worker::AdmittedWork;
+use torpor_engine::Engine;
 
 /// A read that has waited this long for a thread is refused. Its cost may be far above the estimate.
 const MAX_THREAD_WAIT: Duration = Duration::from_secs(1);

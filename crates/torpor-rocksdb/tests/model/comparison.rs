@@ -8,10 +8,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use torpor_engine::{Engine, Version};
 use torpor_proto::feed::Shard;
 use torpor_proto::txn::{CommittedWrite, Mutation, RetryKey, RetryRecord, TxnHeader};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
-use torpor_store::engine::{Engine, Version};
 
 use crate::generator::Generator;
 

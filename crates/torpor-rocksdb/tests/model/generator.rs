@@ -7,13 +7,13 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use torpor_engine::{Engine, WriteBatch};
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{
     CommittedWrite, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord, TxnHeader,
     slice_mutations,
 };
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId};
-use torpor_store::engine::{Engine, WriteBatch};
 
 /// The record of this region holds the number of batches written so far.
 const COUNTER_REGION: RegionId = RegionId(u64::MAX);

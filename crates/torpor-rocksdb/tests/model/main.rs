@@ -5,9 +5,9 @@ mod generator;
 mod moves;
 
 use rand::Rng;
+use torpor_engine::{Engine, MemoryEngine};
 use torpor_proto::{KeyRange, Timestamp};
 use torpor_rocksdb::RocksEngine;
-use torpor_store::engine::{Engine, MemoryEngine};
 
 use crate::comparison::{collect_region_records, compare_bulk_reads, compare_point_reads};
 use crate::generator::Generator;

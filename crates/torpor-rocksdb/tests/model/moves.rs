@@ -12,12 +12,12 @@ use std::thread;
 use bytes::Bytes;
 use rand::Rng;
 use tempfile::TempDir;
+use torpor_engine::{Engine, MemoryEngine, WriteBatch};
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{Key, KeyRange, Timestamp};
 use torpor_rocksdb::RocksEngine;
-use torpor_store::engine::{Engine, MemoryEngine, WriteBatch};
 
 use crate::comparison::{compare_bulk_reads, compare_point_reads};
 use crate::generator::{Batch, Generator};

@@ -1,10 +1,10 @@
 //! How a node gets its ID, and a store its regions. Every step can be repeated after a crash.
 
 use anyhow::{Result, bail};
+use torpor_engine::Engine;
 use torpor_proto::operator::{OperatorRequest, OperatorResponse};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::{ClusterId, Error, NodeId};
-use torpor_store::engine::Engine;
 
 use super::client::{Endpoints, create_unexpected_error, retry_attempt};
 use super::membership::check_membership;

@@ -13,12 +13,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
+use torpor_engine::{Engine, FlushBacklog};
 use torpor_files::is_space_error;
 use torpor_proto::Timestamp;
 use torpor_proto::check::Health;
 use torpor_rocksdb::RocksEngine;
 use torpor_store::ControlInput;
-use torpor_store::engine::{Engine, FlushBacklog};
 
 use super::Store;
 use super::disk::measure_file_bytes;

@@ -23,7 +23,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
-use torpor_store::engine::Engine;
+use torpor_engine::Engine;
 use torpor_store::{Counters, StoreConfig};
 
 use self::checkpoint::Checkpointer;

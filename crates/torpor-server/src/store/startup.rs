@@ -6,6 +6,7 @@ use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
 use tonic::service::Routes;
+use torpor_engine::Engine;
 use torpor_files::Volume;
 use torpor_flow::MemoryBudget;
 use torpor_proto::placement::{
@@ -14,7 +15,6 @@ use torpor_proto::placement::{
 use torpor_proto::{Error, KeyRange};
 use torpor_rocksdb::RocksEngine;
 use torpor_routing::Gateway;
-use torpor_store::engine::Engine;
 use torpor_store::{Recovery, StoreConfig, UnownedDataFinder, Worker};
 
 use super::Store;

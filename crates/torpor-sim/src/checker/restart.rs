@@ -2,10 +2,10 @@
 //!
 //! It runs at each start of a store, since a later write would hide a wrong row from the audit.
 
+use torpor_engine::{Engine, MemoryEngine, Version};
 use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
 use torpor_proto::{NodeId, Timestamp};
 use torpor_store::Worker;
-use torpor_store::engine::{Engine, MemoryEngine, Version};
 
 use crate::node::AppliedVersions;
 

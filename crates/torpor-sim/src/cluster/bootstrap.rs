@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::time::VirtualTime;
+use torpor_engine::Engine;
 use torpor_proto::operator::{OperatorRequest, Setting};
 use torpor_proto::placement::{
     NodeAddresses, NodeInfo, NodeRole, PlacementRequest, PlacementResponse, Topology,
@@ -11,7 +12,6 @@ use torpor_proto::placement::{
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{ClusterId, NodeId, RegionId};
 use torpor_store::create_replicas;
-use torpor_store::engine::Engine;
 
 use super::Cluster;
 use crate::config::{AUDITOR, ZONES, get_key};

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use torpor_engine::{Engine, WriteBatch};
 use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_proto::{NodeId, Timestamp};
-use torpor_store::engine::{Engine, WriteBatch};
 
 use super::Cluster;
 use crate::connectivity::Connectivity;

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use torpor_engine::{CacheMiss, ChangePage, Engine, MemoryEngine, Version, WriteBatch};
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::{RecordedOutcome, RetryKey};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
-use torpor_store::engine::{CacheMiss, ChangePage, Engine, MemoryEngine, Version, WriteBatch};
 
 use super::cpu::CpuTime;
 

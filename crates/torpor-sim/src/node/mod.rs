@@ -15,13 +15,13 @@ mod thread;
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_engine::MemoryEngine;
 use torpor_log::{Log, MemoryDisk, Stream};
 use torpor_proto::NodeId;
 use torpor_proto::inventory::Inventory;
 use torpor_proto::message::NodeMessage;
 use torpor_store::Recovery;
 use torpor_store::Task;
-use torpor_store::engine::MemoryEngine;
 
 use crate::environment::{Environment, Event};
 use crate::fault::Fault;

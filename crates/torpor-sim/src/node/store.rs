@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
+use torpor_engine::Engine;
 use torpor_proto::check::DiskState;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::Decision;
 use torpor_proto::request::{ClientId, RegionOperation, Reply, Request};
 use torpor_proto::{Error, NodeId, RegionId, Timestamp, codec};
 use torpor_routing::{Gateway, Network};
-use torpor_store::engine::Engine;
 use torpor_store::{
     Control, ControlAction, ControlInput, Counter, Recovery, StoreConfig, Task, TaskOutput, Token,
     Worker, WorkerAction, WorkerInput,

@@ -3,8 +3,8 @@
 use torpor_proto::feed::Shard;
 use torpor_proto::{KeyRange, Timestamp};
 
-use crate::engine::Engine;
 use crate::read::check_history;
+use torpor_engine::Engine;
 
 const CHANGE_PAGE_BYTES: usize = 1 << 20;
 

@@ -11,11 +11,11 @@ use torpor_proto::{Epoch, Key, KeyRange, LogIndex, MonotonicTime, RegionId, Time
 
 use super::deleted_rows::{DeletedRows, measure_deleted_rows};
 use crate::Counter;
-use crate::engine::Engine;
 use crate::region::{Command, Measurement, RegionState};
 use crate::replica::Replica;
 use crate::task::Job;
 use crate::worker::Context;
+use torpor_engine::Engine;
 
 /// The interval over which the write rate is taken.
 const RATE_WINDOW: Duration = Duration::from_secs(5);
@@ -273,7 +273,7 @@ mod tests {
     use torpor_proto::txn::{CommittedWrite, Mutation};
 
     use super::*;
-    use crate::engine::{MemoryEngine, WriteBatch};
+    use torpor_engine::{MemoryEngine, WriteBatch};
 
     #[test]
     fn split_key_keeps_a_common_prefix_together() {

@@ -8,8 +8,8 @@ use torpor_proto::{Error, KeyRange, RegionId, Timestamp};
 
 use super::old_values::{OldValueCache, WriteWithOldValues, read_old_values};
 use super::selection::Selection;
-use crate::engine::{ChangePage, Engine, MAX_CHANGE_PAGE_STEPS};
 use crate::io::Token;
+use torpor_engine::{ChangePage, Engine, MAX_CHANGE_PAGE_STEPS};
 
 /// The most regions in one task, so that a frame is not delayed by many small reads.
 pub(super) const MAX_CATCH_UP_REGIONS: usize = 1024;
@@ -177,7 +177,7 @@ mod tests {
     use torpor_proto::txn::Mutation;
 
     use super::*;
-    use crate::engine::{MemoryEngine, WriteBatch};
+    use torpor_engine::{MemoryEngine, WriteBatch};
 
     /// One key is written at timestamps 10, 20 and 30, each time with the timestamp as its value.
     fn create_engine() -> MemoryEngine {

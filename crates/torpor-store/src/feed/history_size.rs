@@ -3,10 +3,10 @@
 use torpor_proto::named_feed::MAX_SHARDS;
 use torpor_proto::{Error, Timestamp};
 
-use crate::engine::Engine;
 use crate::io::Token;
 use crate::task::Job;
 use crate::worker::Context;
+use torpor_engine::Engine;
 
 impl Context {
     pub(crate) fn measure_history(&mut self, token: Token, timestamps: Vec<Timestamp>) {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use rustc_hash::FxHashMap;
 use torpor_proto::txn::CommittedWrite;
 
-use crate::engine::Engine;
+use torpor_engine::Engine;
 
 /// The old values of one transaction can have 10 GiB. A frame carries about this many bytes of them,
 /// and the consumer reads the others.
@@ -111,7 +111,7 @@ mod tests {
     use torpor_proto::txn::Mutation;
 
     use super::*;
-    use crate::engine::{MemoryEngine, WriteBatch};
+    use torpor_engine::{MemoryEngine, WriteBatch};
 
     #[test]
     fn result_is_shared_until_the_byte_limit_evicts_it() {

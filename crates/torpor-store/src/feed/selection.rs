@@ -6,7 +6,7 @@ use torpor_proto::feed::{FeedFilter, ShardBy};
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Error, KeyRange, Timestamp, cpu_cache};
 
-use crate::engine::Engine;
+use torpor_engine::Engine;
 
 #[derive(Debug)]
 pub(super) struct Selection {

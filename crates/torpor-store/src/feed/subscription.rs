@@ -15,12 +15,12 @@ use torpor_proto::{Epoch, Error, MonotonicTime, RegionId, Timestamp};
 
 use super::catch_up::{Interval, MAX_CATCH_UP_REGIONS};
 use super::selection::Selection;
-use crate::engine::Engine;
 use crate::io::Token;
 use crate::leader_check::{Attachment, SessionViews};
 use crate::replica::Replica;
 use crate::worker::Replicas;
 use crate::{StoreConfig, Tuning};
+use torpor_engine::Engine;
 
 /// A feed gets one frame for each batch of its worker, and a batch can apply several frames of writes.
 /// So the frames of a live feed are larger by this factor. Those of a feed that is less than

@@ -144,8 +144,8 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::engine::MemoryEngine;
     use crate::{Recovery, StoreConfig, WorkerInput};
+    use torpor_engine::MemoryEngine;
 
     fn run_input(worker: &mut Worker, input: WorkerInput) -> Vec<WorkerAction> {
         worker.handle_input(MonotonicTime(0), input);

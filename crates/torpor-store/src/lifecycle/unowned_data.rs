@@ -8,8 +8,8 @@ use std::sync::Arc;
 use torpor_proto::{KeyRange, Timestamp};
 
 use super::Coverage;
-use crate::engine::Engine;
 use crate::worker::Worker;
+use torpor_engine::Engine;
 
 #[derive(Clone)]
 pub struct UnownedDataFinder {

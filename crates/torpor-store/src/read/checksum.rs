@@ -10,8 +10,8 @@ use torpor_proto::region::ReplicaStatus;
 use twox_hash::XxHash64;
 
 use super::lookup::check_history;
-use crate::engine::{Engine, Version};
 use crate::replica::Replica;
+use torpor_engine::{Engine, Version};
 
 /// The cost of visiting one key, in bytes. It also bounds the rows of one response.
 const KEY_OVERHEAD_BYTES: usize = 32;

@@ -4,8 +4,8 @@ use torpor_flow::Cost;
 use torpor_proto::{KeyRange, Timestamp};
 
 use super::check_history;
-use crate::engine::{Engine, Version};
 use crate::txn::{SEEK_COST, estimate_copy_cost};
+use torpor_engine::{Engine, Version};
 
 /// Steps back through the versions of keys, within one cost limit for all of them.
 pub(crate) struct HistoryTracer<'a> {

@@ -12,7 +12,7 @@ use torpor_proto::txn::{Mutation, TxnHeader};
 use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp, Value};
 
 use super::HistoryTracer;
-use crate::engine::{Engine, Version};
+use torpor_engine::{Engine, Version};
 
 /// A scan returns after this many keys, so that deleted keys cannot make one page slow.
 const MAX_VISITED_KEYS: usize = 100_000;

@@ -10,7 +10,7 @@ use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 
 use super::Recovery;
-use crate::engine::WriteBatch;
+use torpor_engine::WriteBatch;
 
 impl Recovery {
     pub(super) fn replay_import(
@@ -43,10 +43,10 @@ mod tests {
 
     use super::*;
     use crate::StoreConfig;
-    use crate::engine::{Engine, MemoryEngine};
     use crate::region::{
         HeldData, Lock, LockContent, LogItem, RegionRecord, RegionState, StoredRegion, Tombstone,
     };
+    use torpor_engine::{Engine, MemoryEngine};
 
     const REGION: RegionId = RegionId(7);
     const KEYS: [&str; 2] = ["a", "b"];

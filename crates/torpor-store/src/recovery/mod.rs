@@ -20,7 +20,6 @@ use torpor_raft::{AppliedEntries, DurableState, LogAppend, LogGap};
 
 use self::stored_prefix::StoredPrefix;
 use self::unrecorded_children::ChildSearch;
-use crate::engine::{Engine, WriteBatch};
 use crate::inventory::{add_replica, describe_retained_copy};
 use crate::lifecycle::{Coverage, RateLimit, TaskGuards};
 use crate::region::{
@@ -29,6 +28,7 @@ use crate::region::{
 };
 use crate::worker::{Context, Environment};
 use crate::{Control, StoreConfig, Worker};
+use torpor_engine::{Engine, WriteBatch};
 
 /// In a new cluster, the extra time per local replica that neighbors get to create theirs.
 const CREATION_GRACE_PER_REPLICA: Duration = Duration::from_micros(10);

@@ -9,7 +9,7 @@ use torpor_proto::{Error, RegionId, Timestamp};
 use super::validation::estimate_copy_cost;
 use super::validation_budget::CostMeter;
 use super::{Proposal, Submission};
-use crate::engine::Engine;
+use torpor_engine::Engine;
 
 /// Looking up more keys takes long enough to belong on another thread, even if all are cached.
 const MAX_PROBED_KEYS: usize = 16;
@@ -61,7 +61,7 @@ mod tests {
     use super::super::validation_budget::ValidationBudget;
     use super::*;
     use crate::Token;
-    use crate::engine::{MemoryEngine, WriteBatch};
+    use torpor_engine::{MemoryEngine, WriteBatch};
 
     /// Prefetches the keys of 20 conditions, whose stored values have `value_bytes` each.
     fn run_prefetch(budget: &ValidationBudget, value_bytes: usize) -> Result<(), Error> {

@@ -14,8 +14,8 @@ use torpor_proto::{Error, KeyRange, Timestamp};
 use super::proposer::Proposer;
 use super::validation_budget::CostMeter;
 use crate::Counter;
-use crate::engine::Version;
 use crate::read::HistoryTracer;
+use torpor_engine::Version;
 
 /// With more writes since a read, one engine lookup is cheaper than searching them for a key.
 const MAX_SEARCHED_WRITES: usize = 8;

@@ -13,9 +13,9 @@ use torpor_proto::request::{ClientId, RegionRequest, Reply, Response};
 use torpor_proto::{Error, MonotonicTime};
 
 use super::{Context, Worker};
-use crate::engine::FlushBacklog;
 use crate::io::Token;
 use crate::{Counter, Tuning};
+use torpor_engine::FlushBacklog;
 
 /// A task drops its permit on another thread, so a worker with waiting requests polls for room.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);

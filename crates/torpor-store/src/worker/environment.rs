@@ -7,10 +7,10 @@ use torpor_proto::check::Health;
 use torpor_proto::{MonotonicTime, Timestamp};
 
 use crate::StoreConfig;
-use crate::engine::Engine;
 use crate::internal::RoundInput;
 use crate::liveness::Liveness;
 use crate::read::PlacementContact;
+use torpor_engine::Engine;
 
 pub(crate) struct Environment {
     pub config: StoreConfig,

@@ -14,12 +14,12 @@ use torpor_proto::{MonotonicTime, NodeId, RegionId};
 use super::admission::AdmissionControl;
 use super::held_replies::HeldReplies;
 use super::log_writer::LogWriter;
-use crate::engine::{Engine, WriteBatch};
 use crate::internal::{Asker, ControlEvent, LocalMessage, ToControl};
 use crate::io::{Token, WorkerAction};
 use crate::read::ReadId;
 use crate::task::{Job, Task};
 use crate::{Counter, Counters, StoreConfig};
+use torpor_engine::{Engine, WriteBatch};
 
 /// Numbers a worker's timestamp requests. They are answered in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -6,8 +6,8 @@ use futures::TryStreamExt;
 use serde_json::json;
 use torpor_api::v1;
 use torpor_client::{CommittedWrite, Mutation, Timestamp, VerifyOptions};
+use torpor_engine::{Engine, WriteBatch};
 use torpor_rocksdb::RocksEngine;
-use torpor_store::engine::{Engine, WriteBatch};
 
 use crate::harness::*;
 

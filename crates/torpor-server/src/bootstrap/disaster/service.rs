@@ -5,10 +5,10 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use torpor_engine::Engine;
 use torpor_proto::inventory::Inventory;
 use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::{Error, Timestamp, codec};
-use torpor_store::engine::Engine;
 use torpor_witness::StaleReason;
 
 use super::timeline_file::read_timelines;

@@ -9,10 +9,10 @@ use torpor_proto::{NodeId, RegionId, ReplicaId, Timestamp};
 
 use super::{FIRST_CHUNK_DIVISOR, MAX_LEARNER_CHUNK_BYTES, MAX_VOTER_CHUNK_BYTES};
 use crate::Counter;
-use crate::engine::Engine;
 use crate::replica::Replica;
 use crate::task::{Job, TaskOutput};
 use crate::worker::{Environment, Output};
+use torpor_engine::Engine;
 
 /// The requests of other stores whose chunks a task may still be reading.
 #[derive(Default)]

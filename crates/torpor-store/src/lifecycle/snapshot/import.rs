@@ -10,8 +10,8 @@ use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{RegionId, Timestamp, codec};
 
-use crate::engine::{Engine, WriteBatch};
 use crate::region::LogItem;
+use torpor_engine::{Engine, WriteBatch};
 
 /// Lets the tasks of one pull write to the engine, until that pull is abandoned.
 #[derive(Clone, Default)]
@@ -89,7 +89,7 @@ mod tests {
 
     use super::*;
     use crate::Recovery;
-    use crate::engine::MemoryEngine;
+    use torpor_engine::MemoryEngine;
 
     const PAST_DELETION: CollectionPoint =
         CollectionPoint { history_ts: Timestamp(2), first_try_ms: 0 };

@@ -245,9 +245,9 @@ mod tests {
     use torpor_proto::{KeyRange, NodeId, ReplicaId};
 
     use super::*;
-    use crate::engine::MemoryEngine;
     use crate::region::RegionState;
     use crate::{Control, StoreConfig};
+    use torpor_engine::MemoryEngine;
 
     #[test]
     fn refused_chunk_is_requested_again_at_the_smallest_size() {

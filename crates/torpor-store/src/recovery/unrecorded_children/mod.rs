@@ -19,8 +19,8 @@ use torpor_proto::{Key, KeyRange, LogIndex, NodeId, RegionId, ReplicaId, Timesta
 pub(super) use self::search::ChildSearch;
 use self::search::{ParentLogs, UNKNOWN_END};
 use super::{Recovery, RecoveryError};
-use crate::engine::Engine;
 use crate::region::{RegionRecord, RegionState, StoredRegion, Tombstone};
+use torpor_engine::Engine;
 
 /// Marks a provisional record, and so those of its own children. Real IDs start at 1.
 const UNKNOWN_REPLICA: ReplicaId = ReplicaId(0);

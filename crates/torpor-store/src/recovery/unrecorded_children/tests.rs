@@ -8,8 +8,8 @@ use torpor_raft::{HardState, LogAppend};
 
 use super::*;
 use crate::StoreConfig;
-use crate::engine::{MemoryEngine, WriteBatch};
 use crate::region::{AdminCommand, Command, Lock, LockContent, LogItem};
+use torpor_engine::{MemoryEngine, WriteBatch};
 
 const PARENT: RegionId = RegionId(1);
 const NEIGHBOR: RegionId = RegionId(2);
