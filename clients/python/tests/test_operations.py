@@ -1,5 +1,7 @@
 """Reads, writes and transactions against a healthy cluster."""
 
+import contextlib
+import functools
 import random
 import sys
 import time
@@ -113,6 +115,121 @@ def test_exception_in_the_body_writes_nothing(client, prefix):
     with pytest.raises(KeyError):
         client.run_transaction(raise_after_write)
     assert client.get(prefix) is None
+
+
+async def write_in_coroutine(key, txn):
+    txn.put(key, "deferred")
+
+
+def write_in_generator(key, txn):
+    yield txn.put(key, "deferred")
+
+
+async def write_in_async_generator(key, txn):
+    yield txn.put(key, "deferred")
+
+
+def write_in_thread(key, txn):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(txn.put, key, "deferred")
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize(
+    "write_later",
+    [
+        write_in_coroutine,
+        write_in_generator,
+        write_in_async_generator,
+        write_in_thread,
+        contextlib.contextmanager(write_in_generator),
+        contextlib.asynccontextmanager(write_in_async_generator),
+        lambda key, txn: write_in_generator(key, SimpleNamespace(put=txn.put)),
+        lambda key, txn: (txn.put(it, "deferred") for it in [key]),
+        lambda key, txn: map(txn.put, [key], ["deferred"]),
+    ],
+)
+def test_body_that_defers_its_work_is_refused(client, prefix, write_later):
+    def write_now_and_later(txn):
+        txn.put(prefix + b"immediate", "value")
+        return write_later(prefix, txn)
+
+    for body in (functools.partial(write_later, prefix), write_now_and_later):
+        with pytest.raises(TypeError, match="nothing was written"):
+            client.run_transaction(body)
+    assert list(client.scan(prefix)) == []
+
+
+def test_body_can_return_an_iterator_over_completed_reads(client, prefix):
+    def write_and_list_keys(txn):
+        txn.put(prefix, "value")
+        return (key for key, _ in txn.scan(prefix))
+
+    assert list(client.run_transaction(write_and_list_keys)) == [prefix]
+    assert client.get(prefix) == b"value"
+
+
+@pytest.mark.parametrize("ending", ["commit", "conflict", "exception"])
+def test_finished_transaction_refuses_every_method(client, prefix, ending):
+    transactions = []
+
+    def save_transaction(txn):
+        transactions.append(txn)
+        txn.put(prefix, txn.get(prefix) or "value")
+        if ending == "exception":
+            raise KeyError
+        if ending == "conflict" and len(transactions) == 1:
+            client.put(prefix, "concurrent")
+
+    with contextlib.suppress(KeyError):
+        client.run_transaction(save_transaction)
+    txn = transactions[0]
+    for method, *arguments in [
+        (txn.get, prefix),
+        (txn.get_many, [prefix]),
+        (txn.scan, prefix),
+        (txn.put, prefix, "lost"),
+        (txn.delete, prefix),
+    ]:
+        with pytest.raises(ValueError, match="body has returned or raised"):
+            method(*arguments)
+
+
+@pytest.mark.parametrize(
+    ("reverse", "limit", "deleted", "concurrent", "has_conflict"),
+    [
+        (False, 1, None, b"1", True),
+        (False, 1, None, b"2", True),
+        (False, 1, None, b"2\0", False),
+        (False, 1, b"2", b"4", True),
+        (False, 1, b"2", b"5", False),
+        (False, 1, b"6", b"4", False),
+        (False, 3, None, b"7", False),
+        (False, 4, None, b"7", True),
+        (True, 1, None, b"7", True),
+        (True, 1, None, b"6", True),
+        (True, 1, None, b"5\xff", False),
+        (True, 1, b"6", b"4", True),
+        (True, 1, b"6", b"3", False),
+        (True, 4, None, b"1", True),
+    ],
+)
+def test_limited_scan_conflicts_only_up_to_its_last_row(
+    client, prefix, reverse, limit, deleted, concurrent, has_conflict
+):
+    client.commit({prefix + suffix: "stored" for suffix in (b"2", b"4", b"6")})
+    results = []
+
+    def write_after_scan(txn):
+        if deleted:
+            txn.delete(prefix + deleted)
+        results.append(txn.scan(prefix, reverse=reverse, limit=limit))
+        if len(results) == 1:
+            client.put(prefix + concurrent, "concurrent")
+        txn.put(b"result/" + prefix, "value")
+
+    client.run_transaction(write_after_scan)
+    assert len(results) == 1 + has_conflict
 
 
 def test_transaction_reads_match_a_dictionary(client, prefix):

@@ -169,7 +169,8 @@ class Client:
         After a conflict `body` runs again, until the client's timeout, so it must have no other
         effects. Any other failure resends the same commit. If `body` raises, nothing is written.
         Keys that have conflicted are reserved, so that their writers take turns. `ContendedError`
-        means that a written key has too many of those.
+        means that a written key has too many of those. An `async` or generator `body` raises
+        `TypeError`.
         """
         return self._runner.run_transaction(body, origin, partition_key)
 

@@ -33,7 +33,7 @@ class Runner:
                 self._connection, self._reserver, keys_to_reserve, self._contended_keys
             )
             try:
-                result = body(transaction)
+                result = transaction._run_body(body)
                 try:
                     transaction._commit(origin, partition_key)
                     return result

@@ -1,8 +1,11 @@
 """A transaction's snapshot, read set and buffered writes. The store validates them at commit."""
 
 import contextlib
+import sys
 import time
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
+from concurrent.futures import Future
+from typing import Self, TypeVar
 
 from torpor._connection import Connection
 from torpor._errors import ContendedError, TorporError
@@ -18,6 +21,15 @@ from torpor._messages import (
 from torpor._reserver import Reserver
 from torpor.v1 import torpor_pb2
 
+Result = TypeVar("Result")
+
+ASYNC_TYPES = (Awaitable, Future)
+LAZY_TYPES = (
+    Iterator,
+    AsyncIterator,
+    contextlib.AbstractContextManager,
+    contextlib.AbstractAsyncContextManager,
+)
 SCAN_PAGE_SIZE = 10_000
 MAX_RESERVED_KEYS = 16
 # By then the reservation has long expired, and its identity would only shorten the retry window.
@@ -72,7 +84,7 @@ class Transaction:
         reverse: bool = False,
         limit: int | None = None,
     ) -> list[tuple[bytes, bytes]]:
-        """Returns keys and values. A change anywhere in the range conflicts, despite `limit`."""
+        """Returns keys and values. With `limit` rows, a change beyond the last is no conflict."""
         self._check_unfinished()
         start, end = intersect_range(encode_data(prefix), encode_data(start), encode_data(end))
         if limit == 0 or (end and start >= end):
@@ -89,9 +101,13 @@ class Transaction:
         for page in self._connection.fetch_pages(request, stored_limit):
             self._read_ts = page.read_ts
             stored_values.update((row.key, row.value) for row in page.rows)
-        self._read_ranges.append(torpor_pb2.KeyRange(start=start, end=end))
         rows = [(k, v) for k, v in (stored_values | writes).items() if v is not None]
-        return sorted(rows, reverse=reverse)[:limit]
+        rows = sorted(rows, reverse=reverse)[:limit]
+        if len(rows) == limit:
+            last_key = rows[-1][0]
+            start, end = (last_key, end) if reverse else (start, last_key + b"\0")
+        self._read_ranges.append(torpor_pb2.KeyRange(start=start, end=end))
+        return rows
 
     def put(self, key: Data, value: Data) -> None:
         self._check_unfinished()
@@ -103,7 +119,26 @@ class Transaction:
 
     def _check_unfinished(self) -> None:
         if self._is_finished:
-            raise ValueError("the transaction is used after its body has returned")
+            raise ValueError("the transaction is used after its body has returned or raised")
+
+    def _run_body(self, body: Callable[[Self], Result]) -> Result:
+        """Raises `TypeError` if `body` defers work to its result, which the commit would omit."""
+        reference_count = sys.getrefcount(self)
+        try:
+            result = body(self)
+        finally:
+            self._is_finished = True
+        # Without a reference to the transaction, a lazy result only presents completed reads.
+        is_referenced = sys.getrefcount(self) > reference_count
+        if isinstance(result, ASYNC_TYPES) or (is_referenced and isinstance(result, LAZY_TYPES)):
+            if isinstance(result, Coroutine):
+                result.close()
+            raise TypeError(
+                f"body returned an object of type {type(result).__name__}, so nothing was written; "
+                "expected a synchronous function that finishes its reads and writes before it "
+                "returns"
+            )
+        return result
 
     def _reserve_keys(self, read_keys: list[bytes]) -> None:
         """Precedes the first read, and also reserves those `read_keys` that are contended."""
@@ -129,7 +164,6 @@ class Transaction:
 
     def _commit(self, origin: Data, partition_key: Data) -> None:
         """Sends nothing without writes: the reads were one snapshot, and need no validation."""
-        self._is_finished = True
         if self._refusal and not self._writes.keys().isdisjoint(self._keys_to_reserve):
             raise self._refusal
         if self._writes:
