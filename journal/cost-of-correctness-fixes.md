@@ -34,7 +34,7 @@ time takes it past that. Which fix costs those 4% was not measured.
 
 ## With replies that wait for every voter
 
-The newest change on the write path is that [a reply waits for every voter, or for two placement members](bug-snapshot-of-last-write.md).
+The newest change on the write path is that [a reply waits for every voter, or for two placement members](bugs/snapshot-of-last-write.md).
 26897c9 and ef7d62e ran alternately, three times each, on machine B, a new one of the same kind as above. Every cluster had three stores, and no run had a
 violation. A cell lists its runs in order. A round of all commands took 150 s, in which the virtual CPUs together waited for the host for
 13, 5 and 3 s with 26897c9, and 21, 28 and 3 s with ef7d62e. So the third pair is the least disturbed.

@@ -105,4 +105,4 @@ placement leader. Stores mark their frames with the generation instead, which an
 ## Not built
 
 Recreating a region without a survivor, which needs a restore. A survivor that is in a merge or has missed a split was
-refused too, [until later](bug-recover-refuses-region-after-acting.md). The placement service's recovery was run with at most 16 regions.
+refused too, [until later](bugs/recover-refuses-region-after-acting.md). The placement service's recovery was run with at most 16 regions.

@@ -1,7 +1,7 @@
 # Failing seeds
 
 The goal is that no seed of 50,000 fails. It is not reached. No run found a violation of safety.
-[The latest runs](bug-failing-seeds.md) have their own file, and supersede the open causes below.
+[The latest runs](bugs/failing-seeds.md) have their own file, and supersede the open causes below.
 
 | Version | Seeds | Failed | P4 | P5 | Recovery |
 | --- | --- | --- | --- | --- | --- |

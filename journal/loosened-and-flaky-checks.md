@@ -34,10 +34,10 @@ The simulator's figures are from 1,700 seeds. One of them, 1107, failed with eit
 
 | Test | Runs | Conclusion |
 | --- | --- | --- |
-| `requests_complete_soon_after_the_election_that_follows_a_freeze` | Seeds 0 to 5 pass, with at most 87 of 120 ms | Fixed by [the earlier read index](bug-read-waits-a-round-after-election.md) |
+| `requests_complete_soon_after_the_election_that_follows_a_freeze` | Seeds 0 to 5 pass, with at most 87 of 120 ms | Fixed by [the earlier read index](bugs/read-waits-a-round-after-election.md) |
 | The long form of `overloads` | 2 of 2, with at most 1.04 s of lag, and 0.57 s under `ManyKeys` | Not reproduced |
 | `service_is_rebuilt_without_a_survivor_and_the_old_members_cannot_return` | 20 of 20 | Not reproduced |
-| The engine's collection tests | 20 of 20, four at a time on two cores | [Fixed](bug-compaction-skips-garbage.md) |
+| The engine's collection tests | 20 of 20, four at a time on two cores | [Fixed](bugs/compaction-skips-garbage.md) |
 | The interrupted deletion of `bulk-data` | 18 of 18, against 5 of 7 with fewer batches | Fixed by those batches |
 | A consumer in a cut-off zone, in the long form of `region-changes` | 2 of 2, with 0.89 and 0.95 s of lag | Not reproduced, in few runs |
 | The linearizability checker's search of 2 s | 14 histories pass with every chunk in the proposed order, and no search | The search runs only if that order fails. Recorded times are distinct, so by reading `serializability` or `real_time_order` then fails too, on any machine |

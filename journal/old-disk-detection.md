@@ -62,5 +62,5 @@ in the list (which only changes the reported reason). Both are now tested. The f
 main scenario was too easy: frames in flight reached the uninformed replica when it restarted, and it
 detected the old disk by itself.
 
-Later entries [shorten the detection window](bug-recent-disk-copy.md), [relay positions](bug-silent-witness.md),
-[pass them to new members](bug-replaced-member-forgets-old-disk.md) and [stop diverged nodes](bug-silent-divergence.md).
+Later entries [shorten the detection window](bugs/recent-disk-copy.md), [relay positions](bugs/silent-witness.md),
+[pass them to new members](bugs/replaced-member-forgets-old-disk.md) and [stop diverged nodes](bugs/silent-divergence.md).

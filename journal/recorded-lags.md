@@ -1,7 +1,7 @@
 # The recorded lags, run again
 
 All runs had eight cores and a high priority on a machine at load averages of 90 to 190, whose disk was shared. Each figure is one run, on
-various builds after the fixes for [a feed's start](bug-feed-start-lag.md).
+various builds after the fixes for [a feed's start](bugs/feed-start-lag.md).
 
 ## The independent audit
 
@@ -24,7 +24,7 @@ later binaries were incremental builds, which are slower. In one further run eac
 by 7.0 s, its incremental build by 14.9 s, and 575c4bd by 2.7 s. So the lag follows the lack of CPU time, and varies widely.
 
 **A zone that has missed a chain of splits returns while another is cut off.** The children had no leader for 3.4 s. They
-[waited for a checkpoint](bug-child-waits-for-checkpoint.md).
+[waited for a checkpoint](bugs/child-waits-for-checkpoint.md).
 
 **Open: a feed that starts at a store whose large packets are dropped** took 3.4 s after the repair. The guess is a route load, whose hedges are sent once in 5 s.
 

@@ -16,4 +16,4 @@ Without a surviving member, a recovery loses the named feeds and the settings, a
 Their only copies were on the lost majority, and the command prints what it keeps. No change is skipped: the history is held, and no feed
 is created on demand meanwhile.
 
-One case remains open: [a checkpoint without a digest from just after a copy of running nodes](bug-position-just-after-copy.md#open).
+One case remains open: [a checkpoint without a digest from just after a copy of running nodes](bugs/position-just-after-copy.md#open).

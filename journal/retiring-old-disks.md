@@ -108,4 +108,4 @@ It was not confirmed. Such a read now keeps reloading while its route names a re
 
 In 32 later runs the stale route did not recur. They ran three at a time on two cores, beside up to eight other clusters. Five failed
 differently: the newest store refused a write as `overloaded`, in the three logs that were read at about the time when the member of
-its zone was killed. The cause was [its own catch-up](bug-imports-close-write-admission.md).
+its zone was killed. The cause was [its own catch-up](bugs/imports-close-write-admission.md).

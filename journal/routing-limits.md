@@ -16,5 +16,5 @@ answers in the first case gives a stale read in the second. The promise of fresh
 have a fix: a consumer that reached a store and an isolated member asked only the member for new nodes. The member now refuses, and the store is asked.
 
 **Reads were refused or slow for 10 s after a store's or a zone's return.** Both records are of saturated machines, and the refusals were `overloaded`, which breaks no
-promise. Two causes of slow reads at a return or an election are fixed: [dropped requests](bug-read-at-restarted-store-waits-5s.md) and a
-[late resend](bug-read-waits-a-round-after-election.md). Whether they explain the records is unknown, since neither run was repeated.
+promise. Two causes of slow reads at a return or an election are fixed: [dropped requests](bugs/read-at-restarted-store-waits-5s.md) and a
+[late resend](bugs/read-waits-a-round-after-election.md). Whether they explain the records is unknown, since neither run was repeated.

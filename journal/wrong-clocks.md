@@ -34,7 +34,7 @@ executes nothing below its collection point.
 ## What remains
 
 A gRPC program that dates its identities by its own clock is refused if that clock is 10 minutes behind, or after two
-members were ahead for [longer than the history retention](bug-corrected-clock-step-refuses-writes.md). Its record may then have been collected, so it needs `GetTimestamp`.
+members were ahead for [longer than the history retention](bugs/corrected-clock-step-refuses-writes.md). Its record may then have been collected, so it needs `GetTimestamp`.
 
 ## Checks
 

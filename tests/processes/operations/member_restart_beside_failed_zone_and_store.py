@@ -1,6 +1,6 @@
 """A member restarts with its current disk, while one zone and one store of another zone are down.
 
-Those may be all its witnesses (journal/bug-snapshot-of-last-placement-write.md).
+Those may be all its witnesses (journal/bugs/snapshot-of-last-placement-write.md).
 --control keeps that store running.
 """
 

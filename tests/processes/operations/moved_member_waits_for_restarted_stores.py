@@ -1,6 +1,6 @@
 """Two zones with current disks serve after a restart, although one member was moved with `cp -a`.
 
-That member may be a restored copy (journal/bug-moved-member-waits-for-down-zone.md).
+That member may be a restored copy (journal/bugs/moved-member-waits-for-down-zone.md).
 --control omits the move.
 """
 

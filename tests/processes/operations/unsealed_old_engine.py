@@ -1,6 +1,6 @@
 """A directory without seals, as release 0.1.0 wrote it, starts with an older copy of its engine.
 
-Nothing in those files ties the log to the engine (journal/bug-unsealed-old-engine.md).
+Nothing in those files ties the log to the engine (journal/bugs/unsealed-old-engine.md).
 """
 
 import shutil

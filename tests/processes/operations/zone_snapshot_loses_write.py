@@ -1,6 +1,6 @@
 """A zone returns to a block-level snapshot, while the only zone that saw its writes is down.
 
-No protocol can tell this from a restart (journal/bug-recent-disk-copy.md).
+No protocol can tell this from a restart (journal/bugs/recent-disk-copy.md).
 """
 
 from support import Cluster, Node, report_result

@@ -283,7 +283,7 @@ fn member_of_a_large_cluster_starts_unless_the_failed_stores_can_have_certified_
     }
 }
 
-/// The witnesses do not know which stores are drained (journal/bug-drained-stores-stall-placement.md).
+/// The witnesses do not know which stores are drained (journal/bugs/drained-stores-stall-placement.md).
 #[test]
 #[should_panic(expected = "the active stores do not certify")]
 fn last_active_stores_of_each_zone_certify_a_member() {

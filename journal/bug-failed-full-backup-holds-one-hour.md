@@ -1,12 +1,0 @@
-# A failed full backup held its snapshot for only an hour
-
-**Found by.** A model's independent test of the bulk commands.
-
-**How it showed.** With `--keep-history 2days`, a nightly job's next run could not have resumed it. 26897c9 held it for
-two days.
-
-**Cause.** The fix for [failing jobs](bug-failed-backup-extends-hold.md) gave every run the same short lease.
-
-**Fix.** A full backup's lease is at least `--keep-history`. A run without progress still extends nothing.
-
-**Test.** `interrupted_full_backup_holds_its_snapshot_for_keep_history`.

@@ -1,109 +1,0 @@
-# Seeds that failed for lag, silence or recovery
-
-**Found by** the simulator's long runs: 15 of the seeds 2,000,000 to 2,019,999 at 26897c9, [earlier ones](failing-seeds.md), and new seeds during
-this work. None violated safety. The goal of no failure in 50,000 seeds is **not reached**, and no run of that length was made.
-
-| Version | Seeds | Failed |
-| --- | --- | --- |
-| 26897c9 | 2,000,000 to 2,019,999 | 15 |
-| d62e3a2 | 3,400,000 to 3,407,999 | 3 |
-| 8c33e59 | 3,500,000 to 3,504,999 | 1 |
-| 53428db | 4,000,000 to 4,019,999 | 6 |
-| Before d6638dc, with the disk probe | 4,100,000 to 4,103,999 | 2 |
-| The same with a new leader's early bound, without the campaign budget | 4,200,000 to 4,209,999 | 1 |
-| 0877faf with the fixes of elections and snapshots up to 08fbbb4 | 9,100,000 to 9,109,999 | 0 |
-| Just before 08fbbb4 | 9,200,000 to 9,206,999 | 2 |
-| Just before 018047b, with its fixes | 9,300,000 to 9,310,999 | 5 |
-| Shortly after a2619112, with the fixes for 172 and 1107 of this range | 0 to 3,999 | 1 |
-| aed7e6e, in a run of 50,000 that was stopped early | 9,700,000 to 9,728,999 | 11 |
-
-## Fixed
-
-Each script fails without its fix. A seed replays only at its own commit, so the link between a seed and a script is read from traces.
-For the two oldest causes, the script was written from their recorded description.
-
-| Seeds | How it showed, and the cause | Fix | Script |
-| --- | --- | --- | --- |
-| 620649, 637059 | A child had no majority. The store that lacked it kept the parent, whose leader claimed it but sent no entries | A holder that waits for a stalled store is dropped like one without a leader | `parent_whose_leader_has_stalled_vacates_the_range_of_a_child_that_needs_the_voter` |
-| 3101772 | The same with a parent that had missed a merge's rollback | Only a frozen holder is kept | `parent_that_missed_the_rollback_of_a_merge_vacates_the_range_of_a_child` |
-| 643652 | A log-only voter could extend a candidate's log, but not replace its uncommitted end | It may, where that equals a delayed append | `former_leader_replaces_its_uncommitted_entry_with_those_of_the_log_only_replica` |
-| 2008385 | A replica within one merge was offered a later one, and would neither become log-only nor drop its data | The rule compares the two merges | `replica_with_an_earlier_merge_becomes_log_only` |
-| 2012250 | A listed candidate waited 750 ms for a voter with a slow disk, while the other lacked its replica | After any refusal it waits one turn | `listed_candidate_waits_one_turn_after_the_refusal_of_a_missing_voter` |
-| 3000800 | Nobody answered a removed leader, which sent appends for 3 s | Its claim is rejected | `leader_that_was_removed_during_a_pause_steps_down_without_the_directory` |
-| 3001117, 3004254 | A candidate waited for the objection of an outgoing voter that it never asked | It counts the voters that it asks | `voter_that_is_cut_from_its_leader_with_the_exit_in_its_log_becomes_silent` |
-| 2008873 | A vote request was answered seconds after its election | It is dropped | `delayed_vote_request_of_a_handover_gets_no_answer` |
-| 2003411 | The same for the pre-vote of a silent store | It is dropped | `isolated_store_does_not_answer_the_delayed_pre_votes_of_an_outdated_candidate` |
-| 4011251 | The same for a removed replica | It does not answer | `removed_replica_does_not_answer_the_delayed_pre_vote_of_a_silent_store` |
-| 3404319 | A move's outgoing leader handed over to the store that had just stalled | Among equal logs it prefers a store without probation | `outgoing_leader_does_not_hand_over_to_the_store_that_has_just_stalled` |
-| 4009306 | A stalled leader won again with its longer log, while its successor still created the third voter | It abstains for 1.15 s if the other two are a faster majority | `stalled_leader_leaves_its_successor_the_time_to_create_a_voter` |
-| 3503743 | A client suspected every store, and all members that it knew had been replaced. It never tried a store again | Without a healthy node, half of its topology requests go to a suspected store | `client_that_suspects_every_store_reaches_the_successors_of_all_members` |
-| A script | A feed's search at the stores held a range back for up to 32 searches in a row, and lagged by 1.58 s | It ends after 250 ms | `feed_in_a_reconnected_store_catches_up_during_splits_and_moves` |
-| 2018645 | [A slow pull](bug-slow-pull.md) | | |
-| 3303472, 3402684 | [A member misses a replacement](bug-member-misses-replacement.md) | | |
-| 2002665, 3004034, 4003604 | [An idle store's disk](bug-idle-store-hung-disk.md) | | |
-| 4006649 | [A stall of the service](bug-service-stall-deposes-leaders.md) | | |
-| 4005451 | [Stores miss a new member](bug-stores-miss-new-member.md) | | |
-| 4101400, 1107 | [Answers to delayed messages](bug-answers-to-delayed-messages.md) | | |
-| 201591, 3405054 | [A resuming member](bug-resuming-member-deposes-leaders.md) | | |
-| 9101060 | [A slow former leader wins again](bug-slow-former-leader-wins-again.md) | | |
-| 9100251 | [An outage wakes an outdated voter](bug-outage-wakes-outdated-voter.md) | | |
-| 9203181 | [A late placement leader](bug-late-placement-leader.md) | | |
-| 619231 | [An isolated store campaigns](bug-isolated-store-campaigns.md) | | |
-| 172 | [An absorbed leader keeps probing](bug-absorbed-leader-keeps-probing.md) | | |
-| 9400045 | [Merge reports during a held rollback](bug-merge-reports-during-held-rollback.md) | | |
-| 9308515 | [Unbounded extra rounds](bug-unbounded-extra-rounds.md) | | |
-
-The first rejection of a removed leader also told the new term to replicas that a recovery had replaced, which could then have elected a leader.
-An existing script caught that before it was committed.
-
-Five of 3,000 seeds failed because the simulated operator's drain began after the recovery check had found the regions settled. Its requests now end with the load.
-
-## Open
-
-| Seeds | Cause | What was tried |
-| --- | --- | --- |
-| 607076 | Only a log-only replica can commit an inherited or confirmed split | [Reduced to one transfer](bug-blocking-pull-waits-for-backlog.md). Expected failure |
-| 9201094 | 3.8 s of lag. With a limit of one campaign, a region waited for two others. Its winner was a move's outgoing voter, so a second election followed, over links of up to 150 ms | No script |
-| 9304495 | With a retention of 1 s, a feed that was 0.96 s behind ended with `too_old`. After a placement election the timestamps were 0.2 s ahead, and the collection point follows them | [Fixed](bug-election-collects-history-early.md). 9309023 has the same cause |
-| 9308468 | A leader woke and probed a follower 0.14 s after a listed return, as the budget of an earlier fault ended | The wake-up is not traced. No script |
-| 4006806, 9301076 | The recovery check sends 40 cross-region writes at once to limits that are scaled down, and one is refused as overloaded | The check was left as it is |
-| 2015860, 2017494, 2018899, 4103825 | Needed work exceeds a budget: an election with a log-only catch-up, a pull's chunks, a catch-up that a transfer made possible, and one of the only voter with timestamps | The checker was left as it is |
-| 3052 | A read repeated its query in each round over a link that delayed it by up to 2.5 s. The last answer followed the read's budget | It resembles 612350 below. The checker was left as it is |
-| 4207280 | The scheduler begins moves after the recovery check has found the regions settled, and the audit asks a former voter | Not traced further |
-| 3003908 | [A parent with an uncommitted change keeps the range of its child](bug-parent-with-uncommitted-change-blocks-child.md) | Fixed for an unchanged child. Expected failure |
-| 3304724 | During faults among the members, a leader is replaced that the checker counts as having timestamps | Not traced. It resembles 3405054 and 4006649 |
-| 3103761 | A removed replica in a joint configuration sends one round of pre-votes 6 s after its restart | Not traced further |
-| 9707484, 9719108, 9727477 | A consumer lags by over 3 s | Not traced. No script |
-| 9701357, 9711179, 9729045 | A store sends over 160 checks to one neighbor in 4 s, despite the bound on extra rounds | Not traced. No script |
-| 9701665, 9708710, 9711592, 9716452, 9717660, 9721571 | A region sends a message without a budget | Not traced. No script |
-
-9201094, 9301076 and 9308468 pass at da9036c and at af0a09f5. Their schedules have changed, so that shows no fix.
-
-## Recorded cases that break no promise
-
-| Case | Why | Script |
-| --- | --- | --- |
-| A joint configuration is cut in halves | Two of four voters are no majority | `joint_configuration_that_is_cut_in_halves_commits_nothing_until_the_repair` |
-| 612350: a read's query is answered late | That is the read's one round trip | `delayed_query_of_a_read_gets_one_answer_and_wakes_nothing` |
-| 6472: a region wakes just before its store's isolation | It may stay awake, but no longer sends | `region_that_wakes_just_before_an_isolation_becomes_silent` |
-| Large puts gave 3.5 s of lag | No longer seen: in none of 562 seeds with that overload, and at most 0.32 s in 100 runs of it alone | `overload.rs` |
-| `requests_complete_soon_after_the_election_that_follows_a_freeze` failed at other seeds | It passes at the seeds 1 to 8 | |
-
-## Recorded lags, run again
-
-Each is one run on five cores of a busy machine, at d62e3a2.
-
-| Run | Largest lag | Elections |
-| --- | --- | --- |
-| `overload`: `large-txns`, `large-values`, `batch` | 0.73, 0.95, 0.34 s | 0 |
-| `overload`: `many-feeds`, `many-keys`, `many-regions` | 0.64, 0.65, 0.31 s | 0 |
-| `failover --fault pause --regions 200000` | 1.43 s, and 1.04 s at 26897c9 | 68,388 |
-
-With `--regions 2000000`, five cores are too few for the bound, and the runs suggest a **regression** that is not diagnosed. 26897c9 lagged by 9.4 s and served 95%.
-a474743 with most of the fixes above lagged by 8.0 s and served 98%. fa0d4b7 did not finish in twice that run's time. d62e3a2 held no election, lagged by 19.8 s and served 7%.
-
-The independent audit ran on the same cores, which it kept over 90% busy. With region changes under random cuts, no stall lasted until the end of a partition any more.
-Without the benchmark's load, no running feed exceeded the bound in two runs, and three starting ordered feeds took 3.0 to 3.3 s, one of them without a fault. With that
-load, one stall reached 3.25 s and two starts 5.3 s. Under limited bandwidth, one start took 5.1 s. None of these is diagnosed.
-
-`feed-resume`, `overwrite` and a large cluster were not run again.

@@ -1,0 +1,24 @@
+# A directory of 0.1.0 has no seals until its first start
+
+[The work on seals](../retiring-old-disks.md) noted that an old or empty engine beside a current log is then not detected.
+
+An empty engine is refused, since it lacks its marker, and so is [an empty log](member-starts-with-unmounted-log.md). An old engine is
+refused if the log continues any region beyond its record. The remaining case has no fix. Take a region that was written and checkpointed
+after the copy, and has been idle since. The log says nothing about it, and 0.1.0 wrote nothing that ties a log to a flush. So the files
+could as well be those of a store that never received those writes, and that store must start.
+
+Two bounds were considered. The number of the first segment does not bound the flush number, because an interrupted checkpoint adds a
+segment without a flush. A second reading found that too strong: each start interrupts at most one checkpoint, and the log lists
+its starts, so a weaker bound exists. But full buffers and range deletions raise the flush number too, and each such flush or restart
+hides one missing checkpoint. So some old engine always equals a current one. File times do not survive a copy.
+The case needs an operator to mix two copies just before the upgrade.
+
+Two runs show that no rule can work. C is down from time 0, and A's engine is copied at time 1. In run 1, A and B acknowledge a write, A finishes a
+checkpoint, and the copy replaces its engine. In run 2, nobody writes, and A's log has equally many syncs, segments and starts, with a checkpoint
+that was interrupted instead. Records before the last finished checkpoint are deleted in both. A and C then start the new version with equal files,
+while B is down. The members remember the same position of A. Run 2 is a majority with intact disks and must serve, so run 1 serves too.
+
+The argument needs B to be down. With B running, a store's first start could compare every region with both other replicas before it votes.
+That was not built: no store could then be upgraded beside a failed neighbor. Merely waiting for every neighbor would not help.
+
+The process test `unsealed_old_engine` shows the loss, and is expected to fail.
