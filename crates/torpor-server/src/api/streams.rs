@@ -118,7 +118,7 @@ pub fn serve_delete_prefix<N: Network>(
     let mut deleted_count = 0;
     let build_response = move |key_count| {
         deleted_count += key_count;
-        v1::DeletePrefixResponse { deleted_count }
+        v1::DeletePrefixResponse { deleted_count, ..Default::default() }
     };
     Ok(key_counts.map_ok(build_response).map_err(to_status).boxed())
 }

@@ -92,7 +92,7 @@ async fn overwritten_keys_are_deleted_in_one_transaction() {
     let request = v1::DeletePrefixRequest { prefix: "a/".into(), request_ts, ..Default::default() };
     let call = TorporClient::new(open_channel(&cluster, 0).await).delete_prefix(request).await;
     let responses: Vec<_> = call.unwrap().into_inner().try_collect().await.unwrap();
-    assert_eq!(responses, [v1::DeletePrefixResponse { deleted_count: 99 }]);
+    assert_eq!(responses, [v1::DeletePrefixResponse { deleted_count: 99, kept_count: 0 }]);
     let until_ts = client.get_timestamp().await.unwrap();
     let lines = cluster.run_json(&format!("feed --from {request_ts} --until {until_ts}")).await;
     let last_txn = lines.iter().rfind(|line| line["type"] == "txn").unwrap();
