@@ -61,7 +61,7 @@ fn abbreviate_message(mut message: String) -> String {
 
 impl From<Error> for v1::OperationError {
     fn from(error: Error) -> Self {
-        Self { code: error.get_code().to_string(), message: error.to_string() }
+        Self { code: error.get_code().to_string(), message: error.to_string(), ..Self::default() }
     }
 }
 

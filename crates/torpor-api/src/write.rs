@@ -139,7 +139,12 @@ mod tests {
     #[test]
     fn first_try_time_in_another_unit_is_refused() {
         let results = [0, 1_800_000_000_000, 1_800_000_000_000_000].map(|first_try_ms| {
-            parse_identity(v1::TxnIdentity { id: vec![1; 16].into(), first_try_ms }).is_ok()
+            parse_identity(v1::TxnIdentity {
+                id: vec![1; 16].into(),
+                first_try_ms,
+                ..Default::default()
+            })
+            .is_ok()
         });
         assert_eq!(results, [false, true, false]);
     }

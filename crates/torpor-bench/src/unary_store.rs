@@ -59,7 +59,11 @@ fn convert_row(row: v1::Row) -> Option<Row> {
 }
 
 fn create_identity(first_try_ms: u64) -> v1::TxnIdentity {
-    v1::TxnIdentity { id: rand::random::<[u8; 16]>().to_vec().into(), first_try_ms }
+    v1::TxnIdentity {
+        id: rand::random::<[u8; 16]>().to_vec().into(),
+        first_try_ms,
+        ..Default::default()
+    }
 }
 
 fn convert_mutation(mutation: Mutation) -> v1::Mutation {

@@ -169,7 +169,11 @@ impl GrpcCall<'_> {
                 keys: Vec::new(),
                 ranges: read_set.spans.iter().map(|span| encode_span(span).into()).collect(),
             }),
-            identity: commit.first_try_ms.map(|first_try_ms| v1::TxnIdentity { id, first_try_ms }),
+            identity: commit.first_try_ms.map(|first_try_ms| v1::TxnIdentity {
+                id,
+                first_try_ms,
+                ..Default::default()
+            }),
             ..v1::CommitRequest::default()
         }
     }

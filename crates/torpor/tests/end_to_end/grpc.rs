@@ -83,7 +83,11 @@ async fn commit_checks_conditions_and_read_set_and_is_safe_to_resend() {
     let expected = Some(condition::Expected::Absent(true));
     let mut request = v1::CommitRequest {
         conditions: vec![v1::Condition { key: "a1".into(), expected }],
-        identity: Some(v1::TxnIdentity { id: vec![7; 16].into(), first_try_ms }),
+        identity: Some(v1::TxnIdentity {
+            id: vec![7; 16].into(),
+            first_try_ms,
+            ..Default::default()
+        }),
         ..build_commit([build_put("d1", ""), build_put("a1", "v")])
     };
     let response = stub.commit(request.clone()).await.unwrap().into_inner();
@@ -187,7 +191,8 @@ async fn waiting_reservations_leave_streams_for_other_calls_of_their_connection(
     cluster.local.kill_node("store-3").await.unwrap();
     let mut calls = tokio::task::JoinSet::from_iter((1..=2000_u128).map(|id| {
         let (id, mut stub) = (id.to_be_bytes().to_vec().into(), stub.clone());
-        let reserve_for = Some(v1::TxnIdentity { id, first_try_ms: time.time_ms });
+        let reserve_for =
+            Some(v1::TxnIdentity { id, first_try_ms: time.time_ms, ..Default::default() });
         let mut request = tonic::Request::new(v1::MultiGetRequest {
             keys: vec!["a1".into()],
             options: None,
