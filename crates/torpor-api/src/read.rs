@@ -90,5 +90,10 @@ pub fn build_scan_response(page: ScanPage, is_reverse: bool) -> v1::ScanResponse
         codec::encode(&PageToken::V1 { remaining, is_reverse, read_ts }).into()
     });
     let rows = page.rows.into_iter().map(|scanned| v1::Row::from_row(scanned.row, scanned.store));
-    v1::ScanResponse { rows: rows.collect(), read_ts: read_ts.0, next_page_token }
+    v1::ScanResponse {
+        rows: rows.collect(),
+        read_ts: read_ts.0,
+        next_page_token,
+        ..Default::default()
+    }
 }
