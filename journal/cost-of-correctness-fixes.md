@@ -4,7 +4,7 @@
 
 26897c9 and dadf6b5 ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores. Every
 cluster had three stores and 20,000 regions. No run had a violation. This machine is slower than machine A of
-[performance.md](../docs/performance.md#versions-and-machines), so only the comparison counts.
+[performance.md](performance-of-0.2.0.md#versions-and-machines), so only the comparison counts.
 
 | `torpor bench` | Figure | 26897c9 | dadf6b5 |
 | --- | --- | --- | --- |
@@ -49,7 +49,7 @@ violation. A cell lists its runs in order. A round of all commands took 150 s, i
 
 ### The simple mix
 
-On 1,000 regions, with the commands of [performance.md](../docs/performance.md#operations-per-core). No request failed.
+On 1,000 regions, with the commands of [performance.md](performance-of-0.2.0.md#operations-per-core). No request failed.
 
 | Load | Figure | 26897c9 | ef7d62e |
 | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The rehearsal (`docs/large-clusters.md`) on commit 79211f5 served 73% with 14.9 s of lag and no fault. Without its
+The rehearsal (`journal/large-clusters.md`) on commit 79211f5 served 73% with 14.9 s of lag and no fault. Without its
 transfers it was healthy, until a zone was frozen for 15 s: then the lag was 16.6 s and rising 40 s after the return.
 So there were two causes. `hot-rows.md` has the first. This file has the second.
 

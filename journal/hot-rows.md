@@ -74,7 +74,7 @@ memory, and then locks all parts at once. Recovery takes 3.2 to 4.3 s, but on 32
 
 ## Results
 
-`docs/performance.md` has the figures. Two goals are missed.
+`journal/performance-of-0.2.0.md` has the figures. Two goals are missed.
 
 - Contended transfers reach 465 a second, not 1,200.
 - At 3 and 10 times its capacity the hottest row keeps 63 to 80% and 39 to 54% of its rate, not 80%. The simulator, in which

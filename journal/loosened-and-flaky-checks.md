@@ -25,7 +25,7 @@ The simulator's figures are from 1,700 seeds. One of them, 1107, failed with eit
 | The bulk deletion is killed after its first batch (1bc950a) | Stricter: nothing had asserted the interruption |
 | The isolation test needs no lag of 500 ms (5722a9f) | As strict. That bound only showed that the fault had an effect, which the count of leaders shows directly |
 | A retirement waits (cbb8e62) | It allows 1 s more for a safety rule, and asserts both sides of the limit |
-| A burst of 1,000 commits need not succeed (b1dafc4) | Weaker, by the design of [the retry budget](../docs/flow-control.md). Other tests require that of 8 commits, and of 200 bulk commits |
+| A burst of 1,000 commits need not succeed (b1dafc4) | Weaker, by the design of [the retry budget](internals/flow-control.md). Other tests require that of 8 commits, and of 200 bulk commits |
 | An unsent write has a definite error (67875d6) | As strict, since the test again has a connected client whose outcome is unknown |
 | Setups of scripts (9efc570, 750d095, b4f10ea, f2baf8a, b96b5b1, ec88930) | No case loses an assertion |
 | A script's assertion detects three mutations (8244c5e, 8f23537), and a crate's test a fourth (4b2fdfd) | Each removal still fails a test. For the first three, no checker shows any longer that a promise needs the rule. The server and RocksDB still have no mutations |

@@ -2,7 +2,7 @@
 
 ## First figures
 
-[docs/operations.md](../docs/operations.md#measurements) has the current ones.
+[The performance of 0.2.0](performance-of-0.2.0.md#changes-under-load) has the current ones.
 
 Each is `torpor bench scenario ...` under the Remora mix at 5,500 operations/s, on one 32-core machine that other builds
 and tests kept at a load average of 50 to 110. Transaction p99 was 15 to 400 ms before any change began, so latencies and

@@ -1,8 +1,8 @@
 # The performance of version 0.1.0
 
 These figures are of version 0.1.0. The two comparisons are with a later version, which still preceded the
-[correctness fixes](cost-of-correctness-fixes.md). [docs/performance.md](../docs/performance.md) has the current figures, and defines
-*quiet* and *shared*. All runs here used its [machine A](../docs/performance.md#versions-and-machines), with default
+[correctness fixes](cost-of-correctness-fixes.md). [journal/performance-of-0.2.0.md](performance-of-0.2.0.md) has the current figures, and defines
+*quiet* and *shared*. All runs here used its [machine A](performance-of-0.2.0.md#versions-and-machines), with default
 settings, fsync on, the feed attached and every answer checked. No run had a violation.
 
 ## Operations per core
@@ -38,7 +38,7 @@ caches. Quiet, one run of `scripts/measure-performance.sh many-regions`, 5 s at 
 | 550,000 | 349,668 | 103 | 365 | 125 | 553 | 2,605 | 56 |
 
 **One machine does not serve the full mix of 550,000 operations/s.** It saturates at 350,000, and 100,000 meets the
-[service level](../docs/benchmark.md#capacity).
+[service level](internals/benchmark.md#capacity).
 
 ### Three minutes
 
@@ -119,7 +119,7 @@ per region, and a consumer's start loads every route.
 ### Faults
 
 Under the Remora mix at 5,500 operations/s. No request failed, and none of 128 watched idle regions that lost only a
-follower woke. The p99 is that of [probes](../docs/benchmark.md#failover) to regions that keep their leader, before and during the
+follower woke. The p99 is that of [probes](internals/benchmark.md#failover) to regions that keep their leader, before and during the
 fault. The timestamp requests are those of the busiest second.
 
 | Part | Replicas per store | Worst lag, ms | Get p99, ms | Put p99, ms | Timestamp requests | The store serves again after, s | Machine |

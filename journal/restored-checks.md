@@ -17,7 +17,7 @@ A link with 2% loss or 21 ms of delay counted as cut for P4 and P5, and named fe
 Only an event outside the region's protocol grants messages: a request, a command, a new epoch, a fault or its repair.
 The counts are the steps of Raft that the event needs, each twice. The times are those of the design: 2 s to hibernate,
 after a second to detect a fault and one to react. Unfinished work may retry, so a budget earns one exchange per round
-while a fault keeps it from finishing. [The simulator's page](../docs/simulator.md#message-budgets) has the table.
+while a fault keeps it from finishing. [The simulator's page](internals/simulator.md#message-budgets) has the table.
 
 Two kinds of message do start a clock, and both are counted. A handover spends one of two permitted transfers, and a snapshot
 chunk spends a part of the region's size.

@@ -110,7 +110,7 @@ Fetch the samples, the ends of the nodes' logs, the reports and the recorder's v
 
 ## The run with 300 stores
 
-It took 26 minutes and 374 core-hours. [docs/large-clusters.md](../docs/large-clusters.md) has the figures.
+It took 26 minutes and 374 core-hours. [journal/large-clusters.md](large-clusters.md) has the figures.
 
 1. The preload took 250 s instead of 100. Its size reports flooded the placement service: one leader saw 12.5 million
    reports for 316,000 updates. The stale sizes started 41,000 moves, and the scheduler's passes took a core under the

@@ -155,7 +155,7 @@ threads from the path; and to split a round into slices, since its length sets t
 
 ## A stopped store at high load
 
-The [figures](../docs/performance.md#failover) miss 1.5 s on three stores, and were not profiled. In the Remora run on
+The [figures](performance-of-0.2.0.md#failover) miss 1.5 s on three stores, and were not profiled. In the Remora run on
 three stores, transaction p99 per second was 930, 1,139, 21 and 15 ms during the stop, and 721, 1,860, 2,474 and
 9,896 ms after the resume, with 180 transactions that ended in a conflict. That fits the simulator's lock convoy on the
 hottest accounts, but no trace confirms it. The same scenario with 2,000,000 replicas per store, at 35,000

@@ -8,7 +8,7 @@ the same faults cost 0.3 s.
 
 The test limited snapshots to 8 MB/s, in place of a backlog of 6.7 GB at the default rate. At 20 MB/s, a backlog of 100 MB arrived before the limit was reached.
 
-**Cause.** A [log-only replica](../../docs/architecture.md#log-only-replicas) keeps its entries in memory until it can apply them. Once those of one worker hold
+**Cause.** A [log-only replica](../internals/store.md#log-only-replicas) keeps its entries in memory until it can apply them. Once those of one worker hold
 `MAX_UNAPPLIED_BYTES`, which is 64 MiB, all of them ignore appends. By reading, a busy region therefore also stalls a quiet one.
 
 **Options.** None has been built, so these are arguments.

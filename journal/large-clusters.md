@@ -59,7 +59,7 @@ were served, and the lag reached 2.4 s without a fault. Each figure below is one
 | Ten times the rate for 20 s, of which the load machines sent under half | 2.54 | Reads: 14 s from its end |
 
 **Power loss** drops every unsynced write. It was tested at 24,000 operations/s, beside two
-[recorders](guarantees.md#checking-your-own-cluster). One zone's loss cost 0.79 s of lag. After the loss of all 33 nodes,
+[recorders](../docs/testing.md#checking-your-own-cluster). One zone's loss cost 0.79 s of lag. After the loss of all 33 nodes,
 the feed was current about 3 s after their restart. No acknowledged write was lost, and `torpor verify` found all replicas equal.
 
 ### Six stores
@@ -99,7 +99,7 @@ and 47 ms. The load machines used 42 to 88% of their CPU.
 
 ### Faults
 
-One run of 165 s at 275,000 operations/s with less skew, beside [`torpor-faults record`](guarantees.md).
+One run of 165 s at 275,000 operations/s with less skew, beside [`torpor-faults record`](../docs/guarantees.md).
 
 | Fault | Worst lag, s | Elections | Failed operations | Store CPU, median | Round trip p50, p90, ms |
 | --- | --- | --- | --- | --- | --- |

@@ -1,16 +1,16 @@
 # Flow control
 
 A store that is offered more than it can serve keeps serving at its capacity, refuses the rest with `overloaded`, and
-keeps the feed fresh. No setting controls this. The rules are in [`torpor-flow`](../crates/torpor-flow), which has no
+keeps the feed fresh. No setting controls this. The rules are in [`torpor-flow`](../../crates/torpor-flow), which has no
 I/O, so the simulator runs them too.
 
 ## Admission
 
-A request has a [cost](../crates/torpor-flow/src/cost.rs): 20, plus 5 for each key, 1 for each 100 bytes, and 80 for each
+A request has a [cost](../../crates/torpor-flow/src/cost.rs): 20, plus 5 for each key, 1 for each 100 bytes, and 80 for each
 region of a transaction across regions. A request above 1,000 is *bulk* work. A read also costs the moving average of its
 client's responses: 1 for each 400 bytes, and 1 for each 4 deleted keys that a scan passes.
 
-Each worker has one [window](../crates/torpor-flow/src/window.rs) for each class below, which bounds the cost in
+Each worker has one [window](../../crates/torpor-flow/src/window.rs) for each class below, which bounds the cost in
 progress to that of 1,024 gets. A store's coordinators have two more windows. Work starts only when earlier work ends, so
 a window follows the slowest step on the path of the fastest majority.
 
@@ -26,7 +26,7 @@ a window follows the slowest step on the path of the fastest majority.
   next requests refused at once. A short scan waits only 500 ms.
 - Requests of 100 KB, and those of a Rust client with 512 unanswered, reach the windows through a separate queue.
 - A request that waits for a key or a leader leaves its window. Resolutions and releases need no admission.
-- Validations that read much stored data, or fail on a large value, get [a fifth of a worker's time](../crates/torpor-store/src/txn/validation_budget.rs).
+- Validations that read much stored data, or fail on a large value, get [a fifth of a worker's time](../../crates/torpor-store/src/txn/validation_budget.rs).
   Beyond it, their transactions get `overloaded`, for at most 2 s after the last costly one. A validation reads each key once.
   The budgets of all workers return at common times, so that a transaction across regions finds them available together.
 - A read whose caller has left is dropped before a read thread runs it.
@@ -40,7 +40,7 @@ react as it does itself.
 | A store is congested while | Besides bulk writes, which wait |
 | --- | --- |
 | It has 12 MiB queued, a batch leaves a message that is 50 ms old, or its flush is behind | Writes above 7 KB or a dozen keys are throttled |
-| It delays its live feeds: a poll has waited 100 ms for the engine, or a feed thread is 60% busy, mostly with their full frames | All writes get a [rate limit](../crates/torpor-flow/src/rate_limit.rs). It starts at a quarter of their rate, halves in each further such round, and then grows again |
+| It delays its live feeds: a poll has waited 100 ms for the engine, or a feed thread is 60% busy, mostly with their full frames | All writes get a [rate limit](../../crates/torpor-flow/src/rate_limit.rs). It starts at a quarter of their rate, halves in each further such round, and then grows again |
 
 At a store with twelve live feeds and at its neighbors, writes also *start slowly*: above about 5,000 small ones a second for
 each worker, their rate can double at once, and then grows by 5% in each round. A shard counts as its share of a feed.
@@ -51,23 +51,23 @@ feed thread. So a consumer that is slow, hangs or replays history is not live. A
 added to the 100 ms. `torpor_feed_congested_rounds_total` counts the congested rounds.
 
 A worker keeps the writes that a feed still needs, for 3 s, or 10 s if it is live: their regions stay in memory but send nothing, and they can take the size of one
-queue beyond its budget for recent writes. Consumers of whole writes [share their old values](../crates/torpor-store/src/feed/old_values.rs),
+queue beyond its budget for recent writes. Consumers of whole writes [share their old values](../../crates/torpor-store/src/feed/old_values.rs),
 in up to a quarter of that budget.
 
 ## Retries
 
 | Situation | What happens |
 | --- | --- |
-| A region is changing its leader | The store [keeps the request](../crates/torpor-store/src/worker/leader_wait.rs) for up to 1 s |
+| A region is changing its leader | The store [keeps the request](../../crates/torpor-store/src/worker/leader_wait.rs) for up to 1 s |
 | A reply is late | The client pings the store, and sends the request again only after silence, or after 5 s |
-| A store refuses | The client retries within its [budget](../crates/torpor-flow/src/shedding.rs): 20 a second and one for ten successes, in bursts of 64. Each 500 KB counts as another retry. Otherwise, or once refused tries have taken 900 ms, the caller gets `overloaded` |
+| A store refuses | The client retries within its [budget](../../crates/torpor-flow/src/shedding.rs): 20 a second and one for ten successes, in bursts of 64. Each 500 KB counts as another retry. Otherwise, or once refused tries have taken 900 ms, the caller gets `overloaded` |
 | A store has just refused | For 100 ms the client itself refuses four more requests of that class for each refusal. For 2 s, its bulk requests in flight grow by only 16 MB a second |
 | A Rust client has 32 MiB unsent for a store | It refuses further requests itself |
 | Every replica is unavailable, and the budget is spent | A write backs off for up to 128 ms, and a read for up to 1 s |
 
 ## Plain gRPC
 
-Each connection counts as one client. These rules are in [the server](../crates/torpor-server/src/grpc), outside the simulator.
+Each connection counts as one client. These rules are in [the server](../../crates/torpor-server/src/grpc), outside the simulator.
 
 | Situation | What happens |
 | --- | --- |
@@ -78,13 +78,13 @@ Each connection counts as one client. These rules are in [the server](../crates/
 
 ## Memory
 
-Plain gRPC calls and the Rust clients' unsent replies share [one budget](../crates/torpor-flow/src/memory.rs): an eighth of
+Plain gRPC calls and the Rust clients' unsent replies share [one budget](../../crates/torpor-flow/src/memory.rs): an eighth of
 `--memory`, and at least 80 MiB. A connection has separate shares for its unary calls, its acknowledgements and its `Batch`
 operations. Each may hold as much as is still free, and always 128 KiB. Beyond that, a request or a read's
 response gets `overloaded`, and a `Batch` stream waits. For one stream, the others of its connection count only half. A request counts at its decoded size, and a response with every
 repetition of a row.
 
-Running `Feed` calls and waiting `Batch` messages exceed that eighth, which is a [known issue](../README.md#known-issues). They have these limits:
+Running `Feed` calls and waiting `Batch` messages exceed that eighth, which is a [known issue](../../docs/known-issues.md). They have these limits:
 
 | Memory | Limit | Beyond it |
 | --- | --- | --- |
@@ -94,17 +94,17 @@ Running `Feed` calls and waiting `Batch` messages exceed that eighth, which is a
 | The key ranges of `Feed` calls, and `Batch` messages whose operations have not all started | As much as that budget | A `Feed` call that needs over 128 KiB gets `overloaded`, and a `Batch` stream waits |
 | Unread bytes of `Batch` streams | Half of that budget | They fill their connection's window. If nothing then moves for 10 s, some of them end |
 
-A `Feed` call keeps only [placeholders](../crates/torpor-routing/src/feed/placeholders.rs) for large old values, and for the values of a row or
+A `Feed` call keeps only [placeholders](../../crates/torpor-routing/src/feed/placeholders.rs) for large old values, and for the values of a row or
 transaction that exceeds its reads. It reads them as it sends them, so a response of 63 MiB takes a few MiB.
 
-A client that stops reading holds [only this memory](../crates/torpor-server/src/grpc/response.rs). After 10 s, its call ends with
+A client that stops reading holds [only this memory](../../crates/torpor-server/src/grpc/response.rs). After 10 s, its call ends with
 `unavailable` if it holds more than 128 KiB, and three quarters of its budget are in use or another client lacks that memory. For
 a `Batch` stream, the unanswered writes may have committed. A connection that transfers nothing at all is then closed within 20 s.
 
 ## Packets
 
 On a small machine a packet costs more CPU time than the request in it. So do a log sync and a thread's wake-up. A busy node
-therefore [spaces out](../crates/torpor-flow/src/batching.rs) those that are frequent.
+therefore [spaces out](../../crates/torpor-flow/src/batching.rs) those that are frequent.
 
 | Spaced | By up to | While the machine's CPU use exceeds | And their rate for each core exceeds |
 | --- | --- | --- | --- |
@@ -136,5 +136,5 @@ Flushes and compactions run at a lower priority (nice 5) than the workers.
 - It sends them over 8 s, unless a commit waits for that follower.
 - Other regions that were written meanwhile are brought up to date at 1,000 a second for each worker of the returning
   store, however many neighbors it has. Up to 256 small snapshots are in progress.
-- Idle regions [do not wake](elections.md#hibernated-regions). Leaderships [return](configuration.md) later, and only to a
+- Idle regions [do not wake](elections.md#hibernated-regions). Leaderships [return](../../docs/configuration.md) later, and only to a
   replica that is current.

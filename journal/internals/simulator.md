@@ -85,7 +85,7 @@ P4 uses these definitions:
 - A node *runs* if it has passed its witnesses, is not paused, and its disk takes at most 50 ms longer
   than usual. Two nodes *reach* each other if each direction loses at most 2% of the messages and adds at most
   200 ms, or 50 ms if it reorders. Overlapping faults add up. A broken connection does not interrupt that.
-  The checker thus demands more than the [limit](limits.md#time) of 200 ms for a round trip between zones.
+  The checker thus demands more than the [limit](../../docs/limits.md#time) of 200 ms for a round trip between zones.
 - A store reaches the *timestamp service* if it reaches one of two members that reach each other. If
   one member's clock is wrong, the other two must reach each other. While a member is being replaced, it counts only
   together with its successor.
@@ -169,5 +169,5 @@ examples.
 - `torpor-server`, gRPC, RocksDB and the wire encoding are not run. The simulator has its own driver.
 - Only stores take CPU time, and each thread has its own core. The runs are too small to find a wake-up storm at scale.
 - A starting process is told the current placement members. A real one reads them from its data directory and its endpoints.
-- The long run [does not pass yet](guarantees.md#known-gaps), although no seed violates a safety property.
-  [The journal](../journal/bugs/failing-seeds.md) lists the seeds, and [`known_gaps.rs`](../crates/torpor-sim/tests/hazards/known_gaps.rs) scripts some of the open causes.
+- The long run [does not pass yet](../gaps-of-0.2.0.md#known-gaps), although no seed violates a safety property.
+  [The journal](../bugs/failing-seeds.md) lists the seeds, and [`known_gaps.rs`](../../crates/torpor-sim/tests/hazards/known_gaps.rs) scripts some of the open causes.

@@ -1,7 +1,7 @@
 # Elections
 
 No region has a timer while it has a leader. Stores judge each other from their checks, once for each set of voters, and each
-region [reconciles](../crates/torpor-store/src/election/view.rs) with that judgment. Raft's vote is unchanged, so no timeout
+region [reconciles](../../crates/torpor-store/src/election/view.rs) with that judgment. Raft's vote is unchanged, so no timeout
 or judgment affects safety.
 
 ## What a store says
@@ -23,10 +23,10 @@ A store is also `disk_stalled` while a read of its engine has hung for 3 s, or w
 gives up its leaderships, but still follows and votes until its write buffer is nearly full. While reads hang, it leaves those that need the disk to other replicas.
 
 A store that leads nothing may look healthy although it cannot carry a leader's traffic. Leaderships return after 5 s of health. If it stalls again
-each time, its probations last 5, 5, 10, 20 and up to 320 s. That they outlast its repair is a [known issue](../README.md#known-issues): a restart ends the series.
+each time, its probations last 5, 5, 10, 20 and up to 320 s. That they outlast its repair is a [known issue](../../docs/known-issues.md): a restart ends the series.
 
 An idle store has no sync to judge its disk by. So while idle leaderships wait for their return, both stores
-[sync an empty record](../crates/torpor-store/src/election/disk_probe.rs) every 200 ms. A store whose probe takes 90 ms gets no
+[sync an empty record](../../crates/torpor-store/src/election/disk_probe.rs) every 200 ms. A store whose probe takes 90 ms gets no
 leadership from a faster one for 2 s. An awake region waits for at most 5 s in a row, and a requested transfer wakes its region.
 
 ## Timeouts
@@ -43,7 +43,7 @@ leadership from a faster one for 2 s. An awake region waits for at most 5 s in a
 A store does not count its own pauses. It replaces a silent leader only after some node has answered a message that it sent once
 that leader's next check was due, since the checks that reach an isolated store can have been in flight.
 
-Once a neighbor has been suspected for the response timeout, its Raft messages are [deferred](../crates/torpor-store/src/worker/deferred_messages.rs)
+Once a neighbor has been suspected for the response timeout, its Raft messages are [deferred](../../crates/torpor-store/src/worker/deferred_messages.rs)
 until it answers, and dropped after that timeout.
 
 ## The rules
@@ -61,20 +61,20 @@ until it answers, and dropped after that timeout.
 5. **Progress.** A leader that commits nothing for the stall timeout steps down. So does the winner of a listed election
    whose entry neither linked voter accepts within the response timeout, and a leader whose oldest uncommitted entry is older
    than the stall timeout. The latter needs two other voters that have a good link, are not congested, and have not both stalled.
-   It then leaves the election to two such voters for the stall timeout. Without two such voters, congestion delays the step-down to four stall timeouts, which is a [known issue](../README.md#known-issues).
-6. **Budget.** If 16 of a worker's campaigns expire in one congested round, it [starts](../crates/torpor-store/src/election/budget.rs) only four
+   It then leaves the election to two such voters for the stall timeout. Without two such voters, congestion delays the step-down to four stall timeouts, which is a [known issue](../../docs/known-issues.md).
+6. **Budget.** If 16 of a worker's campaigns expire in one congested round, it [starts](../../crates/torpor-store/src/election/budget.rs) only four
    a round, and one more for each that wins. Each round without congestion doubles that number.
 
-A replica without a claim that hears only one voter [asks it](../crates/torpor-store/src/election/replica_query.rs), inside
+A replica without a claim that hears only one voter [asks it](../../crates/torpor-store/src/election/replica_query.rs), inside
 the check, whether it has a current replica. If not, it campaigns, which creates that replica. A replica that
 lacks timestamps, like its leader, asks a healthy voter that is cut from that leader in the same way, once the health of both has lasted 400 ms. That voter becomes
-[log-only](architecture.md#log-only-replicas), and its store relays the timestamps. A candidate that has missed a move stops once every voter that it reaches has called it outdated, and asks the directory whether it was removed.
+[log-only](store.md#log-only-replicas), and its store relays the timestamps. A candidate that has missed a move stops once every voter that it reaches has called it outdated, and asks the directory whether it was removed.
 A leader that was removed in its absence steps down when a voter rejects its claim. A voter does not answer an outdated candidate
 whose store is silent, since that request was delayed.
 
 ## Hibernated regions
 
-They are elected [in lists](../crates/torpor-store/src/election/lists.rs) for each pair of stores, and build no Raft group.
+They are elected [in lists](../../crates/torpor-store/src/election/lists.rs) for each pair of stores, and build no Raft group.
 Each list waits for at most one log sync.
 
 | Step | The receiver |

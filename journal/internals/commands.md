@@ -1,0 +1,63 @@
+# Details of the commands and the nodes
+
+These timings and special cases supplement the manual.
+
+## Feeds
+
+- `feed status` subscribes to the feed's regions once, so its cost follows their number, and it takes about 4 s if one has stalled.
+  It compares up to 16 stalled regions. `resolved_ts` is null if no replica of the blocking region answers. A consumer reports its
+  progress twice a second, and a new placement leader starts without reports.
+- A store that is cut off from running stores of two zones ends its `Feed` calls. It refuses new calls and acknowledgements at once
+  if it has also had no timestamp for 2 s.
+- A feed beyond a store's limit uses other replicas. It ends with `overloaded` if every replica of a region refuses it for 2.5 s.
+- The stores select a shard's changes, so N shards together transfer one feed. Each shard still polls every store, and its initial
+  scan visits every row.
+- A consumer holds about 128 MiB to restore the commit order. The Rust client keeps polling while the application is busy, up to 64 MiB more.
+- A drop or a seek that follows a later acknowledgement takes effect only if its caller still waits. The shards' acknowledgements
+  and new consumers wait for its repetition, for at most 2 s.
+
+## Bulk commands
+
+- An import or a restore stops waiting for a store that is down, or stays behind for 10 s, for the next 30 s.
+- An import counts as suspended after a pause of 0.5 s.
+- An import or a deletion reserves hot keys 64 at a time. If its round trip outlasts the reservation, the next one lasts twice as
+  long, up to 8 s. A command that needs longer fails with `conflict`.
+- Memory does not grow with the data, except for the route cache and a backup's list of chunks. A chunk has up to about 50 MB of records.
+- A restore starts over from a copy of the backup that has other chunks.
+- For the rate of `verify`, a key costs 32 bytes beyond its size, and a region at least 1,000 bytes. Canceling `VerifyReplicas` ends the comparison.
+
+## Status
+
+- The list of contended keys is incomplete if a store with conflicts has not answered within 400 ms.
+- The status page shows `No data` after 2.5 s without an answer. Its map has at most 1,024 cells, and locates up to 8,192 awake leaders per store.
+- A node drops new log lines beyond 8,192 unwritten ones.
+- `Admin` streams report their progress ten times a second.
+
+## Nodes
+
+- A store counts for `ok-to-stop` once it has been healthy for 2 s, no replica lags by over 2 s or waits for a snapshot, and its disk
+  has room for deletes. The target of a move in progress counts as a voter. Before a member stops, a store of each region must reach another member.
+- While a placement member is down, a join waits if the larger zone would leave the service too few running witnesses.
+- While a name lookup is slow or fails, nodes and clients dial the name's previous addresses.
+- A feed subscription and a transaction's recorded outcome are protected by their random IDs, of 64 and 128 bits.
+- `checkpoint_bytes` defaults to at most a 32nd of the log's file system. A log above 1 MiB also starts a checkpoint every 20 s, and after 2 s without writes.
+
+## Memory
+
+| Part | Share of `memory` |
+| --- | --- |
+| The engine's buffers and caches, and recent writes, in the ratio 5:1 | Three quarters less 112 MiB, and at least one quarter |
+| The queues of the workers and of the log | Up to one eighth, and at least 16 MiB each. A store refuses requests when one is half full |
+| [Clients' requests and responses](flow-control.md#memory) | One eighth, and at least 80 MiB |
+| Replicas | About 600 bytes each, and 3 KB more while awake |
+
+Under large writes, a write buffer can reach 40 MiB on any store, and each worker keeps up to one queue's size for live feeds.
+
+## The disk reserve
+
+The reserve has the size of the store's data plus 4 MiB, up to that of two compactions. It is at most 64 MiB while the data takes
+under a 32nd of the file system. Each separate mount has its own.
+
+A store is full once its free space, with the reserve, is less than the log plus the data up to `--memory`, or 1.5 reserves if that
+is more. A store that catches up pauses its snapshots when only the space for one compaction is left. If a store has had no space
+at all for 10 s, deletes continue without it.
