@@ -1,6 +1,6 @@
 //! Mutation checks: removes each rule from a copy of the source, and reports what detects that.
 //!
-//! `docs/testing.md` describes the table and the report.
+//! `journal/internals/testing.md` describes the table and the report.
 
 mod detection;
 mod patch;
