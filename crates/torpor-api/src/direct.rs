@@ -15,7 +15,7 @@ pub use crate::coalescer::Coalescer;
 pub use crate::v1::{Envelope, direct_client, direct_server};
 
 /// Changes whenever the encoding of a request or a reply changes incompatibly.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 
 /// A sender adds no further entry to a payload of this size.
 pub const TARGET_BATCH_BYTES: usize = 1 << 20;

@@ -13,7 +13,7 @@ use crate::clock::RunningTime;
 use crate::io::Action;
 
 /// The first byte of every record. It also covers the commands and chunks inside.
-pub(crate) const FORMAT_VERSION: u8 = 4;
+pub(crate) const FORMAT_VERSION: u8 = 5;
 /// A record of this version has the same meaning in every later one.
 pub(crate) const MIN_FORMAT_VERSION: u8 = 2;
 /// One long stall that has ended must not keep a member from campaigning.

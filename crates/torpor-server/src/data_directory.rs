@@ -33,9 +33,9 @@ use crate::bootstrap::disaster::{Fence, Successor};
 use crate::{clock, volume};
 
 /// Covers the whole directory, including the records of its log and its engine. Version 2 adds seals,
-/// and the content hashes of transactions, and version 3 the witness's lineages. Each is a subset of
-/// the next.
-const FORMAT_VERSION: u32 = 3;
+/// and the content hashes of transactions, version 3 the witness's lineages, and version 4 registrations
+/// and witness sets. Each is a subset of the next.
+const FORMAT_VERSION: u32 = 4;
 const IDENTITY_FILE: &str = "identity";
 const TOPOLOGY_FILE: &str = "topology";
 const REMOVAL_FILE: &str = "REMOVED";
@@ -389,7 +389,7 @@ mod tests {
         let file_path = root.path().join(IDENTITY_FILE);
         let text = fs::read_to_string(&file_path).unwrap();
         for (original, replacement, expected) in
-            [("torpor 3", "torpor 4", "newer"), ("false", "true", "checksum mismatch")]
+            [("torpor 4", "torpor 5", "newer"), ("false", "true", "checksum mismatch")]
         {
             fs::write(&file_path, text.replace(original, replacement)).unwrap();
             assert!(get_open_error(root.path(), NodeRole::Store, "a").contains(expected));

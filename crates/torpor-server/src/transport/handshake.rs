@@ -18,8 +18,8 @@ use super::stream::ByteStream;
 
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HANDSHAKE_BYTES: usize = 4 << 10;
-const MIN_PROTOCOL_VERSION: u32 = 4;
-const MAX_PROTOCOL_VERSION: u32 = 4;
+const MIN_PROTOCOL_VERSION: u32 = 5;
+const MAX_PROTOCOL_VERSION: u32 = 5;
 /// Every release begins its refusal of a protocol version with this text.
 pub const VERSION_REFUSAL_PREFIX: &str = "the dialer supports protocol versions";
 

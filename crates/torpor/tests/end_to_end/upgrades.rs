@@ -226,7 +226,7 @@ async fn check_fixture(path: &str) {
     cluster.stop_nodes(Signal::KILL).await;
     for name in NODE_NAMES {
         let identity = fs::read_to_string(cluster.directory.path().join(name).join("identity"));
-        assert!(identity.unwrap().starts_with("torpor 3 "), "release 0.1.0 would open {name}");
+        assert!(identity.unwrap().starts_with("torpor 4 "), "release 0.2.0 would open {name}");
     }
 }
 
