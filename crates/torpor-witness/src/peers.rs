@@ -100,6 +100,14 @@ impl Peer {
         Some(Observation { node, stamp: self.remembered?, ends: self.lineage.clone() })
     }
 
+    /// Returns whether a later incarnation, starting or serving, has a log that lacks `stamp`.
+    pub fn is_stamp_fenced(&self, stamp: Stamp) -> bool {
+        let announced_ends = self.announced_lineage.iter().flat_map(|(_, ends)| ends);
+        self.remembered.is_none_or(|remembered| !stamp.is_covered_by(remembered))
+            && (self.lineage.iter().chain(announced_ends))
+                .any(|end| end.incarnation == stamp.incarnation && !stamp.is_covered_by(*end))
+    }
+
     /// Returns true once for each new lineage.
     pub fn try_start_announcement(&mut self, now: MonotonicTime) -> bool {
         if self.needs_announcement {

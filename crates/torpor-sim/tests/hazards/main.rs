@@ -18,6 +18,7 @@ mod hibernation;
 mod impaired_links;
 mod known_gaps;
 mod large_transactions;
+mod late_certifications;
 mod late_leaders;
 mod listed_elections;
 mod lock_waits;

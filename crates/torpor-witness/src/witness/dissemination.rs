@@ -93,6 +93,11 @@ impl Witness {
                 }
             }
             Body::Positions(id, observations) => {
+                let is_fenced =
+                    |it: &Observation| self.peers.get_or_insert(it.node).is_stamp_fenced(it.stamp);
+                if observations.iter().any(is_fenced) {
+                    return;
+                }
                 self.handle_observations(observations);
                 self.answer_after_sync(now, from, id.incarnation, route, Body::PositionsLogged(id));
             }

@@ -1,0 +1,63 @@
+//! A leader's certification arrives after its follower has started from a disk without the write.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use torpor_routing::Freshness;
+use torpor_sim::{ClusterConfig, Fault, NodeSet, filters};
+
+use crate::fixture::*;
+
+/// Returns whether the put was acknowledged, and whether a later fresh get returns it.
+fn certify_after_restart(seed: u64, is_disk_old: bool) -> (bool, bool) {
+    // The checkers are omitted, since they let no old disk serve.
+    let script = &mut Script::new(ClusterConfig { seed, ..ClusterConfig::default() });
+    let (leader, [follower, lagging]) = script.get_roles();
+    let (members, key) = (script.get_members(), script.key.clone());
+    script.put_value("old");
+    script.advance(200 * MILLISECOND);
+
+    // The partition separates `leader` and `follower` from all other nodes once the put has its timestamp.
+    let old_disk = script.copy_disk(follower);
+    script.cut_links(leader, lagging);
+    let follower_cut = script.cut_links(follower, members | lagging);
+    let is_acknowledged = Rc::new(Cell::new(false));
+    let (put_result, client) = (is_acknowledged.clone(), script.find_client(leader));
+    script.cut_links(client, NodeSet::from(follower) | lagging);
+    script.spawn(client, async move |it| put_result.set(it.put(key, "new").await.is_ok()));
+    script.expect_message(filters::APPENDS);
+    let leader_cut = script.cut_links(leader, members);
+    script.advance(30 * MILLISECOND);
+
+    script.cut_links(leader, follower);
+    let [leader_pause, client_pause] =
+        [leader, client].map(|node| script.inject(Fault::PauseProcess(node)));
+    let disk = if is_disk_old { old_disk } else { script.copy_disk(follower) };
+    script.replace_disk(follower, disk);
+    script.repair(follower_cut);
+    script.wait_until(MAX_LAG, |it| it.get_serving_nodes().contains(follower));
+    script.advance(100 * MILLISECOND);
+    [leader_cut, leader_pause].into_iter().for_each(|fault| script.repair(fault));
+    script.advance(30 * MILLISECOND);
+    script.repair(client_pause);
+    script.advance(30 * MILLISECOND);
+    let is_acknowledged = is_acknowledged.get();
+    script.cut_power(leader);
+    script.advance(5 * SECOND);
+    let value = script.read_value(lagging, Freshness::default()).expect("two replicas serve");
+    (is_acknowledged, value == "new")
+}
+
+#[test]
+fn late_certification_acknowledges_no_write_that_an_old_disk_has_lost() {
+    for seed in 0..16 {
+        assert_eq!(certify_after_restart(seed, true), (false, false), "seed {seed}");
+    }
+}
+
+#[test]
+fn late_certification_acknowledges_a_write_that_the_restarted_follower_has() {
+    for seed in 0..16 {
+        assert_eq!(certify_after_restart(seed, false), (true, true), "seed {seed}");
+    }
+}
