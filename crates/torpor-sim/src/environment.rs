@@ -14,6 +14,7 @@ use torpor_proto::{NodeId, RegionId};
 
 use crate::config::ClusterConfig;
 use crate::coverage::Coverage;
+use crate::digest::Digest;
 use crate::fault::MessageFilter;
 use crate::filters::find_region_request;
 use crate::history::{Recorder, TrafficKind, TrafficRecord};
@@ -52,6 +53,7 @@ pub(crate) struct Environment {
     pub recorder: Rc<Recorder>,
     pub trace: Trace,
     pub coverage: Coverage,
+    pub digest: Option<Digest>,
     /// What a starting process is told about the cluster.
     pub topology: Topology,
     /// The members in `topology`: the newest that any member has applied.
@@ -81,6 +83,7 @@ impl Environment {
             recorder: Rc::default(),
             trace: Trace::new(config.trace_filter.clone()),
             coverage: Coverage::default(),
+            digest: None,
             members: Members::from_topology(&topology),
             topology,
             greeted_peers: Default::default(),
@@ -122,6 +125,9 @@ impl Environment {
     }
 
     pub fn transmit(&mut self, packet: Box<Packet>) {
+        if let Some(digest) = &mut self.digest {
+            digest.add_packet(&packet);
+        }
         let nodes = (packet.from, packet.to);
         let description = packet.get_message().filter(|_| self.trace.is_enabled());
         let description = description.map(|message| (find_topic(message), format_message(message)));

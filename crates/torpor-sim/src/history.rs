@@ -62,6 +62,7 @@ pub(crate) struct History {
     pub overloads: Vec<OverloadRecord>,
 }
 
+#[derive(Debug)]
 pub(crate) struct OverloadRecord {
     /// When `excess_requests` began.
     pub interval: Range<VirtualTime>,

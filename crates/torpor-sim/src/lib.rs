@@ -9,6 +9,7 @@ mod cluster;
 mod config;
 mod connectivity;
 mod coverage;
+mod digest;
 mod environment;
 mod executor;
 mod fault;

@@ -50,6 +50,15 @@ struct RunArgs {
     /// The simulated seconds of load and faults per seed.
     #[arg(long, default_value_t = 60)]
     seconds: u32,
+    /// Prints only each seed's digest, in seed order. Two builds with equal output behave alike.
+    #[arg(long, conflicts_with = "max_failures")]
+    digests: bool,
+}
+
+impl RunArgs {
+    fn get_job_count(&self) -> usize {
+        self.jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from)
+    }
 }
 
 #[derive(Args)]
@@ -91,6 +100,7 @@ fn parse_time(text: &str) -> Result<VirtualTime, String> {
 fn main() -> ExitCode {
     let output = &mut io::stdout().lock();
     let result = match Command::parse() {
+        Command::Run(args) if args.digests => print_digests(output, args),
         Command::Run(args) => run_seeds(output, args),
         Command::Replay(args) => replay_seed(output, args),
     };
@@ -106,34 +116,56 @@ fn main() -> ExitCode {
 }
 
 fn create_options(seconds: u32, trace_filter: Option<TraceFilter>) -> RunOptions {
-    RunOptions { duration: Duration::from_secs(seconds.into()), trace_filter }
+    RunOptions { duration: Duration::from_secs(seconds.into()), trace_filter, needs_digest: false }
 }
 
-/// Returns whether every seed passed.
-fn run_seeds(output: &mut impl Write, args: RunArgs) -> io::Result<bool> {
+/// Runs the selected seeds on several threads, until `consume_reports` returns.
+fn run_in_parallel<T>(
+    args: &RunArgs,
+    consume_reports: impl FnOnce(mpsc::Receiver<(u64, RunReport)>) -> T,
+) -> T {
     // A report holds the message of its panic, and a replay prints the location.
     std::panic::set_hook(Box::new(|_| {}));
-    let started = Instant::now();
-    let job_count = args.jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
-    let next_seed = AtomicU64::new(args.seeds.start);
-    let options = create_options(args.seconds, None);
-    let (mut coverage, mut failures, mut seed_count) =
-        (CoverageSummary::default(), BTreeMap::new(), 0);
+    let next_seed = &AtomicU64::new(args.seeds.start);
+    let options = &RunOptions { needs_digest: args.digests, ..create_options(args.seconds, None) };
     thread::scope(|scope| {
-        let (sender, receiver) = mpsc::sync_channel(job_count);
-        for _ in 0..job_count {
-            let (sender, next_seed, options) = (sender.clone(), &next_seed, &options);
-            let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
-            let seeds = seeds.take_while(move |seed| *seed < args.seeds.end);
+        let (sender, receiver) = mpsc::sync_channel(args.get_job_count());
+        for sender in std::iter::repeat_n(sender, args.get_job_count()) {
             scope.spawn(move || {
-                seeds
+                std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed))
+                    .take_while(|seed| *seed < args.seeds.end)
                     .filter(|seed| args.profile.is_none_or(|it| it == Profile::from_seed(*seed)))
                     .map(|seed| (seed, run_seed(seed, options)))
                     .try_for_each(|item| sender.send(item).ok())
             });
         }
-        drop(sender);
-        for (seed, report) in receiver {
+        consume_reports(receiver)
+    })
+}
+
+/// Returns whether every seed passed.
+fn print_digests(output: &mut impl Write, args: RunArgs) -> io::Result<bool> {
+    let summarize_report = |(seed, report): (u64, RunReport)| {
+        (seed, (format_digest(seed, &report), report.violations.is_empty()))
+    };
+    let lines: BTreeMap<_, _> =
+        run_in_parallel(&args, |reports| reports.into_iter().map(summarize_report).collect());
+    lines.values().try_for_each(|(line, _)| writeln!(output, "{line}"))?;
+    Ok(lines.values().all(|(_, has_passed)| *has_passed))
+}
+
+fn format_digest(seed: u64, report: &RunReport) -> String {
+    let digest = report.digest.expect("needs_digest is set");
+    format!("seed {seed}: digest {digest:016x}, {} violations", report.violations.len())
+}
+
+/// Returns whether every seed passed.
+fn run_seeds(output: &mut impl Write, args: RunArgs) -> io::Result<bool> {
+    let (started, job_count) = (Instant::now(), args.get_job_count());
+    let (mut coverage, mut failures, mut seed_count) =
+        (CoverageSummary::default(), BTreeMap::new(), 0);
+    run_in_parallel(&args, |reports| {
+        for (seed, report) in reports {
             seed_count += 1;
             coverage.add_run(&report.coverage);
             if let Some(violation) = report.violations.first() {
@@ -194,15 +226,10 @@ fn replay_seed(output: &mut impl Write, args: ReplayArgs) -> io::Result<bool> {
         is_verbose: args.verbose,
         ..TraceFilter::default()
     };
-    let report = run_seed(args.seed, &create_options(args.seconds, Some(filter)));
+    let options = RunOptions { needs_digest: true, ..create_options(args.seconds, Some(filter)) };
+    let report = run_seed(args.seed, &options);
     print_report(output, &report)?;
-    writeln!(
-        output,
-        "seed {}: digest {:016x}, {} violations",
-        args.seed,
-        report.digest,
-        report.violations.len()
-    )?;
+    writeln!(output, "{}", format_digest(args.seed, &report))?;
     Ok(report.violations.is_empty())
 }
 

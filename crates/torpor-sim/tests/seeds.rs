@@ -26,11 +26,12 @@ fn assert_silence_checker_rejects_made_up_messages(reports: &[RunReport]) {
 
 #[test]
 fn seed_replays_exactly_with_and_without_trace() {
+    let options = RunOptions { needs_digest: true, ..RunOptions::default() };
     let traced_options =
-        RunOptions { trace_filter: Some(TraceFilter::default()), ..RunOptions::default() };
+        RunOptions { trace_filter: Some(TraceFilter::default()), ..options.clone() };
     let mut digests = Vec::new();
     for seed in 0..4 {
-        let untraced = run_seed(seed, &RunOptions::default());
+        let untraced = run_seed(seed, &options);
         let [first, second] = [(); 2].map(|()| run_seed(seed, &traced_options));
         assert_eq!((first.digest, &first.coverage), (untraced.digest, &untraced.coverage));
         assert!(

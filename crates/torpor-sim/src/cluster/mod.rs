@@ -10,10 +10,8 @@ mod replacement;
 mod requests;
 
 use std::collections::BTreeMap;
-use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use rustc_hash::FxHasher;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{NodeId, RegionId, Timestamp};
@@ -49,7 +47,6 @@ pub struct Cluster {
     /// Below every commit timestamp.
     pub(crate) creation_ts: Timestamp,
     event_count: u64,
-    digest: FxHasher,
 }
 
 impl Cluster {
@@ -72,7 +69,6 @@ impl Cluster {
             fault_count: 0,
             creation_ts: Timestamp::ZERO,
             event_count: 0,
-            digest: FxHasher::default(),
         }
     }
 
@@ -147,7 +143,9 @@ impl Cluster {
             Event::Local { node, .. } => *node,
         };
         self.event_count += 1;
-        (self.environment.now, id).hash(&mut self.digest);
+        if let Some(digest) = &mut self.environment.digest {
+            digest.add_event(self.environment.now, id);
+        }
         let node = &mut self.nodes[id.0 as usize];
         let (was_serving, members) = (node.is_serving(), self.environment.members);
         node.handle_event(&mut self.environment, event);
@@ -237,11 +235,6 @@ impl Cluster {
         self.environment.recorder.history.borrow().add_coverage(&mut coverage);
         coverage.add_count("simulator", "events", self.event_count);
         coverage
-    }
-
-    /// Returns a hash of the time and the node of every event so far.
-    pub fn get_digest(&self) -> u64 {
-        self.digest.finish()
     }
 
     pub fn take_trace(&mut self) -> Trace {

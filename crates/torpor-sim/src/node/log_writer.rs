@@ -3,6 +3,8 @@
 use torpor_log::{Log, MemoryDisk, SegmentId, Stream};
 use torpor_witness::Witness;
 
+use crate::digest::Digest;
+
 const DISK_NEVER_FAILS: &str = "the simulated disk returns no errors";
 
 pub(super) struct LogWriter {
@@ -47,7 +49,7 @@ impl LogWriter {
     }
 
     /// Writes the next batch if there is one and the disk is free. Returns whether it did.
-    pub fn write_batch(&mut self, witness: &mut Witness) -> bool {
+    pub fn write_batch(&mut self, witness: &mut Witness, mut digest: Option<&mut Digest>) -> bool {
         let next = &self.next_batch;
         let is_empty =
             next.records.is_empty() && !next.starts_segment && next.deletes_before.is_none();
@@ -60,14 +62,14 @@ impl LogWriter {
         }
         let new_segment =
             batch.starts_segment.then(|| self.log.start_segment().expect(DISK_NEVER_FAILS));
-        for (stream, record) in &batch.records {
-            self.log.append(*stream, record);
-        }
-        if let Some(record) = witness.take_stamp_record() {
-            self.log.append(Stream::Witness, &record);
-        }
-        if new_segment.is_some() {
-            self.log.append(Stream::Witness, &witness.create_snapshot());
+        let witness_records =
+            [witness.take_stamp_record(), new_segment.map(|_| witness.create_snapshot())];
+        let witness_records = witness_records.into_iter().flatten().map(|it| (Stream::Witness, it));
+        for (stream, record) in batch.records.into_iter().chain(witness_records) {
+            self.log.append(stream, &record);
+            if let Some(digest) = &mut digest {
+                digest.add_log_record(&record);
+            }
         }
         self.log.write_batch().expect(DISK_NEVER_FAILS);
         self.written_batch = Some(SyncedBatch {

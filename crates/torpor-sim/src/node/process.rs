@@ -379,7 +379,7 @@ impl Process {
             Role::Starting(_) | Role::Member(_) | Role::Exiting => {}
         }
         if let Some(ServerState { log_writer, witness, .. }) = &mut context.machine.server
-            && log_writer.write_batch(witness)
+            && log_writer.write_batch(witness, context.environment.digest.as_mut())
         {
             context.schedule_disk_operation(LocalEvent::SyncLog);
         }

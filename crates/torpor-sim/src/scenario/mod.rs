@@ -17,6 +17,7 @@ use crate::checker::{Property, Violation};
 use crate::cluster::Cluster;
 use crate::config::ClusterConfig;
 use crate::coverage::Coverage;
+use crate::digest::Digest;
 use crate::random::Random;
 use crate::trace::{Trace, TraceFilter};
 use consumers::Consumers;
@@ -47,11 +48,13 @@ pub struct RunOptions {
     /// The virtual time of load and faults. Recovery and the audit follow it.
     pub duration: Duration,
     pub trace_filter: Option<TraceFilter>,
+    /// Whether to compute [`RunReport::digest`], which encodes every message.
+    pub needs_digest: bool,
 }
 
 impl Default for RunOptions {
     fn default() -> Self {
-        Self { duration: Duration::from_secs(60), trace_filter: None }
+        Self { duration: Duration::from_secs(60), trace_filter: None, needs_digest: false }
     }
 }
 
@@ -59,8 +62,9 @@ impl Default for RunOptions {
 pub struct RunReport {
     pub config: ClusterConfig,
     pub violations: Vec<Violation>,
-    /// Equal in every run of one seed.
-    pub digest: u64,
+    /// A hash of the events, packets, log records, client results and counters. It is equal in every
+    /// run of one seed.
+    pub digest: Option<u64>,
     pub coverage: Coverage,
     pub trace: Trace,
 }
@@ -75,6 +79,7 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> RunReport {
         }
     };
     let mut cluster = Cluster::create_stopped(config.clone());
+    cluster.environment.digest = options.needs_digest.then(Digest::default);
     // After a panic the cluster is only read, for the report.
     let result = catch_unwind(AssertUnwindSafe(|| {
         run_scenario(&mut cluster, random, profile, options.duration)
@@ -84,13 +89,10 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> RunReport {
         let message = message.or(payload.downcast_ref::<&str>().copied()).unwrap_or("panic");
         vec![Property::Assertion.report(cluster.get_time(), None, message.into())]
     });
-    RunReport {
-        config,
-        violations,
-        digest: cluster.get_digest(),
-        coverage: cluster.get_coverage(),
-        trace: cluster.take_trace(),
-    }
+    let (coverage, trace) = (cluster.get_coverage(), cluster.take_trace());
+    let history = cluster.environment.recorder.history.borrow();
+    let digest = cluster.environment.digest.take().map(|it| it.finish(&history, &coverage));
+    RunReport { config, violations, digest, coverage, trace }
 }
 
 fn run_scenario(
