@@ -7,7 +7,7 @@ use torpor_log::{FileDisk, Log, LogError, SegmentId, Stream};
 
 use crate::batching::BatchKind;
 use crate::fatal;
-use crate::inbox::InboxItem;
+use crate::inbox::QueueItem;
 use crate::metrics::Metric;
 use crate::node::Node;
 use crate::process::Process;
@@ -36,7 +36,7 @@ pub enum LogCommand {
     Restart,
 }
 
-impl InboxItem for LogCommand {}
+impl QueueItem for LogCommand {}
 
 pub struct LogWriter {
     process: Arc<Process>,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
+use torpor_node::WorkerBacklogs;
 use torpor_proto::check::Health;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
@@ -14,10 +15,9 @@ use torpor_store::{ControlInput, WorkerInput};
 
 use super::Store;
 use super::host::StoreHost;
-use super::worker::{QUEUE_COUNT, WorkerItem};
+use super::worker::WorkerItem;
 use crate::bootstrap::disaster::CoreExport;
 use crate::clock;
-use crate::inbox::Backlog;
 use crate::log_writer::AppendPosition;
 use crate::metrics::{Gauge, Metric, Sample};
 use crate::node::{Core, ReceivedMessage, ReceivedRequest};
@@ -41,7 +41,7 @@ pub struct StoreCore {
 #[derive(Default)]
 struct WorkerBatch {
     /// Read once, at the first item.
-    backlogs: Option<[Backlog; QUEUE_COUNT]>,
+    backlogs: Option<WorkerBacklogs>,
     items: Vec<(WorkerItem, usize)>,
 }
 
@@ -59,7 +59,7 @@ impl Dispatch<'_> {
         let backlogs =
             batch.backlogs.get_or_insert_with(|| store.workers[worker_index].inbox.get_backlogs());
         match item {
-            _ if store.reserve_inbox_space(backlogs, &item, bytes) => {
+            _ if store.queue_limits.reserve_space(backlogs, &item, bytes) => {
                 batch.items.push((item, bytes))
             }
             WorkerItem::Request { target, .. } => self.refuse_request(target),
@@ -106,7 +106,13 @@ impl StoreCore {
                 let (region, received_at) = (request.region, dispatch.received_at);
                 return dispatch.add_item(
                     region,
-                    WorkerItem::from_request(target, request, received_at, encoded_bytes),
+                    WorkerItem::from_request(
+                        target,
+                        request,
+                        received_at,
+                        encoded_bytes,
+                        &self.store.queue_limits,
+                    ),
                     encoded_bytes,
                 );
             }

@@ -35,7 +35,7 @@ impl StoreHost {
         let item =
             create_item(ReplyTarget::Gateway { sender, memory: self.0.local_reply_memory.clone() });
         let worker = &self.0.workers[worker_index];
-        if !self.0.reserve_inbox_space(&mut worker.inbox.get_backlogs(), &item, bytes) {
+        if !self.0.queue_limits.reserve_space(&mut worker.inbox.get_backlogs(), &item, bytes) {
             return Err(self.0.report_overload());
         }
         worker.submit_items(vec![(item, bytes)]);
@@ -106,7 +106,9 @@ impl Host for StoreHost {
             RegionOperation::Lock(lock) => lock.part.count_bytes(),
             _ => 0,
         };
-        let create_item = |target| WorkerItem::from_request(target, request, self.now(), bytes);
+        let create_item = |target| {
+            WorkerItem::from_request(target, request, self.now(), bytes, &self.0.queue_limits)
+        };
         self.submit_item(worker_index, bytes, create_item).await
     }
 

@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use torpor_engine::Engine;
+use torpor_node::QueueLimits;
 use torpor_store::{Counters, StoreConfig};
 
 use self::checkpoint::Checkpointer;
@@ -55,8 +56,7 @@ struct Store {
     client_runtime: Handle,
     feed_runtime: Handle,
     task_pools: TaskPools,
-    /// The memory budget of each worker's inbox, and of the log's.
-    queue_bytes: usize,
+    queue_limits: QueueLimits,
     local_reply_memory: Arc<torpor_flow::MemoryAccount>,
     disk_use: Mutex<DiskUse>,
 }

@@ -133,7 +133,7 @@ impl Store {
             let ((sender, receiver), query) = (oneshot::channel(), query.clone());
             let run_query = move |worker: &Worker| drop(sender.send(query(worker)));
             let item = WorkerItem::Query(Box::new(run_query));
-            if !self.reserve_inbox_space(&mut handle.inbox.get_backlogs(), &item, 0) {
+            if !self.queue_limits.reserve_space(&mut handle.inbox.get_backlogs(), &item, 0) {
                 return Err(self.report_overload());
             }
             handle.inbox.push_items([(item, 0)]);

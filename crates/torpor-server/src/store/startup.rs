@@ -126,7 +126,7 @@ async fn start_store(
         client_runtime: process.client_runtime.clone(),
         feed_runtime: process.feed_runtime.clone(),
         task_pools: TaskPools::new(workers.len())?,
-        queue_bytes: options.get_queue_bytes(),
+        queue_limits: torpor_node::QueueLimits::new(options.get_queue_bytes()),
         local_reply_memory: MemoryBudget::new(options.node.get_client_bytes()).open_account(),
         disk_use: Default::default(),
         node,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use torpor_node::{QueueItem, QueueKind, QueueLimits, WORKER_QUEUE_COUNT};
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply};
@@ -15,7 +16,7 @@ use super::saturation::SaturationMonitor;
 use super::{Store, list_samples};
 use crate::batching::BatchKind;
 use crate::clock;
-use crate::inbox::{Backlog, Inbox, InboxItem};
+use crate::inbox::Inbox;
 use crate::latency::RequestKind;
 use crate::log_writer::AppendPosition;
 use crate::metrics::{Metric, Sample};
@@ -25,29 +26,6 @@ use crate::pacer::Pacer;
 /// A read passes through three batches, and a one-region commit through five.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(700);
 const MAX_INLINE_ITEMS: usize = 2;
-
-/// The queues of an inbox, in the order of a batch. Messages precede the round whose claims name
-/// their entries.
-const MESSAGE_QUEUE: usize = 0;
-const CONTROL_QUEUE: usize = 1;
-const REQUEST_QUEUE: usize = 2;
-/// The windows are fair only to requests that reach them, so those that could fill a queue have their own.
-const BULK_REQUEST_QUEUE: usize = 3;
-pub const QUEUE_COUNT: usize = 4;
-const MIN_BULK_REQUEST_BYTES: usize = 100_000;
-/// Every request of a connection with this many unanswered ones counts as bulk.
-const MIN_BULK_UNANSWERED_COUNT: usize = 512;
-/// So a round or a feed poll waits for one batch of a few milliseconds, whatever the backlog.
-const BATCH_LIMITS: [Backlog; QUEUE_COUNT] = [
-    Backlog { item_count: 1536, bytes: 2 << 20 },
-    Backlog::MAX,
-    Backlog { item_count: 512, ..Backlog::MAX },
-    Backlog { item_count: 512, ..Backlog::MAX },
-];
-/// With more bytes in the worker's and the log's queues, the store asks for fewer bulk writes.
-const CONGESTION_BYTES: usize = 12 << 20;
-/// The same if a batch leaves a message that has waited this long. Small rows cost far more than their bytes.
-const CONGESTION_DELAY: Duration = Duration::from_millis(50);
 
 pub enum WorkerItem {
     Request {
@@ -64,16 +42,17 @@ pub enum WorkerItem {
     Query(Box<dyn FnOnce(&Worker) + Send>),
 }
 
-impl InboxItem for WorkerItem {
+impl QueueItem for WorkerItem {
     fn get_queue_index(&self) -> usize {
-        match self {
-            Self::Request { request, .. } if request.operation.has_commit_ts() => CONTROL_QUEUE,
-            Self::Request { request, .. } if request.operation.is_internal() => MESSAGE_QUEUE,
-            Self::Request { is_bulk: true, .. } => BULK_REQUEST_QUEUE,
-            Self::Request { .. } | Self::Query(_) => REQUEST_QUEUE,
-            Self::Input(WorkerInput::Message { .. }) => MESSAGE_QUEUE,
-            _ => CONTROL_QUEUE,
-        }
+        let kind = match self {
+            Self::Request { request, is_bulk, .. } => {
+                QueueKind::from_request(&request.operation, *is_bulk)
+            }
+            Self::PollFeed { .. } => QueueKind::Control,
+            Self::Input(input) => QueueKind::from_input(input),
+            Self::Query(_) => QueueKind::Request,
+        };
+        kind.get_queue_index()
     }
 }
 
@@ -83,9 +62,12 @@ impl WorkerItem {
         request: RegionRequest,
         received_at: MonotonicTime,
         bytes: usize,
+        limits: &QueueLimits,
     ) -> Self {
-        let is_bulk = bytes >= MIN_BULK_REQUEST_BYTES
-            || matches!(&target, ReplyTarget::Client { queue, .. } if queue.count_unanswered() >= MIN_BULK_UNANSWERED_COUNT);
+        let is_bulk = limits.is_bulk_request(bytes, || match &target {
+            ReplyTarget::Client { queue, .. } => queue.count_unanswered(),
+            _ => 0,
+        });
         Self::Request { target, request, received_at, is_bulk }
     }
 
@@ -119,7 +101,7 @@ struct PendingReply {
 
 /// The part of a worker that other threads use.
 pub struct WorkerHandle {
-    pub inbox: Inbox<WorkerItem, QUEUE_COUNT>,
+    pub inbox: Inbox<WorkerItem, WORKER_QUEUE_COUNT>,
     /// `None` until the worker's thread has started.
     driver: Mutex<Option<WorkerDriver>>,
 
@@ -186,24 +168,6 @@ impl Store {
         }
         pending.target
     }
-
-    /// Adds `item` to `backlogs`, unless its queue is full. The worker decides what it admits, and
-    /// these limits bound only the memory of one that is stuck or flooded.
-    pub fn reserve_inbox_space(
-        &self,
-        backlogs: &mut [Backlog; QUEUE_COUNT],
-        item: &WorkerItem,
-        bytes: usize,
-    ) -> bool {
-        let queue_index = item.get_queue_index();
-        let item_count = if queue_index == MESSAGE_QUEUE { 131_072 } else { 16_384 };
-        let has_space =
-            !backlogs[queue_index].reaches(Backlog { item_count, bytes: self.queue_bytes });
-        if has_space {
-            backlogs[queue_index].add_item(bytes);
-        }
-        has_space
-    }
 }
 
 /// Whichever thread locks it runs the worker: usually the worker's own.
@@ -233,11 +197,8 @@ impl WorkerDriver {
         *guard = Some(self);
         loop {
             let driver = guard.as_mut().expect("the driver was installed");
-            handle.inbox.take_items(&mut items, BATCH_LIMITS);
-            let backlog_bytes = handle.inbox.get_backlogs()[MESSAGE_QUEUE].bytes
-                + store.node.log_commands.get_backlogs()[0].bytes;
-            let has_backlog = backlog_bytes >= CONGESTION_BYTES
-                || handle.inbox.get_queue_delay(MESSAGE_QUEUE) >= CONGESTION_DELAY;
+            let log_bytes = store.node.log_commands.get_backlogs()[0].bytes;
+            let has_backlog = handle.inbox.take_batch(&store.queue_limits, log_bytes, &mut items);
             let now = clock::get_time();
             driver.worker.handle_input(now, WorkerInput::SetBacklog(has_backlog));
             let start_time = Instant::now();

@@ -22,7 +22,7 @@ use super::checkpointer::Checkpointer;
 use super::context::Context;
 use super::cpu::CpuTime;
 use super::engine::RecordingEngine;
-use super::inbox::WorkerInbox;
+use super::inbox::{QueuedInput, WorkerInbox};
 use super::log_writer::SyncedBatch;
 use super::runtime::{Runtime, RuntimeDriver, StoreCommand};
 use super::thread::{Thread, ThreadId};
@@ -320,7 +320,7 @@ impl StoreDriver {
         let blocked_count = worker.get_counters().get(Counter::SnapshotsBlocked);
         let (batch, mut cpu_time) = (inbox.take_batch(context), CpuTime::default());
         worker.handle_input(now, WorkerInput::SetBacklog(inbox.has_backlog(context)));
-        for (input, message_bytes) in batch {
+        for QueuedInput { input, message_bytes, .. } in batch {
             cpu_time.add_worker_input(&input, message_bytes);
             worker.handle_input(now, input);
         }

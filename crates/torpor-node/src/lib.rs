@@ -1,0 +1,10 @@
+//! The layer between a node's sockets and its protocol logic. The server and the simulator both run it.
+//!
+//! It has no sockets, threads, locks or clock: a driver passes the time in. The types share no state,
+//! so a driver needs no node-wide lock.
+
+mod queue_set;
+mod worker_queue;
+
+pub use queue_set::{Backlog, QueueItem, QueueSet};
+pub use worker_queue::{QueueKind, QueueLimits, WORKER_QUEUE_COUNT, WorkerBacklogs, WorkerQueue};
