@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
-use torpor_node::WorkerBacklogs;
+use torpor_node::{Destination, RequestDestination, WorkerBacklogs, route_message, route_request};
 use torpor_proto::check::Health;
 use torpor_proto::message::NodeMessage;
-use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{Request, Response};
-use torpor_proto::{Error, MonotonicTime, NodeId, RegionId, Timestamp};
+use torpor_proto::{Error, MonotonicTime, NodeId, Timestamp};
 use torpor_routing::Gateway;
 use torpor_store::{ControlInput, WorkerInput};
 
@@ -53,9 +53,8 @@ struct Dispatch<'a> {
 }
 
 impl Dispatch<'_> {
-    fn add_item(&mut self, region: RegionId, item: WorkerItem, bytes: usize) {
-        let (store, worker_index) = (self.store, self.store.config.get_worker_index(region));
-        let batch = &mut self.batches[worker_index];
+    fn add_item(&mut self, worker_index: usize, item: WorkerItem, bytes: usize) {
+        let (store, batch) = (self.store, &mut self.batches[worker_index]);
         let backlogs =
             batch.backlogs.get_or_insert_with(|| store.workers[worker_index].inbox.get_backlogs());
         match item {
@@ -100,37 +99,25 @@ impl StoreCore {
         let ReceivedRequest { target, mut request, encoded_bytes } = received;
         request.set_client(target.get_client(request.get_client()));
         let is_from_client = matches!(target, ReplyTarget::Client { .. });
-        let request = match request {
-            // The gateway refuses a client's internal operations.
-            Request::Region(request) if !(is_from_client && request.operation.is_internal()) => {
-                let (region, received_at) = (request.region, dispatch.received_at);
-                return dispatch.add_item(
-                    region,
-                    WorkerItem::from_request(
-                        target,
-                        request,
-                        received_at,
-                        encoded_bytes,
-                        &self.store.queue_limits,
-                    ),
-                    encoded_bytes,
-                );
+        let Store { config, control, queue_limits, .. } = &*self.store;
+        let lacks_timestamps = || control.get_state().0.health == Health::NoTimestamps;
+        let request = match route_request(config, request, is_from_client, lacks_timestamps) {
+            RequestDestination::Worker { worker_index, request } => {
+                let now = dispatch.received_at;
+                let item =
+                    WorkerItem::from_request(target, request, now, encoded_bytes, queue_limits);
+                return dispatch.add_item(worker_index, item, encoded_bytes);
             }
-            Request::Ping => {
+            RequestDestination::Ping => {
                 return dispatch.replies.add_reply(target, Ok(Response::Done));
             }
-            // A client can then connect, and inspect the stores, while the placement service is down.
-            Request::Placement(request)
-                if is_from_client
-                    && *request == PlacementRequest::GetTopology
-                    && self.store.control.get_state().0.health == Health::NoTimestamps =>
-            {
+            RequestDestination::CachedTopology => {
                 let response = PlacementResponse::Topology(self.store.node.topology.get_topology());
                 return dispatch
                     .replies
                     .add_reply(target, Ok(Response::Placement(response.into())));
             }
-            request => request,
+            RequestDestination::Gateway(request) => request,
         };
         let counted_bytes =
             encoded_bytes.clamp(MIN_GATEWAY_REQUEST_BYTES, MAX_GATEWAY_BYTES) as u32;
@@ -170,31 +157,17 @@ impl Core for StoreCore {
         };
         let mut control_inputs = Vec::new();
         for ReceivedMessage { from, message, encoded_bytes } in messages {
-            match message {
-                NodeMessage::Region(message) => {
-                    if message.body.is_snapshot_data() {
-                        store.node.metrics.add(Metric::SnapshotBytes, encoded_bytes as u64);
-                    }
-                    let region = message.region;
-                    dispatch.add_item(
-                        region,
-                        WorkerItem::Input(WorkerInput::Message { from, message }),
-                        encoded_bytes,
-                    );
+            if matches!(&message, NodeMessage::Region(it) if it.body.is_snapshot_data()) {
+                store.node.metrics.add(Metric::SnapshotBytes, encoded_bytes as u64);
+            }
+            match route_message(&store.config, from, message) {
+                Destination::Worker { worker_index, input } => {
+                    dispatch.add_item(worker_index, WorkerItem::Input(input), encoded_bytes);
                 }
-                NodeMessage::Elections(list) => {
-                    control_inputs.push(ControlInput::Elections { from, list });
+                Destination::Control(input) => control_inputs.push(input),
+                Destination::Driver(_) => {
+                    tracing::debug!(%from, "ignoring a message for a placement member")
                 }
-                NodeMessage::ToPlacement(message) => {
-                    control_inputs.push(ControlInput::RelayToPlacement { from, message });
-                }
-                NodeMessage::Check(message) => {
-                    control_inputs.push(ControlInput::Check { from, message });
-                }
-                NodeMessage::FromPlacement(message) => {
-                    control_inputs.push(ControlInput::FromPlacement { from, message });
-                }
-                _ => tracing::debug!(%from, "ignoring a message for a placement member"),
             }
         }
         requests.into_iter().for_each(|request| self.dispatch_request(&mut dispatch, request));

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use torpor_engine::Engine;
+use torpor_node::{Destination, route_message};
 use torpor_proto::check::DiskState;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::Decision;
@@ -171,27 +172,15 @@ impl StoreDriver {
         from: NodeId,
         message: NodeMessage,
     ) {
-        match message {
-            NodeMessage::Region(message) => {
-                let thread = &mut self.worker_threads[self.config.get_worker_index(message.region)];
-                thread.push_input(context, WorkerInput::Message { from, message });
+        match route_message(&self.config, from, message) {
+            Destination::Worker { worker_index, input } => {
+                self.worker_threads[worker_index].push_input(context, input);
             }
-            NodeMessage::Elections(list) => {
-                self.control_thread.push_input(context, ControlInput::Elections { from, list });
+            Destination::Control(input) => self.control_thread.push_input(context, input),
+            Destination::Driver(NodeMessage::Request { id, request }) => {
+                self.serve_request(from, id, *request)
             }
-            NodeMessage::ToPlacement(message) => {
-                self.control_thread
-                    .push_input(context, ControlInput::RelayToPlacement { from, message });
-            }
-            NodeMessage::Check(message) => {
-                self.control_thread.push_input(context, ControlInput::Check { from, message });
-            }
-            NodeMessage::FromPlacement(message) => {
-                self.control_thread
-                    .push_input(context, ControlInput::FromPlacement { from, message });
-            }
-            NodeMessage::Request { id, request } => self.serve_request(from, id, *request),
-            message => panic!("node {from} sent {message:?} to a store"),
+            Destination::Driver(message) => panic!("node {from} sent {message:?} to a store"),
         }
     }
 

@@ -1,0 +1,77 @@
+//! Selects the part of a store that handles a received message or request.
+
+use torpor_proto::NodeId;
+use torpor_proto::message::NodeMessage;
+use torpor_proto::placement::PlacementRequest;
+use torpor_proto::request::{RegionRequest, Request};
+use torpor_store::{ControlInput, StoreConfig, WorkerInput};
+
+pub enum Destination {
+    Worker {
+        worker_index: usize,
+        input: WorkerInput,
+    },
+    Control(ControlInput),
+    /// A request or a reply, or a message for the witness or a placement member.
+    Driver(NodeMessage),
+}
+
+#[inline]
+pub fn route_message(config: &StoreConfig, from: NodeId, message: NodeMessage) -> Destination {
+    Destination::Control(match message {
+        NodeMessage::Region(message) => {
+            let worker_index = config.get_worker_index(message.region);
+            return Destination::Worker {
+                worker_index,
+                input: WorkerInput::Message { from, message },
+            };
+        }
+        NodeMessage::Elections(list) => ControlInput::Elections { from, list },
+        NodeMessage::ToPlacement(message) => ControlInput::RelayToPlacement { from, message },
+        NodeMessage::Check(message) => ControlInput::Check { from, message },
+        NodeMessage::FromPlacement(message) => ControlInput::FromPlacement { from, message },
+        message => return Destination::Driver(message),
+    })
+}
+
+pub enum RequestDestination {
+    /// The worker replies without a task of the gateway.
+    Worker {
+        worker_index: usize,
+        request: RegionRequest,
+    },
+    Gateway(Request),
+    /// The driver replies with `Response::Done`, so that no queue delays or refuses a ping.
+    Ping,
+    /// The driver replies with the topology that it knows. A client can then connect, and inspect
+    /// the stores, while the placement service is down.
+    CachedTopology,
+}
+
+/// `lacks_timestamps` is called only for a client's request for the topology.
+#[inline]
+pub fn route_request(
+    config: &StoreConfig,
+    request: Request,
+    is_from_client: bool,
+    lacks_timestamps: impl FnOnce() -> bool,
+) -> RequestDestination {
+    match request {
+        // The gateway refuses a client's internal operations.
+        Request::Region(request) if !(is_from_client && request.operation.is_internal()) => {
+            RequestDestination::Worker {
+                worker_index: config.get_worker_index(request.region),
+                request,
+            }
+        }
+        Request::Ping => RequestDestination::Ping,
+        Request::Placement(request)
+            if is_from_client
+                && *request == PlacementRequest::GetTopology
+                && lacks_timestamps() =>
+        {
+            RequestDestination::CachedTopology
+        }
+        request => RequestDestination::Gateway(request),
+    }
+}
