@@ -3,10 +3,12 @@
 //! It has no sockets, threads, locks or clock: a driver passes the time in. The types share no state,
 //! so a driver needs no node-wide lock.
 
+mod checkpoint;
 mod destination;
 mod queue_set;
 mod worker_queue;
 
+pub use checkpoint::{CheckpointPhase, CheckpointProgress};
 pub use destination::{Destination, RequestDestination, route_message, route_request};
 pub use queue_set::{Backlog, QueueItem, QueueSet};
 pub use worker_queue::{QueueKind, QueueLimits, WORKER_QUEUE_COUNT, WorkerBacklogs, WorkerQueue};

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
+use torpor_node::{CheckpointPhase, CheckpointProgress};
 use torpor_store::WorkerInput;
 
 use super::Store;
@@ -23,18 +24,12 @@ const IDLE_PERIOD: Duration = Duration::from_secs(2);
 const MAX_IDLE_GROWTH_BYTES: u64 = 4 << 10;
 
 struct CheckpointState {
-    /// A request during a checkpoint starts another one after it.
-    is_requested: bool,
-    is_running: bool,
+    progress: CheckpointProgress,
     started_count: u64,
     /// When the log counts as old.
     due_time: Instant,
     /// When the log last changed by `MAX_IDLE_GROWTH_BYTES`, and its size then.
     last_growth: (Instant, u64),
-    ready_worker_count: usize,
-    are_segments_deleted: bool,
-    /// Each worker's last append that the log thread has written.
-    synced_sequences: Vec<u64>,
 }
 
 pub struct Checkpointer {
@@ -47,14 +42,10 @@ pub struct Checkpointer {
 impl Checkpointer {
     pub fn new(checkpoint_bytes: usize, worker_count: usize) -> Self {
         let state = CheckpointState {
-            is_requested: false,
-            is_running: false,
+            progress: CheckpointProgress::new(worker_count),
             started_count: 0,
             due_time: Instant::now() + FIRST_CHECKPOINT_DELAY,
             last_growth: (Instant::now(), 0),
-            ready_worker_count: 0,
-            are_segments_deleted: false,
-            synced_sequences: vec![0; worker_count],
         };
         Self {
             checkpoint_bytes: checkpoint_bytes as u64,
@@ -64,13 +55,17 @@ impl Checkpointer {
         }
     }
 
-    fn update_state(&self, update: impl FnOnce(&mut CheckpointState)) {
-        update(&mut self.state.lock());
+    fn update_progress(&self, update: fn(&mut CheckpointProgress)) {
+        update(&mut self.state.lock().progress);
         self.changed.notify_one();
     }
 
+    fn wait_for_phase(&self, phase: CheckpointPhase) {
+        self.changed.wait_while(&mut self.state.lock(), |it| it.progress.get_phase() != phase);
+    }
+
     pub fn request_checkpoint(&self) {
-        self.update_state(|state| state.is_requested = true);
+        self.update_progress(CheckpointProgress::handle_request);
     }
 
     /// Returns once a checkpoint that started after this call has finished.
@@ -83,18 +78,18 @@ impl Checkpointer {
 
     /// The worker has already queued the appends that replace its old records.
     pub fn report_worker_ready(&self) {
-        self.update_state(|state| state.ready_worker_count += 1);
+        self.update_progress(CheckpointProgress::handle_worker_ready);
     }
 
     pub fn report_segments_deleted(&self) {
-        self.update_state(|state| state.are_segments_deleted = true);
+        self.update_progress(CheckpointProgress::handle_segments_deleted);
     }
 
     /// Runs on the log thread, after each sync.
     pub fn report_log_synced(&self, positions: &[AppendPosition], segment_bytes: u64) {
         let mut state = self.state.lock();
         for position in positions {
-            state.synced_sequences[position.writer_index] = position.sequence;
+            state.progress.handle_log_synced(position.writer_index, position.sequence);
         }
         let now = Instant::now();
         if segment_bytes.abs_diff(state.last_growth.1) >= MAX_IDLE_GROWTH_BYTES {
@@ -102,8 +97,9 @@ impl Checkpointer {
         }
         let is_old = segment_bytes >= MIN_OLD_LOG_BYTES
             && (now >= state.due_time || now - state.last_growth.0 >= IDLE_PERIOD);
-        if !state.is_running && (is_old || segment_bytes >= self.checkpoint_bytes) {
-            state.is_requested = true;
+        let is_idle = state.progress.get_phase() == CheckpointPhase::Idle;
+        if is_idle && (is_old || segment_bytes >= self.checkpoint_bytes) {
+            state.progress.handle_request();
             self.changed.notify_one();
         }
     }
@@ -113,10 +109,8 @@ impl Store {
     /// Runs on the log thread, which writes records only when it syncs them: the old segments end
     /// exactly at the synced sequences.
     pub fn start_worker_checkpoints(&self) {
-        let sequences = self.checkpointer.state.lock().synced_sequences.clone();
-        for (worker, truncated_sequence) in self.workers.iter().zip(sequences) {
-            worker.push_input(WorkerInput::Checkpoint { truncated_sequence });
-        }
+        let inputs = self.checkpointer.state.lock().progress.handle_segment_started();
+        self.workers.iter().zip(inputs).for_each(|(worker, input)| worker.push_input(input));
     }
 
     pub fn advance_seals(&self) {
@@ -131,26 +125,26 @@ impl Store {
         let Checkpointer { state, changed, finished_count, .. } = &self.checkpointer;
         loop {
             let mut guard = state.lock();
-            changed.wait_while(&mut guard, |state| !state.is_requested);
-            (guard.is_requested, guard.is_running) = (false, true);
-            (guard.ready_worker_count, guard.are_segments_deleted) = (0, false);
+            while !guard.progress.poll_start() {
+                changed.wait(&mut guard);
+            }
             guard.started_count += 1;
             guard.due_time = Instant::now() + MAX_LOG_AGE;
             drop(guard);
 
             self.node.start_log_segment();
-            let worker_count = self.workers.len();
-            changed.wait_while(&mut state.lock(), |state| state.ready_worker_count < worker_count);
+            self.checkpointer.wait_for_phase(CheckpointPhase::FlushingEngine);
             // Two steps, so that the engine refuses a log from before the flush, and the reverse.
             self.advance_seals();
             self.engine.flush();
             self.advance_seals();
+            state.lock().progress.handle_engine_flushed();
             self.node.delete_old_log_segments();
-            changed.wait_while(&mut state.lock(), |state| !state.are_segments_deleted);
+            self.checkpointer.wait_for_phase(CheckpointPhase::NotifyingWorkers);
             for worker in &self.workers {
                 worker.push_input(WorkerInput::CheckpointFinished);
             }
-            state.lock().is_running = false;
+            state.lock().progress.handle_workers_notified();
             finished_count.send_modify(|count| *count += 1);
         }
     }

@@ -1,9 +1,10 @@
-//! Runs a store's checkpoints, one at a time.
+//! Triggers a store's checkpoints, and delays their steps.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_log::SegmentId;
+use torpor_node::{CheckpointPhase, CheckpointProgress};
 use torpor_store::WorkerInput;
 
 use super::context::Context;
@@ -12,20 +13,16 @@ use super::{LocalEvent, StoreStep};
 use crate::environment::Environment;
 
 struct LateWorker {
-    truncated_sequence: u64,
+    input: WorkerInput,
     /// A script has chosen the delay, so no snapshot shortens it.
     is_scripted: bool,
 }
 
 pub(super) struct Checkpointer {
-    /// For each worker, the sequence number of its last durable record.
-    synced_sequences: Vec<u64>,
-    is_running: bool,
-    /// Another checkpoint follows the running one.
-    is_requested: bool,
+    progress: CheckpointProgress,
+    worker_count: usize,
     /// The segment that the running checkpoint began with.
     segment: Option<SegmentId>,
-    unready_worker_count: usize,
     /// The workers that have not begun their part yet.
     late_workers: BTreeMap<usize, LateWorker>,
     /// A worker has asked for the next checkpoint.
@@ -36,11 +33,9 @@ impl Checkpointer {
     pub fn start(context: &mut Context<'_>, worker_count: usize) -> Self {
         schedule_periodic_checkpoint(context);
         Self {
-            synced_sequences: vec![0; worker_count],
-            is_running: false,
-            is_requested: false,
+            progress: CheckpointProgress::new(worker_count),
+            worker_count,
             segment: None,
-            unready_worker_count: 0,
             late_workers: BTreeMap::new(),
             is_urgent: false,
         }
@@ -52,8 +47,12 @@ impl Checkpointer {
     }
 
     pub fn request_checkpoint(&mut self, context: &mut Context<'_>) {
-        self.is_requested = std::mem::replace(&mut self.is_running, true);
-        if !self.is_requested {
+        self.progress.handle_request();
+        self.start_requested_checkpoint(context);
+    }
+
+    fn start_requested_checkpoint(&mut self, context: &mut Context<'_>) {
+        if self.progress.poll_start() {
             context.get_server().log_writer.request_segment();
         }
     }
@@ -73,8 +72,7 @@ impl Checkpointer {
     }
 
     pub fn start_late_worker(&mut self, worker_index: usize) -> Option<WorkerInput> {
-        let truncated_sequence = self.late_workers.remove(&worker_index)?.truncated_sequence;
-        Some(WorkerInput::Checkpoint { truncated_sequence })
+        Some(self.late_workers.remove(&worker_index)?.input)
     }
 
     /// Returns the inputs that `batch` causes, each with the index of its worker.
@@ -84,9 +82,10 @@ impl Checkpointer {
         batch: SyncedBatch,
     ) -> Vec<(usize, WorkerInput)> {
         let mut inputs = Vec::new();
-        for (worker_index, synced_sequence) in self.synced_sequences.iter_mut().enumerate() {
-            if batch.new_segment.is_some() {
-                let truncated_sequence = *synced_sequence;
+        let start_inputs = batch.new_segment.map(|_| self.progress.handle_segment_started());
+        let mut start_inputs = start_inputs.into_iter().flatten();
+        for worker_index in 0..self.worker_count {
+            if let Some(input) = start_inputs.next() {
                 let scripted_skew = context
                     .environment
                     .checkpoint_skews
@@ -94,17 +93,16 @@ impl Checkpointer {
                 if let Some(delay) =
                     scripted_skew.or_else(|| draw_skew(context).filter(|_| !self.is_urgent))
                 {
-                    let worker =
-                        LateWorker { truncated_sequence, is_scripted: scripted_skew.is_some() };
+                    let worker = LateWorker { input, is_scripted: scripted_skew.is_some() };
                     self.late_workers.insert(worker_index, worker);
                     context.schedule_after(delay, LocalEvent::StartLateWorker { worker_index });
                 } else {
-                    inputs.push((worker_index, WorkerInput::Checkpoint { truncated_sequence }));
+                    inputs.push((worker_index, input));
                 }
             }
             let last = batch.sequences.iter().rfind(|(index, _)| *index == worker_index);
             if let Some(&(_, sequence)) = last {
-                *synced_sequence = sequence;
+                self.progress.handle_log_synced(worker_index, sequence);
                 inputs.push((worker_index, WorkerInput::LogSynced { sequence }));
             }
             if batch.has_deleted_segments {
@@ -112,31 +110,29 @@ impl Checkpointer {
             }
         }
         if batch.new_segment.is_some() {
-            self.is_urgent = false;
-            (self.segment, self.unready_worker_count) =
-                (batch.new_segment, self.synced_sequences.len());
+            (self.is_urgent, self.segment) = (false, batch.new_segment);
         }
         if batch.has_deleted_segments {
             context.environment.count_branch("store_checkpoints");
             context.report_step(StoreStep::TruncatedLog);
-            self.is_running = false;
-            if self.is_requested {
-                self.request_checkpoint(context);
-            }
+            self.progress.handle_segments_deleted();
+            self.progress.handle_workers_notified();
+            self.start_requested_checkpoint(context);
         }
         inputs
     }
 
     pub fn handle_ready_worker(&mut self, context: &mut Context<'_>) {
         context.report_step(StoreStep::WroteRecords);
-        self.unready_worker_count -= 1;
-        if self.unready_worker_count == 0 {
+        self.progress.handle_worker_ready();
+        if self.progress.get_phase() == CheckpointPhase::FlushingEngine {
             context.schedule_disk_operation(LocalEvent::FlushEngine);
         }
     }
 
     pub fn handle_flushed_engine(&mut self, context: &mut Context<'_>) {
         context.report_step(StoreStep::FlushedEngine);
+        self.progress.handle_engine_flushed();
         let segment = self.segment.take().expect("a checkpoint has started");
         context.get_server().log_writer.request_deletion(segment);
     }
