@@ -1,6 +1,5 @@
-//! Flow control, free of I/O. `docs/flow-control.md` shows where each part is used.
+//! Flow control, free of I/O. `journal/internals/flow-control.md` shows where each part is used.
 
-mod batching;
 mod cost;
 mod latency;
 mod memory;
@@ -9,7 +8,6 @@ mod response_cost;
 mod shedding;
 mod window;
 
-pub use batching::{BatchingLimits, BatchingRule};
 pub use cost::{Cost, WorkClass, classify_operation, estimate_coordination_cost};
 pub use latency::{FAST_LATENCY, SLOW_DURATION, SLOW_LATENCY, SlownessDetector};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryCharge, measure_response};

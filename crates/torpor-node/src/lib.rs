@@ -5,10 +5,12 @@
 
 mod checkpoint;
 mod destination;
+mod flush;
 mod queue_set;
 mod worker_queue;
 
 pub use checkpoint::{CheckpointPhase, CheckpointProgress};
 pub use destination::{Destination, RequestDestination, route_message, route_request};
+pub use flush::{BatchKind, FlushPolicy, LoadCounts, SendDecision, SendInterval, WorkerPacer};
 pub use queue_set::{Backlog, QueueItem, QueueSet};
 pub use worker_queue::{QueueKind, QueueLimits, WORKER_QUEUE_COUNT, WorkerBacklogs, WorkerQueue};

@@ -1,7 +1,7 @@
 //! The threads, sockets and files that run a store or a placement member.
 //!
 //! A message, a sync and a thread wake-up each cost tens of microseconds, so every hop moves whole
-//! batches, and no hop waits for a timer to fill one:
+//! batches. Only a busy node waits to fill one, as [`torpor_node::FlushPolicy`] and its pacers decide.
 //!
 //! | Threads | Work |
 //! | --- | --- |
@@ -36,7 +36,6 @@ mod metrics;
 mod node;
 mod options;
 mod outbox;
-mod pacer;
 mod placement;
 mod placement_gauges;
 mod process;

@@ -2,10 +2,10 @@
 //! for the log, one for the control and one for each destination.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::{Mutex, MutexGuard};
-use torpor_node::{QueueItem, QueueKind, QueueLimits, WORKER_QUEUE_COUNT};
+use torpor_node::{QueueItem, QueueKind, QueueLimits, WORKER_QUEUE_COUNT, WorkerPacer};
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply};
@@ -21,10 +21,7 @@ use crate::latency::RequestKind;
 use crate::log_writer::AppendPosition;
 use crate::metrics::{Metric, Sample};
 use crate::outbox::{Outbox, ReplyTarget, TokenTable};
-use crate::pacer::Pacer;
 
-/// A read passes through three batches, and a one-region commit through five.
-const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(700);
 const MAX_INLINE_ITEMS: usize = 2;
 
 pub enum WorkerItem {
@@ -136,7 +133,7 @@ impl WorkerHandle {
             && self.inbox.get_backlogs().iter().all(|backlog| backlog.item_count == 0)
         {
             driver.run_batch(self, &mut items.into_iter().map(|(item, _)| item).collect());
-            driver.pacer.record_batch(Instant::now());
+            driver.pacer.finish_batch(clock::get_time());
             if driver.worker.poll_timeout().is_some() {
                 // The worker's thread must learn of the new deadline.
                 self.inbox.push_items([(WorkerItem::Query(Box::new(|_| {})), 0)]);
@@ -178,13 +175,13 @@ pub struct WorkerDriver {
     outbox: Outbox,
     control_inputs: Vec<ControlInput>,
     feed_saturation: SaturationMonitor,
-    pacer: Pacer,
+    pacer: WorkerPacer,
 }
 
 impl WorkerDriver {
     pub fn new(store: Arc<Store>, index: usize, worker: Worker) -> Self {
         let outbox = store.node.create_outbox();
-        let pacer = Pacer::new(MAX_BATCH_INTERVAL);
+        let pacer = WorkerPacer::new(clock::get_time());
         let feed_saturation = SaturationMonitor::new(&store.feed_runtime, clock::get_time());
         Self { store, index, worker, outbox, control_inputs: Vec::new(), feed_saturation, pacer }
     }
@@ -203,7 +200,10 @@ impl WorkerDriver {
             driver.worker.handle_input(now, WorkerInput::SetBacklog(has_backlog));
             let start_time = Instant::now();
             driver.run_batch(handle, &mut items);
-            driver.pacer.finish_batch();
+            let end_time = clock::get_time();
+            if let Some(next_start) = driver.pacer.finish_batch(end_time) {
+                std::thread::sleep(next_start - end_time);
+            }
             store.node.transport.batch_intervals.wait_for_next_batch(BatchKind::Worker, start_time);
             let deadline = driver.worker.poll_timeout().map(clock::convert_to_instant);
             MutexGuard::unlocked(&mut guard, || handle.inbox.wait_for_item(deadline));
@@ -211,8 +211,8 @@ impl WorkerDriver {
     }
 
     fn run_batch(&mut self, handle: &WorkerHandle, items: &mut Vec<WorkerItem>) {
-        self.pacer.start_batch();
         let (now, item_count) = (clock::get_time(), items.len());
+        self.pacer.start_batch(now);
         self.handle_items(handle, now, items);
         self.worker.flush(clock::get_time());
         self.perform_actions();

@@ -8,19 +8,19 @@ use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
+use torpor_node::{SendDecision, SendInterval};
 use torpor_proto::message::Lane;
 use torpor_proto::{MonotonicTime, NodeId, codec};
 use torpor_routing::SLOW_TRANSFER_DURATION;
 
 use super::frame::{self, MAX_PAYLOAD_BYTES};
-use super::send_interval::{SendDecision, SendInterval};
 use super::send_queue::SendQueue;
 use super::stream::{ByteStream, WriteHalf};
 use super::{Transport, dialer, reader};
@@ -161,7 +161,7 @@ impl Link {
         }
         let mut state = self.state.lock();
         let queued_bytes = state.queue.count_bytes();
-        let decision = state.send_interval.decide(Instant::now(), interval, queued_bytes);
+        let decision = state.send_interval.decide(clock::get_time(), interval, queued_bytes);
         drop(state);
         match decision {
             SendDecision::WriteNow => self.write_queue(),
@@ -172,9 +172,9 @@ impl Link {
         }
     }
 
-    async fn write_deferred(self: Arc<Self>, due_time: Instant) {
-        tokio::time::sleep_until(due_time.into()).await;
-        self.state.lock().send_interval.record_deferred_write(Instant::now());
+    async fn write_deferred(self: Arc<Self>, due_time: MonotonicTime) {
+        tokio::time::sleep_until(clock::convert_to_instant(due_time).into()).await;
+        self.state.lock().send_interval.record_deferred_write(clock::get_time());
         self.write_queue();
     }
 

@@ -8,7 +8,6 @@ pub mod frame;
 mod handshake;
 mod link;
 mod reader;
-mod send_interval;
 mod send_queue;
 mod stream;
 #[cfg(test)]

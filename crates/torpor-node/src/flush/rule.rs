@@ -27,13 +27,17 @@ impl BatchingRule {
         Self { limits, interval: Duration::ZERO }
     }
 
-    /// Returns the interval for the next period, from the batches of the previous one.
+    pub fn get_interval(&self) -> Duration {
+        self.interval
+    }
+
+    /// Sets the interval for the next period, from the batches of the previous one.
     /// `get_utilization` gives the busy share of the cores, and is not called on a quiet node.
     pub fn update_interval(
         &mut self,
         batches_per_core_second: f64,
         get_utilization: impl FnOnce() -> f64,
-    ) -> Duration {
+    ) {
         let batch_excess = batches_per_core_second / self.limits.min_batches_per_core_second;
         if batch_excess > 1.0 || !self.interval.is_zero() {
             // Utilization cannot exceed 1, so its ratio is squared to react within a few periods.
@@ -46,7 +50,6 @@ impl BatchingRule {
                 interval.min(self.limits.max_interval)
             };
         }
-        self.interval
     }
 }
 

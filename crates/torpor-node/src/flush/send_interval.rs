@@ -1,6 +1,8 @@
 //! Limits how often one link writes to its socket, so that more frames share a packet.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use torpor_proto::MonotonicTime;
 
 /// A queue of this size gains nothing from waiting.
 const MAX_DEFERRED_BYTES: usize = 32 << 10;
@@ -11,21 +13,21 @@ const TIMER_LATENESS: Duration = Duration::from_micros(500);
 pub enum SendDecision {
     WriteNow,
     /// The caller must write at this time, and then call [`SendInterval::record_deferred_write`].
-    DeferUntil(Instant),
+    DeferUntil(MonotonicTime),
     /// A deferred write will take the frames along.
     AlreadyDeferred,
 }
 
 #[derive(Default)]
 pub struct SendInterval {
-    last_write_time: Option<Instant>,
+    last_write_time: Option<MonotonicTime>,
     is_deferred: bool,
 }
 
 impl SendInterval {
     pub fn decide(
         &mut self,
-        now: Instant,
+        now: MonotonicTime,
         interval: Duration,
         queued_bytes: usize,
     ) -> SendDecision {
@@ -44,7 +46,7 @@ impl SendInterval {
         SendDecision::WriteNow
     }
 
-    pub fn record_deferred_write(&mut self, now: Instant) {
+    pub fn record_deferred_write(&mut self, now: MonotonicTime) {
         *self = Self { last_write_time: Some(now), is_deferred: false };
     }
 }
@@ -55,9 +57,9 @@ mod tests {
 
     #[test]
     fn only_small_queues_within_the_interval_wait() {
-        let (start, interval) = (Instant::now(), Duration::from_millis(6));
+        let (start, interval) = (MonotonicTime(0), Duration::from_millis(6));
         let mut state = SendInterval::default();
-        let due_time = start + interval - TIMER_LATENESS;
+        let due_time = start + (interval - TIMER_LATENESS);
         assert_eq!(state.decide(start, interval, 1), SendDecision::WriteNow);
         assert_eq!(state.decide(start, interval, 1), SendDecision::DeferUntil(due_time));
         assert_eq!(state.decide(start, interval, 2), SendDecision::AlreadyDeferred);
