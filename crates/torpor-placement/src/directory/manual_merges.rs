@@ -1,4 +1,5 @@
-//! What an operator's recent merges have joined, so that a repeated request joins nothing more.
+//! What the recent runs of `torpor merge KEY` have joined, so that a repeated one joins nothing more.
+//! A request that names its boundary needs no record.
 
 use std::collections::VecDeque;
 
@@ -32,27 +33,11 @@ impl ManualMerges {
         self.0.iter().find(|merge| merge.key == key)
     }
 
+    pub fn may_have_dropped_merges(&self) -> bool {
+        self.0.len() == MAX_MERGES
+    }
+
     pub fn list_merges(&self) -> impl Iterator<Item = &ManualMerge> {
         self.0.iter()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "a repetition would merge again")]
-    fn merge_is_recognized_after_any_number_of_later_ones() {
-        let mut merges = ManualMerges::default();
-        for key in (0..=MAX_MERGES).map(|index| Key::from(index.to_string())) {
-            merges.add_merge(ManualMerge {
-                boundary: key.clone(),
-                key,
-                range: KeyRange::default(),
-            });
-        }
-        assert!(merges.find_merge(&"1".into()).is_some());
-        assert!(merges.find_merge(&"0".into()).is_some(), "a repetition would merge again");
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use torpor_proto::error::abbreviate_key;
 use torpor_proto::operator::{OperatorResponse, Progress};
 use torpor_proto::region::{RegionAction, RegionCommand};
 use torpor_proto::{Error, Key, KeyRange, NodeId};
@@ -61,6 +62,16 @@ pub(super) fn choose_merge_boundary(key: &Key, context: &Context) -> Result<Step
         return Err(Error::InvalidArgument("the cluster has only one region".into()));
     };
     [&left, &right].into_iter().try_for_each(check_reported)?;
+    if right.range.start != key && context.directory.manual_merges.may_have_dropped_merges() {
+        return Err(Error::InvalidArgument(format!(
+            "no region starts at \"{}\", and the cluster has had too many merges to tell whether this \
+             one is a repetition; to merge regions {} and {}, name their boundary \"{}\"",
+            abbreviate_key(key),
+            left.record.id,
+            right.record.id,
+            right.range.start.escape_ascii()
+        )));
+    }
     let range = KeyRange::new(left.range.start, right.range.end);
     let merge = ManualMerge { key: key.clone(), boundary: right.range.start, range };
     Ok(Step::Propose(DirectoryCommand::RecordMerge(merge)))
