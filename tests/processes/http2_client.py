@@ -4,7 +4,7 @@ import socket
 import struct
 from collections import namedtuple
 
-DATA, HEADERS, RST_STREAM, SETTINGS, PING, WINDOW_UPDATE = 0, 1, 3, 4, 6, 8
+DATA, HEADERS, RST_STREAM, SETTINGS, PING, GOAWAY, WINDOW_UPDATE = 0, 1, 3, 4, 6, 7, 8
 END_STREAM, ACK, END_HEADERS = 1, 1, 4
 CANCEL = 8
 
@@ -26,8 +26,8 @@ class Connection:
         header = struct.pack(">IBBI", len(payload), kind, flags, stream_id)[1:]
         self.socket.sendall(header + payload)
 
-    def start_call(self, method, request):
-        """Returns the stream ID of the call."""
+    def open_stream(self, method):
+        """Sends only the headers of a call, and returns its stream ID."""
         self.last_stream_id += 2
         headers = {
             ":method": "POST",
@@ -40,6 +40,11 @@ class Connection:
             f"\0{len(name):c}{name}{len(value):c}{value}" for name, value in headers.items()
         )
         self.send_frame(HEADERS, END_HEADERS, self.last_stream_id, block.encode())
+        return self.last_stream_id
+
+    def start_call(self, method, request):
+        """Returns the stream ID of the call."""
+        self.open_stream(method)
         message = struct.pack(">BI", 0, request.ByteSize()) + request.SerializeToString()
         self.send_frame(DATA, END_STREAM, self.last_stream_id, message)
         return self.last_stream_id

@@ -4,6 +4,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
@@ -31,6 +32,8 @@ const MAX_HEADER_BYTES: u32 = 16 << 10;
 const FRAME_BUDGET_PER_WINDOW_BYTE: usize = 32;
 /// The holder of a reservation finds a stream for its commit, however many callers wait for it.
 const MAX_STREAMS: usize = MAX_RESERVING_CALLS + 256;
+/// h2 keeps a stream until its reset is written, so a client that reads nothing could queue any number.
+const MAX_RETAINED_STREAMS: usize = 16 * MAX_STREAMS;
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const UNARY_WRITE_PATHS: [&str; 3] =
     ["/torpor.v1.Torpor/Put", "/torpor.v1.Torpor/Delete", "/torpor.v1.Torpor/Commit"];
@@ -60,6 +63,8 @@ async fn accept_calls(
         .max_concurrent_streams(MAX_STREAMS as u32)
         // After a pause of this process, every call of a connection may have timed out.
         .max_pending_accept_reset_streams(MAX_STREAMS)
+        // That limit counts every refused stream and late frame in the connection's lifetime.
+        .max_local_error_reset_streams(None)
         .handshake(socket)
         .await?;
     let pings = connection.ping_pong().expect("it is taken once");
@@ -67,6 +72,10 @@ async fn accept_calls(
         while let Some(call) = poll_fn(|context| {
             if let Some(window_bytes) = window.poll_resize(context) {
                 connection.set_target_window_size(window_bytes as u32);
+            }
+            if connection.num_wired_streams() > MAX_RETAINED_STREAMS {
+                tracing::warn!("closing a gRPC connection with over {MAX_RETAINED_STREAMS} streams whose frames it has not read");
+                return Poll::Ready(None);
             }
             connection.poll_accept(context)
         })
