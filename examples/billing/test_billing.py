@@ -144,13 +144,14 @@ class Writer:
         return sorted((name, totals[name], count) for name, count in self.event_counts.items())
 
 
-def create_feed_request():
+def create_feed_request(stub):
     return torpor_pb2.CreateFeedRequest(
         name="billing",
         prefixes=[b"charge/"],
         shard_count=SHARD_COUNT,
         shard_by=torpor_pb2.SHARD_BY_TRANSACTION,
         initial_scan=True,
+        request_ts=billing.fetch_timestamp(stub),
     )
 
 
@@ -176,7 +177,7 @@ def test_totals_are_exact_after_kills_at_random_moments(cluster):
     for _ in range(200):
         writer.commit_txn()
     writer.count_existing_rows()
-    cluster.stub.CreateFeed(create_feed_request(), timeout=TIMEOUT_S)
+    cluster.stub.CreateFeed(create_feed_request(cluster.stub), timeout=TIMEOUT_S)
 
     stop_event = threading.Event()
     with ThreadPoolExecutor() as pool:
@@ -242,7 +243,7 @@ def test_gap_stops_the_program_and_accepting_it_makes_the_totals_exact(cluster):
     with grpc.insecure_channel(cluster.endpoints[0]) as channel:
         stub = torpor_pb2_grpc.TorporStub(channel)
         stub.Put(torpor_pb2.PutRequest(key=b"charge/lost/1", value=b"7"), timeout=TIMEOUT_S)
-        stub.CreateFeed(create_feed_request(), timeout=TIMEOUT_S)
+        stub.CreateFeed(create_feed_request(stub), timeout=TIMEOUT_S)
         end_ts = stub.MultiGet(torpor_pb2.MultiGetRequest(keys=[b"a"]), timeout=TIMEOUT_S).read_ts
     consume_until(cluster, end_ts)
     assert (b"lost", 7) in cluster.run_query("SELECT customer, cents FROM totals")
@@ -373,7 +374,7 @@ def test_start_without_a_certificate_ends(cluster, monkeypatch):
 
 
 def test_database_of_other_shards_or_of_an_earlier_feed_is_refused(cluster):
-    cluster.stub.CreateFeed(create_feed_request(), timeout=TIMEOUT_S)
+    cluster.stub.CreateFeed(create_feed_request(cluster.stub), timeout=TIMEOUT_S)
     first = cluster.start_billing(0, f"--until={billing.fetch_timestamp(cluster.stub)}")
     assert first.wait(TIMEOUT_S) == 0, first.stderr.read()
     drop = torpor_pb2.DropFeedRequest(
@@ -424,10 +425,11 @@ def test_partly_acknowledged_scan_is_refused(cluster):
             put = request.mutations.add().put
             put.key, put.value = b"charge/acme/%d-%d" % (batch_index, index), b"1"
         cluster.stub.Commit(request, timeout=TIMEOUT_S)
-    definition = create_feed_request()
+    definition = create_feed_request(cluster.stub)
     definition.shard_count = 1
     cluster.stub.CreateFeed(definition, timeout=TIMEOUT_S)
-    call = cluster.stub.Feed(torpor_pb2.FeedRequest(name="billing"), timeout=TIMEOUT_S)
+    start = torpor_pb2.FeedRequest(name="billing", request_ts=billing.fetch_timestamp(cluster.stub))
+    call = cluster.stub.Feed(start, timeout=TIMEOUT_S)
     events = (event for response in call for event in response.events)
     progress = next(event.scan_progress for event in events if event.HasField("scan_progress"))
     call.cancel()

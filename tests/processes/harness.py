@@ -16,6 +16,8 @@ import time
 import urllib.request
 from pathlib import Path
 
+from google.protobuf.wrappers_pb2 import UInt64Value
+
 BINARY = os.environ.get("TORPOR_BINARY", str(Path("target/release/torpor").resolve()))
 
 
@@ -52,6 +54,14 @@ def read_loopback_counters():
             fields = line.split(":")[1].split()
             return int(fields[0]), int(fields[1])
     raise RuntimeError("no loopback interface")
+
+
+def encode_integer_fields(values_by_number):
+    """Encodes a message of the `Admin` service whose fields are numbered below 16, and positive."""
+    return b"".join(
+        bytes([number << 3]) + UInt64Value(value=value).SerializeToString()[1:]
+        for number, value in values_by_number.items()
+    )
 
 
 def format_key(range_index, suffix):

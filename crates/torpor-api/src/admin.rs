@@ -58,6 +58,7 @@ impl From<Progress> for v1::Progress {
             remaining_bytes: progress.remaining_bytes,
             blocker: progress.blocker.unwrap_or_default(),
             region: progress.region.map(Into::into),
+            boundary_absent: progress.is_boundary_absent,
         }
     }
 }
@@ -82,6 +83,7 @@ impl From<ClusterSettings> for v1::Settings {
             retry_window_ms: Some(convert_to_ms(settings.retry_window)),
             balancing: Some(settings.is_balancing_enabled),
             merging: Some(settings.is_merging_enabled),
+            request_ts: 0,
         }
     }
 }
@@ -122,7 +124,7 @@ impl From<v1::SplitRegionRequest> for ClusterChange {
 
 impl From<v1::MergeRegionRequest> for ClusterChange {
     fn from(request: v1::MergeRegionRequest) -> Self {
-        Self::Merge(request.key)
+        Self::RemoveBoundary(request.boundary)
     }
 }
 

@@ -16,7 +16,7 @@ use torpor_routing::{
 };
 
 use crate::error::invalid_argument;
-use crate::named_feed::parse_request_ts;
+use crate::parse_request_ts;
 use crate::v1::feed_event::Event;
 use crate::v1::{self, feed_request};
 
@@ -54,6 +54,7 @@ pub fn parse_feed_request(request: v1::FeedRequest) -> Result<(FeedOptions, Feed
         byte_count => byte_count as usize,
     };
     check_limit("max_txn_bytes", max_txn_bytes, MAX_TXN_EVENT_BYTES)?;
+    let is_new_consumer = !request.name.is_empty() && request.session == 0;
     let named = NamedShard { name: request.name, shard_index: request.shard };
     let options = FeedOptions {
         ranges: join_ranges(&request.prefixes, request.ranges),
@@ -69,7 +70,7 @@ pub fn parse_feed_request(request: v1::FeedRequest) -> Result<(FeedOptions, Feed
         accepted_gaps: request.accept_gaps.into_iter().map(Timestamp).collect(),
         named: Some(named).filter(|named| !named.name.is_empty()),
         resumed_session: (request.session != 0).then_some(Timestamp(request.session)),
-        request_ts: parse_request_ts(request.request_ts),
+        request_ts: is_new_consumer.then(|| parse_request_ts(request.request_ts)).transpose()?,
         expected_shard_count: Some(request.expected_shard_count).filter(|count| *count != 0),
         needs_full_scan: request.needs_full_scan,
         max_txn_bytes: Some(max_txn_bytes),

@@ -41,10 +41,6 @@ impl From<v1::ShardBy> for Option<ShardBy> {
     }
 }
 
-pub fn parse_request_ts(request_ts: u64) -> Option<Timestamp> {
-    (request_ts != 0).then_some(Timestamp(request_ts))
-}
-
 pub fn parse_start_checkpoint(
     request: &v1::CreateFeedRequest,
 ) -> Result<Option<Checkpoint>, Error> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use torpor_proto::limits::MAX_READ_KEYS;
-use torpor_routing::{DeletePrefixOptions, Router};
+use torpor_routing::{DeletePrefixOptions, DeletionCounts, Router};
 
 use crate::{
     ClientConfig, ClusterStatus, CommitRequest, Condition, DirectNetwork, Error, Feed, FeedOptions,
@@ -135,12 +135,20 @@ impl Client {
     }
 
     /// Deletes the keys that begin with `prefix`, in many transactions, and yields the key count of
-    /// each batch. It advances only while the stream is polled, and keeps the keys that are created
+    /// each batch. It advances only while the stream is polled, and keeps the keys that are written
     /// after the first poll. The timeout applies to each request.
     pub fn delete_prefix(
         &self,
         prefix: &[u8],
     ) -> Result<impl Stream<Item = Result<u64, Error>> + Send + use<>, Error> {
+        Ok(self.delete_prefix_with_counts(prefix)?.map_ok(|counts| counts.deleted_count))
+    }
+
+    /// Is [`Self::delete_prefix`], and also yields the number of keys that each batch has kept.
+    pub fn delete_prefix_with_counts(
+        &self,
+        prefix: &[u8],
+    ) -> Result<impl Stream<Item = Result<DeletionCounts, Error>> + Send + use<>, Error> {
         let options = DeletePrefixOptions { origin: self.origin.clone(), request_ts: None };
         self.router.delete_prefix(prefix, options, self.timeout)
     }

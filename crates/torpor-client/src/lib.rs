@@ -46,8 +46,9 @@ pub use torpor_proto::{
 };
 pub use torpor_routing::{
     BlockingRegion, Checkpoint, ClusterChange, ClusterOverview, CommitRequest, CreateFeedOptions,
-    Delivery, Divergence, DivergentKey, FeedEvent, FeedOptions, FeedStart, FeedStatus, Freshness,
-    GetResult, LostRegion, MultiGetResult, NamedShard, ReadOptions, RecoveryReport, RegionInfo,
-    RegionTable, Scan, ScanPage, ScanRow, UncheckedReplica, VerifyOptions, VerifyReport,
+    DeletionCounts, Delivery, Divergence, DivergentKey, FeedEvent, FeedOptions, FeedStart,
+    FeedStatus, Freshness, GetResult, LostRegion, MultiGetResult, NamedShard, ReadOptions,
+    RecoveryReport, RegionInfo, RegionTable, Scan, ScanPage, ScanRow, UncheckedReplica,
+    VerifyOptions, VerifyReport,
 };
 pub use torpor_tls::Credentials;

@@ -86,9 +86,6 @@ pub fn classify_operation(operation: &RegionOperation) -> Option<(WorkClass, Cos
             ReadTarget::Scan { row_limit, .. } => {
                 (WorkClass::BulkRead, MAX_SCAN_COST.min(2 * REQUEST_COST + u64::from(*row_limit)))
             }
-            ReadTarget::History { keys, .. } => {
-                (WorkClass::BulkRead, MAX_SCAN_COST.max(estimate_get_cost(keys.len())))
-            }
         },
         RegionOperation::GetReplicaStatus | RegionOperation::DescribeSurvivor => {
             (WorkClass::Read, REQUEST_COST)

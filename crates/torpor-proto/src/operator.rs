@@ -83,6 +83,9 @@ pub struct Progress {
     pub blocker: Option<String>,
     /// For a request about a key: the region that holds it now.
     pub region: Option<RegionDescriptor>,
+    /// Set by a router that was to remove a boundary which did not exist.
+    #[serde(skip)]
+    pub is_boundary_absent: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

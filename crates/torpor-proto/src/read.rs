@@ -27,14 +27,6 @@ pub enum ReadTarget {
         /// Selects rows by the transaction that wrote their visible version.
         shard: Shard,
     },
-    /// Gives a row without a value for each key that has not been absent between `since_ts` and the
-    /// snapshot. Its `commit_ts` is that of the oldest examined version. If that is above `since_ts`, the
-    /// earlier history is unknown: it has been collected or, in the last row, has exceeded the page.
-    History {
-        /// Strictly ascending.
-        keys: Box<[Key]>,
-        since_ts: Timestamp,
-    },
 }
 
 /// Reserves keys in the leader's memory, so that other writers wait for `owner`.
@@ -99,7 +91,6 @@ impl ReadTarget {
     pub fn validate(&self) -> Result<(), Error> {
         match self {
             Self::Keys(keys) => check_sorted_keys(keys),
-            Self::History { keys, .. } => check_sorted_keys(keys),
             Self::Scan { row_limit: 0, .. } => {
                 Err(Error::InvalidArgument("row_limit is 0; it must be at least 1".into()))
             }
@@ -111,7 +102,6 @@ impl ReadTarget {
         match self {
             Self::Keys(keys) => keys.binary_search(key).is_ok(),
             Self::Scan { range, .. } => range.contains(key),
-            Self::History { keys, .. } => keys.binary_search(key).is_ok(),
         }
     }
 
@@ -119,7 +109,6 @@ impl ReadTarget {
         match self {
             Self::Keys(keys) => keys.iter().all(|key| bounds.contains(key)),
             Self::Scan { range, .. } => bounds.contains_range(range),
-            Self::History { keys, .. } => keys.iter().all(|key| bounds.contains(key)),
         }
     }
 }

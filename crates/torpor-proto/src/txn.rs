@@ -74,11 +74,6 @@ pub enum Expected {
     Value(Value),
     /// The key exists, and its newest version has this commit timestamp.
     CommitTs(Timestamp),
-    /// For the bulk commands: the key has had a value ever since `exists_since`. It also fails if that
-    /// history is too long to examine. Its failure has no `actual`.
-    History {
-        exists_since: Timestamp,
-    },
 }
 
 /// The spans that a transaction read. It conflicts with any write to them above `read_ts`.
@@ -160,9 +155,7 @@ impl Txn {
     pub fn count_bytes(&self) -> usize {
         let condition_bytes = self.conditions.iter().map(|condition| match &condition.expected {
             Expected::Value(value) => condition.key.len() + value.len(),
-            Expected::Absent | Expected::CommitTs(_) | Expected::History { .. } => {
-                condition.key.len()
-            }
+            Expected::Absent | Expected::CommitTs(_) => condition.key.len(),
         });
         let span_bytes =
             self.read_set.spans.iter().map(|span| {
@@ -194,7 +187,6 @@ impl Txn {
                 Expected::Absent => {}
                 Expected::Value(value) => add_field(3, value),
                 Expected::CommitTs(commit_ts) => add_field(4, &commit_ts.0.to_le_bytes()),
-                Expected::History { .. } => add_field(8, &crate::codec::encode(expected)),
             }
         }
         for span in &self.read_set.spans {

@@ -7,6 +7,7 @@ mod feed;
 mod gateway;
 mod network;
 mod ranges;
+mod request_ts;
 mod route_page;
 mod router;
 mod transaction;
@@ -21,8 +22,9 @@ pub use gateway::{AsyncPermit, AsyncWindow, Gateway, GatewayNetwork, Host};
 pub use network::{CallError, Network, SLOW_TRANSFER_DURATION};
 pub use router::{
     BlockingRegion, ClusterChange, ClusterOverview, CommitRequest, Contention, DeletePrefixOptions,
-    Freshness, GetResult, LostRegion, MAX_FEED_LAG_MS, MultiGetResult, Problem, ReadOptions,
-    RecoveryReport, RegionInfo, Reservation, ReservedWriter, Router, Scan, ScanPage, ScanRow,
+    DeletionCounts, Freshness, GetResult, LostRegion, MAX_FEED_LAG_MS, MultiGetResult, Problem,
+    ReadOptions, RecoveryReport, RegionInfo, Reservation, ReservedWriter, Router, Scan, ScanPage,
+    ScanRow,
 };
 pub use transaction::Transaction;
 pub use verify::{Divergence, DivergentKey, UncheckedReplica, VerifyOptions, VerifyReport};

@@ -17,7 +17,9 @@ from support import (
 def check_cluster(addresses):
     writer, keys = open_channel(addresses[1]), [b"charge/%04d" % index for index in range(1000)]
     commit_puts(writer, keys, b"a" * 6000)
-    call_unary(writer, "CreateFeed", encode_field(1, b"billing"))
+    call_unary(
+        writer, "CreateFeed", encode_field(1, b"billing") + encode_field(11, get_timestamp(writer))
+    )
     for _ in range(8):
         commit_puts(writer, keys, b"b" * 6000)  # 6 MB, within the limit of 8 MiB.
     until_ts = get_timestamp(writer)
@@ -25,6 +27,7 @@ def check_cluster(addresses):
     # The consumer reads up to a checkpoint, processes for 0.5 s, and acknowledges it.
     consumer, actual, acknowledged_count = open_channel(addresses[0]), "ok", 0
     request = encode_field(10, b"billing") + encode_field(8, 1) + encode_field(5, until_ts)
+    request += encode_field(16, get_timestamp(consumer))
     feed = open_feed(consumer, request, timeout=120)
     for message in feed:
         if (start := message.rfind(b"cp1-")) < 0:

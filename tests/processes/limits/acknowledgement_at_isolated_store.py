@@ -8,8 +8,10 @@ from support import Cluster, Partition, finish, get_error_code, pb
 with Cluster() as cluster:
     partition = Partition(cluster, cluster.list_nodes("store")[:1])
     stub = cluster.create_stub()
-    stub.CreateFeed(pb.CreateFeedRequest(name="billing"), timeout=30)
-    call = stub.Feed(pb.FeedRequest(name="billing"))
+    request_ts = stub.GetTimestamp(pb.GetTimestampRequest(), timeout=30).timestamp
+    stub.CreateFeed(pb.CreateFeedRequest(name="billing", request_ts=request_ts), timeout=30)
+    request_ts = stub.GetTimestamp(pb.GetTimestampRequest(), timeout=30).timestamp
+    call = stub.Feed(pb.FeedRequest(name="billing", request_ts=request_ts))
     checkpoint = next(event.resolved.checkpoint for it in call for event in it.events)
     request = pb.AcknowledgeFeedRequest(name="billing", checkpoint=checkpoint)
     with partition.cut_links():

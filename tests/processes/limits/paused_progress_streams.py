@@ -3,8 +3,8 @@
 import json
 import time
 
-from google.protobuf.wrappers_pb2 import BoolValue, UInt32Value
-from harness import format_key
+from google.protobuf.wrappers_pb2 import BoolValue
+from harness import encode_integer_fields, format_key
 from support import Cluster, build_put, finish, pb
 
 REGION_COUNT, TIMEOUT_S = 100, 120
@@ -19,7 +19,7 @@ with Cluster(regions=REGION_COUNT, options=["--stores", "6"]) as cluster:
     puts = [build_put(key, b"value") for key in keys]
     commit_ts = stub.Commit(pb.CommitRequest(mutations=puts), timeout=30).commit_ts
     store_id = json.loads(cluster.run_command("status", "--json").stdout)["stores"][-1]["id"]
-    # The Python package has no stubs for this service. Field 1 is `node_id`, or `complete`.
+    # The Python package has no stubs for this service. Field 1 of both responses is `complete`.
     channel = cluster.open_channel(options=SMALL_WINDOW)
     admin_calls = [
         channel.unary_stream(f"/torpor.v1.Admin/{name}", None, BoolValue.FromString)(
@@ -27,7 +27,7 @@ with Cluster(regions=REGION_COUNT, options=["--stores", "6"]) as cluster:
         )
         for name, request in (
             ("VerifyReplicas", b""),
-            ("DrainNode", UInt32Value(value=store_id).SerializeToString()),
+            ("DrainNode", encode_integer_fields({1: store_id, 3: commit_ts})),
         )
     ]
     deletion = cluster.create_stub(options=SMALL_WINDOW).DeletePrefix(

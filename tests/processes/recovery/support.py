@@ -123,13 +123,15 @@ class Client:
         )
         return decode_fields(decode_fields(reply)[1]).get(2)
 
-    def change_region(self, method, key, timeout_s=10):
-        """`method` is SplitRegion or MergeRegion. Returns whether the change completed."""
+    def split_region(self, key, timeout_s=10):
+        """Returns whether the split completed."""
         with contextlib.suppress(grpc.RpcError):
+            get_timestamp = self.channel.unary_unary("/torpor.v1.Torpor/GetTimestamp")
+            request_ts = decode_fields(get_timestamp(b"", timeout=timeout_s))[1]
             return bool(
                 list(
-                    self.channel.unary_stream(f"/torpor.v1.Admin/{method}")(
-                        encode_field(1, key), timeout=timeout_s
+                    self.channel.unary_stream("/torpor.v1.Admin/SplitRegion")(
+                        encode_field(1, key) + encode_field(2, request_ts), timeout=timeout_s
                     )
                 )
             )
@@ -247,8 +249,7 @@ def create_split_step(client, range_index, max_pause_s=0.05):
 
     def split_region(_):
         time.sleep(random.random() * max_pause_s)  # Otherwise the threads split in phase.
-        client.change_region(
-            "SplitRegion",
+        client.split_region(
             format_key(range_index, f"s{10**13 - int(time.time() * 1000)}"),
             timeout_s=2,
         )

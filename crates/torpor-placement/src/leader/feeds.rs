@@ -16,8 +16,11 @@ use crate::feeds::{check_consumer, identify_consumer};
 use crate::message::BatchResult;
 use crate::state::{Command, State};
 
-/// How long consumers wait for the repetition of a refused seek or drop. No order depends on it.
-const MAX_DEFERRAL: Duration = Duration::from_secs(2);
+/// Consumers wait this long for the caller of a refused seek or drop to fetch a new timestamp, and then
+/// for as long as its request took to arrive. No order depends on either duration.
+const MIN_DEFERRAL: Duration = Duration::from_secs(2);
+/// A request that took longer has probably been abandoned.
+const MAX_REQUEST_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct FeedPipeline {
@@ -25,8 +28,8 @@ pub(super) struct FeedPipeline {
     queue: JobQueue<(FeedRequest, LogIndex)>,
     /// By feed name and shard index.
     progress: BTreeMap<(String, u32), ConsumerProgress>,
-    /// By feed name and the request's shard index: when a consumer last made a seek or a drop fail.
-    refusals: BTreeMap<(String, Option<u32>), Timestamp>,
+    /// By feed name and the request's shard index: until when consumers wait for its repetition.
+    deferrals: BTreeMap<(String, Option<u32>), Timestamp>,
 }
 
 impl FeedPipeline {
@@ -42,7 +45,7 @@ impl FeedPipeline {
         last_issued: Timestamp,
         answers: &mut Vec<Answer>,
     ) {
-        self.refusals.retain(|_, refused_ts| last_issued < refused_ts.saturating_add(MAX_DEFERRAL));
+        self.deferrals.retain(|_, end_ts| last_issued < *end_ts);
         let mut waiting = VecDeque::new();
         while let Some((origin, (request, mut index))) = self.queue.0.pop_front() {
             if index <= raft.get_applied().index {
@@ -155,15 +158,23 @@ impl FeedPipeline {
         is_pending: &Result<bool, Error>,
         last_issued: Timestamp,
     ) {
-        let key = match update {
-            FeedUpdate::Seek { shard_index, .. } => (name.into(), *shard_index),
-            FeedUpdate::Drop { .. } => (name.into(), None),
+        let (key, request_ts) = match *update {
+            FeedUpdate::Seek { shard_index, request_ts, .. } => {
+                ((name.into(), shard_index), request_ts)
+            }
+            FeedUpdate::Drop { request_ts } => ((name.into(), None), request_ts),
             _ => return,
         };
         match is_pending {
             Ok(true) => None,
-            Err(Error::Fenced(_) | Error::Superseded(_)) => self.refusals.insert(key, last_issued),
-            _ => self.refusals.remove(&key),
+            Err(Error::Fenced(_) | Error::Superseded(_)) => {
+                let delay = Duration::from_millis(
+                    last_issued.physical_ms().saturating_sub(request_ts.physical_ms()),
+                );
+                let delay = if delay < MAX_REQUEST_DELAY { delay } else { Duration::ZERO };
+                self.deferrals.insert(key, last_issued.saturating_add(MIN_DEFERRAL + delay))
+            }
+            _ => self.deferrals.remove(&key),
         };
     }
 
@@ -174,7 +185,7 @@ impl FeedPipeline {
             FeedUpdate::Acknowledge { consumer, .. } => consumer.shard.index,
             _ => return false,
         };
-        [None, Some(index)].into_iter().any(|it| self.refusals.contains_key(&(name.into(), it)))
+        [None, Some(index)].into_iter().any(|it| self.deferrals.contains_key(&(name.into(), it)))
     }
 }
 

@@ -232,7 +232,7 @@ impl Scheduler {
         let mut missing_record = None;
         if let Some(time) = time {
             missing_record = request_order::check_request(request, time.issued_ts, context)?;
-            if self.request_order.is_expired(time, context) {
+            if self.request_order.is_expired(request, time, context) {
                 return Ok(make_response(OperatorResponse::Expired));
             }
         }

@@ -1,7 +1,7 @@
 //! Keeps an operator's request that a paused node or a partition has delayed from undoing a later one.
 //!
-//! A leader refuses every request from before its term, and a caller that still waits repeats it with a new
-//! timestamp. A superseded one gets no such chance.
+//! A leader refuses a request from before its term, unless an earlier leader has recorded it. A caller
+//! that still waits repeats it with a new timestamp. A superseded one gets no such chance.
 
 use torpor_proto::operator::{OperatorRequest, RequestTime};
 use torpor_proto::{Error, Key, Timestamp};
@@ -27,10 +27,20 @@ impl RequestOrder {
         self.floor_ts.is_none_or(|it| context.current_ts < it.saturating_add(COMMAND_EXPIRY_DELAY))
     }
 
-    pub fn is_expired(&self, time: RequestTime, context: &Context) -> bool {
-        self.floor_ts.is_none_or(|floor_ts| time.issued_ts <= floor_ts)
-            || !(time.issued_ts..=time.deadline_ts).contains(&context.current_ts)
-            || context.directory.request_log.is_truncated_after(time.issued_ts)
+    pub fn is_expired(
+        &self,
+        request: &OperatorRequest,
+        time: RequestTime,
+        context: &Context,
+    ) -> bool {
+        let (Some(floor_ts), log) = (self.floor_ts, &context.directory.request_log) else {
+            return true;
+        };
+        let latest_record = find_goal(request, context).and_then(|goal| log.find_latest(&goal));
+        let is_recorded = latest_record.is_some_and(|record| record.issued_ts == time.issued_ts);
+        !(time.issued_ts..=time.deadline_ts).contains(&context.current_ts.max(floor_ts))
+            || (!is_recorded
+                && (time.issued_ts <= floor_ts || log.is_truncated_after(time.issued_ts)))
     }
 }
 

@@ -119,6 +119,24 @@ fn repeated_merge_removes_no_other_boundary_after_a_restart_or_a_split() {
     }
 }
 
+#[test]
+fn merge_whose_record_was_dropped_removes_no_other_boundary() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    merge_region(&mut mock, make_key(2500));
+    // The last key is a boundary, so it is accepted although the table is full.
+    for index in (7000..8024).rev() {
+        mock.send_operator_request(OperatorRequest::ChooseMergeBoundary(make_key(index))).unwrap();
+    }
+    let result = mock.send_operator_request(OperatorRequest::ChooseMergeBoundary(make_key(2500)));
+    let (error, boundary) = (result.unwrap_err(), make_key(1000));
+    assert!(
+        error.to_string().contains(&format!("boundary \"{}\"", boundary.escape_ascii())),
+        "{error}"
+    );
+    merge_region(&mut mock, boundary);
+    assert_eq!(mock.regions.len(), 8);
+}
+
 fn update_feed(mock: &mut MockCluster, update: FeedUpdate) -> Result<FeedResponse, ErrorCode> {
     let request = FeedRequest::Update { name: "billing".into(), update, readable_ranges: None };
     match mock.send_request(PlacementRequest::Feed(request)).map_err(|error| error.get_code())? {
@@ -127,10 +145,11 @@ fn update_feed(mock: &mut MockCluster, update: FeedUpdate) -> Result<FeedRespons
     }
 }
 
-#[test]
-fn refused_drop_defers_acknowledgements_until_its_repetition_or_briefly() {
-    let mock = &mut MockCluster::start(1, Tuning::default(), 1, 10);
-    let [start_ts, session, late_ts] = [(); 3].map(|()| fetch_request_time(mock, 1).issued_ts);
+/// Creates the feed, and returns a function by which its consumer acknowledges a new timestamp.
+fn start_consumer(
+    mock: &mut MockCluster,
+) -> impl Fn(&mut MockCluster) -> Result<FeedResponse, ErrorCode> + use<> {
+    let [start_ts, session] = [(); 2].map(|()| fetch_request_time(mock, 1).issued_ts);
     let (request_ts, definition) = (start_ts, Default::default());
     update_feed(
         mock,
@@ -139,11 +158,18 @@ fn refused_drop_defers_acknowledgements_until_its_repetition_or_briefly() {
     .unwrap();
     update_feed(mock, FeedUpdate::Attach { request_ts: session, shard_index: None, start: None })
         .unwrap();
-    let acknowledge_now = |mock: &mut MockCluster| {
+    move |mock: &mut MockCluster| {
         let position = fetch_request_time(mock, 1).issued_ts.into();
         let consumer = ConsumerId { shard: Shard::ALL, session };
         update_feed(mock, FeedUpdate::Acknowledge { consumer, position })
-    };
+    }
+}
+
+#[test]
+fn refused_drop_defers_acknowledgements_until_its_repetition_or_briefly() {
+    let mock = &mut MockCluster::start(1, Tuning::default(), 1, 10);
+    let acknowledge_now = start_consumer(mock);
+    let late_ts = fetch_request_time(mock, 1).issued_ts;
     for _ in 0..2 {
         mock.run_for_seconds(3);
         assert_eq!(acknowledge_now(mock), Ok(FeedResponse::Done));
@@ -156,4 +182,17 @@ fn refused_drop_defers_acknowledgements_until_its_repetition_or_briefly() {
     let request_ts = fetch_request_time(mock, 1).issued_ts;
     assert_eq!(acknowledge_now(mock), Ok(FeedResponse::Deferred));
     assert_eq!(update_feed(mock, FeedUpdate::Drop { request_ts }), Ok(FeedResponse::Done));
+}
+
+#[test]
+fn acknowledgements_wait_for_the_repetition_of_a_distant_caller() {
+    let mock = &mut MockCluster::start(1, Tuning::default(), 1, 10);
+    let acknowledge_now = start_consumer(mock);
+    for expected in [Err(ErrorCode::Conflict), Ok(FeedResponse::Done)] {
+        mock.run_for_seconds(1);
+        let request_ts = fetch_request_time(mock, 1).issued_ts;
+        mock.run_for_seconds(2);
+        acknowledge_now(mock).unwrap();
+        assert_eq!(update_feed(mock, FeedUpdate::Drop { request_ts }), expected);
+    }
 }

@@ -11,9 +11,10 @@ use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::timeline::FeedKeys;
 use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
 
-use super::options::{Subscription, check_request_ts, normalize_ranges};
+use super::options::{Subscription, normalize_ranges};
 use super::{Checkpoint, FeedStart};
 use crate::network::expect_response;
+use crate::request_ts::choose_request_ts;
 use crate::{Network, Router};
 
 const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -36,11 +37,7 @@ impl<N: Network> Router<N> {
         request_ts: Option<Timestamp>,
         timeout: Duration,
     ) -> Result<Timestamp, Error> {
-        let fresh_ts = self.get_timestamp(timeout).await?;
-        match request_ts {
-            None => self.confirm_dated_request(timeout).await.map(|()| fresh_ts),
-            Some(request_ts) => check_request_ts(request_ts, fresh_ts).map(|()| request_ts),
-        }
+        choose_request_ts(request_ts, self.get_timestamp(timeout).await?)
     }
 
     /// Returns the start of a new feed that continues `checkpoint`. Refuses a checkpoint that does
@@ -205,8 +202,8 @@ impl<N: Network> Router<N> {
     }
 
     /// Sends a seek or a drop. The leader refuses it if a consumer has acted since `request_ts`, and
-    /// then defers the consumers. So a repetition succeeds, which only a caller that still waits gets.
-    /// One that has set the timestamp itself decides whether to override a *new* consumer.
+    /// then defers the consumers. So a repetition with a new timestamp succeeds. A caller that has set
+    /// the timestamp gets `Superseded`, and repeats the request itself if it still waits.
     async fn override_consumers(
         &self,
         name: &str,
@@ -217,7 +214,7 @@ impl<N: Network> Router<N> {
     ) -> Result<FeedResponse, Error> {
         loop {
             let reason = match self.update_feed(name, build_update(request_ts), deadline).await {
-                Err(Error::Fenced(reason)) if is_dated_by_caller => {
+                Err(Error::Fenced(reason) | Error::Superseded(reason)) if is_dated_by_caller => {
                     return Err(Error::Superseded(reason));
                 }
                 Err(Error::Fenced(reason) | Error::Superseded(reason)) => reason,

@@ -13,6 +13,7 @@ use torpor_proto::{Error, Key, KeyRange, MonotonicTime, Timestamp};
 
 use super::{ChangeDigest, Checkpoint, DeliveredSpan, Feed};
 use crate::ranges::merge_ranges;
+use crate::request_ts::choose_request_ts;
 use crate::{Network, Router};
 
 /// The first poll of a subscription holds its ranges, and must fit in one message.
@@ -220,15 +221,12 @@ impl<N: Network> Router<N> {
             },
         };
         if let Some(NamedShard { name, shard_index }) = options.named {
-            match (options.resumed_session, options.request_ts) {
-                (Some(_), _) => {}
-                (None, Some(request_ts)) => check_request_ts(request_ts, fresh_ts)?,
-                (None, None) => {
-                    self.confirm_dated_request(deadline - self.get_network().now()).await?
-                }
-            }
+            let session = match options.resumed_session {
+                Some(session) => session,
+                None => choose_request_ts(options.request_ts, fresh_ts)?,
+            };
             let request = ConsumeRequest {
-                session: options.resumed_session.or(options.request_ts).unwrap_or(fresh_ts),
+                session,
                 is_resumed: options.resumed_session.is_some(),
                 shard_index,
                 start: target,
@@ -279,17 +277,6 @@ impl<N: Network> Router<N> {
         }
         Ok(status)
     }
-}
-
-/// A request from the future would supersede later ones. The placement leader compares `request_ts` only
-/// with a bound, which is ahead of the present.
-pub(super) fn check_request_ts(request_ts: Timestamp, fresh_ts: Timestamp) -> Result<(), Error> {
-    if request_ts > fresh_ts {
-        return Err(Error::InvalidArgument(format!(
-            "request_ts {request_ts} is in the future; pass a timestamp from GetTimestamp"
-        )));
-    }
-    Ok(())
 }
 
 pub(super) fn normalize_ranges(ranges: Vec<KeyRange>) -> Result<Vec<KeyRange>, Error> {

@@ -3,18 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use torpor_flow::{MemoryCharge, measure_response};
 use torpor_proto::read::ReadResponse;
 use torpor_proto::request::{ClientId, GrantId};
-use torpor_proto::{Error, MonotonicTime};
+use torpor_proto::{Error, MonotonicTime, Timestamp};
 
 use super::Router;
 use crate::Network;
-use crate::network::run_until;
 
-/// Makes a round trip to a remote caller. The future completes only if that caller still waits.
-type CallerProbe = Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 /// Returns at once whether a remote caller answers within its usual round trip.
 type LivenessCheck = Arc<dyn Fn() -> bool + Send + Sync>;
 
@@ -23,7 +19,7 @@ pub(super) struct CallerSettings {
     pub client: ClientId,
     memory: Option<Arc<MemoryCharge>>,
     /// A local caller needs none, since it drops the calls that it abandons.
-    probe: Option<CallerProbe>,
+    pub command_ts: Option<Timestamp>,
     liveness_check: Option<LivenessCheck>,
     pub required_grant: Option<GrantId>,
     /// If set, overload fails no call, and a call has this long after each refusal.
@@ -55,41 +51,22 @@ impl<N: Network> Router<N> {
         router
     }
 
-    pub fn set_caller_probe(&mut self, probe: CallerProbe) {
-        self.caller.probe = Some(probe);
-    }
-
-    /// Proves that the caller had not given up when this was called. So no earlier write or request
-    /// can be one that it sent afterwards. The first answer can pass a cancellation that is queued behind
-    /// the backlog of a pause, so it takes two round trips.
-    pub(super) async fn confirm_caller(&self, deadline: MonotonicTime) -> Result<(), Error> {
-        let Some(probe) = &self.caller.probe else { return Ok(()) };
-        let round_trips = async {
-            probe().await;
-            probe().await;
-        };
-        run_until(self.get_network(), deadline, round_trips).await.ok_or_else(|| {
-            Error::Unavailable(
-                "the caller has not answered an HTTP/2 PING within the timeout, so it may have \
-                 abandoned the call; send it again"
-                    .into(),
-            )
-        })
+    /// Returns a clone that runs the operator's command of a remote caller, who issued it at
+    /// `request_ts`. The clone never replaces that timestamp, since the caller may have given up.
+    pub fn with_command_ts(&self, request_ts: Timestamp) -> Self {
+        let mut router = self.clone();
+        router.caller.command_ts = Some(request_ts);
+        router
     }
 
     pub fn set_liveness_check(&mut self, check: LivenessCheck) {
         self.caller.liveness_check = Some(check);
     }
 
-    /// Each call starts the round trip by which a later one judges. Unlike [`Self::confirm_caller`], it
-    /// proves nothing, so it only decides for how long keys are held.
+    /// Each call starts the round trip by which a later one judges. It proves nothing, so it only decides
+    /// for how long keys are held.
     pub(super) fn check_caller_liveness(&self) -> bool {
         self.caller.liveness_check.as_ref().is_none_or(|check| check())
-    }
-
-    /// Follows the choice of a request's timestamp.
-    pub async fn confirm_dated_request(&self, timeout: Duration) -> Result<(), Error> {
-        self.confirm_caller(self.compute_deadline(timeout)).await
     }
 
     /// Returns the deadline of a call that a store has just answered.

@@ -45,7 +45,7 @@ pub(crate) use self::cluster::DISCOVERY_INTERVAL;
 pub use self::cluster::RegionInfo;
 pub use self::commit::CommitRequest;
 use self::contended_keys::ContendedKeys;
-pub use self::delete_prefix::DeletePrefixOptions;
+pub use self::delete_prefix::{DeletePrefixOptions, DeletionCounts};
 pub use self::disaster::{LostRegion, RecoveryReport};
 pub(crate) use self::health::Path;
 use self::hedge::Hedging;

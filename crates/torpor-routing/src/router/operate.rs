@@ -33,6 +33,8 @@ pub enum ClusterChange {
     Split(Key),
     /// Merges the key's region with its left neighbor, or the first region with its right one.
     Merge(Key),
+    /// Merges the two regions that meet at the key. If there are none, nothing changes.
+    RemoveBoundary(Key),
     /// Moves a replica of the key's region within its zone. `from` only guards against a mistake.
     Move {
         key: Key,
@@ -98,6 +100,13 @@ impl<N: Network> Router<N> {
             End,
         }
         let advance = move |(mut call, step): (OperatorCall<N>, Step)| async move {
+            // The reply to the request itself would not show whether a try with a lost reply has merged.
+            let is_boundary_absent = match &step {
+                Step::Start(ClusterChange::RemoveBoundary(boundary)) => {
+                    call.find_region(boundary.clone()).await?.range.start != boundary
+                }
+                _ => false,
+            };
             let request = match step {
                 Step::Start(change) => call.build_request(change).await?,
                 Step::Repeat(request) => {
@@ -106,7 +115,8 @@ impl<N: Network> Router<N> {
                 }
                 Step::End => return Ok(None),
             };
-            let progress = call.fetch_progress(&request).await?;
+            let mut progress = call.fetch_progress(&request).await?;
+            progress.is_boundary_absent = is_boundary_absent && progress.remaining_count == 0;
             let step =
                 if progress.remaining_count == 0 { Step::End } else { Step::Repeat(request) };
             Ok(Some((progress, (call, step))))
@@ -157,6 +167,7 @@ impl<N: Network> OperatorCall<N> {
                     self.send_request(&OperatorRequest::ChooseMergeBoundary(key)).await?;
                 OperatorRequest::Merge(expect_response!(response, OperatorResponse::Boundary)?)
             }
+            ClusterChange::RemoveBoundary(boundary) => OperatorRequest::Merge(boundary),
             ClusterChange::Move { key, from, to } => {
                 if let Some(from) = from {
                     let region = self.find_region(key.clone()).await?;

@@ -10,6 +10,7 @@ use torpor_proto::{Error, MonotonicTime, Timestamp};
 use super::{Retry, Router};
 use crate::Network;
 use crate::network::expect_response;
+use crate::request_ts::choose_request_ts;
 
 pub(super) struct OperatorCall<N: Network> {
     pub router: Router<N>,
@@ -46,10 +47,9 @@ impl<N: Network> OperatorCall<N> {
             let (issued_ts, issued_at) = match self.issued {
                 Some(issued) => issued,
                 None => {
-                    let issued_ts = router.fetch_member_timestamp(&mut retry).await?;
-                    let issued_at = network.now();
-                    router.confirm_dated_request(retry.deadline - issued_at).await?;
-                    *self.issued.insert((issued_ts, issued_at))
+                    let fresh_ts = router.fetch_member_timestamp(&mut retry).await?;
+                    let issued_ts = choose_request_ts(router.caller.command_ts, fresh_ts)?;
+                    *self.issued.insert((issued_ts, network.now()))
                 }
             };
             let deadline_ts = issued_ts.saturating_add(retry.deadline - issued_at);
@@ -59,6 +59,13 @@ impl<N: Network> OperatorCall<N> {
             );
             let response = router.call_member(&request, &mut retry).await?;
             match expect_response!(response, PlacementResponse::Operator)? {
+                OperatorResponse::Expired if router.caller.command_ts.is_some() => {
+                    return Err(Error::Superseded(format!(
+                        "request_ts {issued_ts} has expired, so the call makes no further change; \
+                         repeat it with a new timestamp from GetTimestamp, within its timeout of {:?}",
+                        self.timeout
+                    )));
+                }
                 OperatorResponse::Expired => self.issued = None,
                 response => return Ok(response),
             }

@@ -145,8 +145,7 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<Vec<Option<Value>>, Error> {
         let (consistency, deadline) = (Consistency::At(read_ts), self.compute_deadline(timeout));
-        let (_, response, rest) =
-            self.read_key_prefix(keys, build_get_target, consistency, None, deadline).await?;
+        let (_, response, rest) = self.read_key_prefix(keys, consistency, None, deadline).await?;
         let get_value = |key| Some(GetResult::from_response(&response, key).row?.value);
         Ok(keys[..keys.len() - rest.len()].iter().map(get_value).collect())
     }
@@ -175,13 +174,7 @@ impl<N: Network> Router<N> {
                     .unwrap_or_default();
                 let (part, rest) = keys.split_at(keys.partition_point(|key| range.contains(key)));
                 unread_keys.extend(Some(rest).filter(|rest| !rest.is_empty()));
-                reads.push(self.read_key_prefix(
-                    part,
-                    build_get_target,
-                    consistency,
-                    options.store,
-                    deadline,
-                ));
+                reads.push(self.read_key_prefix(part, consistency, options.store, deadline));
             }
             let Some(result) = reads.next().await else { break };
             let (first_key, response, rest) = result?;
@@ -207,7 +200,6 @@ impl<N: Network> Router<N> {
     pub(super) async fn read_key_prefix<'a>(
         &self,
         keys: &'a [Key],
-        build_target: impl Fn(&[Key]) -> ReadTarget,
         consistency: Consistency,
         store: Option<NodeId>,
         deadline: MonotonicTime,
@@ -216,7 +208,7 @@ impl<N: Network> Router<N> {
         loop {
             let (route, range) = self.locate_region(Position::At(&keys[0]), retry.deadline).await?;
             let part = &keys[..keys.partition_point(|key| range.contains(key))];
-            let target = build_target(part);
+            let target = ReadTarget::Keys(part.into());
             match self.read_route(&keys[0], route, &target, consistency, store, &mut retry).await {
                 Err(Error::StaleRoute(_)) => {}
                 Err(error) => return Err(error),
@@ -341,10 +333,6 @@ impl<N: Network> Router<N> {
             }
         }
     }
-}
-
-fn build_get_target(keys: &[Key]) -> ReadTarget {
-    ReadTarget::Keys(keys.into())
 }
 
 fn check_response_bytes(byte_count: usize) -> Result<(), Error> {

@@ -17,7 +17,7 @@ use crate::Network;
 use crate::network::expect_response;
 
 /// A larger commit would be bulk work, which can wait long for its admission while the keys are reserved.
-pub(super) const MAX_GROUP_KEYS: usize = 64;
+const MAX_GROUP_KEYS: usize = 64;
 const MAX_GROUP_BYTES: usize = 16 << 10;
 /// A full queue refuses its youngest reservation, and each try has a new identity.
 const RESERVATION_AGE_MS: u64 = 60_000;
@@ -95,7 +95,6 @@ impl<N: Network> ReservedWriter<N> {
     ) -> Result<Option<Outcome>, Error> {
         let (router, timeout) =
             (self.router.with_required_reservation(reservation.grant), self.timeout);
-        router.confirm_caller(router.compute_deadline(timeout)).await?;
         let request = CommitRequest { id: Some(reservation.owner), ..request };
         let txn = router.prepare_dated_txn(request, timeout).await?;
         let outcome = match router.commit_txn(&txn, timeout).await {

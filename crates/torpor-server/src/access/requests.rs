@@ -71,9 +71,6 @@ impl Caller {
                 ReadTarget::Keys(keys) => {
                     keys.iter().try_for_each(|key| self.check_key(Role::ReadOnly, key))
                 }
-                ReadTarget::History { keys, since_ts: _ } => {
-                    keys.iter().try_for_each(|key| self.check_key(Role::ReadOnly, key))
-                }
                 ReadTarget::Scan { range, is_reverse: _, row_limit: _, shard: _ } => {
                     self.check_range(Role::ReadOnly, range)
                 }

@@ -4,9 +4,9 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status};
 use torpor_api::error::to_status;
-use torpor_api::v1;
 use torpor_api::v1::admin_server::Admin;
-use torpor_proto::NodeId;
+use torpor_api::{parse_request_ts, v1};
+use torpor_proto::{Error, NodeId};
 use torpor_routing::{ClusterChange, Network};
 
 use super::operations::Operations;
@@ -15,11 +15,28 @@ use super::{GrpcResult, PublicService, build_response};
 type ProgressStream = BoxStream<'static, Result<v1::Progress, Status>>;
 
 impl<N: Network> PublicService<N> {
-    async fn follow_change(
+    /// Is [`Self::begin_call`] for a call with `request_ts`, which it needs only if `is_change`.
+    fn begin_command<T>(
         &self,
+        request: Request<T>,
+        request_ts: u64,
+        is_change: bool,
+    ) -> Result<(Operations<N>, T), Status> {
+        let (mut operations, message) = self.begin_call(request);
+        if is_change {
+            let request_ts = parse_request_ts(request_ts).map_err(to_status)?;
+            operations.router = operations.router.with_command_ts(request_ts);
+        }
+        Ok((operations, message))
+    }
+
+    fn follow_change(
+        &self,
+        request_ts: u64,
         request: Request<impl Into<ClusterChange>>,
     ) -> GrpcResult<ProgressStream> {
-        let (Operations { router, timeout, .. }, request) = self.begin_change(request);
+        let (Operations { router, timeout, .. }, request) =
+            self.begin_command(request, request_ts, true)?;
         let progress = router.follow_change(request.into(), timeout);
         Ok(Response::new(progress.map_ok(Into::into).map_err(to_status).boxed()))
     }
@@ -53,7 +70,7 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::DrainNodeRequest>,
     ) -> GrpcResult<ProgressStream> {
-        self.follow_change(request).await
+        self.follow_change(request.get_ref().request_ts, request)
     }
 
     type RemoveNodeStream = ProgressStream;
@@ -62,7 +79,7 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::RemoveNodeRequest>,
     ) -> GrpcResult<ProgressStream> {
-        self.follow_change(request).await
+        self.follow_change(request.get_ref().request_ts, request)
     }
 
     type SplitRegionStream = ProgressStream;
@@ -71,7 +88,7 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::SplitRegionRequest>,
     ) -> GrpcResult<ProgressStream> {
-        self.follow_change(request).await
+        self.follow_change(request.get_ref().request_ts, request)
     }
 
     type MergeRegionStream = ProgressStream;
@@ -80,7 +97,14 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::MergeRegionRequest>,
     ) -> GrpcResult<ProgressStream> {
-        self.follow_change(request).await
+        if request.get_ref().boundary.is_empty() {
+            return Err(to_status(Error::InvalidArgument(
+                "boundary is empty; it replaces `key`, so set it to the first key of the right \
+                 region, which is `range.start` of Torpor.GetRegion, and set request_ts"
+                    .into(),
+            )));
+        }
+        self.follow_change(request.get_ref().request_ts, request)
     }
 
     type MoveReplicaStream = ProgressStream;
@@ -89,7 +113,7 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::MoveReplicaRequest>,
     ) -> GrpcResult<ProgressStream> {
-        self.follow_change(request).await
+        self.follow_change(request.get_ref().request_ts, request)
     }
 
     type TransferLeaderStream = ProgressStream;
@@ -98,15 +122,16 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::TransferLeaderRequest>,
     ) -> GrpcResult<ProgressStream> {
-        self.follow_change(request).await
+        self.follow_change(request.get_ref().request_ts, request)
     }
 
     async fn recover_regions(
         &self,
         request: Request<v1::RecoverRegionsRequest>,
     ) -> GrpcResult<v1::RecoverRegionsResponse> {
-        let (Operations { router, timeout, .. }, request) = self.begin_change(request);
-        router.confirm_dated_request(timeout).await.map_err(to_status)?;
+        let v1::RecoverRegionsRequest { request_ts, confirm, .. } = *request.get_ref();
+        let (Operations { router, timeout, .. }, request) =
+            self.begin_command(request, request_ts, confirm)?;
         let lost = Vec::from_iter(request.lost_store_ids.into_iter().map(NodeId));
         build_response(match request.confirm {
             true => router.recover_regions(&lost, timeout).await.map(Into::into),
@@ -134,7 +159,9 @@ impl<N: Network> Admin for PublicService<N> {
     }
 
     async fn update_settings(&self, request: Request<v1::Settings>) -> GrpcResult<v1::Settings> {
-        let (Operations { router, timeout, .. }, request) = self.begin_change(request);
-        build_response(router.update_settings(request.into(), timeout).await.map(Into::into))
+        let (request_ts, changes) = (request.get_ref().request_ts, Vec::from(*request.get_ref()));
+        let (Operations { router, timeout, .. }, _) =
+            self.begin_command(request, request_ts, !changes.is_empty())?;
+        build_response(router.update_settings(changes, timeout).await.map(Into::into))
     }
 }

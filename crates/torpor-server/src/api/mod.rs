@@ -12,15 +12,14 @@ mod streams;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::stream::{self, BoxStream};
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 use torpor_api::error::{to_status, to_validation_status};
-use torpor_api::named_feed::{parse_request_ts, parse_seek_target, parse_start_checkpoint};
+use torpor_api::named_feed::{parse_seek_target, parse_start_checkpoint};
 use torpor_api::v1::admin_server::AdminServer;
 use torpor_api::v1::torpor_server::{Torpor, TorporServer};
-use torpor_api::{MAX_MESSAGE_BYTES, v1};
+use torpor_api::{MAX_MESSAGE_BYTES, parse_request_ts, v1};
 use torpor_flow::MemoryCharge;
 use torpor_proto::Error;
 use torpor_routing::{Network, Router};
@@ -64,19 +63,6 @@ impl<N: Network> PublicService<N> {
         let memory = request.extensions_mut().remove::<Arc<MemoryCharge>>();
         let (mut operations, message) = self.begin_call(request);
         operations.router = self.router.with_client(operations.client.id, memory);
-        (operations, message)
-    }
-
-    /// Is [`Self::begin_call`] for a call that could undo or block later work if it outlasted its caller.
-    fn begin_change<T>(&self, request: Request<T>) -> (Operations<N>, T) {
-        let (mut operations, message) = self.begin_call(request);
-        let client = operations.client.clone();
-        operations.router.set_caller_probe(Arc::new(move || {
-            let client = client.clone();
-            async move { client.pinger.wait_for_round_trip().await }.boxed()
-        }));
-        let client = operations.client.clone();
-        operations.router.set_liveness_check(Arc::new(move || client.pinger.check_liveness()));
         (operations, message)
     }
 }
@@ -150,13 +136,15 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::DeletePrefixRequest>,
     ) -> GrpcResult<Self::DeletePrefixStream> {
-        let (operations, request) = self.begin_change(request);
+        let (operations, request) = self.begin_call(request);
         build_response(streams::serve_delete_prefix(&operations, &request))
     }
 
     async fn commit(&self, request: Request<v1::CommitRequest>) -> GrpcResult<v1::CommitResponse> {
         charge_decoded_bytes(&request)?;
-        let (operations, request) = self.begin_change(request);
+        let (mut operations, request) = self.begin_call(request);
+        let client = operations.client.clone();
+        operations.router.set_liveness_check(Arc::new(move || client.pinger.check_liveness()));
         let prepared = operations.prepare_commit(request).await.map_err(to_validation_status)?;
         build_response(operations.send_commit(&prepared).await)
     }
@@ -189,7 +177,7 @@ impl<N: Network> Torpor for PublicService<N> {
 
     async fn feed(&self, request: Request<v1::FeedRequest>) -> GrpcResult<Self::FeedStream> {
         let request_bytes = get_call_charge(&request).get_bytes();
-        let (operations, request) = self.begin_change(request);
+        let (operations, request) = self.begin_call(request);
         let extensions =
             streams::serve_feed(operations, request, request_bytes).await.map_err(to_status)?;
         Ok(Response::from_parts(Default::default(), stream::empty(), extensions))
@@ -199,8 +187,9 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::CreateFeedRequest>,
     ) -> GrpcResult<v1::NamedFeed> {
-        let (Operations { router, timeout, .. }, request) = self.begin_change(request);
-        let (name, request_ts) = (request.name.clone(), parse_request_ts(request.request_ts));
+        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
+        let name = request.name.clone();
+        let request_ts = Some(parse_request_ts(request.request_ts).map_err(to_status)?);
         let checkpoint = parse_start_checkpoint(&request).map_err(to_status)?;
         let mut options =
             torpor_routing::CreateFeedOptions::try_from(request).map_err(to_status)?;
@@ -246,9 +235,9 @@ impl<N: Network> Torpor for PublicService<N> {
     }
 
     async fn seek_feed(&self, request: Request<v1::SeekFeedRequest>) -> GrpcResult<v1::NamedFeed> {
-        let (Operations { router, timeout, .. }, request) = self.begin_change(request);
+        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         let target = parse_seek_target(request.to).map_err(to_status)?;
-        let request_ts = parse_request_ts(request.request_ts);
+        let request_ts = Some(parse_request_ts(request.request_ts).map_err(to_status)?);
         let result =
             router.seek_feed(&request.name, request.shard, target, request_ts, timeout).await;
         build_response(result.map(Into::into))
@@ -258,8 +247,8 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::DropFeedRequest>,
     ) -> GrpcResult<v1::DropFeedResponse> {
-        let (Operations { router, timeout, .. }, request) = self.begin_change(request);
-        let request_ts = parse_request_ts(request.request_ts);
+        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
+        let request_ts = Some(parse_request_ts(request.request_ts).map_err(to_status)?);
         let result = router.drop_feed(&request.name, request_ts, timeout).await;
         build_response(result.map(|()| v1::DropFeedResponse {}))
     }

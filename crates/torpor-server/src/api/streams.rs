@@ -11,11 +11,10 @@ use tonic::{Extensions, Status};
 use torpor_api::error::to_status;
 use torpor_api::feed::{convert_feed, parse_feed_request};
 use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
-use torpor_api::named_feed::parse_request_ts;
-use torpor_api::v1;
+use torpor_api::{parse_request_ts, v1};
 use torpor_proto::limits::MAX_READ_KEYS;
 use torpor_proto::{Error, KeyRange};
-use torpor_routing::{DeletePrefixOptions, Network};
+use torpor_routing::{DeletePrefixOptions, DeletionCounts, Network};
 
 use super::feed_encoding::FeedEncoder;
 use super::feed_source::FeedSource;
@@ -38,15 +37,15 @@ pub async fn serve_feed<N: Network>(
 ) -> Result<Extensions, Error> {
     let (Operations { router, timeout, caller, client }, is_auto_ack) =
         (operations, request.auto_ack);
+    let name = Some(request.name.clone()).filter(|name| !name.is_empty());
+    name.iter().try_for_each(|name| caller.check_named_feed_consumer(name))?;
     let permit = request.old_values.then(|| client.limits.admit_old_value_feed()).transpose()?;
     let (options, format) = parse_feed_request(request)?;
     let request_charge = client.limits.feed_request_memory.open_account().create_charge(0);
     let range_count = options.ranges.len().min(MAX_READ_KEYS);
     request_charge.try_add_bytes(request_bytes + range_count * FEED_RANGE_BYTES)?;
-    let name = options.named.as_ref().map(|named| named.name.clone());
-    match &name {
-        Some(name) => caller.check_named_feed_consumer(name)?,
-        None => caller.check_feed(&options.ranges)?,
+    if name.is_none() {
+        caller.check_feed(&options.ranges)?;
     }
     let subscribe = router.subscribe_within(options, caller.get_ranges().map(Vec::from), timeout);
     let mut feed = call_placement_unless_isolated(&router, subscribe).await?;
@@ -107,20 +106,21 @@ pub fn serve_delete_prefix<N: Network>(
     request: &v1::DeletePrefixRequest,
 ) -> Result<BoxStream<'static, Result<v1::DeletePrefixResponse, Status>>, Error> {
     operations.caller.check_range(Role::ReadWrite, &KeyRange::from_prefix(&request.prefix))?;
-    let key_counts = operations.router.delete_prefix(
+    let batch_counts = operations.router.delete_prefix(
         &request.prefix,
         DeletePrefixOptions {
             origin: request.origin.clone(),
-            request_ts: parse_request_ts(request.request_ts),
+            request_ts: Some(parse_request_ts(request.request_ts)?),
         },
         operations.timeout,
     )?;
-    let mut deleted_count = 0;
-    let build_response = move |key_count| {
-        deleted_count += key_count;
-        v1::DeletePrefixResponse { deleted_count, ..Default::default() }
+    let mut totals = DeletionCounts::default();
+    let build_response = move |counts| {
+        totals += counts;
+        let DeletionCounts { deleted_count, kept_count } = totals;
+        v1::DeletePrefixResponse { deleted_count, kept_count }
     };
-    Ok(key_counts.map_ok(build_response).map_err(to_status).boxed())
+    Ok(batch_counts.map_ok(build_response).map_err(to_status).boxed())
 }
 
 /// Splits `items` into chunks that pass `TARGET_MESSAGE_BYTES` only if they hold a single item.

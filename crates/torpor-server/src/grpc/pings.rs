@@ -1,13 +1,12 @@
-//! The PING frames of one connection, which keep it open and prove that its callers still wait.
+//! The PING frames of one connection, which keep it open and show when its client stops answering.
 
 use std::time::{Duration, Instant};
 
 use h2::{Ping, PingPong};
-use tokio::sync::{Notify, watch};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
-/// A client can put an answer just ahead of the cancellations in the same write.
-const REORDERING_DELAY: Duration = Duration::from_millis(5);
 /// A longer measurement probably includes a pause of the client.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(5);
 /// Without it, about every second PING would end as overdue, since round trips vary.
@@ -16,13 +15,11 @@ const JITTER_TOLERANCE: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Pinger {
     is_requested: Notify,
-    counts: watch::Sender<PingCounts>,
+    timing: Mutex<PingTiming>,
 }
 
 #[derive(Default)]
-struct PingCounts {
-    sent_count: u64,
-    answered_count: u64,
+struct PingTiming {
     /// Of the unanswered PING. `h2` allows only one at a time.
     send_time: Option<Instant>,
     last_round_trip: Duration,
@@ -35,36 +32,18 @@ impl Pinger {
         loop {
             _ = tokio::time::timeout(KEEPALIVE_INTERVAL, self.is_requested.notified()).await;
             let send_time = Instant::now();
-            self.counts.send_modify(|counts| {
-                counts.sent_count += 1;
-                counts.send_time = Some(send_time);
-            });
+            self.timing.lock().send_time = Some(send_time);
             pings.ping(Ping::opaque()).await?;
-            self.counts.send_modify(|counts| {
-                counts.answered_count += 1;
-                counts.send_time = None;
-                counts.last_round_trip = send_time.elapsed().min(MAX_ROUND_TRIP);
-            });
+            let last_round_trip = send_time.elapsed().min(MAX_ROUND_TRIP);
+            *self.timing.lock() = PingTiming { send_time: None, last_round_trip };
         }
     }
 
     /// Returns false while a PING has taken longer than the one before it. Also requests another.
     pub fn check_liveness(&self) -> bool {
-        let counts = self.counts.borrow();
+        let timing = self.timing.lock();
         self.is_requested.notify_one();
-        let timeout = counts.last_round_trip + JITTER_TOLERANCE;
-        counts.send_time.is_none_or(|send_time| send_time.elapsed() <= timeout)
-    }
-
-    /// Waits for the answer to a new PING. A cancellation that the client sent before it precedes
-    /// the answer, and drops the call. So this must run in the call's own task.
-    pub async fn wait_for_round_trip(&self) {
-        let mut counts = self.counts.subscribe();
-        let sent_count = counts.borrow().sent_count;
-        self.is_requested.notify_one();
-        _ = counts.wait_for(|counts| counts.answered_count > sent_count).await;
-        // The yield makes the call's task look for a cancellation, however late it is scheduled.
-        tokio::time::sleep(REORDERING_DELAY).await;
-        tokio::task::yield_now().await;
+        let timeout = timing.last_round_trip + JITTER_TOLERANCE;
+        timing.send_time.is_none_or(|send_time| send_time.elapsed() <= timeout)
     }
 }

@@ -277,6 +277,5 @@ fn is_satisfied(condition: &Condition, actual: Option<(&Value, Timestamp)>) -> b
         Expected::Absent => actual.is_none(),
         Expected::Value(expected) => actual.is_some_and(|(value, _)| value == expected),
         Expected::CommitTs(expected) => actual.is_some_and(|(_, commit_ts)| commit_ts == *expected),
-        Expected::History { .. } => unreachable!("the workload has no such condition"),
     }
 }

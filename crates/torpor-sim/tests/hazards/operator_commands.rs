@@ -1,8 +1,8 @@
 //! An operator's commands act only on evidence, and are complete only when the requested state holds.
 
 use futures::TryStreamExt;
-use torpor_proto::NodeId;
 use torpor_proto::operator::{OperatorRequest, Progress};
+use torpor_proto::{ErrorCode, NodeId};
 use torpor_routing::ClusterChange;
 use torpor_sim::{Fault, Links, filters, get_key};
 
@@ -281,5 +281,47 @@ fn status_shows_a_broken_link_and_takes_no_restart_for_one() {
             crash.take_if(|_| step == 30).into_iter().for_each(|fault| script.repair(fault));
             script.advance(200 * MILLISECOND);
         }
+    });
+}
+
+#[test]
+fn relayed_command_never_gets_a_new_timestamp() {
+    run_script(|script| {
+        let (client, late_ts) = (script.consumer, script.fetch_timestamp());
+        script.advance(MAX_LAG + SECOND);
+        let future_ts = script.fetch_timestamp().saturating_add(100 * MILLISECOND);
+        for (request_ts, expected_code) in
+            [(future_ts, ErrorCode::InvalidArgument), (late_ts, ErrorCode::Conflict)]
+        {
+            let result = script.execute(client, async move |session| {
+                let change = ClusterChange::RemoveBoundary(get_key(NEXT_REGION, 0));
+                let router = session.get_router().with_command_ts(request_ts);
+                router.follow_change(change, MAX_LAG).try_collect::<Vec<_>>().await
+            });
+            assert_eq!(result.unwrap_err().get_code(), expected_code);
+        }
+        script.advance(2 * SECOND);
+        assert_eq!(script.get_count("merges"), 0);
+    });
+}
+
+#[test]
+fn relayed_command_continues_under_the_next_placement_leader() {
+    run_script(|script| {
+        let (client, request_ts) = (script.consumer, script.fetch_timestamp());
+        let hold = script.hold_all_messages(filters::COMMANDS);
+        let split = script.spawn(client, async move |session| {
+            let router = session.get_router().with_command_ts(request_ts);
+            let updates =
+                router.follow_change(ClusterChange::Split(get_key(REGION, 5)), 10 * SECOND);
+            updates.try_collect::<Vec<_>>().await
+        });
+        script.advance(SECOND);
+        let member = script.get_placement_leader().unwrap();
+        script.cut_power(member);
+        script.advance(2 * SECOND);
+        script.repair(hold);
+        let region = script.wait_for_task(split).unwrap().unwrap().pop().unwrap().region;
+        assert_eq!(region.unwrap().range.start, get_key(REGION, 5));
     });
 }

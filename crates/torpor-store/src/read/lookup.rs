@@ -4,14 +4,12 @@ use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use torpor_flow::Cost;
 use torpor_proto::feed::Shard;
 use torpor_proto::limits::{MAX_READ_BYTES, MAX_READ_KEYS};
 use torpor_proto::read::{ReadResponse, ReadTarget, Row};
 use torpor_proto::txn::{Mutation, TxnHeader};
-use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp, Value};
+use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp};
 
-use super::HistoryTracer;
 use torpor_engine::{Engine, Version};
 
 /// A scan returns after this many keys, so that deleted keys cannot make one page slow.
@@ -20,8 +18,6 @@ const MAX_VISITED_KEYS: usize = 100_000;
 const SHARD_LOOKUP_COST: usize = 4;
 /// A read of more keys always goes to a task, so that it does not delay the worker.
 const MAX_INLINE_KEYS: usize = 16;
-/// About 20,000 small versions, or 300 MB. That is far more than a key receives during a round trip.
-const MAX_HISTORY_PAGE_COST: Cost = Cost(100_000);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Lookup {
@@ -85,7 +81,7 @@ impl Lookup {
     fn get_shard(&self) -> Shard {
         match self.target {
             ReadTarget::Scan { shard, .. } => shard,
-            ReadTarget::Keys(_) | ReadTarget::History { .. } => Shard::ALL,
+            ReadTarget::Keys(_) => Shard::ALL,
         }
     }
 
@@ -123,7 +119,6 @@ impl Lookup {
             ReadTarget::Scan { range, is_reverse, row_limit, .. } => {
                 self.scan(engine, range, *is_reverse, *row_limit as usize)
             }
-            ReadTarget::History { keys, since_ts } => self.trace_keys(engine, keys, *since_ts),
         };
         (self.check_response(response, engine), skipped_count)
     }
@@ -134,12 +129,10 @@ impl Lookup {
         engine: &dyn Engine,
     ) -> Result<ReadResponse, Error> {
         let Some(read_ts) = self.read_ts else { return Ok(response) };
-        let check_keys = |keys: &[Key]| {
-            check_history(engine, read_ts, keys.iter().map(|key| KeyRange::from_key(key)))
-        };
         match &self.target {
-            ReadTarget::Keys(keys) => check_keys(keys)?,
-            ReadTarget::History { keys, .. } => check_keys(keys)?,
+            ReadTarget::Keys(keys) => {
+                check_history(engine, read_ts, keys.iter().map(|key| KeyRange::from_key(key)))?
+            }
             ReadTarget::Scan { range, .. } => check_history(engine, read_ts, [range])?,
         }
         Ok(response)
@@ -165,33 +158,6 @@ impl Lookup {
         }
         page.response.last_covered_key.take_if(|key| keys.last() == Some(key));
         Ok(page.response)
-    }
-
-    fn trace_keys(
-        &self,
-        engine: &dyn Engine,
-        keys: &[Key],
-        since_ts: Timestamp,
-    ) -> (ReadResponse, usize) {
-        let mut response = self.start_page(usize::MAX).response;
-        let mut tracer = HistoryTracer { engine, remaining_cost: MAX_HISTORY_PAGE_COST };
-        for key in keys {
-            let newest = engine.get(key, self.get_upper_ts());
-            if let Some(Version { commit_ts, value: Some(value) }) =
-                pick_newer(newest, self.overlay.get(key).cloned())
-            {
-                tracer.charge_value(&value);
-                let oldest_ts = tracer.trace_existence(key, commit_ts, since_ts, |_| None);
-                let build_row =
-                    |commit_ts| Row { key: key.clone(), value: Value::new(), commit_ts };
-                response.rows.extend(oldest_ts.map(build_row));
-            }
-            if tracer.remaining_cost == Cost(0) {
-                response.last_covered_key = Some(key.clone());
-                break;
-            }
-        }
-        (response, (MAX_HISTORY_PAGE_COST.0 - tracer.remaining_cost.0) as usize)
     }
 
     fn scan(

@@ -5,7 +5,6 @@
 //! way, and then reads the engine ([`lookup`]).
 
 mod checksum;
-mod history;
 mod lookup;
 mod read_index;
 mod recovery_guard;
@@ -25,7 +24,6 @@ use torpor_proto::txn::{AttemptId, Mutation, find_mutation, slice_mutations};
 use torpor_proto::{Error, MonotonicTime, RegionId, Term, Timestamp, cpu_cache};
 
 pub(crate) use self::checksum::{check_checksum_request, compute_checksum};
-pub(crate) use self::history::HistoryTracer;
 pub(crate) use self::lookup::{Lookup, check_history};
 pub(crate) use self::read_index::{IndexRequester, hash_key};
 pub(crate) use self::recovery_guard::PlacementContact;
@@ -127,7 +125,7 @@ impl Reader<'_> {
             ids.iter().take(cpu_cache::BATCH_LENGTH).filter_map(|id| self.reads.pending.get(id));
         self.env.engine.prefetch_keys(&mut reads.filter_map(|read| match &read.lookup.target {
             ReadTarget::Keys(keys) => Some(&keys.first()?[..]),
-            ReadTarget::Scan { .. } | ReadTarget::History { .. } => None,
+            ReadTarget::Scan { .. } => None,
         }));
     }
 
@@ -362,7 +360,6 @@ impl Reader<'_> {
 fn select_mutations<'a>(mutations: &'a [Mutation], target: &ReadTarget) -> Vec<&'a Mutation> {
     let keys = match target {
         ReadTarget::Keys(keys) => &keys[..],
-        ReadTarget::History { keys, .. } => keys,
         ReadTarget::Scan { range, .. } => {
             return slice_mutations(mutations, range).iter().collect();
         }

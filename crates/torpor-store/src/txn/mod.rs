@@ -30,7 +30,6 @@ pub(crate) use self::pipeline::Pipeline;
 use self::pipeline::Waiter;
 pub(crate) use self::prefetch::Prefetch;
 use self::proposer::Proposer;
-pub(crate) use self::validation::{SEEK_COST, estimate_copy_cost};
 pub(crate) use self::validation_budget::ValidationBudget;
 use crate::internal::DecisionAnswer;
 use crate::io::Token;

@@ -14,7 +14,6 @@ use torpor_proto::{Error, KeyRange, Timestamp};
 use super::proposer::Proposer;
 use super::validation_budget::CostMeter;
 use crate::Counter;
-use crate::read::HistoryTracer;
 use torpor_engine::Version;
 
 /// With more writes since a read, one engine lookup is cheaper than searching them for a key.
@@ -28,12 +27,10 @@ const MIN_SCANNED_ROWS: u64 = 16;
 const WRITES_PER_SCANNED_ROW: u64 = 8;
 /// A search of the change index also passes the range's earlier versions in the same bucket or buffer.
 const CHANGE_INDEX_COST: u64 = 4000;
-pub(crate) const SEEK_COST: Cost = Cost(5);
-/// About 4,000 small versions, for all keys of a transaction.
-const MAX_HISTORY_COST: Cost = Cost(20_000);
+const SEEK_COST: Cost = Cost(5);
 
 /// The engine copies a value at about 3 GB/s, even if only its timestamp is needed.
-pub(crate) fn estimate_copy_cost(value_bytes: usize) -> Cost {
+pub(super) fn estimate_copy_cost(value_bytes: usize) -> Cost {
     Cost(value_bytes as u64 / 3000)
 }
 
@@ -92,9 +89,6 @@ impl Proposer<'_> {
             return Ok(Some(Outcome::Conflict));
         }
         let mut failure = None;
-        let history_cost = meter.limit_cost(MAX_HISTORY_COST);
-        let mut tracer =
-            HistoryTracer { engine: &*self.context.env.engine, remaining_cost: history_cost };
         // Each key is read once, however many conditions name it.
         for group in
             sort_conditions(&txn.conditions).chunk_by(|left, right| left.0.key == right.0.key)
@@ -106,50 +100,21 @@ impl Proposer<'_> {
             let version = self.find_newest_version(&group[0].0.key);
             let actual = version.and_then(|version| Some((version.value?, version.commit_ts)));
             meter.add_cost(estimate_copy_cost(actual.as_ref().map_or(0, |it| it.0.len())))?;
-            let newest_ts = actual.as_ref().map(|(_, commit_ts)| *commit_ts);
-            let existence_ts = self.trace_existence(group, newest_ts, &mut tracer);
             let is_met = |expected: &Expected| match (expected, &actual) {
                 (Expected::Absent, None) => true,
                 (Expected::Value(expected), Some((value, _))) => expected == value,
                 (Expected::CommitTs(expected), Some((_, commit_ts))) => expected == commit_ts,
-                (&Expected::History { exists_since }, _) => {
-                    existence_ts.is_some_and(|existence_ts| existence_ts <= exists_since)
-                }
                 _ => false,
             };
             let failed = group.iter().find(|(condition, _)| !is_met(&condition.expected));
-            if let Some(&(condition, index)) = failed.filter(|(_, index)| *index < failed_index) {
-                let is_history = matches!(condition.expected, Expected::History { .. });
-                failure = Some((index, actual.filter(|_| !is_history)));
+            if let Some(&(_, index)) = failed.filter(|(_, index)| *index < failed_index) {
+                failure = Some((index, actual));
             }
         }
-        meter.add_cost(Cost(history_cost.0 - tracer.remaining_cost.0))?;
         let Some((condition_index, actual)) = failure else { return Ok(None) };
         // The outcome is replicated and stored with the value, and then sent to the client.
         meter.add_cost(Cost::of_bytes(2 * actual.as_ref().map_or(0, |it| it.0.len())))?;
         Ok(Some(Outcome::ConditionFailed { condition_index, actual }))
-    }
-
-    /// Returns a timestamp since which the key of `conditions` has always had a value, if they ask for
-    /// one. `newest_ts` is that of its present value.
-    fn trace_existence(
-        &self,
-        conditions: &[(&Condition, u32)],
-        newest_ts: Option<Timestamp>,
-        tracer: &mut HistoryTracer,
-    ) -> Option<Timestamp> {
-        let starts = conditions.iter().filter_map(|(condition, _)| match condition.expected {
-            Expected::History { exists_since } => Some(exists_since),
-            _ => None,
-        });
-        let (key, since_ts) = (&conditions[0].0.key, starts.min()?);
-        let mut unapplied_versions = self.list_unapplied_writes().filter_map(|write| {
-            let value = find_mutation(&write.mutations, key)?.value().cloned();
-            Some(Version { commit_ts: write.commit_ts, value })
-        });
-        tracer.trace_existence(key, newest_ts?, since_ts, |read_ts| {
-            unapplied_versions.find(|version| version.commit_ts <= read_ts)
-        })
     }
 
     /// Lists the unapplied writes, the newest first.

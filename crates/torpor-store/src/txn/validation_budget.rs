@@ -67,11 +67,6 @@ impl ValidationBudget {
 }
 
 impl CostMeter {
-    /// Returns `cost`, or less if [`Self::add_cost`] would refuse that too.
-    pub fn limit_cost(&self, cost: Cost) -> Cost {
-        if self.is_limited { cost.min(Cost(FREE_COST + 1)) } else { cost }
-    }
-
     pub fn add_cost(&mut self, cost: Cost) -> Result<(), Error> {
         self.cost += cost.0;
         if self.is_limited && self.cost > FREE_COST {

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
-use torpor_client::{Error, Key, Mutation};
+use indicatif::HumanCount;
+use torpor_client::{DeletionCounts, Error, Key, Mutation};
 use torpor_proto::limits::check_key;
 
 use crate::bulk::show_progress;
@@ -46,18 +47,27 @@ async fn delete_prefix(prefix: &[u8], args: &Args) -> Result<()> {
     }
     let client =
         args.client.connect().await?.with_origin(args.write.origin.clone().unwrap_or_default());
-    let mut key_counts = std::pin::pin!(client.delete_prefix(prefix)?);
-    let deleted_count = show_progress(async |progress| {
+    let mut batch_counts = std::pin::pin!(client.delete_prefix_with_counts(prefix)?);
+    let DeletionCounts { deleted_count, kept_count } = show_progress(async |progress| {
         const INTERRUPTION: &str = "some keys may remain; run the command again";
+        let mut totals = DeletionCounts::default();
         progress.start_stage("Deleting", None);
-        while let Some(key_count) = key_counts.try_next().await.context(INTERRUPTION)? {
-            progress.add_rows(key_count, 0);
+        while let Some(counts) = batch_counts.try_next().await.context(INTERRUPTION)? {
+            progress.add_rows(counts.deleted_count, 0);
+            totals += counts;
         }
-        Ok(progress.get_state().row_count)
+        Ok(totals)
     })
     .await?;
     if args.client.json {
-        return print_json(&serde_json::json!({"deleted": deleted_count}));
+        return print_json(&serde_json::json!({"deleted": deleted_count, "kept": kept_count}));
     }
-    print_line(format!("Deleted {} keys", indicatif::HumanCount(deleted_count)))
+    let mut line = format!("Deleted {} keys", HumanCount(deleted_count));
+    if kept_count > 0 {
+        line += &format!(
+            ", and kept {} that were written after the command began",
+            HumanCount(kept_count)
+        );
+    }
+    print_line(line)
 }

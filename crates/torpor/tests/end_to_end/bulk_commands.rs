@@ -83,10 +83,12 @@ async fn concurrent_imports_and_prefix_delete_put_each_row_in_the_feed_once() {
     assert_eq!(futures::future::join_all(imports).await.iter().sum::<u64>(), 10_000);
 
     let mut stub = TorporClient::new(open_channel(&cluster, 0).await);
-    let status = stub.delete_prefix(v1::DeletePrefixRequest::default()).await.unwrap_err();
+    let request_ts = client.get_timestamp().await.unwrap().0;
+    let request = v1::DeletePrefixRequest { request_ts, ..Default::default() };
+    let status = stub.delete_prefix(request.clone()).await.unwrap_err();
     assert_eq!(status.code(), tonic::Code::InvalidArgument);
     let response = stub
-        .delete_prefix(v1::DeletePrefixRequest { prefix: "b/".into(), ..Default::default() })
+        .delete_prefix(v1::DeletePrefixRequest { prefix: "b/".into(), ..request })
         .await
         .unwrap();
     let responses: Vec<_> = response.into_inner().try_collect().await.unwrap();

@@ -186,10 +186,13 @@ async fn recovery_survives_restarts_and_the_lost_stores_cannot_return() {
 
     let mut admin = AdminClient::new(open_channel(&cluster, 2).await);
     let lost_store_ids = ["store-1", "store-2"].map(|it| cluster.get_node_id(it) as u32).to_vec();
-    let request = RecoverRegionsRequest { lost_store_ids, confirm: false };
+    let request = RecoverRegionsRequest { lost_store_ids, confirm: false, request_ts: 0 };
     let plan = admin.recover_regions(request.clone()).await.unwrap().into_inner();
     assert_eq!((plan.regions.len(), plan.gaps.len()), (REGION_COUNT, 0));
-    let request = RecoverRegionsRequest { confirm: true, ..request };
+    let mut request = RecoverRegionsRequest { confirm: true, ..request };
+    let status = admin.recover_regions(request.clone()).await.unwrap_err();
+    assert!(status.message().contains("request_ts is required"), "{status}");
+    request.request_ts = cluster.connect().await.get_timestamp().await.unwrap().0;
     let report = admin.recover_regions(request).await.unwrap().into_inner();
     assert_eq!((report.regions.len(), report.gaps.len()), (0, 1));
     assert!(cluster.run(&format!("{command} --yes")).await.assert_success().contains("No region"));

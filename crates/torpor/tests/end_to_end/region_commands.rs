@@ -7,7 +7,9 @@ use torpor_api::v1;
 use torpor_api::v1::admin_client::AdminClient;
 
 use crate::grpc::open_channel;
-use crate::harness::{REGION_COUNT, RunningCommand, TestCluster, limit_time, wait_until};
+use crate::harness::{
+    REGION_COUNT, RunningCommand, TEST_TIMEOUT, TestCluster, limit_time, wait_until,
+};
 
 #[tokio::test]
 async fn split_and_merge_keep_the_rows_and_the_feed() {
@@ -133,20 +135,49 @@ async fn admin_service_streams_progress_and_names_refusals() {
         .into_inner();
     assert!(!check.ok && !check.reasons.is_empty());
 
-    let updates = admin.split_region(v1::SplitRegionRequest { key: "x".into() }).await.unwrap();
+    let client = cluster.connect().await;
+    let fetch_timestamp = async || client.get_timestamp().await.unwrap().0;
+    let split = v1::SplitRegionRequest { key: "x".into(), request_ts: fetch_timestamp().await };
+    let updates = admin.split_region(split.clone()).await.unwrap();
     let last =
         limit_time(updates.into_inner().try_collect::<Vec<_>>()).await.unwrap().pop().unwrap();
     assert!(last.complete);
     assert_eq!(last.region.unwrap().range.unwrap().start, "x");
 
-    let request = v1::DrainNodeRequest { node_id: store_ids[0], undo: false };
+    let left_range = client.get_router().get_region_range(b"w", TEST_TIMEOUT).await.unwrap();
+    for (boundary, is_absent, expected_start) in
+        [("y", true, &b"x"[..]), ("x", false, &left_range.start), ("x", true, &left_range.start)]
+    {
+        let request = v1::MergeRegionRequest {
+            boundary: boundary.into(),
+            request_ts: fetch_timestamp().await,
+        };
+        let updates = admin.merge_region(request).await.unwrap().into_inner();
+        let last = limit_time(updates.try_collect::<Vec<_>>()).await.unwrap().pop().unwrap();
+        assert_eq!((last.complete, last.boundary_absent), (true, is_absent), "{boundary}");
+        assert_eq!(last.region.unwrap().range.unwrap().start, expected_start);
+    }
+    let status = admin.split_region(split).await.unwrap().into_inner().message().await.unwrap_err();
+    assert!(status.message().contains("superseded"), "{status}");
+    let status = admin.merge_region(v1::MergeRegionRequest::default()).await.unwrap_err();
+    assert!(status.message().contains("it replaces `key`"), "{status}");
+
+    let request = v1::DrainNodeRequest {
+        node_id: store_ids[0],
+        undo: false,
+        request_ts: fetch_timestamp().await,
+    };
     let status = admin.drain_node(request).await.unwrap().into_inner().message().await.unwrap_err();
     assert!(
         status.code() == Code::InvalidArgument && status.message().contains("zone"),
         "{status}"
     );
 
-    let change = v1::Settings { store_down_timeout_ms: Some(60_000), ..Default::default() };
+    let change = v1::Settings {
+        store_down_timeout_ms: Some(60_000),
+        request_ts: fetch_timestamp().await,
+        ..Default::default()
+    };
     let settings = admin.update_settings(change).await.unwrap().into_inner();
     assert_eq!((settings.store_down_timeout_ms, settings.balancing), (Some(60_000), Some(true)));
 }

@@ -100,8 +100,9 @@ async fn replay_shards(
 }
 
 async fn digest_shard(address: String, shard_index: u32, end_ts: Timestamp) -> Result<Digest> {
-    let stub = TorporClient::connect(format!("http://{address}")).await?;
+    let mut stub = TorporClient::connect(format!("http://{address}")).await?;
     let request = v1::FeedRequest {
+        request_ts: stub.get_timestamp(v1::GetTimestampRequest {}).await?.get_ref().timestamp,
         name: SHARDED_FEED_NAME.into(),
         shard: Some(shard_index),
         until_ts: end_ts.0,
