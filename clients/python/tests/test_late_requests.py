@@ -84,7 +84,8 @@ def test_slow_seek_is_refused_after_a_new_consumer_and_repeated(client, prefix):
     with client.consume_feed("slow-seek") as consumer:
         next(batch for batch in consumer if batch.resolved_ts > start_ts)
         assert client.seek_feed("slow-seek", start_ts).shards[0].acknowledged_ts == start_ts
-    assert len(request_timestamps) == 2
+    # The new consumer and its acknowledgement each refuse one try.
+    assert len(request_timestamps) == 3
     client.drop_feed("slow-seek")
 
 

@@ -1,6 +1,6 @@
 """DeletePrefix succeeds beside a key that is overwritten 50 times a second.
 
-No fault. --control overwrites a key outside the prefix. --request-ts sets a new request_ts in each call.
+No fault. --control overwrites a key outside the prefix.
 """
 
 import sys
@@ -29,8 +29,7 @@ with Cluster(3, 2, ("--memory", "128MB", "--workers", "1")) as cluster:
     errors = []
     while len(errors) < MAX_CALL_COUNT:
         request = torpor_pb2.DeletePrefixRequest(prefix=b"truck/")
-        if "--request-ts" in sys.argv:
-            request.request_ts = stub.GetTimestamp(torpor_pb2.GetTimestampRequest()).timestamp
+        request.request_ts = stub.GetTimestamp(torpor_pb2.GetTimestampRequest()).timestamp
         try:
             list(stub.DeletePrefix(request, timeout=10))
             break

@@ -10,7 +10,7 @@ import time
 
 import grpc
 import torpor
-from harness import Cluster, finish, wait_until
+from harness import Cluster, encode_integer_fields, finish, wait_until
 from torpor.v1 import torpor_pb2 as pb
 from torpor.v1 import torpor_pb2_grpc
 
@@ -77,7 +77,8 @@ with Cluster(3, 1, ("--memory", "128MB", "--workers", "1")) as cluster:
         ("DropFeed", pb.DropFeedRequest(name="dated-drop", request_ts=request_ts)),
         ("CreateFeed", pb.CreateFeedRequest(name="create")),
         ("Feed", pb.FeedRequest(name="consume")),
-        ("UpdateSettings", b"\x10\xe0\xd4\x03"),  # history_retention_ms = 60,000
+        ("UpdateSettings", encode_integer_fields({2: 60_000})),  # history_retention_ms
+        ("UpdateSettings", encode_integer_fields({3: 60_000, 6: request_ts})),  # retry_window_ms
     ]
     calls = [DelayedCall(address, method, request) for method, request in requests]
 
@@ -85,6 +86,7 @@ with Cluster(3, 1, ("--memory", "128MB", "--workers", "1")) as cluster:
     for consumer in consumers.values():
         next(batch for batch in consumer if batch.resolved_ts >= later_ts)
         consumer.acknowledge()
+    cluster.run_command("settings", "--retry-window", "20m")
     expected_state = read_state(cluster, client)
     for call in calls:
         call.deliver_call()

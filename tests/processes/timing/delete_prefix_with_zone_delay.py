@@ -1,4 +1,4 @@
-"""With 180 ms between zones, DeletePrefix deletes keys that are overwritten without a pause.
+"""With 180 ms between zones, DeletePrefix deletes exactly the keys between those that are overwritten.
 
 No fault. --control uses 10 ms.
 """
@@ -24,13 +24,17 @@ def delete_beside_writers(cluster, store):
     prefix, stop_event = f"{store.name}/".encode(), threading.Event()
     keys = [prefix + b"%d" % index for index in range(KEY_COUNT)]
     for key in keys:
+        idle_put = messages.PutRequest(key=key + b"/idle", value=b"0")
+        request_ts = store.client.Put(idle_put, timeout=30).commit_ts
+    for key in keys:
         store.client.Put(messages.PutRequest(key=key, value=b"0"), timeout=30)
         for writer_store in cluster.stores[:WRITERS_PER_KEY]:
             threading.Thread(target=overwrite_key, args=(writer_store, key, stop_event)).start()
     start_time = time.time()
     try:
-        call = store.client.DeletePrefix(messages.DeletePrefixRequest(prefix=prefix), timeout=120)
-        return list(call)[-1].deleted_count
+        request = messages.DeletePrefixRequest(prefix=prefix, request_ts=request_ts)
+        response = list(store.client.DeletePrefix(request, timeout=120))[-1]
+        return response.deleted_count, response.kept_count
     except grpc.RpcError as error:
         return error.details()
     finally:
@@ -41,4 +45,7 @@ def delete_beside_writers(cluster, store):
 with Cluster() as cluster:
     cluster.set_links(0.01 if IS_CONTROL else 0.18)
     results = [delete_beside_writers(cluster, store) for store in cluster.stores]
-finish(results == [KEY_COUNT] * 3, f"expected {KEY_COUNT} deleted keys 3 times; actual {results}")
+finish(
+    results == [(KEY_COUNT, KEY_COUNT)] * 3,
+    f"expected {KEY_COUNT} deleted and kept keys 3 times; actual {results}",
+)

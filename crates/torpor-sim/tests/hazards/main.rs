@@ -34,6 +34,7 @@ mod prefix_deletions;
 mod reads;
 mod reconnected_feed;
 mod region_changes;
+mod reserved_writes;
 mod resolved_timestamps;
 mod restarts;
 mod routes;

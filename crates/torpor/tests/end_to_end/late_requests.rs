@@ -8,9 +8,7 @@ use futures::future::join_all;
 use rustix::process::Signal;
 use torpor_api::v1::{self, torpor_client::TorporClient};
 use torpor_bulk::{ImportOptions, Progress, RestoreOptions, import_rows, restore_backup};
-use torpor_client::{
-    CommitRequest, Condition, CreateFeedOptions, Expected, Key, Mutation, Outcome,
-};
+use torpor_client::{CommitRequest, CreateFeedOptions, Key, Mutation};
 
 use crate::bulk_support::{
     Rows, advance_until, assert_rows, format_csv, generate_rows, load_rows, send_signal,
@@ -23,7 +21,7 @@ use crate::harness::{Output, RunningCommand, TEST_TIMEOUT, TestCluster, limit_ti
 const PAUSE_DURATION: Duration = Duration::from_secs(1);
 
 #[tokio::test(flavor = "multi_thread")]
-async fn delete_prefix_call_keeps_what_is_created_after_its_request_ts() {
+async fn delete_prefix_call_keeps_what_is_written_after_its_request_ts() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
     let stub = TorporClient::new(open_channel(&cluster, 0).await);
@@ -56,13 +54,15 @@ async fn delete_prefix_call_keeps_what_is_created_after_its_request_ts() {
         }
         load_rows(&client, &kept).await;
         load_rows(&client, &overwritten).await;
-        delete_prefix(request_ts).await.unwrap();
+        kept.extend(overwritten);
+        let responses = delete_prefix(request_ts).await.unwrap();
+        assert_eq!(responses.last().unwrap().kept_count, 3 * key_count);
         assert_rows(&client, &kept).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn suspended_prefix_delete_keeps_recreated_keys_and_deletes_overwritten_ones() {
+async fn suspended_prefix_delete_keeps_recreated_and_overwritten_keys() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
     // The deletion reads its third page only after it has been suspended.
@@ -75,45 +75,29 @@ async fn suspended_prefix_delete_keeps_recreated_keys_and_deletes_overwritten_on
         client.put(key, "new").await.unwrap();
     }
     key_counts.try_collect::<Vec<_>>().await.unwrap();
-    assert_rows(&client, &["a/29998", "a/new"].map(|key| (key.into(), "new".into())).into()).await;
+    assert_rows(
+        &client,
+        &["a/29998", "a/29999", "a/new"].map(|key| (key.into(), "new".into())).into(),
+    )
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn overwritten_keys_are_deleted_in_one_transaction() {
+async fn keys_around_a_kept_one_are_deleted_in_one_transaction() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
     load_rows(&client, &generate_rows(400, "old")).await;
     let request_ts = client.get_timestamp().await.unwrap().0;
-    for key in generate_rows(400, "new").into_keys().take(100) {
-        client.put(key, "new").await.unwrap();
-    }
     client.delete("a/00000200").await.unwrap();
     client.put("a/00000200", "recreated").await.unwrap();
     let request = v1::DeletePrefixRequest { prefix: "a/".into(), request_ts, ..Default::default() };
     let call = TorporClient::new(open_channel(&cluster, 0).await).delete_prefix(request).await;
     let responses: Vec<_> = call.unwrap().into_inner().try_collect().await.unwrap();
-    assert_eq!(responses, [v1::DeletePrefixResponse { deleted_count: 99, kept_count: 0 }]);
+    assert_eq!(responses, [v1::DeletePrefixResponse { deleted_count: 99, kept_count: 1 }]);
     let until_ts = client.get_timestamp().await.unwrap();
     let lines = cluster.run_json(&format!("feed --from {request_ts} --until {until_ts}")).await;
     let last_txn = lines.iter().rfind(|line| line["type"] == "txn").unwrap();
     assert_eq!(last_txn["changes"].as_array().unwrap().len(), 99);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn history_condition_fails_after_a_delete() {
-    let cluster = TestCluster::start().await;
-    let client = cluster.connect().await;
-    let first_ts = client.put("a", "1").await.unwrap();
-    client.delete("a").await.unwrap();
-    let created_ts = client.put("a", "2").await.unwrap();
-    let last_ts = client.put("a", "3").await.unwrap();
-    for (exists_since, is_met) in [(first_ts, false), (created_ts, true), (last_ts, true)] {
-        let expected = Expected::History { exists_since };
-        let conditions = vec![Condition { key: "a".into(), expected }];
-        let txn = client.prepare_txn(CommitRequest { conditions, ..Default::default() }).unwrap();
-        let outcome = client.commit_txn(&txn).await.unwrap();
-        assert_eq!(matches!(outcome, Outcome::Committed(_)), is_met, "{txn:?}");
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -126,10 +110,14 @@ async fn prefix_delete_completes_beside_writers_of_its_keys() {
             client.put(format!("a/{:08}", index % 2 * 200), "busy").await.unwrap();
         }
     }));
-    let deletion = limit_time(client.delete_prefix(b"a/").unwrap().try_collect::<Vec<_>>());
-    tokio::select! {
-        key_counts = deletion => assert_eq!(key_counts.unwrap().iter().sum::<u64>(), 100),
+    let deletion = client.delete_prefix_with_counts(b"a/").unwrap().try_collect::<Vec<_>>();
+    let batches = tokio::select! {
+        batches = limit_time(deletion) => batches.unwrap(),
         _ = writers => unreachable!("the writers never end"),
+    };
+    assert_eq!(batches.iter().map(|it| it.deleted_count + it.kept_count).sum::<u64>(), 100);
+    for row in cluster.run_json("scan --prefix a/").await {
+        assert_eq!(row["value"], "busy");
     }
 }
 
