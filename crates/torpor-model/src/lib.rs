@@ -3,10 +3,18 @@
 //! A model shares no code with the product: it checks the design, and the simulator checks the code.
 //! Each model can omit any one of its rules, and its tests require a counterexample for each omission.
 
+mod lineage;
+pub mod member_starts;
+mod rules;
+pub mod store_starts;
+pub mod witness_sets;
+
 use std::fmt::Debug;
 use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model};
+
+pub use rules::Rules;
 
 /// Visits every state of `model`, or stops at the first violation of an `always` property.
 pub fn explore_states<M>(model: M) -> impl Checker<M>

@@ -1,0 +1,69 @@
+//! The protocol for old disks is safe, and needs each of its rules.
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use stateright::{Checker, Expectation, Model};
+use strum::IntoEnumIterator;
+use torpor_model::member_starts::MemberStarts;
+use torpor_model::store_starts::StoreStarts;
+use torpor_model::witness_sets::WitnessSets;
+use torpor_model::{Rules, explore_states};
+
+fn assert_each_omission_has_counterexample<M, Rule>(create_model: impl Fn(Rules<Rule>) -> M)
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq + Send + Sync,
+    Rule: Copy + Debug + IntoEnumIterator,
+{
+    for rule in Rule::iter() {
+        let checker = explore_states(create_model(Rules { omitted: Some(rule) }));
+        let has_counterexample = checker.model().properties().iter().any(|property| {
+            property.expectation == Expectation::Always
+                && checker.discovery(property.name).is_some()
+        });
+        assert!(has_counterexample, "the model without {rule:?} has no counterexample");
+    }
+}
+
+#[test]
+fn no_store_serves_without_a_certified_stamp() {
+    let rules = Rules { omitted: None };
+    explore_states(StoreStarts { rules, max_restart_count: 2 }).assert_properties();
+}
+
+#[test]
+fn store_starts_need_each_rule() {
+    assert_each_omission_has_counterexample(|rules| StoreStarts { rules, max_restart_count: 2 });
+}
+
+#[test]
+fn no_member_serves_without_a_certified_stamp() {
+    let rules = Rules { omitted: None };
+    explore_states(MemberStarts { rules, max_restart_count: 3 }).assert_properties();
+}
+
+#[test]
+fn member_starts_need_each_rule() {
+    assert_each_omission_has_counterexample(|rules| MemberStarts { rules, max_restart_count: 2 });
+}
+
+#[test]
+fn changes_of_the_witness_set_lose_no_safe_entry_or_vote() {
+    for (max_entry_count, max_restart_count, max_term) in [(4, 1, 0), (3, 2, 0), (3, 1, 1)] {
+        let rules = Rules { omitted: None };
+        explore_states(WitnessSets { rules, max_entry_count, max_restart_count, max_term })
+            .assert_properties();
+    }
+}
+
+#[test]
+fn changes_of_the_witness_set_need_each_rule() {
+    assert_each_omission_has_counterexample(|rules| WitnessSets {
+        rules,
+        max_entry_count: 3,
+        max_restart_count: 1,
+        max_term: 1,
+    });
+}
