@@ -50,8 +50,7 @@ pub fn offer_state(input: &[u8]) {
         is_urgent: true,
         is_data_needed: false,
     };
-    let message =
-        RegionMessage { region: descriptor.id, from: ReplicaId(1), to: peer.replica, body };
+    let message = RegionMessage::new(descriptor.id, ReplicaId(1), peer.replica, body);
     workers[0].handle_input(now, WorkerInput::Message { from: NodeId(4), message });
     workers[0].flush(now);
 }

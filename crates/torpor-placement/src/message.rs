@@ -14,7 +14,7 @@ use torpor_proto::placement::{
 use torpor_proto::raft::{LogPosition, RaftMessage};
 use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::txn::AttemptId;
-use torpor_proto::{Error, NodeId, Term, Timestamp, codec};
+use torpor_proto::{Error, LogIndex, NodeId, Term, Timestamp, codec};
 
 use crate::clock::RunningTime;
 use crate::directory::DirectoryRequest;
@@ -25,9 +25,12 @@ pub(crate) struct Envelope {
     /// The sender's term when it sent the message. The receiver adopts a higher term before it reads
     /// `body`, so every message that a leader handles as the leader confirms its term.
     pub term: Term,
-    /// The sender's commit position. A membership takes effect when it is applied, so without a leader
-    /// the members could otherwise disagree for ever on who may campaign and whose vote is needed.
-    pub commit: LogPosition,
+    /// The sender leads `term`, so the message also requests the receiver's vote.
+    pub is_leader: bool,
+    /// The sender's commit position, if its term has no other leader for the receiver.
+    pub commit: Option<LogPosition>,
+    /// From a leader: no old disk can lose the entries up to this index.
+    pub safe_index: LogIndex,
     pub unix_ms: u64,
     /// The wall clock of the third voter, which the receiver may not reach.
     pub third_clock: Option<(NodeId, u64)>,
@@ -73,7 +76,6 @@ pub(crate) enum Body {
     /// `broadcast_at` is the leader's time if the heartbeat goes to both followers.
     Heartbeat {
         id: LeaderSequence,
-        commit: LogPosition,
         broadcast_at: Option<RunningTime>,
     },
     HeartbeatAck {
@@ -119,9 +121,19 @@ pub(crate) enum Body {
         message: FromPlacement,
         next_member: Option<NodeId>,
     },
+    /// Answers a heartbeat without a commit. The sender can vote for no rival of the leader of this term.
+    VoteSynced(Term),
 }
 
 impl Body {
+    /// Returns whether the receiver would put something of the sender's log into its own.
+    pub fn is_replication(&self) -> bool {
+        match self {
+            Self::Raft(message) => !message.body.is_election_message(),
+            _ => matches!(self, Self::SnapshotChunk(_)),
+        }
+    }
+
     pub fn get_lane(&self) -> Lane {
         match self {
             Self::SnapshotChunk(_)

@@ -143,6 +143,7 @@ pub struct ClaimUpdate {
 /// A leader's statement to one replica that it leads the region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
+    pub leader: ReplicaId,
     pub recipient: ReplicaId,
     pub term: Term,
     pub epoch: Epoch,

@@ -52,6 +52,8 @@ pub struct RegionMessage {
     pub region: RegionId,
     pub from: ReplicaId,
     pub to: ReplicaId,
+    /// The sender has won this term, and `body` can depend on its log.
+    pub won_term: Option<Term>,
     pub body: RegionBody,
 }
 
@@ -262,6 +264,10 @@ impl RegionBody {
 }
 
 impl RegionMessage {
+    pub fn new(region: RegionId, from: ReplicaId, to: ReplicaId, body: RegionBody) -> Self {
+        Self { region, from, to, won_term: None, body }
+    }
+
     pub fn get_lane(&self) -> Lane {
         match self.body {
             RegionBody::SnapshotChunk { .. } | RegionBody::ChunkProbeReply { .. } => Lane::Bulk,

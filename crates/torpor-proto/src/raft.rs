@@ -53,3 +53,15 @@ pub enum RaftBody {
     /// The leader hands over: the receiver campaigns at once, without a pre-vote.
     TimeoutNow,
 }
+
+impl RaftBody {
+    pub fn is_election_message(&self) -> bool {
+        matches!(
+            self,
+            Self::PreVoteRequest { .. }
+                | Self::PreVoteResponse { .. }
+                | Self::VoteRequest { .. }
+                | Self::VoteResponse { .. }
+        )
+    }
+}

@@ -1,7 +1,6 @@
 //! One replica's Raft state machine.
 
 mod commit_hold;
-mod election_hold;
 
 use bytes::Bytes;
 use raft::eraftpb::{self, Message, MessageType};
@@ -10,11 +9,11 @@ use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage};
 use torpor_proto::{LogIndex, ReplicaId, Term, cpu_cache};
 
 use self::commit_hold::CommitHold;
-use crate::Configuration;
 use crate::convert::{
     from_library_entry, from_library_message, to_library_entry, to_library_message,
 };
 use crate::log_tail::{AppliedEntries, DurableState, HardState, LogAppend, LogTail, make_snapshot};
+use crate::{Admission, Configuration, Receiver};
 
 const MAX_APPEND_BYTES: u64 = 1 << 20;
 const MAX_INFLIGHT_APPENDS: usize = 128;
@@ -55,8 +54,6 @@ pub struct RaftGroup {
     has_unsent_proposals: bool,
     unconfirmed_entry: Option<UnconfirmedEntry>,
     commit_hold: CommitHold,
-    /// The followers to which this leader sends nothing until its election is certified.
-    held_followers: Vec<ReplicaId>,
     /// The unanswered probes of followers that awaited a snapshot, the oldest first.
     snapshot_probes: Vec<(ReplicaId, LogIndex)>,
 }
@@ -92,7 +89,6 @@ impl RaftGroup {
             has_unsent_proposals: false,
             unconfirmed_entry: None,
             commit_hold: CommitHold::default(),
-            held_followers: Vec::new(),
             snapshot_probes: Vec::new(),
         }
     }
@@ -194,9 +190,6 @@ impl RaftGroup {
         if is_transfer && self.is_pre_candidate() && message.term == self.get_term() {
             self.step_down();
         }
-        if let RaftBody::Append { .. } = message.body {
-            self.end_disputed_term(from, message.term);
-        }
         if let RaftBody::AppendAccepted { index } = message.body
             && message.term == self.get_term()
         {
@@ -272,12 +265,30 @@ impl RaftGroup {
         }
     }
 
-    /// Enters the next term if this replica [excludes](HardState::excludes_leader) `leader` from `term`.
-    /// Ignoring it would not do: among the four voters of a move, it can be the only leader.
-    pub fn end_disputed_term(&mut self, leader: ReplicaId, term: Term) {
-        if self.get_hard_state().excludes_leader(ReplicaId(self.raft.id as u32), leader, term) {
-            self.observe_term(Term(term.0 + 1));
+    /// Must precede every input from the winner of `term`. Returns whether that input may be handled.
+    pub fn admit_leader(&mut self, leader: ReplicaId, term: Term) -> bool {
+        let receiver = Receiver {
+            id: ReplicaId(self.raft.id as u32),
+            hard_state: self.get_hard_state(),
+            applied_term: self.get_applied().term,
+            is_candidate: self.is_candidate(),
+        };
+        let admission = Admission::decide(receiver, leader, term);
+        if let Some(HardState { term, vote }) = admission.next_state {
+            self.raft.become_follower(term.0, INVALID_ID);
+            self.raft.vote = vote.map_or(INVALID_ID, |vote| vote.0.into());
         }
+        admission.is_admitted
+    }
+
+    /// Returns whether a crash would make this leader forget its [`HardState::WINNER_VOTE`].
+    pub fn is_win_unsynced(&self) -> bool {
+        let log = &self.raft.raft_log;
+        self.is_leader() && !log.match_term(log.persisted, self.raft.term)
+    }
+
+    pub fn get_configuration(&self) -> &Configuration {
+        &self.raft.store().configuration
     }
 
     /// Becomes a follower in the same term.
@@ -440,7 +451,6 @@ impl RaftGroup {
         position: LogPosition,
         configuration: Configuration,
     ) -> bool {
-        self.end_disputed_term(from, term);
         let mut message = Message { from: from.0.into(), term: term.0, ..Default::default() };
         message.msg_type = MessageType::MsgSnapshot;
         message.set_snapshot(make_snapshot(position, &configuration));
@@ -576,7 +586,12 @@ impl RaftGroup {
     /// Drains the messages. A leader's appends need no sync: it counts its own entries only once
     /// they are durable (Raft thesis, section 10.2.1). A pre-vote changes no durable state.
     pub fn drain_outgoing(&mut self) -> impl Iterator<Item = Outgoing> {
-        self.drop_premature_appends();
+        let (is_leader, term) = (self.is_leader(), self.raft.term);
+        // The host's gate knows only the current leadership.
+        self.raft.msgs.retain(|message| {
+            (is_leader && message.term == term)
+                || !matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
+        });
         self.raft.msgs.drain(..).map(|library_message| {
             let to = ReplicaId(library_message.to as u32);
             if library_message.msg_type == MessageType::MsgSnapshot {
@@ -654,7 +669,6 @@ impl RaftGroup {
         self.raft.step(message).expect("raft-rs refuses only proposals, which are never stepped");
         if self.is_leader() && self.raft.vote == self.raft.id {
             self.raft.vote = HardState::WINNER_VOTE.0.into();
-            self.record_election();
         }
         self.limit_commit(previous_commit);
     }

@@ -10,9 +10,11 @@
 
 mod configuration;
 mod convert;
+mod gate;
 mod group;
 mod log_tail;
 
 pub use configuration::Configuration;
+pub use gate::{Admission, Receiver};
 pub use group::{Outgoing, RaftGroup};
 pub use log_tail::{AppliedEntries, DurableState, HardState, LogAppend, LogGap};

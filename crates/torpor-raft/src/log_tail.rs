@@ -22,14 +22,6 @@ pub struct HardState {
 impl HardState {
     /// Replaces a candidate's vote for itself once it has won. It is greater than every replica's ID.
     pub const WINNER_VOTE: ReplicaId = ReplicaId(u32::MAX);
-
-    /// Returns whether `replica`, whose state this is, has won `term` or voted for a rival of `leader`.
-    ///
-    /// A voter whose old disk lacks its vote can elect a second leader of one term. Their entries differ
-    /// at equal positions, so the other voter of that election must accept nothing from the first.
-    pub fn excludes_leader(self, replica: ReplicaId, leader: ReplicaId, term: Term) -> bool {
-        self.term == term && self.vote.is_some_and(|vote| vote != replica && vote != leader)
-    }
 }
 
 /// One write to a group's log. Any entries replace all entries from `first_index` on.

@@ -1,15 +1,20 @@
 //! The leader's changes to the directory: its own, and those that requests ask for.
 
-use torpor_proto::LogIndex;
+use std::time::Duration;
+
 use torpor_proto::region::MovePhase;
+use torpor_proto::{LogIndex, NodeId};
 use torpor_raft::RaftGroup;
 
 use super::Leadership;
 use crate::clock::RunningTime;
+use crate::config::to_replica_id;
 use crate::directory::{DirectoryCommand, DirectoryRequest, Step};
 use crate::message::BatchResult;
 use crate::scheduler::{Context, check_join_witnesses};
 use crate::state::Command;
+
+const PHASE_CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Leadership {
     /// Does a bounded amount of work.
@@ -40,16 +45,36 @@ impl Leadership {
 
     /// The previous step and an entry of this term are applied, as Raft requires for the next step.
     fn continue_replacement(
-        &self,
+        &mut self,
         raft: &RaftGroup,
         context: &Context,
     ) -> Option<DirectoryCommand> {
         let membership = context.directory.membership;
         let change = membership.replacement?;
-        let is_ready = change.phase != MovePhase::Learning
-            || self.followers.is_caught_up(context.now, change.to, raft.get_commit().index);
+        let is_ready = match change.phase {
+            MovePhase::Learning => {
+                self.followers.is_caught_up(context.now, change.to, raft.get_commit().index)
+            }
+            _ => self.confirm_phase(change.from, raft, context),
+        };
         let membership = membership.advance_replacement();
         is_ready.then_some(DirectoryCommand::SetMembership { membership, joined: None })
+    }
+
+    /// Returns `true` once, when no old disk can take a majority back before the current phase. The old
+    /// voters could otherwise elect a leader beside that of the new ones.
+    ///
+    /// Without `predecessor` that needs stores of two zones. If it stays down, its replacement declares it lost.
+    fn confirm_phase(&mut self, predecessor: NodeId, raft: &RaftGroup, context: &Context) -> bool {
+        let next_entry = (raft.get_last_index().next(), context.now);
+        let (index, start_time) = *self.phase_confirmation.get_or_insert(next_entry);
+        let mut others =
+            context.directory.membership.list_members().filter(|it| *it != predecessor);
+        let is_confirmed = self.held_outputs.get_safe_index() >= index
+            || (context.now >= start_time + PHASE_CERTIFICATION_TIMEOUT
+                && context.liveness.is_down(predecessor)
+                && others.all(|it| raft.get_matched_index(to_replica_id(it)) >= index));
+        self.phase_confirmation.take_if(|_| is_confirmed).is_some()
     }
 
     /// Answers requests until one needs a command.

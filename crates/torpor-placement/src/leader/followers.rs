@@ -169,7 +169,7 @@ impl Followers {
 
     /// One voter suffices for a confirmation, except during a replacement. If it has failed, the next
     /// broadcast confirms.
-    pub fn send_heartbeats(&mut self, now: RunningTime, raft: &RaftGroup, outbox: &mut Outbox) {
+    pub fn send_heartbeats(&mut self, now: RunningTime, outbox: &mut Outbox) {
         let is_broadcast = now >= self.broadcast_at;
         if !std::mem::take(&mut self.is_confirmation_requested) && !is_broadcast {
             return;
@@ -177,12 +177,12 @@ impl Followers {
         if is_broadcast {
             self.broadcast_at = now + HEARTBEAT_INTERVAL;
         }
-        let (id, commit) = (self.allocate_sequence(), raft.get_commit());
+        let id = self.allocate_sequence();
         let broadcast_at = is_broadcast.then_some(now);
         let is_replacing = self.membership.replacement.is_some();
         for follower in &self.followers {
             if is_broadcast || is_replacing || follower.id == self.fastest_follower {
-                outbox.push((follower.id, Body::Heartbeat { id, commit, broadcast_at }));
+                outbox.push((follower.id, Body::Heartbeat { id, broadcast_at }));
             }
         }
     }

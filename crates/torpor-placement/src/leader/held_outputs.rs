@@ -108,7 +108,7 @@ impl HeldOutputs {
         awaited_index.map_or(RunningTime::MAX, |(_, deadline)| deadline)
     }
 
-    pub(super) fn get_safe_index(&self) -> LogIndex {
+    pub fn get_safe_index(&self) -> LogIndex {
         self.safe_index
     }
 

@@ -6,6 +6,7 @@ mod decisions;
 mod directory;
 mod feeds;
 mod followers;
+mod gate;
 mod held_outputs;
 mod log_syncs;
 mod physical_time;
@@ -25,6 +26,7 @@ use self::decisions::DecisionPipeline;
 use self::feeds::FeedPipeline;
 use self::followers::Followers;
 pub(crate) use self::followers::MAX_PROMPT_ROUND_TRIP;
+use self::gate::Gate;
 use self::held_outputs::HeldOutputs;
 pub(crate) use self::log_syncs::LogSyncs;
 use self::reports::ReportPipeline;
@@ -77,6 +79,7 @@ pub(crate) struct Leadership {
     pub followers: Followers,
     pub scheduler: Scheduler,
     pub held_outputs: HeldOutputs,
+    pub gate: Gate,
     /// The entry that opened this term. Nothing is answered before it is applied, because only then
     /// does the state reflect all earlier terms.
     first_index: LogIndex,
@@ -93,6 +96,8 @@ pub(crate) struct Leadership {
     /// The latest directory entry. One is in flight at a time, so each applies to the state that it
     /// was validated against, and little data is ever ahead of a renewal of the timestamp bound.
     directory_index: LogIndex,
+    /// The first entry that announces the commit of a replacement's current phase, and since when it is awaited.
+    phase_confirmation: Option<(LogIndex, RunningTime)>,
     /// The results of this flush that depend on the applied state.
     answers: Vec<Answer>,
     /// Results that wait only for the confirmation of the term.
@@ -106,6 +111,7 @@ impl Leadership {
             followers: Followers::new(now, id, raft.get_term(), membership),
             scheduler: Scheduler::default(),
             held_outputs: HeldOutputs::default(),
+            gate: Gate::new(id, membership),
             first_index: raft.get_last_index(),
             allocator: None,
             timestamp_queue: JobQueue::default(),
@@ -117,14 +123,20 @@ impl Leadership {
             proposed_collection_point: CollectionPoint::default(),
             directory_queue: JobQueue::default(),
             directory_index: LogIndex::default(),
+            phase_confirmation: None,
             answers: Vec::new(),
             safe_answers: Vec::new(),
         }
     }
 
-    /// Returns whether an entry of this term is safe. No old disk can then repeat the election.
-    pub fn is_election_safe(&self) -> bool {
-        self.held_outputs.get_safe_index() >= self.first_index
+    /// No old disk can repeat the election once an entry of the term is safe. Before the regions exist,
+    /// there is nothing to lose, and no store to certify a vote.
+    pub fn update_gate(&mut self, state: &State) {
+        if self.held_outputs.get_safe_index() >= self.first_index
+            || state.directory.count_regions() == 0
+        {
+            self.gate.mark_election_final();
+        }
     }
 
     pub fn add_batch(&mut self, member: NodeId, id: BatchId, request: BatchRequest) {

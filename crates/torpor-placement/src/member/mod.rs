@@ -1,11 +1,13 @@
 //! One placement member: the state that its parts share, and the order in which they run.
 
+mod gate;
 mod images;
 mod peers;
 mod reads;
 mod relays;
 mod replication;
 mod requests;
+mod safe_points;
 mod transfer;
 
 use std::collections::BTreeSet;
@@ -19,6 +21,7 @@ use torpor_raft::RaftGroup;
 
 use self::images::Images;
 use self::reads::Reads;
+use self::safe_points::SafePoints;
 use self::transfer::TransferBackoff;
 use crate::batcher::Batcher;
 use crate::clock::{Clock, ClockReading, PeerSamples, RunningTime};
@@ -61,6 +64,7 @@ pub struct Member {
     leadership: Option<Leadership>,
     batcher: Batcher,
     reads: Reads,
+    safe_points: SafePoints,
     peer_samples: PeerSamples,
     point_observations: PointObservations,
     links: Links,
@@ -92,9 +96,10 @@ impl Member {
     pub(crate) fn new(
         config: MemberConfig,
         clock: Clock,
-        recovered: RecoveredState,
+        mut recovered: RecoveredState,
         log_bytes: usize,
     ) -> Self {
+        recovered.raft.assume_unsynced_win(to_replica_id(config.id));
         let discarded_index = recovered.raft.applied.index;
         let membership = recovered.state.directory.membership;
         let mut member = Self {
@@ -116,6 +121,7 @@ impl Member {
             leadership: None,
             batcher: Batcher::new(config.incarnation),
             reads: Reads::default(),
+            safe_points: SafePoints::default(),
             peer_samples: PeerSamples::default(),
             point_observations: PointObservations::default(),
             links: Links::default(),
@@ -177,6 +183,8 @@ impl Member {
         self.transfer_slow_leadership();
         self.send_batches();
         self.run_leader();
+        self.safe_points.record_safe_index(self.get_safe_index());
+        self.safe_points.advance_points(self.raft.get_applied().index, &self.state);
         self.request_certification();
         self.write_raft_log();
         self.drain_raft_messages();
@@ -241,6 +249,11 @@ impl Member {
         if self.is_leader() { Some(self.config.id) } else { self.election.get_leader() }
     }
 
+    /// Returns 0 on a follower.
+    fn get_safe_index(&self) -> LogIndex {
+        self.leadership.as_ref().map_or(LogIndex(0), |it| it.held_outputs.get_safe_index())
+    }
+
     fn is_leader_answering(&self) -> bool {
         let is_answering = |leader| self.links.is_answering(self.clock.running, leader);
         self.is_leader() || self.get_leader().is_some_and(is_answering)
@@ -277,6 +290,7 @@ impl Member {
         let reading = ClockReading { monotonic: self.clock.monotonic, median_ms };
         leadership.set_point_observations(self.point_observations);
         leadership.held_outputs.advance_safe_index(now, raft, &self.state);
+        leadership.update_gate(&self.state);
         let applied_index = raft.get_applied().index;
         leadership.run_batches(raft, &self.state, reading, &self.config, &mut self.counters);
         self.log_syncs.record_progress(now, raft, self.state.directory.membership);
@@ -305,7 +319,7 @@ impl Member {
         }
         let commands = Vec::from_iter(leadership.held_outputs.release_commands());
         let audited_stores = leadership.scheduler.take_audit_requests(now);
-        leadership.followers.send_heartbeats(now, raft, &mut self.outbox);
+        leadership.followers.send_heartbeats(now, &mut self.outbox);
         for (origin, result) in leadership.take_confirmed_answers(applied_index) {
             if origin.member == self.config.id {
                 self.batcher.handle_result(

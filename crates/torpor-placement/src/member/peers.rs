@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use torpor_proto::message::NodeMessage;
-use torpor_proto::raft::{RaftBody, RaftMessage};
+use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
 use torpor_proto::region::MovePhase;
 use torpor_proto::{NodeId, Term, codec};
 
@@ -30,7 +30,9 @@ impl Member {
         };
         let Envelope {
             term,
+            is_leader,
             commit,
+            safe_index,
             unix_ms,
             third_clock,
             sync_latency,
@@ -59,8 +61,10 @@ impl Member {
         }
         let contacts = heard_stores.into_iter().map(|store| (store, sample.received_at));
         self.peer_samples.store_contacts.extend(contacts);
-        if term > self.get_term() {
-            self.raft.observe_term(term);
+        let previous_term = self.get_term();
+        self.raft.observe_term(term);
+        let is_admitted = !is_leader || self.raft.admit_leader(to_replica_id(from), term);
+        if self.get_term() > previous_term {
             (self.leadership, self.certification_leader) = (None, None);
             self.election.restart_election(self.clock.running);
         }
@@ -69,22 +73,27 @@ impl Member {
         } else {
             self.certification_leader.take_if(|leader| *leader == from);
         }
-        // A commit is a fact, whoever reports it. Only the sender of a removal can have another history.
-        if !self.is_leader() && !self.is_removal_reported {
+        // The sender of a removal can have another history.
+        let commit =
+            commit.filter(|_| is_admitted && !self.is_leader() && !self.is_removal_reported);
+        if let Some(commit) = commit {
             self.raft.observe_commit(commit);
+            self.safe_points.record_safe_index(safe_index);
         }
         self.handle_forwarded_messages(from, forwarded_messages);
-        self.handle_body(from, body);
+        self.handle_body(from, commit, body);
     }
 
-    fn handle_body(&mut self, from: NodeId, body: Body) {
+    fn handle_body(&mut self, from: NodeId, commit: Option<LogPosition>, body: Body) {
         let now = self.clock.running;
         match (body, &mut self.leadership) {
             (Body::Raft(message), _) => self.handle_raft_message(from, message),
-            (Body::Heartbeat { id, commit, broadcast_at }, _) => {
-                if self.accept_leader(from, id.term) {
-                    self.raft.observe_commit(commit);
-                    self.record_leader_commit(from, commit.index);
+            (Body::VoteSynced(term), _) => self.handle_synced_vote(from, term),
+            (Body::Heartbeat { id, broadcast_at }, _) => {
+                match (self.accept_leader(from, id.term), commit) {
+                    (false, _) => {}
+                    (true, Some(commit)) => self.record_leader_commit(from, commit.index),
+                    (true, None) => self.confirm_vote(from),
                 }
                 // A deposed leader learns the newer term from the envelope.
                 self.outbox.push((from, Body::HeartbeatAck { id, broadcast_at }));
@@ -316,7 +325,10 @@ impl Member {
         }
         let needs_certification =
             self.leadership.as_ref().is_some_and(|it| it.held_outputs.needs_certification());
-        for (to, body) in self.outbox.drain(..) {
+        for (to, body) in mem::take(&mut self.outbox) {
+            if !self.pass_gate(to, &body) {
+                continue;
+            }
             let (heard_stores, forwarded_messages) = match Some(to) == next_peer {
                 true => {
                     (mem::take(&mut self.heard_stores), mem::take(&mut self.forwarded_messages))
@@ -328,7 +340,9 @@ impl Member {
             let link = self.links.create_report(now, to, self.peer_samples.voters);
             let payload = codec::encode(&Envelope {
                 term,
-                commit: self.raft.get_commit(),
+                is_leader: self.is_leader(),
+                commit: self.find_reported_commit(to),
+                safe_index: self.get_safe_index(),
                 unix_ms,
                 third_clock,
                 sync_latency,

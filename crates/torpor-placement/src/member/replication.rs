@@ -1,6 +1,6 @@
 //! Writes the Raft log, sends Raft's messages, and applies committed entries.
 
-use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
+use torpor_proto::raft::LogPosition;
 use torpor_proto::{NodeId, codec};
 use torpor_raft::Outgoing;
 
@@ -63,6 +63,7 @@ impl Member {
         if let Some(leadership) = &mut self.leadership
             && position.term == self.raft.get_term()
         {
+            leadership.gate.record_certified_vote(member);
             leadership.held_outputs.record_certification(member, position.index);
         }
     }
@@ -82,7 +83,6 @@ impl Member {
     pub(super) fn drain_raft_messages(&mut self) {
         for outgoing in self.raft.drain_outgoing().collect::<Vec<_>>() {
             match outgoing {
-                _ if self.is_premature_replication(&outgoing) => {}
                 Outgoing::Message { to, message, needs_sync: true } => {
                     self.send_after_sync(NodeId(to.0), Body::Raft(message));
                 }
@@ -96,25 +96,6 @@ impl Member {
                     leadership.followers.start_snapshot(now, to, &self.raft, image);
                 }
             }
-        }
-    }
-
-    /// A voter whose old disk lacks its vote can repeat the election, which asks no learner. The learner
-    /// would take the first leader's entries for those of the second, so it gets none before that is excluded.
-    ///
-    /// Only voters make an entry safe, and the leader retransmits as after a loss in the network.
-    fn is_premature_replication(&self, outgoing: &Outgoing) -> bool {
-        match outgoing {
-            Outgoing::Snapshot { to }
-            | Outgoing::Message {
-                to,
-                message: RaftMessage { body: RaftBody::Append { .. }, .. },
-                ..
-            } => {
-                !self.state.directory.membership.can_lead(NodeId(to.0))
-                    && !self.leadership.as_ref().is_some_and(|it| it.is_election_safe())
-            }
-            Outgoing::Message { .. } => false,
         }
     }
 

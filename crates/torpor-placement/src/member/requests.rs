@@ -88,13 +88,13 @@ impl Member {
         self.forward_to_leader(store, ToPlacement::Report(report.into()));
         self.store_reports.record_contact(store, self.config.id, self.clock.running);
         self.point_observations.record_report(self.clock.monotonic, report.point_age);
-        let point = self.state.store_collection_point;
+        let point = self.safe_points.get_collection_point();
         let region_count = self.state.directory.count_regions();
         let reported = self.store_reports.record(self.clock.monotonic, store, report, region_count);
         let sent_point = std::mem::replace(&mut reported.sent_collection_point, point);
         if sent_point != point {
             let node_count = self.state.directory.list_nodes(&self.config).count();
-            let span_message = (self.state.span_points)
+            let span_message = (self.safe_points.get_span_points())
                 .select_for_store(store, node_count, sent_point, point)
                 .map(FromPlacement::SpanPoints);
             let holding_feed =

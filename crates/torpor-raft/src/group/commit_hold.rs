@@ -41,7 +41,6 @@ impl RaftGroup {
         if position.term == self.get_term() {
             self.commit_hold.certified_index = self.commit_hold.certified_index.max(position.index);
             self.withhold_unsafe_commit(self.raft.raft_log.committed);
-            self.release_held_followers();
         }
     }
 
@@ -53,7 +52,11 @@ impl RaftGroup {
         };
         let (majority_index, tail) = (self.get_majority_index(), self.raft.store());
         let mut index = self.get_safe_index().min(majority_index).max(LogIndex(previous_commit));
-        while index < majority_index && !is_held(&tail.entries[tail.get_offset(index.next())].data)
+        // The exit relies on a majority that knows the joint configuration, which any entry can tell it.
+        let is_joint = !tail.configuration.outgoing_voters.is_empty();
+        while index < majority_index
+            && !is_joint
+            && !is_held(&tail.entries[tail.get_offset(index.next())].data)
         {
             index = index.next();
         }

@@ -130,7 +130,7 @@ fn returning_store_does_not_refuse_a_delayed_pre_vote() {
         let [from, to] = [candidate, voter].map(|it| descriptor.find_peer(it).unwrap().replica);
         let last = LogPosition { index: status.applied_index, term: status.term };
         let request = RaftMessage { term: status.term, body: RaftBody::PreVoteRequest { last } };
-        let message = RegionMessage { region: REGION, from, to, body: RegionBody::Raft(request) };
+        let message = RegionMessage::new(REGION, from, to, RegionBody::Raft(request));
         script.deliver_message(candidate, voter, NodeMessage::Region(message));
 
         script.repair(cut);

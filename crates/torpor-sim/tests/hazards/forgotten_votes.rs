@@ -2,33 +2,37 @@
 //!
 //! The checkers are omitted, since they let no old disk serve.
 
+use torpor_proto::election::{ElectionItem, ElectionList, ElectionStep};
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::operator::{OperatorRequest, Setting};
-use torpor_proto::raft::{RaftBody, RaftMessage};
+use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
 use torpor_proto::region::MovePhase;
+use torpor_proto::{NodeId, Term};
 use torpor_routing::Freshness;
-use torpor_sim::{ClusterConfig, Fault, NodeSet, filters};
+use torpor_sim::{ClusterConfig, Fault, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 use crate::old_disks::WITNESS_MESSAGES;
 
+fn create_transfer(script: &Script, successor: NodeId) -> NodeMessage {
+    let leader = script.get_roles().0;
+    let (descriptor, status) = script.inspect_replica(REGION, leader).unwrap();
+    let [from, to] = [leader, successor].map(|it| descriptor.find_peer(it).unwrap().replica);
+    let body = RegionBody::Raft(RaftMessage { term: status.term, body: RaftBody::TimeoutNow });
+    NodeMessage::Region(RegionMessage::new(REGION, from, to, body))
+}
+
 /// A leader begins no requested transfer during a move, so this delivers the message itself.
 fn elect_first_follower(script: &mut Script) {
     let (voter, [first_leader, _]) = script.get_roles();
-    let (descriptor, status) = script.inspect_replica(REGION, voter).unwrap();
-    let [from, to] = [voter, first_leader].map(|it| descriptor.find_peer(it).unwrap().replica);
-    let body = RegionBody::Raft(RaftMessage { term: status.term, body: RaftBody::TimeoutNow });
-    let transfer = NodeMessage::Region(RegionMessage { region: REGION, from, to, body });
+    let transfer = create_transfer(script, first_leader);
     script.deliver_message(voter, first_leader, transfer);
     assert_eq!(script.wait_for_new_leader(SECOND), first_leader);
 }
 
 /// Elects `followers[0]` with the vote of `leader`, which no other node witnesses.
 /// After `before_restart`, `leader` starts from a disk without that vote.
-pub fn forget_vote_after<T>(
-    script: &mut Script,
-    before_restart: impl FnOnce(&mut Script) -> T,
-) -> T {
+fn forget_vote_after<T>(script: &mut Script, before_restart: impl FnOnce(&mut Script) -> T) -> T {
     let (voter, [first_leader, _]) = script.get_roles();
     let old_disk = script.copy_disk(voter);
     let cut = script.cut_links(voter, (script.get_members() | script.get_stores()) - first_leader);
@@ -148,7 +152,7 @@ fn incoming_voter_gets_no_entry_of_the_outgoing_one_before_the_certification() {
 }
 
 #[test]
-fn claim_of_the_second_leader_replaces_that_of_the_first() {
+fn follower_that_has_accepted_a_claim_elects_no_second_leader_of_its_term() {
     let script = &mut Script::new(ClusterConfig::default());
     let (voter, [first_leader, third]) = script.get_roles();
     script.put_value("awake");
@@ -162,7 +166,7 @@ fn claim_of_the_second_leader_replaces_that_of_the_first() {
     });
 
     put_second_value(script);
-    assert_eq!(script.get_status(REGION, voter).term, term);
+    assert!(script.get_status(REGION, voter).term > term, "term {term} has a second leader");
     script.advance(2 * MAX_LAG);
     assert!(script.get_age(script.get_resolved_ts(voter)) < SECOND, "the leader has no acceptance");
 }
@@ -277,4 +281,137 @@ fn successor_of_a_failed_member_catches_up_once_the_election_is_certified() {
         script.wait_until(2 * MAX_LAG, |it| !it.is_replacing_member());
         script.put_value("new");
     }
+}
+
+/// A lock needs no certification, so the first leader commits it. Only its notices reach `third`.
+#[test]
+fn late_commit_notice_of_the_first_leader_commits_no_entry_of_the_second() {
+    for seed in 0..8 {
+        let script = &mut Script::new(ClusterConfig { seed, ..ClusterConfig::default() });
+        let (voter, [first_leader, third]) = script.get_roles();
+        script.put_value("awake");
+        script.advance(200 * MILLISECOND);
+        script.hold_messages(first_leader, third, filters::VOTE_REQUESTS);
+        script.hold_messages(first_leader, third, filters::APPENDS);
+        script.hold_messages(first_leader, third, filters::CHECKS);
+        script.hold_messages(third, voter, filters::CAMPAIGN_STARTS);
+        let notices = script.hold_messages(first_leader, third, filters::COMMIT_NOTICES);
+        let term = forget_vote_after(script, |script| {
+            script.advance(20 * MILLISECOND);
+            let acceptances =
+                script.hold_messages(voter, first_leader, filters::APPEND_ACCEPTANCES);
+            let draft = create_draft(&[get_key(REGION, 5), get_key(NEXT_REGION, 5)], "first");
+            let client = script.find_client(first_leader);
+            script.spawn(client, async |session| session.commit(draft).await);
+            script.expect_message(filters::LOCK_REQUESTS);
+            script.advance(500 * MILLISECOND);
+            script.repair(acceptances);
+            script.expect_message(filters::COMMIT_NOTICES);
+            script.advance(MILLISECOND);
+            script.inject(Fault::PauseProcess(first_leader));
+            script.cut_power(client);
+            script.get_status(REGION, first_leader).term
+        });
+        script.wait_until(MAX_LAG, |it| it.get_status(REGION, voter).leader == Some(voter));
+        assert_eq!(script.get_status(REGION, voter).term, term);
+        script.advance(20 * MILLISECOND);
+
+        // Only `third` syncs this write.
+        script.inject(Fault::HangDisk(voter));
+        let (client, key) = (script.find_client(third), script.key.clone());
+        script.spawn(client, async move |session| session.put(key, "second").await);
+        script.advance(50 * MILLISECOND);
+        let applied_index = script.get_status(REGION, third).applied_index;
+        script.repair(notices);
+        script.advance(50 * MILLISECOND);
+        let status = script.get_status(REGION, third);
+        assert_eq!(status.applied_index, applied_index, "an uncommitted entry is applied");
+    }
+}
+
+/// A rival that has not applied the joint configuration would need neither the leader nor `incoming`.
+#[test]
+fn incoming_voter_gets_nothing_from_a_voter_of_both_halves_before_the_certification() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (leader, [successor, outgoing]) = script.get_roles();
+        let incoming = script.start_move(REGION, outgoing);
+        script.wait_until(MAX_LAG, |it| it.get_move_phase(leader) == Some(MovePhase::Joint));
+        script.hold_messages(NodeSet::ALL, leader, filters::APPEND_ACCEPTANCES);
+        script.advance(200 * MILLISECOND);
+        let certification = script.hold_messages(successor, NodeSet::ALL, WITNESS_MESSAGES);
+        elect_first_follower(script);
+        let knows_leader = |it: &Script| it.get_status(REGION, incoming).leader == Some(successor);
+        script.advance(200 * MILLISECOND);
+        assert!(!knows_leader(script), "the incoming voter has an append or a claim");
+
+        script.repair(certification);
+        script.wait_until(50 * MILLISECOND, knows_leader);
+        script.repair_all();
+        script.wait_for_move(REGION, incoming);
+    });
+}
+
+/// An old disk could otherwise take `follower` back before the joint configuration. It would then elect a
+/// leader with `outgoing`, while the holders of the exit elect another.
+#[test]
+fn exit_from_a_joint_configuration_is_not_proposed_before_the_certification() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (leader, [_, outgoing]) = script.get_roles();
+        let incoming = script.start_move(REGION, outgoing);
+        script.wait_until(MAX_LAG, |it| it.get_move_phase(leader) == Some(MovePhase::Joint));
+        script.hold_messages(outgoing, leader, filters::APPEND_ACCEPTANCES);
+        let certification = script.hold_messages(leader, NodeSet::ALL, WITNESS_MESSAGES);
+        let joint_index = script.get_status(REGION, leader).applied_index;
+        script.advance(200 * MILLISECOND);
+        assert_eq!(script.get_status(REGION, leader).applied_index, joint_index);
+
+        script.repair(certification);
+        script.wait_for_move(REGION, incoming);
+    });
+}
+
+/// `third` campaigns in the first leader's term, and its request reaches `voter` after the restart.
+#[test]
+fn candidate_that_has_accepted_a_claim_does_not_win_by_a_forgotten_vote() {
+    let script = &mut Script::new(ClusterConfig::default());
+    let (voter, [first_leader, third]) = script.get_roles();
+    script.hold_messages(first_leader, third, filters::REGION_MESSAGES);
+    script.hold_messages(third, first_leader, filters::REGION_MESSAGES);
+    script.hold_messages(third, voter, filters::CAMPAIGN_STARTS);
+    let claims = script.hold_messages(first_leader, third, filters::CHECKS);
+    let requests = script.hold_messages(third, voter, filters::VOTE_REQUESTS);
+    let transfer = create_transfer(script, third);
+    forget_vote_after(script, |script| {
+        script.advance(120 * MILLISECOND);
+        script.inject(Fault::PauseProcess(first_leader));
+    });
+    script.advance(10 * MILLISECOND);
+    script.deliver_message(voter, third, transfer);
+    script.expect_message(filters::VOTE_REQUESTS);
+    script.repair(claims);
+    script.wait_until(SECOND, |it| it.get_status(REGION, third).leader == Some(first_leader));
+    script.repair(requests);
+    script.expect_message(filters::GRANTED_VOTES);
+    script.advance(10 * MILLISECOND);
+    assert_eq!(script.get_status(REGION, third).leader, Some(first_leader));
+    put_second_value(script);
+}
+
+#[test]
+fn voter_of_a_rival_accepts_no_listed_append() {
+    let script = &mut Script::new(ClusterConfig::default());
+    let (rival, [winner, voter]) = script.get_roles();
+    script.wait_until(MAX_LAG, |it| it.is_hibernated(REGION));
+    script.hold_messages(voter, NodeSet::ALL, filters::REGION_MESSAGES);
+    let (descriptor, status) = script.inspect_replica(REGION, voter).unwrap();
+    let last = LogPosition { index: status.applied_index, term: status.term };
+    let term = Term(status.term.0 + 1);
+    let vote_request = ElectionStep::RequestVote { is_transfer: true };
+    for (sender, step) in [(rival, vote_request), (winner, ElectionStep::Append)] {
+        let [from, to] = [sender, voter].map(|it| descriptor.find_peer(it).unwrap().replica);
+        let items = vec![ElectionItem { region: REGION, from, to, term, last }];
+        script.deliver_message(sender, voter, NodeMessage::Elections(ElectionList { step, items }));
+        script.advance(10 * MILLISECOND);
+    }
+    assert!(script.get_status(REGION, voter).term > term, "the voter follows two leaders");
 }

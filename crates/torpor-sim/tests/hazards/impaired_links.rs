@@ -428,7 +428,7 @@ fn voter_that_refuses_a_shorter_log_campaigns_above_the_term_of_that_candidate()
 
         let (term, body) = (Term(9), RaftBody::PreVoteRequest { last: Default::default() });
         let body = RegionBody::Raft(RaftMessage { term, body });
-        let message = NodeMessage::Region(RegionMessage { region: REGION, from, to, body });
+        let message = NodeMessage::Region(RegionMessage::new(REGION, from, to, body));
         script.deliver_message(candidate, voter, message);
         script.advance(20 * MILLISECOND);
         assert_eq!(script.get_status(REGION, voter).term, Term(8));

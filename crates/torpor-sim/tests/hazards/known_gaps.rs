@@ -2,11 +2,10 @@
 //! is closed. Then remove `should_panic`, and move the script to the file of its topic.
 
 use torpor_routing::Freshness;
-use torpor_sim::{ClusterConfig, ConsumerOptions, Fault, filters, get_key};
+use torpor_sim::{ConsumerOptions, filters};
 
 use crate::distant_zones::{measure_zone_loss_lag, start_cross_region_writers};
 use crate::fixture::*;
-use crate::forgotten_votes::forget_vote_after;
 use crate::log_only::start_endless_pull;
 use crate::missing_voters::measure_child_lag_behind_moved_parent;
 
@@ -106,51 +105,4 @@ fn feed_stays_fresh_if_a_log_only_replica_reaches_its_byte_limit() {
     let committed_mib = puts.count();
     assert!(committed_mib >= 64, "a failure after {committed_mib} MiB has another cause");
     assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG, "the feed has stalled");
-}
-
-/// A lock needs no certification, so the first leader commits it. Its appends to `third` never arrive.
-#[test]
-#[should_panic(expected = "an uncommitted entry is applied")]
-fn late_commit_notice_of_the_first_leader_commits_no_entry_of_the_second() {
-    for seed in 0..8 {
-        let script = &mut Script::new(ClusterConfig { seed, ..ClusterConfig::default() });
-        let (voter, [first_leader, third]) = script.get_roles();
-        // A hibernated follower would take the entry of the election from the claim.
-        script.put_value("awake");
-        script.advance(200 * MILLISECOND);
-        script.hold_messages(first_leader, third, filters::VOTE_REQUESTS);
-        script.hold_messages(first_leader, third, filters::APPENDS);
-        script.hold_messages(third, voter, filters::CAMPAIGN_STARTS);
-        let notices = script.hold_messages(first_leader, third, filters::COMMIT_NOTICES);
-        let term = forget_vote_after(script, |script| {
-            script.advance(20 * MILLISECOND);
-            let acceptances =
-                script.hold_messages(voter, first_leader, filters::APPEND_ACCEPTANCES);
-            let draft = create_draft(&[get_key(REGION, 5), get_key(NEXT_REGION, 5)], "first");
-            let client = script.find_client(first_leader);
-            script.spawn(client, async |session| session.commit(draft).await);
-            script.expect_message(filters::LOCK_REQUESTS);
-            script.advance(500 * MILLISECOND);
-            script.repair(acceptances);
-            script.expect_message(filters::COMMIT_NOTICES);
-            script.advance(MILLISECOND);
-            script.inject(Fault::PauseProcess(first_leader));
-            script.cut_power(client);
-            script.get_status(REGION, first_leader).term
-        });
-        script.wait_until(MAX_LAG, |it| it.get_status(REGION, voter).leader == Some(voter));
-        assert_eq!(script.get_status(REGION, voter).term, term);
-        script.advance(20 * MILLISECOND);
-
-        // Only `third` syncs this write.
-        script.inject(Fault::HangDisk(voter));
-        let (client, key) = (script.find_client(third), script.key.clone());
-        script.spawn(client, async move |session| session.put(key, "second").await);
-        script.advance(50 * MILLISECOND);
-        let applied_index = script.get_status(REGION, third).applied_index;
-        script.repair(notices);
-        script.advance(50 * MILLISECOND);
-        let status = script.get_status(REGION, third);
-        assert_eq!(status.applied_index, applied_index, "an uncommitted entry is applied");
-    }
 }

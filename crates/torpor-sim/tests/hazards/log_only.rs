@@ -65,7 +65,7 @@ fn deliver_body(
 ) {
     let descriptor = script.get_descriptor(region);
     let [from, to] = [sender, receiver].map(|it| descriptor.find_peer(it).unwrap().replica);
-    let message = RegionMessage { region, from, to, body };
+    let message = RegionMessage::new(region, from, to, body);
     script.deliver_message(sender, receiver, NodeMessage::Region(message));
 }
 

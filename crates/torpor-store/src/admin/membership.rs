@@ -147,8 +147,11 @@ impl Replica {
             let voters = self.state.descriptor.voters.clone();
             let group = &mut self.wake(context).group;
             let successor = voters.iter().min_by_key(|it| {
-                let probation = context.env.liveness.find_probation(it.store);
-                (Reverse(group.get_matched_index(it.replica)), probation)
+                let liveness = &context.env.liveness;
+                let has_cut_link = (voters.iter())
+                    .any(|other| other != *it && liveness.is_cut_from(it.store, other.store));
+                let probation = liveness.find_probation(it.store);
+                (Reverse(group.get_matched_index(it.replica)), has_cut_link, probation)
             });
             let message = RaftMessage { term: group.get_term(), body: RaftBody::TimeoutNow };
             group.step_down();

@@ -229,7 +229,7 @@ impl Replica {
         let leader =
             if self.is_leader() { Some(context.env.config.store) } else { self.get_claimant() };
         // A leader whose peers have all been replaced gets no verdict that would depose it.
-        let is_superseded = last.term > self.get_newest_term();
+        let is_superseded = last.term > self.get_term();
         !is_superseded && leader.is_some_and(|store| self.get_view(context).is_trusted(store))
     }
 

@@ -139,7 +139,7 @@ impl Replica {
     pub(super) fn can_campaign_in_list(&self, context: &Context) -> bool {
         let applied = self.get_applied();
         self.can_use_lists(context)
-            && self.get_newest_term() == applied.term
+            && self.get_term() == applied.term
             && self.get_claim().and_then(|claim| claim.get_last_index()) <= Some(applied.index)
     }
 
@@ -234,14 +234,12 @@ impl Replica {
         }
         let phase = (term == self.get_term()).then_some(self.get_list_phase());
         let is_campaigning = phase.is_some() && context.elections.timers.is_required(item.region);
-        let vote = HardState { term, vote: Some(from.replica) };
-        let timeout = context.env.config.tuning.get_response_timeout();
         match step {
             ElectionStep::HandOver if phase.is_some() && self.can_campaign_in_list(context) => {
                 self.campaign_in_list(from, true, context);
             }
             ElectionStep::RequestPreVote
-                if term >= self.get_newest_term() && !self.has_trusted_leader(last, context) =>
+                if term >= self.get_term() && !self.has_trusted_leader(last, context) =>
             {
                 self.yield_to_candidate(from, context);
                 return Some(ElectionStep::GrantPreVote);
@@ -262,11 +260,11 @@ impl Replica {
                 self.campaign_in_list(from, false, context);
             }
             ElectionStep::RequestVote { is_transfer }
-                if term > self.get_newest_term()
+                if term > self.get_term()
                     && (is_transfer || !self.has_trusted_leader(last, context)) =>
             {
-                self.enter_list_phase(ListPhase::Idle, vote, context);
-                self.postpone_campaign(timeout, context);
+                let hard_state = HardState { term, vote: Some(from.replica) };
+                self.vote_hibernated(ListPhase::Idle, hard_state, context);
                 return Some(ElectionStep::GrantVote);
             }
             // The other voter has granted its vote, and has until the timeout to accept the entry.
@@ -292,11 +290,10 @@ impl Replica {
                 self.enter_list_phase(ListPhase::Elected, hard_state, context);
                 self.broadcast_election_item(ElectionStep::Append, context);
             }
-            ElectionStep::Append if term >= self.get_newest_term() => {
-                // A vote for the winner changes no outcome, and names the leader until its claim arrives.
-                let hard_state = if phase.is_some() { self.get_hard_state() } else { vote };
-                self.enter_list_phase(ListPhase::Appended, hard_state, context);
-                self.postpone_campaign(timeout, context);
+            ElectionStep::Append
+                if self.admit_leader(from.replica, term, context) && self.get_awake().is_none() =>
+            {
+                self.vote_hibernated(ListPhase::Appended, self.get_hard_state(), context);
                 return Some(ElectionStep::AcceptAppend);
             }
             ElectionStep::AcceptAppend
@@ -311,6 +308,17 @@ impl Replica {
 
     pub(crate) fn step_down_for_term(&mut self, term: Term, context: &mut Context) {
         self.enter_list_phase(ListPhase::Idle, HardState { term, vote: None }, context);
+    }
+
+    /// Supports another replica in `hard_state.term`, and gives it time to claim this one.
+    pub(crate) fn vote_hibernated(
+        &mut self,
+        phase: ListPhase,
+        hard_state: HardState,
+        context: &mut Context,
+    ) {
+        self.enter_list_phase(phase, hard_state, context);
+        self.postpone_campaign(context.env.config.tuning.get_response_timeout(), context);
     }
 
     fn enter_list_phase(&mut self, phase: ListPhase, hard_state: HardState, context: &mut Context) {

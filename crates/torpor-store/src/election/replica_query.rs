@@ -47,7 +47,7 @@ impl Worker {
         };
         if is_missing {
             let body = RegionBody::ReplicaMissing;
-            self.context.output.send(asker, RegionMessage { region, from: to, to: from, body });
+            self.context.output.send(asker, RegionMessage::new(region, to, from, body));
         }
     }
 }

@@ -35,14 +35,14 @@ impl Replica {
             self.get_claim_indexes().filter(|_| self.state.descriptor.has_voter(link.peer.replica));
         let is_applied = indexes.is_some_and(|indexes| indexes.commit == self.get_applied().index);
         let claim = Claim {
+            leader: self.id,
             recipient: link.peer.replica,
             term: self.get_term(),
             epoch: self.state.descriptor.epoch,
             indexes,
             empty_entry_count: if is_applied { self.get_empty_entry_count() } else { 0 },
         };
-        context.output.counters.increment(Counter::Claims);
-        context.sessions.send_claim(neighbor, self.get_region_id(), Some(claim));
+        self.send_claim(link.peer, claim, context);
     }
 
     /// Ends this term's claims. The withdrawal travels in the next round, before its timestamp counts.
@@ -91,9 +91,7 @@ impl Replica {
             }
             return;
         };
-        let held = self.get_claim();
-        let newest_term = self.get_newest_term();
-        let is_superseded = claim.term < newest_term;
+        let is_superseded = claim.term < self.get_term();
         // A leader that has been removed learns of its successor only from a rejection. One that a
         // recovery has replaced must not learn the new term.
         let is_removed = is_superseded
@@ -104,32 +102,13 @@ impl Replica {
         }
         if is_superseded {
             context.output.counters.increment(Counter::ClaimRejections);
-            let verdict = Verdict { region, term: newest_term, accepted_at: None };
+            let verdict = Verdict { region, term: self.get_term(), accepted_at: None };
             return context.sessions.send_verdict(from, verdict);
         }
-        // A leader whose claim is ignored sends an append, which ends the term. If the descriptor only
-        // names an earlier replica on that store, the leader repeats its claim until this one catches up.
-        if let Some(leader) = self.state.descriptor.find_peer(from)
-            && self.get_hard_state().excludes_leader(self.id, leader.replica, claim.term)
-        {
-            // Without this update, the held claim would apply later rounds to an outdated last index.
-            if self.get_claimant() == Some(from) {
-                self.revoke_claim(claim.term, context);
-                self.postpone_campaign(self.draw_election_timeout(context), context);
-            }
+        if !self.admit_leader(claim.leader, claim.term, context) {
             return;
         }
-        if self.is_leader() && self.get_awake().is_none() {
-            self.step_down_hibernated(context);
-        }
-        // This also ends a campaign for a lower term, so a replica that holds a claim never wins.
-        if self.is_leader() || (self.get_awake().is_some() && claim.term > self.get_term()) {
-            self.update_group(context, |group| group.observe_term(claim.term));
-        }
-        let is_new = held.is_none_or(|held| held.term != claim.term);
-        if is_new {
-            self.revoke_claim(claim.term, context);
-        }
+        let is_new = self.get_claim().is_none();
         if self.apply_claimed_empty_entries(claim, context) || is_new {
             let accepted_at = Some(self.get_applied().index);
             context.sessions.send_verdict(from, Verdict { region, term: claim.term, accepted_at });

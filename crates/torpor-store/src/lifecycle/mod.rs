@@ -145,8 +145,11 @@ impl Worker {
             }
             replica.postpone_campaign(context.env.config.tuning.election_duration, context);
             if let Some(leader) = leader {
-                let message = replica.address_message(leader, RegionBody::ReplicaCreated);
-                context.output.send_after_sync(leader.store, message);
+                replica.send_message_after_sync(
+                    leader,
+                    RegionBody::ReplicaCreated,
+                    &mut context.output,
+                );
             }
         });
     }
@@ -245,8 +248,6 @@ impl Worker {
             RegionBody::SnapshotPull(pull) => snapshot::build_refusal(&pull),
             _ => return,
         };
-        self.context
-            .output
-            .send(from.store, RegionMessage { region, from: to, to: from.replica, body });
+        self.context.output.send(from.store, RegionMessage::new(region, to, from.replica, body));
     }
 }

@@ -58,7 +58,9 @@ impl Reader<'_> {
     }
 
     pub(super) fn send_read_message(&mut self, replica: &Replica, to: Peer, body: RegionBody) {
-        self.output.send_for_read(to.store, replica.address_message(to, body));
+        if let Some(message) = replica.address_message(to, body) {
+            self.output.send_for_read(to.store, message);
+        }
     }
 
     /// Runs after the read began, and after its timestamp was issued.

@@ -3,6 +3,7 @@
 mod apply;
 mod catch_up;
 mod deferred_creation;
+mod gate;
 mod hibernation;
 mod replication;
 mod status;
@@ -12,7 +13,6 @@ use std::time::Duration;
 
 use thin_vec::ThinVec;
 use torpor_proto::check::ClaimIndexes;
-use torpor_proto::message::{RegionBody, RegionMessage};
 use torpor_proto::raft::{LogPosition, RaftMessage};
 use torpor_proto::region::{MovePhase, Peer, RegionDescriptor};
 use torpor_proto::{Epoch, LogIndex, MonotonicTime, NodeId, RegionId, ReplicaId, Term, Timestamp};
@@ -26,7 +26,6 @@ use crate::lifecycle::LogOnly;
 use crate::read::ReadId;
 use crate::region::RegionState;
 use crate::txn::Pipeline;
-use crate::worker::Output;
 
 pub(crate) struct Replica {
     pub id: ReplicaId,
@@ -61,7 +60,7 @@ impl Role {
     }
 }
 
-/// Its term is never below the replica's.
+/// Its term is the replica's.
 #[derive(Clone, Copy)]
 pub(crate) struct AcceptedClaim {
     pub store: NodeId,
@@ -94,6 +93,8 @@ impl AcceptedClaim {
 /// What a leader knows about one follower.
 pub(crate) struct FollowerLink {
     pub peer: Peer,
+    /// The follower gets nothing until the election is certified.
+    is_gated: bool,
     /// The follower accepts this term's claim in the current session.
     pub is_accepting: bool,
     /// The follower has applied this hibernated leader's log. Unlike `matched_index`, a crash can undo it.
@@ -182,6 +183,7 @@ impl FollowerLink {
     pub fn new(peer: Peer, matched_index: LogIndex) -> Self {
         Self {
             peer,
+            is_gated: false,
             is_accepting: false,
             is_current: false,
             has_pulled: false,
@@ -231,11 +233,6 @@ impl Replica {
 
     pub fn is_behind(&self, link: &FollowerLink) -> bool {
         link.matched_index < self.get_applied().index && !link.is_current
-    }
-
-    /// Returns the term of the claim, which a hibernated replica does not take on, or else its own.
-    pub fn get_newest_term(&self) -> Term {
-        self.get_claim().map_or(self.get_term(), |claim| claim.term)
     }
 
     pub fn get_claim(&self) -> Option<AcceptedClaim> {
@@ -309,13 +306,5 @@ impl Replica {
     /// A learner, a replica that is becoming a voter, or a log-only one serves neither reads nor feeds.
     pub fn is_serving(&self) -> bool {
         self.state.descriptor.has_voter(self.id) && !self.is_log_only()
-    }
-
-    pub fn send_message(&self, to: Peer, body: RegionBody, output: &mut Output) {
-        output.send(to.store, self.address_message(to, body));
-    }
-
-    pub fn address_message(&self, to: Peer, body: RegionBody) -> RegionMessage {
-        RegionMessage { region: self.get_region_id(), from: self.id, to: to.replica, body }
     }
 }

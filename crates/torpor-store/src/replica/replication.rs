@@ -88,12 +88,8 @@ impl Replica {
         awake.touch(region, context);
         let group = &mut awake.group;
         let previous = (group.get_term(), group.get_leader());
-        let previous_hard_state = group.get_hard_state();
         let result = update(group);
         let (term, leader) = (group.get_term(), group.get_leader());
-        if group.get_hard_state() != previous_hard_state {
-            self.revoke_disputed_claim(context);
-        }
         if (term, leader) == previous {
             return result;
         }
@@ -117,17 +113,6 @@ impl Replica {
         result
     }
 
-    /// A vote for another replica in the claim's own term can [elect a second leader](torpor_raft::HardState::excludes_leader).
-    fn revoke_disputed_claim(&mut self, context: &mut Context) {
-        if let Some(claim) = self.get_claim().filter(|claim| claim.term == self.get_term())
-            && let Some(candidate) = self.get_hard_state().vote.and_then(|it| self.find_replica(it))
-            && candidate.store != claim.store
-        {
-            self.revoke_claim(claim.term, context);
-            self.await_claim(self.draw_election_timeout(context), context);
-        }
-    }
-
     fn await_claim(&self, timeout: Duration, context: &mut Context) {
         if self.get_claim().is_none() {
             self.postpone_campaign(timeout, context);
@@ -149,6 +134,7 @@ impl Replica {
             .delay_returns(preferred_store, context.env.config.tuning.leader_return_delay);
         self.confirm_inherited_split();
         self.take_leader_role(LogIndex(0), context);
+        self.close_gate();
     }
 
     /// After a failure the resolved timestamp is already late. After a transfer it is not, and a stream of
@@ -241,6 +227,8 @@ impl Replica {
     fn send_outgoing(&mut self, context: &mut Context) {
         let Activity::Awake(awake) = &mut self.activity else { return };
         awake.group.merge_acceptances();
+        // After a crash it would admit another winner of the term, although a follower holds its entries.
+        let is_win_unsynced = awake.group.is_win_unsynced();
         for outgoing in SmallVec::<[_; 4]>::from_iter(awake.group.drain_outgoing()) {
             let (Outgoing::Message { to, .. } | Outgoing::Snapshot { to }) = outgoing;
             let Some(peer) = self.find_replica(to) else { continue };
@@ -248,11 +236,10 @@ impl Replica {
                 self.send_offer(peer, context);
                 continue;
             };
-            let message = self.address_message(peer, self.wrap_raft_message(message));
-            if needs_sync {
-                context.output.send_after_sync(peer.store, message);
-            } else {
-                context.output.send(peer.store, message);
+            let body = self.wrap_raft_message(message);
+            match needs_sync || is_win_unsynced {
+                true => self.send_message_after_sync(peer, body, &mut context.output),
+                false => self.send_message(peer, body, &mut context.output),
             }
         }
     }
@@ -261,10 +248,10 @@ impl Replica {
         let is_urgent = is_offer_urgent(self, to.replica, &context.sessions, &context.env);
         let log_only_follower = context.log_only_followers.find_follower(self.get_region_id());
         let is_data_needed = log_only_follower.is_some_and(|follower| follower != to.replica);
-        let message = self.address_message(to, build_offer(self, is_urgent, is_data_needed));
+        let offer = build_offer(self, is_urgent, is_data_needed);
         match self.has_unconfirmed_recovery() {
-            true => context.output.send_after_sync(to.store, message),
-            false => context.output.send(to.store, message),
+            true => self.send_message_after_sync(to, offer, &mut context.output),
+            false => self.send_message(to, offer, &mut context.output),
         }
     }
 

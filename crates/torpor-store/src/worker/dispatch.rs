@@ -94,8 +94,15 @@ impl Worker {
                     return;
                 }
             }
-            Some(replica) if !message.body.is_snapshot_data() => {
+            Some(replica) if message.body.is_snapshot_data() => {
+                let is_admitted = replica.admit_message(&message, context);
+                if !is_admitted {
+                    return;
+                }
+            }
+            Some(replica) => {
                 return match message.body {
+                    _ if !replica.admit_message(&message, context) => {}
                     RegionBody::SnapshotPull(pull) => {
                         replica.record_pull(from, &context.env);
                         let Context { env, output, .. } = context;
@@ -104,9 +111,10 @@ impl Worker {
                     body => replica.handle_message(from, body, context),
                 };
             }
-            _ => {}
+            None => {}
         }
         match message.body {
+            RegionBody::SnapshotOffer { .. } if !self.admit_offer_at_tombstone(from, &message) => {}
             RegionBody::SnapshotOffer { .. } => {
                 if let Some(offer) = Offer::decode_message(from, message, &self.context.env) {
                     self.handle_snapshot_offer(offer);
@@ -118,7 +126,7 @@ impl Worker {
             RegionBody::ChunkProbe { id } if self.exports.is_running(from_store, id) => {}
             RegionBody::ChunkProbe { id } => {
                 let body = RegionBody::ChunkProbeReply { id };
-                let reply = RegionMessage { region, from: message.to, to: message.from, body };
+                let reply = RegionMessage::new(region, message.to, message.from, body);
                 self.context.output.send(from_store, reply);
             }
             RegionBody::ChunkProbeReply { id } => {
@@ -293,7 +301,9 @@ impl Replica {
                     self.handle_missing_voter(context);
                 }
                 // A replica that does not lead offers too: it may need the missing replica's vote.
-                if self.state.descriptor.find_store(from.replica).is_some() && !self.is_log_only() {
+                let is_needed = self.state.descriptor.can_lead(from.replica)
+                    || self.get_links().iter().any(|link| link.peer == from);
+                if is_needed && !self.is_log_only() {
                     self.send_offer(from, context);
                 }
             }

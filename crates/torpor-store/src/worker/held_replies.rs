@@ -132,8 +132,8 @@ impl Replica {
         let descriptor = &self.state.descriptor;
         let index = awake.group.get_safe_index();
         let queues = &mut output.held_replies.queues;
-        // Only a certification releases the held followers, so its request must stay.
-        if !awake.group.has_held_followers()
+        // Only a certification opens the gate, so its request must stay.
+        if !self.has_gated_follower()
             && let Some(queue) = queues.get_mut(&descriptor.id)
             && !queue.release_while(&mut output.actions, |held| held.index <= index)
         {
@@ -160,14 +160,14 @@ impl Replica {
         );
     }
 
-    /// Queues the entries whose commit the Raft group has begun to hold, and an election that holds followers.
+    /// Queues the entries whose commit the Raft group has begun to hold, and an election with a gated follower.
     pub(crate) fn request_certification(&self, context: &mut Context) {
         let Some(awake) = self.get_awake() else { return };
         let index = awake.group.get_majority_index();
         let queue = context.output.held_replies.queues.get(&self.get_region_id());
         let last = queue.and_then(|it| it.replies.iter().rfind(|it| it.reply.is_none()));
         if (index > awake.group.get_commit().index && last.is_none_or(|it| it.index < index))
-            || (awake.group.has_held_followers() && last.is_none_or(|it| it.term < self.get_term()))
+            || (self.has_gated_follower() && last.is_none_or(|it| it.term < self.get_term()))
         {
             self.hold_entry(None, index, awake.group.get_safe_index(), context);
         }
@@ -185,6 +185,7 @@ impl Replica {
         let is_voter_behind =
             self.get_awake().is_some_and(|it| replicated_index < it.previous_round_applied_index);
         let lacks_voter = is_voter_behind
+            || self.has_gated_follower()
             || descriptor.voters.iter().any(|it| env.liveness.is_suspected(it.store));
         let request_time = if lacks_voter { env.now } else { env.now + REQUEST_DELAY };
         held.check_time = held.poll_timeout().map_or(request_time, |time| time.min(request_time));

@@ -133,9 +133,7 @@ impl Worker {
                     output.held_replies.release_witnessed(sequence, &mut output.actions)
                 {
                     self.with_replica(region, |replica, context| {
-                        if replica.is_leader() && replica.get_awake().is_some() {
-                            replica.update_group(context, |group| group.handle_certified(position));
-                        }
+                        replica.handle_certified(position, context)
                     });
                 }
             }

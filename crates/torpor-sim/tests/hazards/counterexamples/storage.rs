@@ -182,7 +182,7 @@ fn pull_that_the_log_has_overtaken_brings_back_no_deleted_key() {
         // A delayed message from before the replica's creation makes the leader offer a snapshot.
         let descriptor = script.get_descriptor(REGION);
         let [from, to] = [follower, source].map(|it| descriptor.find_peer(it).unwrap().replica);
-        let message = RegionMessage { region: REGION, from, to, body: RegionBody::ReplicaMissing };
+        let message = RegionMessage::new(REGION, from, to, RegionBody::ReplicaMissing);
         script.deliver_message(follower, source, NodeMessage::Region(message));
         script.expect_message(SNAPSHOT_PULLS);
         script.repair(appends);

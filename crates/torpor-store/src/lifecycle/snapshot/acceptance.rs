@@ -52,13 +52,6 @@ impl Worker {
         if replica.is_some_and(|it| it.commit_confirmed_splits(epoch, &mut self.context)) {
             return;
         }
-        if let Some((replica, term)) = self.replicas.get_mut(&region).zip(offer.leader_term)
-            && let leader = offer.source.replica
-            && replica.get_hard_state().excludes_leader(replica.id, leader, term)
-        {
-            return replica
-                .update_group(&mut self.context, |it| it.end_disputed_term(leader, term));
-        }
         self.take_log_if_needed(&offer);
         if offer.is_urgent && offer.is_for_voter() && !offer.should_precede_data() {
             self.context.pulls.mark_blocking(region);

@@ -58,7 +58,7 @@ impl Exports {
             || source.is_log_only()
             || may_hide_later_deletion(source, &pull, env)
         {
-            return output.send(to.store, source.address_message(to, build_refusal(&pull)));
+            return source.send_message(to, build_refusal(&pull), output);
         }
         let chunk_bytes = env.config.tuning.snapshot_chunk_bytes;
         let requested_bytes = chunk_bytes * usize::from(pull.size_factor.max(1));
@@ -109,8 +109,7 @@ impl Export {
                 break RegionBody::SnapshotChunk { id, chunk, collection_point, span_points };
             }
         };
-        let message =
-            RegionMessage { region: self.region, from: self.from, to: self.to.replica, body };
+        let message = RegionMessage::new(self.region, self.from, self.to.replica, body);
         TaskOutput::Send { to: self.to.store, message }
     }
 }

@@ -131,9 +131,7 @@ impl Replica {
         let covered_range = self.state.get_covered_range();
         self.handle_new_shape(Shape { descriptor, covered_range }, context);
         let peer = leader.filter(|_| held_data.is_none()).unwrap_or(offer.source);
-        context
-            .output
-            .send_after_sync(peer.store, self.address_message(peer, RegionBody::ReplicaCreated));
+        self.send_message_after_sync(peer, RegionBody::ReplicaCreated, &mut context.output);
         self.reconcile(context);
     }
 

@@ -106,7 +106,7 @@ impl Offer {
 
     pub fn address_reply(&self, body: RegionBody) -> RegionMessage {
         let (from, to) = (self.recipient, self.source.replica);
-        RegionMessage { region: self.get_region_id(), from, to, body }
+        RegionMessage::new(self.get_region_id(), from, to, body)
     }
 
     pub(super) fn is_for_voter(&self) -> bool {
