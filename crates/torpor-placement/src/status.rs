@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use torpor_proto::check::Health;
 use torpor_proto::named_feed::{NamedFeed, is_hold_name};
 use torpor_proto::placement::{CollectionPoint, FeedSummary, RegionCounts, StoreReport};
@@ -12,6 +12,7 @@ use crate::clock::{Clock, PeerSamples, RunningTime};
 use crate::directory::{Directory, NodeRecord, StoreState};
 use crate::feeds::is_recovery_hold;
 use crate::log::LogWriter;
+use crate::scheduler::find_replica_defect;
 
 /// A node that has been silent for this long is down. Stores report once a second.
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -20,6 +21,16 @@ const LAGGING_REPORT_LIFETIME: Duration = Duration::from_millis(1500);
 
 /// A silence between two stores that have both been healthy for this long is no effect of a restart.
 const BROKEN_LINK_DELAY: Duration = Duration::from_secs(3);
+
+/// A report's counts, and the directory's at its arrival.
+#[derive(Clone, Copy)]
+struct CountSample {
+    leader_count: u64,
+    voter_count: u64,
+    region_count: u64,
+    expected_voter_count: u64,
+    recovery_count: u64,
+}
 
 pub(crate) struct ReportedStore {
     received_at: MonotonicTime,
@@ -32,9 +43,10 @@ pub(crate) struct ReportedStore {
     lagged_at: Option<MonotonicTime>,
     /// When a report last showed new snapshot chunks.
     received_snapshot_at: Option<MonotonicTime>,
-    /// For each of the process's last reports, the newest first: its leader count, and the directory's
-    /// region count at its arrival.
-    recent_counts: [(u64, u64); 3],
+    /// This member knows that the store has restarted, or has been silent or unhealthy after serving.
+    has_been_absent: bool,
+    /// Of the process's last reports, the newest first.
+    recent_counts: [CountSample; 3],
     pub sent_collection_point: CollectionPoint,
 }
 
@@ -57,11 +69,12 @@ impl StoreReports {
 
     pub fn record(
         &mut self,
-        now: MonotonicTime,
+        clock: &Clock,
         store: NodeId,
         report: StoreReport,
-        region_count: u64,
+        directory: &Directory,
     ) -> &mut ReportedStore {
+        let now = clock.monotonic;
         let previous = self.stores.get(&store).filter(|it| now - it.received_at < NODE_TIMEOUT);
         let same_process = previous.filter(|it| it.report.incarnation == report.incarnation);
         let healthy_since = same_process.and_then(|it| it.healthy_since).unwrap_or(now);
@@ -70,10 +83,23 @@ impl StoreReports {
             Some(it) if report.snapshot_chunk_count > it.report.snapshot_chunk_count => Some(now),
             _ => latest.and_then(|it| it.received_snapshot_at),
         };
-        let counts = (report.leader_count, region_count);
+        let was_absent = |it: &ReportedStore| {
+            let has_failed = it.healthy_since.is_some() && report.health != Health::Healthy;
+            let was_silent = previous.is_none() && clock.running >= clock.resumed_at + NODE_TIMEOUT;
+            let has_restarted = it.report.incarnation != report.incarnation;
+            it.has_been_absent || has_failed || was_silent || has_restarted
+        };
+        let counts = CountSample {
+            leader_count: report.leader_count,
+            voter_count: report.voter_count,
+            region_count: directory.count_regions(),
+            expected_voter_count: directory.regions.totals.count_voters(store),
+            recovery_count: directory.regions.recovery_count,
+        };
         let [second, third, _] = same_process.map_or([counts; 3], |it| it.recent_counts);
         let reported = ReportedStore {
             recent_counts: [counts, second, third],
+            has_been_absent: report.is_catching_up || latest.is_some_and(was_absent),
             received_snapshot_at,
             silent_neighbor_since: same_process
                 .filter(|it| it.report.silent_neighbors == report.silent_neighbors)
@@ -196,6 +222,31 @@ impl<'a> Liveness<'a> {
         lagged_at.is_some_and(|time| self.now - time < LAGGING_REPORT_LIFETIME)
     }
 
+    pub fn has_been_absent(self, store: NodeId) -> bool {
+        self.reports.stores.get(&store).is_some_and(|store| store.has_been_absent)
+    }
+
+    /// Returns whether `store` has reported as many voters as the directory gives it.
+    ///
+    /// Its reports and the directory learn of a split, a merge or a move at different times, so this
+    /// compares the highest recent count with the lowest expected one. Those changes leave every voter
+    /// its data. A recovery does not, so no expectation from before it counts.
+    pub fn has_reported_every_voter(self, store: NodeId, directory: &Directory) -> bool {
+        let Some(reported) = self.reports.stores.get(&store) else { return false };
+        let (table, samples) = (&directory.regions, reported.recent_counts);
+        let expected_count = (samples.iter())
+            .filter(|sample| sample.recovery_count == table.recovery_count)
+            .map(|sample| sample.expected_voter_count)
+            .fold(table.totals.count_voters(store), u64::min);
+        samples.iter().any(|sample| sample.voter_count >= expected_count)
+    }
+
+    /// Returns whether `node` is a running store whose voters do not count, since they may lack data.
+    pub fn is_incomplete(self, node: NodeId, directory: &Directory) -> bool {
+        self.reports.has_report_within(self.now, node, NODE_TIMEOUT)
+            && find_replica_defect(node, self, directory).is_some()
+    }
+
     pub fn is_receiving_snapshot(self, store: NodeId) -> bool {
         let received_at =
             self.reports.stores.get(&store).and_then(|store| store.received_snapshot_at);
@@ -217,22 +268,25 @@ impl<'a> Liveness<'a> {
         let live_stores = directory.list_stores().map(|it| it.info.id).filter(|id| self.is_up(*id));
         let reports = live_stores.filter_map(|store| self.get_latest_report(store));
         let counts = RegionCounts::from_reports(directory.count_regions(), reports);
-        let count_below = |voter_count| {
-            directory.regions.totals.count_regions(|copyset| {
-                copyset.iter().filter(|store| !self.is_down(**store)).count() < voter_count
-            })
-        };
+        let stores = directory.list_stores().map(|store| store.info.id);
+        let incomplete_stores =
+            FxHashSet::from_iter(stores.filter(|store| self.is_incomplete(*store, directory)));
+        let totals = &directory.regions.totals;
         // A joint configuration also needs a majority of its new voters.
         let joint_regions = directory.regions.list_moving_regions().filter(|region| {
             let is_live = |store| !self.is_down(store);
             region.record.get_stores().into_iter().filter(|store| is_live(*store)).count() >= 2
                 && !region.clone().into_descriptor().has_majority(is_live)
         });
-        let without_majority = count_below(2) + joint_regions.count() as u64;
+        let without_majority = totals
+            .count_regions(|copyset| copyset.iter().filter(|it| self.is_down(**it)).count() >= 2)
+            + joint_regions.count() as u64;
         RegionCounts {
             // A hibernated leader stays hibernated when it loses both followers, but serves nothing.
             hibernated: counts.hibernated.min(counts.total.saturating_sub(without_majority)),
-            under_replicated: count_below(3),
+            under_replicated: totals.count_regions(|copyset| {
+                copyset.iter().any(|it| self.is_down(*it) || incomplete_stores.contains(it))
+            }),
             without_majority,
             leaderless: self.count_leaderless_regions(directory),
             ..counts
@@ -249,8 +303,8 @@ impl<'a> Liveness<'a> {
             }
             if let Some(store) = self.reports.stores.get(&info.id).filter(|_| self.is_up(info.id)) {
                 let counts = store.recent_counts.into_iter();
-                leader_count += counts.clone().map(|it| it.0).fold(0, u64::max);
-                region_count = counts.map(|it| it.1).fold(region_count, u64::min);
+                leader_count += counts.clone().map(|it| it.leader_count).fold(0, u64::max);
+                region_count = counts.map(|it| it.region_count).fold(region_count, u64::min);
             }
         }
         region_count.saturating_sub(leader_count)

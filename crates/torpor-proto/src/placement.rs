@@ -209,6 +209,8 @@ pub struct StoreReport {
     pub health: Health,
     pub is_disk_full: bool,
     pub replica_count: u64,
+    /// The replicas that are voters by their own descriptors.
+    pub voter_count: u64,
     pub leader_count: u64,
     pub awake_leader_count: u64,
     pub awake_replica_count: u64,
@@ -390,6 +392,8 @@ pub struct NodeStatus {
     pub is_unknown: bool,
     /// Only for a placement member. A store reports its own health.
     pub is_log_stalled: bool,
+    /// The reports do not show that this store holds the data of all its voters.
+    pub is_incomplete: bool,
     /// A store's latest report.
     pub report: Option<StoreReport>,
 }
@@ -403,7 +407,7 @@ impl NodeStatus {
             _ if self.is_log_stalled => Health::DiskStalled.to_string(),
             report if report.health != Health::Healthy => report.health.to_string(),
             report if report.is_disk_full => "disk_full".into(),
-            report if report.is_catching_up => "catching_up".into(),
+            report if report.is_catching_up || self.is_incomplete => "catching_up".into(),
             _ => "up".into(),
         }
     }
@@ -416,7 +420,7 @@ pub struct RegionCounts {
     pub active: u64,
     /// Regions whose leader is hibernated on a live store.
     pub hibernated: u64,
-    /// Regions with fewer than three voters on live stores.
+    /// Regions with fewer than three voters on live stores that have caught up.
     pub under_replicated: u64,
     /// Regions with fewer than two voters on live stores.
     pub without_majority: u64,

@@ -8,6 +8,7 @@ use crate::metrics::Gauge;
 pub fn collect_gauges(member: &Member) -> Vec<Gauge> {
     let status = member.get_status();
     let stores = status.nodes.iter().filter(|node| node.info.role == NodeRole::Store);
+    let incomplete_count = stores.clone().filter(|it| it.is_incomplete).count();
     let (store_count, down_count) = (stores.clone().count(), stores.filter(|it| !it.is_up).count());
     let FeedSummary { failed_shard_count: failed_count, lag_ms } = status.feeds;
     let offsets_ms = status.clock_offsets_ms.iter().map(|(_, offset_ms)| offset_ms.unsigned_abs());
@@ -16,12 +17,13 @@ pub fn collect_gauges(member: &Member) -> Vec<Gauge> {
         Gauge("placement_leader", "1 if this member leads.", member.is_leader().into()),
         Gauge("stores", "Stores in the cluster.", store_count as f64),
         Gauge("stores_down", "Stores that do not report.", down_count as f64),
+        Gauge("stores_catching_up", "Running stores that may lack data.", incomplete_count as f64),
         Gauge("regions", "Regions in the cluster.", regions.total as f64),
         Gauge("regions_active", "Regions with an awake leader.", regions.active as f64),
         Gauge("regions_hibernated", "Regions with a hibernated leader.", regions.hibernated as f64),
         Gauge(
             "regions_under_replicated",
-            "Regions with a voter down.",
+            "Regions with a voter on a store that is down or catching up.",
             regions.under_replicated as f64,
         ),
         Gauge(

@@ -140,7 +140,7 @@ impl Directory {
         let DirectoryHeader { nodes, membership, settings, last_region_id, layout, totals } =
             header;
         let mut regions = RegionTable::default();
-        regions.totals = totals;
+        regions.totals = totals.with_voter_counts();
         layout.into_iter().for_each(|layout| regions.initial.set_layout(layout));
         Self { nodes, membership, settings, last_region_id, regions, ..Self::default() }
     }

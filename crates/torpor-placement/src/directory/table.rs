@@ -22,6 +22,8 @@ use super::totals::RegionTotals;
 pub(crate) struct RegionTable {
     pub(super) initial: InitialRegions,
     pub totals: RegionTotals,
+    /// The recovered regions that this process has applied. Only a recovery adds voters without data.
+    pub recovery_count: u64,
     /// By the start key of the page's first region.
     page_ids: BTreeMap<Key, PageId>,
     /// A page whose regions have all been merged away is removed.

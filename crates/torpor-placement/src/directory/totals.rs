@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use torpor_proto::NodeId;
 
@@ -44,17 +45,36 @@ pub(crate) struct RegionTotals {
     pub region_count: u64,
     /// Only those that hold a region.
     pub copysets: BTreeMap<Copyset, CopysetTotals>,
+    #[serde(skip)]
+    voter_counts: FxHashMap<NodeId, u64>,
 }
 
 impl RegionTotals {
+    /// Derives what an image omits.
+    pub(super) fn with_voter_counts(mut self) -> Self {
+        self.voter_counts.clear();
+        for (copyset, totals) in &self.copysets {
+            for store in copyset {
+                *self.voter_counts.entry(*store).or_default() += totals.count_regions();
+            }
+        }
+        self
+    }
+
+    pub fn count_voters(&self, store: NodeId) -> u64 {
+        self.voter_counts.get(&store).copied().unwrap_or(0)
+    }
+
     pub(super) fn add_regions(&mut self, stores: [NodeId; 3], region_count: u64, size_bytes: u64) {
         self.region_count += region_count;
+        stores.into_iter().for_each(|it| *self.voter_counts.entry(it).or_default() += region_count);
         let totals = self.copysets.entry(to_copyset(stores)).or_default();
         totals.add(CopysetTotals::from_regions(stores, region_count, size_bytes));
     }
 
     pub(super) fn remove_region(&mut self, stores: [NodeId; 3], size_bytes: u64) {
         self.region_count -= 1;
+        stores.into_iter().for_each(|it| *self.voter_counts.entry(it).or_default() -= 1);
         let copyset = to_copyset(stores);
         let totals = self.copysets.get_mut(&copyset).expect("the region was added");
         totals.subtract(CopysetTotals::from_regions(stores, 1, size_bytes));

@@ -51,6 +51,9 @@ impl RegionTable {
         let RegionUpdate { descriptor, size_bytes } = update;
         let previous: Vec<Region> = self.list_overlapping(&descriptor.range).collect();
         if previous.iter().any(|region| region.record.epoch < descriptor.epoch) {
+            let is_recovery = (previous.iter())
+                .any(|it| it.record.epoch.count_recoveries() < descriptor.epoch.count_recoveries());
+            self.recovery_count += u64::from(is_recovery);
             let records = overlay_descriptor(&previous, descriptor);
             for Region { range, .. } in &previous {
                 if records.binary_search_by(|(key, _)| key.cmp(&range.start)).is_err() {

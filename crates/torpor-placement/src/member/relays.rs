@@ -86,7 +86,7 @@ impl Member {
                     self.point_observations.record_report(now, report.point_age);
                     // Otherwise this is a copy of a report that has arrived on another path.
                     if !self.store_reports.has_report_within(now, store, MAX_FORWARDING_DELAY) {
-                        self.store_reports.record(now, store, *report, directory.count_regions());
+                        self.store_reports.record(&self.clock, store, *report, directory);
                     }
                 }
                 ToPlacement::LaggingStores(stores) => {

@@ -89,8 +89,7 @@ impl Member {
         self.store_reports.record_contact(store, self.config.id, self.clock.running);
         self.point_observations.record_report(self.clock.monotonic, report.point_age);
         let point = self.safe_points.get_collection_point();
-        let region_count = self.state.directory.count_regions();
-        let reported = self.store_reports.record(self.clock.monotonic, store, report, region_count);
+        let reported = self.store_reports.record(&self.clock, store, report, &self.state.directory);
         let sent_point = std::mem::replace(&mut reported.sent_collection_point, point);
         if sent_point != point {
             let node_count = self.state.directory.list_nodes(&self.config).count();
@@ -220,6 +219,7 @@ impl Member {
             is_up: liveness.is_up(node.id),
             is_unknown: liveness.is_unknown(node.id),
             is_log_stalled: liveness.is_log_stalled(node.id),
+            is_incomplete: liveness.is_incomplete(node.id, directory),
             report: liveness.get_latest_report(node.id),
         });
         let current_ts = self.estimate_current_ts();

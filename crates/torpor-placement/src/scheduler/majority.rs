@@ -15,7 +15,8 @@ use super::audits::Audits;
 use super::operations::apply_action;
 use super::{Context, Scheduler};
 use crate::clock::RunningTime;
-use crate::directory::{Copyset, to_copyset};
+use crate::directory::{Copyset, Directory, to_copyset};
+use crate::status::Liveness;
 
 /// A store that has returned counts toward a majority after this long, by when its leaders have found
 /// the replicas that are behind.
@@ -27,13 +28,15 @@ const REMOVAL_REQUEST_LIFETIME: Duration = Duration::from_secs(5);
 
 /// Why a store does not count toward a region's majority.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
-pub(super) enum Defect {
+pub(crate) enum Defect {
     #[strum(to_string = "not available")]
     Unavailable,
     #[strum(to_string = "one of its replicas waits for its snapshot")]
     LogOnly,
     #[strum(to_string = "its replicas are catching up")]
     Lagging,
+    #[strum(to_string = "it has not reported all of its replicas")]
+    MissingReplicas,
     #[strum(to_string = "it has just returned")]
     Returned,
     #[strum(to_string = "it has not confirmed that it holds every acknowledged write")]
@@ -61,16 +64,33 @@ pub(super) struct RemovalRequest {
 
 /// Returns what the regular reports show to be wrong with `store`.
 pub(super) fn find_reported_defect(store: NodeId, context: &Context) -> Option<Defect> {
-    match context.liveness.get_healthy_duration(store) {
-        None => Some(Defect::Unavailable),
-        _ if context.liveness.has_lagging_voters(store) => Some(Defect::Lagging),
-        _ if has_log_only_replica(store, context) => Some(Defect::LogOnly),
-        Some(duration) => (duration < MIN_HEALTHY_DURATION).then_some(Defect::Returned),
+    let Some(healthy_duration) = context.liveness.get_healthy_duration(store) else {
+        return Some(Defect::Unavailable);
+    };
+    // A member that has just started cannot know whether the store has been absent.
+    find_replica_defect(store, context.liveness, context.directory)
+        .or((healthy_duration < MIN_HEALTHY_DURATION).then_some(Defect::Returned))
+}
+
+/// Says why the voters on `store` may lack data. The cluster's health depends on it too.
+pub(crate) fn find_replica_defect(
+    store: NodeId,
+    liveness: Liveness,
+    directory: &Directory,
+) -> Option<Defect> {
+    match liveness.get_healthy_duration(store) {
+        _ if liveness.has_lagging_voters(store) => Some(Defect::Lagging),
+        _ if has_log_only_replica(store, liveness) => Some(Defect::LogOnly),
+        Some(duration) if duration < MIN_HEALTHY_DURATION && liveness.has_been_absent(store) => {
+            Some(Defect::Returned)
+        }
+        _ if !liveness.has_reported_every_voter(store, directory) => Some(Defect::MissingReplicas),
+        _ => None,
     }
 }
 
-fn has_log_only_replica(store: NodeId, context: &Context) -> bool {
-    context.liveness.get_latest_report(store).is_some_and(|report| report.log_only_count > 0)
+fn has_log_only_replica(store: NodeId, liveness: Liveness) -> bool {
+    liveness.get_latest_report(store).is_some_and(|report| report.log_only_count > 0)
 }
 
 fn is_removed(store: NodeId, context: &Context) -> bool {
@@ -81,7 +101,7 @@ fn is_removed(store: NodeId, context: &Context) -> bool {
 pub(super) fn describe_removal_loss(id: NodeId, context: &Context) -> Option<String> {
     let find_defect = |other, _| match context.liveness.is_up(other) && !is_removed(other, context)
     {
-        true => has_log_only_replica(other, context).then_some(Defect::LogOnly),
+        true => has_log_only_replica(other, context.liveness).then_some(Defect::LogOnly),
         false => Some(Defect::Unavailable),
     };
     Some(find_loss(&[id].into(), find_defect, context)?.reason)
@@ -102,7 +122,10 @@ impl Scheduler {
         let request_ts = previous.map_or(context.current_ts, |request| request.request_ts);
         let find_defect = |other| match is_removed(other, context) {
             true => Some(Defect::Unavailable),
-            false => find_reported_defect(other, context),
+            // A lost region can lack a replica for good. The audits show whether it is one of `store`.
+            false => {
+                find_reported_defect(other, context).filter(|it| *it != Defect::MissingReplicas)
+            }
         };
         if let Some(loss) = find_loss(&[store].into(), |other, _| find_defect(other), context) {
             // The wait for evidence begins when the defect has ended.

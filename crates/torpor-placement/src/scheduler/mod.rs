@@ -40,6 +40,7 @@ use self::balance::Imbalances;
 use self::conditions::StoreConditions;
 use self::hot_regions::HotRegions;
 use self::majority::RemovalRequest;
+pub(crate) use self::majority::find_replica_defect;
 use self::merges::Merges;
 pub(crate) use self::operations::CommandPath;
 use self::operations::Operations;

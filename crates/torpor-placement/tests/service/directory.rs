@@ -234,8 +234,12 @@ fn status_shows_silent_nodes_as_down_also_without_a_leader() {
     let stores = join_stores(&mut cluster, [2, 2, 2]);
     create_regions(&mut cluster, &make_split_keys(599));
     let report_for_3_seconds = |cluster: &mut Cluster, stores: &[NodeId]| {
-        let report =
-            StoreReport { leader_count: 100, awake_leader_count: 10, ..Default::default() };
+        let report = StoreReport {
+            voter_count: 300,
+            leader_count: 100,
+            awake_leader_count: 10,
+            ..Default::default()
+        };
         for _ in 0..3 {
             stores.iter().for_each(|store| {
                 cluster.send_store_message(*store, MEMBER, ToPlacement::Report(report.into()))

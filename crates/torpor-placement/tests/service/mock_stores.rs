@@ -43,6 +43,7 @@ pub struct MockStore {
     pub zone_index: usize,
     pub is_down: bool,
     pub report: StoreReport,
+    pub missing_voter_count: u64,
     pub collection_point: CollectionPoint,
     /// Each with the time from which it may be sent.
     queue: Vec<(MonotonicTime, RegionReport)>,
@@ -278,6 +279,9 @@ impl MockCluster {
         let now = self.cluster.now;
         for (&id, store) in self.stores.iter_mut().filter(|(_, store)| !store.is_down) {
             if (self.tick_count + u64::from(id.0)).is_multiple_of(1000 / TICK_MS) {
+                let voters = self.regions.values().flat_map(|it| &it.descriptor.voters);
+                store.report.voter_count = voters.filter(|voter| voter.store == id).count() as u64
+                    - store.missing_voter_count;
                 for member in MEMBER_IDS {
                     self.cluster.send_store_message(
                         id,

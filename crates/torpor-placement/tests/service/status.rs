@@ -78,3 +78,20 @@ fn transfers_are_not_counted_as_leaderless_but_a_lost_leader_is() {
     mock.run_for_seconds(3);
     assert_eq!(get_status(&mut mock.cluster).regions.leaderless, 1);
 }
+
+/// No leader reports a lagging voter here, so only the store's own count shows the missing replica.
+#[test]
+fn store_is_catching_up_until_it_reports_every_voter() {
+    let mut mock = start_cluster();
+    let store = mock.get_store(5);
+    (store.report.incarnation, store.missing_voter_count) = (1, 1);
+    for _ in 0..8 {
+        mock.run_for_ms(1100);
+        let status = get_status(&mut mock.cluster);
+        assert_eq!(list_store_states(&status), ["up", "catching_up", "up"]);
+        assert_eq!((status.regions.under_replicated, status.regions.without_majority), (900, 0));
+    }
+    mock.get_store(5).missing_voter_count = 0;
+    mock.run_for_ms(1100);
+    assert_eq!(list_store_states(&get_status(&mut mock.cluster)), ["up"; 3]);
+}

@@ -183,6 +183,7 @@ impl<N: Network> Router<N> {
                 is_up: report.is_some(),
                 is_unknown: false,
                 is_log_stalled: false,
+                is_incomplete: false,
                 report,
             }
         });

@@ -141,6 +141,7 @@ mod tests {
                     is_up: true,
                     is_unknown: false,
                     is_log_stalled: false,
+                    is_incomplete: false,
                     report: Some(StoreReport::default())
                 };
                 100

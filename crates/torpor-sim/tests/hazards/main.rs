@@ -13,6 +13,7 @@ mod feed;
 mod fixture;
 mod forgotten_votes;
 mod full_disks;
+mod health;
 mod held_history;
 mod hibernation;
 mod impaired_links;

@@ -591,6 +591,7 @@ impl Control {
         self.placement.lagging_stores.extend(report.lagging_stores);
         running.sync_wait = running.sync_wait.max(report.sync_wait);
         running.counts.replica_count += report.counts.replica_count;
+        running.counts.voter_count += report.counts.voter_count;
         running.counts.leader_count += report.counts.leader_count;
         running.counts.awake_replica_count += report.counts.awake_replica_count;
         running.counts.awake_leader_count += report.counts.awake_leader_count;

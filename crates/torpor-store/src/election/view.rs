@@ -27,6 +27,10 @@ impl VoterSet {
         Self { moving_store: stores.find(|store| !voters.contains(store)), voters }
     }
 
+    pub fn has_voter(&self, store: NodeId) -> bool {
+        self.voters.contains(&store)
+    }
+
     /// Only the other voters' statements about `store` count. So an isolated store finds itself down,
     /// and a single broken link deposes nobody.
     fn judge_store(&self, store: NodeId, liveness: &Liveness) -> Fitness {

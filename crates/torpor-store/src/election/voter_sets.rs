@@ -52,6 +52,12 @@ impl VoterSets {
             .map_or_else(|| View::judge_voters(&set, liveness), |members| members.view.clone())
     }
 
+    /// Counts the regions that have a voter on `store`, in O(sets).
+    pub fn count_voters(&self, store: NodeId) -> u64 {
+        let sets = self.0.iter().filter(|(set, _)| set.has_voter(store));
+        sets.map(|(_, members)| members.regions.len() as u64).sum()
+    }
+
     /// Returns the worst fitness of `store` in any set.
     pub fn get_fitness(&self, store: NodeId) -> Fitness {
         let fitnesses = self.0.values().filter_map(|members| members.view.get_fitness(store));

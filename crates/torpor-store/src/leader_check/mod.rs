@@ -6,6 +6,7 @@
 
 mod barriers;
 mod claims;
+mod lag_detector;
 mod resolved;
 mod session_views;
 

@@ -8,6 +8,7 @@ use torpor_proto::check::{Claim, ClaimUpdate, ReplicaQuery, Verdict};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{NodeId, RegionId};
 
+use super::lag_detector::LagDetector;
 use crate::internal::{Deltas, SessionReport, Watermarks};
 use crate::liveness::Liveness;
 
@@ -23,8 +24,7 @@ struct SessionView {
     shared_regions: BTreeSet<RegionId>,
     /// Hibernated leaders whose follower on the neighbor lacks entries or their claim.
     lagging_regions: BTreeSet<RegionId>,
-    /// In this round, an awake leader's voter on the neighbor is behind and has made no progress.
-    has_stalled_voter: bool,
+    lag_detector: LagDetector,
     catch_up_delay: Duration,
     /// Hibernated leaders whose preferred store is the neighbor.
     displaced_regions: BTreeSet<RegionId>,
@@ -186,15 +186,19 @@ impl SessionViews {
         self.0.entry(neighbor).and_modify(|view| view.catch_up_delay = CATCH_UP_DELAY);
     }
 
-    pub fn record_stalled_voter(&mut self, neighbor: NodeId) {
-        self.0.entry(neighbor).or_default().has_stalled_voter = true;
+    /// The voter of `region` on `neighbor` is behind, and has made no progress.
+    pub fn record_stalled_voter(&mut self, neighbor: NodeId, region: RegionId) {
+        self.0.entry(neighbor).or_default().lag_detector.observe_lag(region);
     }
 
     /// Once a round: lists the neighbors on which a leader of this worker has a lagging voter.
-    pub fn take_lagging_stores(&mut self) -> Vec<NodeId> {
+    pub fn take_lagging_stores(&mut self, elapsed: Duration, timeout: Duration) -> Vec<NodeId> {
         let stores = self.0.iter_mut().filter_map(|(&neighbor, view)| {
-            (mem::take(&mut view.has_stalled_voter) || !view.lagging_regions.is_empty())
-                .then_some(neighbor)
+            // The last region wakes last.
+            view.lagging_regions.last().inspect(|region| view.lag_detector.observe_lag(**region));
+            let is_lagging = view.lag_detector.is_lagging();
+            view.lag_detector.advance_time(elapsed, timeout);
+            is_lagging.then_some(neighbor)
         });
         stores.collect()
     }

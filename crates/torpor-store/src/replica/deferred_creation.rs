@@ -43,7 +43,7 @@ impl Worker {
                 self.context.sessions.add_lagging_region(follower.store, *region);
             }
             for link in replica.get_links().iter().filter(|link| link.is_creation_deferred) {
-                self.context.sessions.record_stalled_voter(link.peer.store);
+                self.context.sessions.record_stalled_voter(link.peer.store, *region);
             }
             replica.has_deferred_follower()
         });

@@ -324,7 +324,9 @@ impl Replica {
             if !is_reachable {
                 awake.group.pause_replication(follower);
                 if self.state.descriptor.has_voter(follower) {
-                    context.sessions.record_stalled_voter(link.peer.store);
+                    context
+                        .sessions
+                        .record_stalled_voter(link.peer.store, self.state.descriptor.id);
                 }
                 link.retransmit_at = Some(context.env.now);
                 continue;
@@ -336,7 +338,9 @@ impl Replica {
                     // Before its first probe, a follower has had nothing to answer. One that lacks
                     // the split is reported after `RETRANSMIT_ROUNDS`, as for any other entry.
                     if !is_first_probe && self.state.descriptor.has_voter(follower) {
-                        context.sessions.record_stalled_voter(link.peer.store);
+                        context
+                            .sessions
+                            .record_stalled_voter(link.peer.store, self.state.descriptor.id);
                     }
                     context.doubts.add(self.state.descriptor.id, context.env.now);
                     if may_be_removed {

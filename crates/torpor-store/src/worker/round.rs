@@ -17,6 +17,9 @@ use crate::liveness::Liveness;
 /// A read or a write does not wait for this.
 const CATCH_UPS_PER_SECOND: f64 = 1000.0;
 
+/// Longer than the retransmission interval, at which a leader notices that its voter is stalled.
+const LAG_TIMEOUT_ROUNDS: u32 = 6;
+
 /// The cost of returning a leadership in a list, as a share of an ordinary return.
 const LISTED_RETURN_COST: f64 = 0.125;
 
@@ -73,6 +76,7 @@ impl Worker {
             self.context.validation_budget.start_round();
         }
         self.context.shrink_buffers();
+        let lag_timeout = self.context.env.get_rounds(LAG_TIMEOUT_ROUNDS);
         let report = RoundReport {
             congestion: self.get_congestion(),
             sessions: self.context.sessions.take_reports(),
@@ -81,7 +85,7 @@ impl Worker {
             audit: round.is_audit_requested.then(|| self.audit_replicas()),
             slowest: self.find_slowest_replica().map(Box::new),
             neighbors: self.context.sessions.list_neighbors(),
-            lagging_stores: self.context.sessions.take_lagging_stores(),
+            lagging_stores: self.context.sessions.take_lagging_stores(elapsed, lag_timeout),
             log_only_stores: self.context.log_only_followers.list_stores(&self.replicas),
             vacancy_request: mem::take(&mut self.vacancy_request),
             has_stalled_leader: mem::take(&mut self.context.elections.has_stalled_leader),
@@ -199,6 +203,7 @@ impl Worker {
         let context = &self.context;
         let counts = StoreReport {
             replica_count: self.replicas.len() as u64,
+            voter_count: context.elections.voter_sets.count_voters(context.env.config.store),
             leader_count: context.regions.leader_count,
             awake_replica_count: context.regions.awake.len() as u64,
             awake_leader_count,
