@@ -29,6 +29,10 @@ impl Cost {
         Self(bytes as u64 / BYTES_PER_COST)
     }
 
+    pub const fn convert_to_bytes(self) -> usize {
+        self.0.saturating_mul(BYTES_PER_COST) as usize
+    }
+
     /// A byte that is read is only copied, so it costs a quarter of one that is written.
     pub const fn of_response_bytes(bytes: usize) -> Self {
         Self::of_bytes(bytes / 4)

@@ -13,4 +13,6 @@ pub use checkpoint::{CheckpointPhase, CheckpointProgress};
 pub use destination::{Destination, RequestDestination, route_message, route_request};
 pub use flush::{BatchKind, FlushPolicy, LoadCounts, SendDecision, SendInterval, WorkerPacer};
 pub use queue_set::{Backlog, QueueItem, QueueSet};
-pub use worker_queue::{QueueKind, QueueLimits, WORKER_QUEUE_COUNT, WorkerBacklogs, WorkerQueue};
+pub use worker_queue::{
+    QueueKind, QueueLimits, WORKER_QUEUE_COUNT, WorkerBacklogs, WorkerQueue, estimate_request_bytes,
+};

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use strum::EnumCount;
 use torpor_proto::MonotonicTime;
+use torpor_proto::limits::MAX_TXN_BYTES;
 use torpor_proto::request::RegionOperation;
 use torpor_store::WorkerInput;
 
@@ -66,6 +67,9 @@ pub struct QueueLimits {
 }
 
 impl QueueLimits {
+    /// The least memory budget that a store gives a queue.
+    pub const MIN_QUEUE_BYTES: usize = 2 * MAX_TXN_BYTES;
+
     /// `queue_bytes` is the memory budget of each queue.
     pub fn new(queue_bytes: usize) -> Self {
         let request_batch = Backlog { item_count: 512, ..Backlog::MAX };
@@ -114,6 +118,15 @@ impl QueueLimits {
             backlogs[queue_index].add_item(bytes);
         }
         has_space
+    }
+}
+
+/// Returns the size that a request of the store's own gateway counts as. It is never encoded.
+pub fn estimate_request_bytes(operation: &RegionOperation) -> usize {
+    match operation {
+        RegionOperation::Commit(txn) => txn.count_bytes(),
+        RegionOperation::Lock(lock) => lock.part.count_bytes(),
+        _ => 0,
     }
 }
 

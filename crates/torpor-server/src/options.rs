@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use torpor_proto::limits::MAX_TXN_BYTES;
+use torpor_node::QueueLimits;
 use torpor_proto::{ClusterId, NodeId};
 use torpor_store::{Cost, Tuning};
 use torpor_tls::Credentials;
@@ -87,7 +87,8 @@ impl StoreOptions {
 
     /// Returns the budget of each worker's inbox and of the log's. It holds two of the largest writes.
     pub fn get_queue_bytes(&self) -> usize {
-        (self.node.memory_bytes / 8 / (self.get_worker_count() + 1)).max(2 * MAX_TXN_BYTES)
+        (self.node.memory_bytes / 8 / (self.get_worker_count() + 1))
+            .max(QueueLimits::MIN_QUEUE_BYTES)
     }
 
     pub fn get_checkpoint_bytes(&self, log_volume_bytes: u64) -> usize {

@@ -96,6 +96,12 @@ impl ClusterConfig {
         self.worker_counts[(store.0 - FIRST_STORE_ID) as usize % self.worker_counts.len()]
     }
 
+    /// One core for each worker: a server's other cores do work that is not charged here. Only
+    /// stores are charged any CPU time, so the count of another node has no effect.
+    pub(crate) fn get_core_count(&self, node: NodeId) -> usize {
+        self.get_worker_count(node.max(NodeId(FIRST_STORE_ID)))
+    }
+
     pub(crate) fn draw(random: &mut Random) -> Self {
         let store_count = random.choose(&[3, 3, 3, 3, 4, 4, 5, 5, 6, 7]);
         let max_worker_count = random.draw_usize(1, 3);

@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::inspection::Inspection;
 use torpor_proto::placement::{Decision, DecisionRequest, Topology};
-use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request};
+use torpor_proto::request::{RegionRequest, Reply, Request};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
 use torpor_routing::{CallError, Host, Network};
@@ -101,11 +101,7 @@ impl Host for StoreHost {
     }
 
     async fn call_worker(&self, worker_index: usize, request: RegionRequest) -> Reply {
-        let bytes = match &request.operation {
-            RegionOperation::Commit(txn) => txn.count_bytes(),
-            RegionOperation::Lock(lock) => lock.part.count_bytes(),
-            _ => 0,
-        };
+        let bytes = torpor_node::estimate_request_bytes(&request.operation);
         let create_item = |target| {
             WorkerItem::from_request(target, request, self.now(), bytes, &self.0.queue_limits)
         };

@@ -29,12 +29,17 @@ impl CpuTime {
     }
 
     /// A request's bytes cost a worker nothing until it has admitted the request.
-    pub fn add_worker_input(&mut self, input: &WorkerInput, message_bytes: usize) {
-        use WorkerInput::{Message, PollFeed, Request};
+    pub fn add_worker_input(&mut self, input: &WorkerInput, bytes: usize) {
         self.add_input();
-        if matches!(input, Message { .. } | PollFeed { .. } | Request { .. }) {
-            self.add_packet(message_bytes);
+        match input {
+            WorkerInput::Message { .. } => self.add_packet(bytes),
+            WorkerInput::PollFeed { .. } | WorkerInput::Request { .. } => self.add_packet(0),
+            _ => {}
         }
+    }
+
+    pub fn add_time(&mut self, other: Self) {
+        self.0 += other.0;
     }
 
     pub fn add_worker_action(&mut self, action: &WorkerAction) {

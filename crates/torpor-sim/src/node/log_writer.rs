@@ -18,6 +18,7 @@ pub(super) struct LogWriter {
 struct Batch {
     records: Vec<(Stream, Vec<u8>)>,
     sequences: Vec<(usize, u64)>,
+    record_bytes: usize,
     starts_segment: bool,
     deletes_before: Option<SegmentId>,
 }
@@ -36,6 +37,7 @@ impl LogWriter {
     }
 
     pub fn append(&mut self, stream: Stream, record: Vec<u8>, sequence: Option<(usize, u64)>) {
+        self.next_batch.record_bytes += record.len();
         self.next_batch.records.push((stream, record));
         self.next_batch.sequences.extend(sequence);
     }
@@ -48,14 +50,8 @@ impl LogWriter {
         self.next_batch.deletes_before = Some(first_kept_segment);
     }
 
-    /// Writes the next batch if there is one and the disk is free. Returns whether it did.
-    pub fn write_batch(&mut self, witness: &mut Witness, mut digest: Option<&mut Digest>) -> bool {
-        let next = &self.next_batch;
-        let is_empty =
-            next.records.is_empty() && !next.starts_segment && next.deletes_before.is_none();
-        if is_empty || self.written_batch.is_some() {
-            return false;
-        }
+    /// Requires [`Self::is_batch_ready`].
+    pub fn write_batch(&mut self, witness: &mut Witness, mut digest: Option<&mut Digest>) {
         let batch = std::mem::take(&mut self.next_batch);
         if let Some(segment) = batch.deletes_before {
             self.log.delete_segments_before(segment).expect(DISK_NEVER_FAILS);
@@ -77,7 +73,6 @@ impl LogWriter {
             new_segment,
             has_deleted_segments: batch.deletes_before.is_some(),
         });
-        true
     }
 
     pub fn sync_batch(&mut self, witness: &mut Witness) -> SyncedBatch {
@@ -86,7 +81,18 @@ impl LogWriter {
         self.written_batch.take().expect("a batch has been written")
     }
 
-    pub fn is_idle(&self) -> bool {
+    /// Returns whether there is a next batch, and the disk is free.
+    pub fn is_batch_ready(&self) -> bool {
+        let next = &self.next_batch;
         self.written_batch.is_none()
+            && (!next.records.is_empty() || next.starts_segment || next.deletes_before.is_some())
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.written_batch.is_none() && !self.is_batch_ready()
+    }
+
+    pub fn count_queued_bytes(&self) -> usize {
+        self.next_batch.record_bytes
     }
 }

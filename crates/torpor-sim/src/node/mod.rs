@@ -1,5 +1,6 @@
 //! One machine: its storage, its faults, and the process that may run on it.
 
+mod callers;
 mod checkpointer;
 mod context;
 mod cpu;
@@ -7,6 +8,7 @@ mod engine;
 mod inbox;
 mod log_writer;
 mod member;
+mod pacing;
 mod process;
 mod runtime;
 mod store;
@@ -19,7 +21,7 @@ use torpor_engine::MemoryEngine;
 use torpor_log::{Log, MemoryDisk, Stream};
 use torpor_proto::NodeId;
 use torpor_proto::inventory::Inventory;
-use torpor_proto::message::NodeMessage;
+use torpor_proto::message::{Lane, NodeMessage};
 use torpor_store::Recovery;
 use torpor_store::Task;
 
@@ -52,6 +54,9 @@ pub(crate) enum LocalEvent {
         worker_index: usize,
         task: Box<Task>,
     },
+    /// The interval since the previous batch has passed.
+    WriteLog,
+    WriteLink(NodeId, Lane),
     SyncLog,
     CheckpointTimer,
     /// A checkpoint that a script asks for.

@@ -15,6 +15,7 @@ use super::context::{Context, Machine, ServerState};
 use super::engine::RecordingEngine;
 use super::log_writer::LogWriter;
 use super::member::MemberDriver;
+use super::pacing::Pacing;
 use super::runtime::{Runtime, RuntimeDriver};
 use super::store::StoreDriver;
 use super::{Conditions, LocalEvent, Node};
@@ -66,6 +67,7 @@ impl Process {
             started_at: environment.now,
             conditions: node.conditions,
             is_disk_old: node.storage.is_old,
+            pacing: Pacing::new(environment.config.get_core_count(node.id)),
             server: None,
         };
         let role = if is_client(node.id) {
@@ -205,6 +207,8 @@ impl Process {
                     _ => {}
                 }
             }
+            (LocalEvent::WriteLog, _) => context.write_log_batch(),
+            (LocalEvent::WriteLink(to, lane), _) => context.write_deferred_messages(to, lane),
             (LocalEvent::RuntimeTimer(id), _) => {
                 if let Some(driver) = self.get_runtime_driver() {
                     driver.wake_waiter(id, Err(CallError::NoReply));
@@ -378,11 +382,7 @@ impl Process {
             }
             Role::Starting(_) | Role::Member(_) | Role::Exiting => {}
         }
-        if let Some(ServerState { log_writer, witness, .. }) = &mut context.machine.server
-            && log_writer.write_batch(witness, context.environment.digest.as_mut())
-        {
-            context.schedule_disk_operation(LocalEvent::SyncLog);
-        }
+        context.write_log_batch();
     }
 }
 

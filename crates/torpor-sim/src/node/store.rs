@@ -4,26 +4,28 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::channel::oneshot;
-use rustc_hash::FxHashMap;
 use torpor_engine::Engine;
-use torpor_node::{Destination, route_message};
-use torpor_proto::check::DiskState;
+use torpor_node::{
+    Destination, QueueKind, RequestDestination, estimate_request_bytes, route_message,
+    route_request,
+};
+use torpor_proto::check::{DiskState, Health};
 use torpor_proto::message::NodeMessage;
-use torpor_proto::placement::Decision;
-use torpor_proto::request::{ClientId, RegionOperation, Reply, Request};
-use torpor_proto::{Error, NodeId, RegionId, Timestamp, codec};
+use torpor_proto::placement::PlacementResponse;
+use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Request, Response};
+use torpor_proto::{NodeId, RegionId, codec};
 use torpor_routing::{Gateway, Network};
 use torpor_store::{
-    Control, ControlAction, ControlInput, Counter, Recovery, StoreConfig, Task, TaskOutput, Token,
-    Worker, WorkerAction, WorkerInput,
+    Control, ControlAction, ControlInput, Counter, Recovery, StoreConfig, Task, TaskOutput, Worker,
+    WorkerAction, WorkerInput,
 };
 
+use super::callers::{Caller, Callers, RemoteCall, ReplyTarget};
 use super::checkpointer::Checkpointer;
 use super::context::Context;
 use super::cpu::CpuTime;
 use super::engine::RecordingEngine;
-use super::inbox::{QueuedInput, WorkerInbox};
+use super::inbox::{QueuedInput, WorkerInbox, get_queue_limits};
 use super::log_writer::SyncedBatch;
 use super::runtime::{Runtime, RuntimeDriver, StoreCommand};
 use super::thread::{Thread, ThreadId};
@@ -59,41 +61,6 @@ pub(super) struct StoreDriver {
     traced_states: [String; 2],
     /// A task that reloads the topology holds a clone.
     refresh_guard: Rc<()>,
-}
-
-enum Caller {
-    /// Has no region if it polls a feed.
-    Worker(Option<RegionId>, oneshot::Sender<Reply>),
-    Timestamp(oneshot::Sender<Option<Timestamp>>),
-    Decision(oneshot::Sender<Option<Decision>>),
-}
-
-/// The gateway's tasks that wait for the control or a worker. A task may stop waiting at any time.
-#[derive(Default)]
-struct Callers {
-    by_token: FxHashMap<Token, Caller>,
-    token_count: u64,
-}
-
-impl Callers {
-    fn insert(&mut self, caller: Caller) -> Token {
-        self.token_count += 1;
-        self.by_token.insert(Token(self.token_count), caller);
-        Token(self.token_count)
-    }
-
-    fn remove(&mut self, token: Token) -> Caller {
-        self.by_token.remove(&token).unwrap_or_else(|| panic!("{token:?} got a second reply"))
-    }
-
-    fn send_reply(&mut self, context: &mut Context<'_>, token: Token, reply: Reply) {
-        let Caller::Worker(region, sender) = self.remove(token) else {
-            panic!("a worker answered {token:?}, which the control was given")
-        };
-        let create_topic = || region.map_or(Topic::Round, |region| Topic::Regions(vec![region]));
-        context.record_trace(create_topic, format_args!("answers {token:?} {reply:?}"));
-        _ = sender.send(reply);
-    }
 }
 
 impl StoreDriver {
@@ -172,13 +139,21 @@ impl StoreDriver {
         from: NodeId,
         message: NodeMessage,
     ) {
+        let is_queued = matches!(message, NodeMessage::Region(_) | NodeMessage::Request { .. });
+        let bytes = if is_queued { codec::count_encoded_bytes(&message) } else { 0 };
         match route_message(&self.config, from, message) {
             Destination::Worker { worker_index, input } => {
-                self.worker_threads[worker_index].push_input(context, input);
+                let (inbox, item) =
+                    (&mut self.worker_threads[worker_index], QueuedInput::new(input, bytes));
+                match inbox.has_space(context, item.kind) {
+                    true => inbox.push_item(context, item),
+                    false => context.environment.count_branch("full_inbox_drops"),
+                }
             }
             Destination::Control(input) => self.control_thread.push_input(context, input),
             Destination::Driver(NodeMessage::Request { id, request }) => {
-                self.serve_request(from, id, *request)
+                let call = self.callers.start_remote_call(from, id);
+                self.serve_request(context, call, *request, bytes);
             }
             Destination::Driver(message) => panic!("node {from} sent {message:?} to a store"),
         }
@@ -188,17 +163,73 @@ impl StoreDriver {
         self.control_thread.push_input(context, ControlInput::ConnectionRefused(peer));
     }
 
-    fn serve_request(&mut self, from: NodeId, id: u64, mut request: Request) {
-        request.set_client(ClientId(from.0.into()));
+    fn serve_request(
+        &mut self,
+        context: &mut Context<'_>,
+        call: RemoteCall,
+        mut request: Request,
+        bytes: usize,
+    ) {
+        request.set_client(ClientId(call.from.0.into()));
+        let lacks_timestamps =
+            || self.control.get_report(context.get_now()).health == Health::NoTimestamps;
+        let response =
+            match route_request(&self.config, request, is_client(call.from), lacks_timestamps) {
+                RequestDestination::Worker { worker_index, request } => {
+                    let target = ReplyTarget::Remote(call);
+                    return self.submit_request(context, worker_index, target, request, bytes);
+                }
+                RequestDestination::Gateway(request) => {
+                    return self.spawn_gateway_task(call, request);
+                }
+                RequestDestination::Ping => Response::Done,
+                RequestDestination::CachedTopology => {
+                    let topology = (*self.gateway.get_router().get_topology()).clone();
+                    Response::Placement(PlacementResponse::Topology(topology).into())
+                }
+            };
+        ReplyTarget::Remote(call).send_reply(context, Ok(response));
+    }
+
+    fn spawn_gateway_task(&mut self, call: RemoteCall, request: Request) {
         let gateway = self.gateway.clone();
         self.runtime_driver.spawn(Box::pin(async move {
-            let reply = if is_client(from) {
+            let reply = if is_client(call.from) {
                 gateway.handle_client_request(request).await
             } else {
                 gateway.handle_peer_request(request).await
             };
-            gateway.get_host().send_reply(from, id, reply);
+            gateway.get_host().send_reply(call.from, call.id, reply);
+            drop(call);
         }));
+    }
+
+    fn submit_request(
+        &mut self,
+        context: &mut Context<'_>,
+        worker_index: usize,
+        target: ReplyTarget,
+        request: RegionRequest,
+        bytes: usize,
+    ) {
+        let is_bulk =
+            get_queue_limits(context).is_bulk_request(bytes, || target.count_unanswered());
+        let kind = QueueKind::from_request(&request.operation, is_bulk);
+        let (inbox, region) = (&mut self.worker_threads[worker_index], request.region);
+        if !inbox.has_space(context, kind) {
+            return target.report_full_queue(context);
+        }
+        if kind == QueueKind::BulkRequest {
+            context.environment.count_branch("bulk_requests");
+        }
+        if let Some(kind) = classify_operation(&request.operation) {
+            context.environment.record_traffic(region, self.config.store, kind);
+        }
+        let token = self.callers.insert(Caller::Worker(Some(region), target));
+        let text = format_args!("receives {token:?} {request:?}");
+        context.record_trace(|| Topic::Regions(vec![region]), text);
+        let input = WorkerInput::Request { token, request };
+        inbox.push_item(context, QueuedInput { input, bytes, kind });
     }
 
     pub fn handle_witnessed_positions(
@@ -309,8 +340,9 @@ impl StoreDriver {
         let blocked_count = worker.get_counters().get(Counter::SnapshotsBlocked);
         let (batch, mut cpu_time) = (inbox.take_batch(context), CpuTime::default());
         worker.handle_input(now, WorkerInput::SetBacklog(inbox.has_backlog(context)));
-        for QueuedInput { input, message_bytes, .. } in batch {
-            cpu_time.add_worker_input(&input, message_bytes);
+        let input_count = batch.len();
+        for QueuedInput { input, bytes, .. } in batch {
+            cpu_time.add_worker_input(&input, bytes);
             worker.handle_input(now, input);
         }
         worker.flush(now);
@@ -361,8 +393,8 @@ impl StoreDriver {
                 WorkerAction::CheckpointReady => self.checkpointer.handle_ready_worker(context),
             }
         }
-        inbox.thread.charge_cpu_time(context, cpu_time);
-        inbox.thread.charge_cpu_time(context, self.engine.take_cpu_time());
+        cpu_time.add_time(self.engine.take_cpu_time());
+        inbox.finish_batch(context, input_count, cpu_time);
         inbox.thread.set_timeout(context, worker.poll_timeout());
         self.trace_state_changes(context);
     }
@@ -430,24 +462,10 @@ impl StoreDriver {
         self.follow_members(context);
         for command in self.runtime_driver.run_tasks(context) {
             match command {
-                StoreCommand::CallWorker { worker_index, request, sender }
-                    if !self.worker_threads[worker_index].has_space(context, &request) =>
-                {
-                    context.environment.count_branch("full_inbox_refusals");
-                    _ = sender.send(Err(Error::Overloaded("the request queue is full".into())));
-                    // No call has ID 0, so this only runs the task that was just woken.
-                    context.schedule_after(Duration::ZERO, LocalEvent::RuntimeTimer(0));
-                }
                 StoreCommand::CallWorker { worker_index, request, sender } => {
-                    let region = request.region;
-                    if let Some(kind) = classify_operation(&request.operation) {
-                        context.environment.record_traffic(region, self.config.store, kind);
-                    }
-                    let token = self.callers.insert(Caller::Worker(Some(region), sender));
-                    let text = format_args!("receives {token:?} {request:?}");
-                    context.record_trace(|| Topic::Regions(vec![region]), text);
-                    let thread = &mut self.worker_threads[worker_index];
-                    thread.push_input(context, WorkerInput::Request { token, request });
+                    let (target, bytes) =
+                        (ReplyTarget::Gateway(sender), estimate_request_bytes(&request.operation));
+                    self.submit_request(context, worker_index, target, request, bytes);
                 }
                 StoreCommand::LocateKeys(keys, sender) => {
                     _ = sender
@@ -460,9 +478,14 @@ impl StoreDriver {
                     context.schedule_after(Duration::ZERO, LocalEvent::RuntimeTimer(0));
                 }
                 StoreCommand::PollWorker { worker_index, poll, sender } => {
-                    let token = self.callers.insert(Caller::Worker(None, sender));
-                    let thread = &mut self.worker_threads[worker_index];
-                    thread.push_input(context, WorkerInput::PollFeed { token, poll });
+                    let (inbox, target) =
+                        (&mut self.worker_threads[worker_index], ReplyTarget::Gateway(sender));
+                    if inbox.has_space(context, QueueKind::Control) {
+                        let token = self.callers.insert(Caller::Worker(None, target));
+                        inbox.push_input(context, WorkerInput::PollFeed { token, poll });
+                    } else {
+                        target.report_full_queue(context);
+                    }
                 }
                 StoreCommand::GetTimestamp(sender) => {
                     let token = self.callers.insert(Caller::Timestamp(sender));

@@ -52,9 +52,17 @@ impl<I> Thread<I> {
         self.schedule_run(context);
     }
 
-    pub fn charge_cpu_time(&mut self, context: &Context<'_>, time: CpuTime) {
+    /// Returns when that time has passed.
+    pub fn charge_cpu_time(&mut self, context: &mut Context<'_>, time: CpuTime) -> MonotonicTime {
         let duration = time.convert_to_duration(context.environment.cpu_slowdown);
+        context.get_pacing().record_cpu_time(duration);
         self.busy_until = self.busy_until.max(context.get_now()) + duration;
+        self.busy_until
+    }
+
+    /// Neither an input nor the timeout ends the sleep.
+    pub fn sleep_until(&mut self, time: MonotonicTime) {
+        self.busy_until = self.busy_until.max(time);
     }
 
     pub fn schedule_run(&mut self, context: &mut Context<'_>) {

@@ -1,11 +1,11 @@
-//! Loads of several times the capacity, without a fault.
+//! Loads of several times the capacity.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 use torpor_proto::operator::OperatorRequest;
-use torpor_routing::Network;
-use torpor_sim::{ClusterConfig, ConsumerOptions, LoadKind, get_key};
+use torpor_routing::{Freshness, Network};
+use torpor_sim::{ClusterConfig, ConsumerOptions, Fault, LoadKind, get_key};
 
 use crate::fixture::*;
 
@@ -109,5 +109,27 @@ fn overload_of_scans_across_regions_discards_no_served_read() {
         let page_count = script.get_coverage().get_count("overload_served", "scan");
         println!("{page_count} pages for {} reads", script.get_count("reads"));
         assert!(script.get_count("reads") <= 5 * page_count);
+    });
+}
+
+#[test]
+fn follower_catches_up_after_its_full_queue_has_dropped_appends() {
+    run_script_with_config(create_overload_config(), |script| {
+        // The message queue then holds 64 KiB.
+        script.set_cpu_slowdown(256);
+        let store = script.followers[0];
+        let pause = script.inject(Fault::PauseWorker { store, worker_index: 0 });
+        let keys = [script.key.clone()];
+        for byte in 1..=8 {
+            let (client, draft) =
+                (script.find_client(script.leader), create_draft(&keys, vec![byte; 16 << 10]));
+            let commit = script.spawn(client, async |session| session.commit(draft).await);
+            script.wait_for_commit(commit);
+        }
+        assert!(script.get_coverage().get_count("simulator", "full_inbox_drops") > 0);
+        script.set_cpu_slowdown(1);
+        script.repair(pause);
+        script.wait_until(MAX_LAG, |it| !it.is_behind(store));
+        assert_eq!(script.read_value(store, Freshness::Fresh).unwrap(), vec![8; 16 << 10]);
     });
 }
