@@ -3,6 +3,7 @@
 CARGO := scripts/with-rocksdb.sh cargo
 export PATH := $(PATH):$(HOME)/.cargo/bin
 PYTHON_BIN := $(CURDIR)/target/python/bin
+RUN_WITH_BINARY := TORPOR_BINARY=$(CURDIR)/target/release/torpor $(PYTHON_BIN)/python
 PROTO_DIRECTORY := crates/torpor-api/proto
 # mypy checks each of these by itself, and pytest runs in each of those.
 PYTHON_SOURCES := clients/python/src/torpor examples/billing/billing.py
@@ -11,6 +12,7 @@ PYTHON_STUB_DIRECTORIES := clients/python/src examples/billing
 
 .PHONY: build dist demo test fault-test mutation-test fuzz upgrade-fixture lint prerequisites clean
 .PHONY: python-environment python-stubs python-lint python-test process-test monitoring-test
+.PHONY: audit-test audit-self-test power-loss-test
 
 # Leaves the optimized binary at target/release/torpor.
 build: prerequisites
@@ -79,6 +81,23 @@ python-test: build python-stubs
 process-test: build python-stubs
 	@scripts/install-prerequisites.sh --process-test
 	$(PYTHON_BIN)/pytest tests/processes -rxX --durations 10 --maxschedchunk 1 -n $$(( ($$(nproc) + 3) / 4 ))
+
+# Checks what gRPC clients observe under load and faults, for about 30 minutes. See tests/audit/README.md.
+audit-test: build python-environment
+	@scripts/install-prerequisites.sh --process-test
+	$(RUN_WITH_BINARY) tests/audit/run.py $(ARGUMENTS)
+
+# Records a short history, corrupts it, and fails unless the audit's checkers report each corruption.
+audit-self-test:
+	rm -rf target/audit-self-test
+	$(MAKE) audit-test ARGUMENTS="--output-directory target/audit-self-test --scenario partitions \
+		--faults isolate_from_stores --duration 8 --bench-rate 0 --recorder-rate 500"
+	$(PYTHON_BIN)/python tests/audit/run.py --self-test target/audit-self-test/*
+
+# Power losses and disk errors under load, for about 2 minutes. See tests/power_loss/README.md.
+power-loss-test: build python-environment
+	@scripts/install-prerequisites.sh --process-test
+	$(RUN_WITH_BINARY) tests/power_loss/run.py $(ARGUMENTS)
 
 # Needs promtool and chromium on PATH (Debian: prometheus, chromium).
 monitoring-test: build python-environment

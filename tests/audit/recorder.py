@@ -4,6 +4,7 @@ It writes every request, reply and feed event to `history-ROLE.jsonl`, with CLOC
 """
 
 import asyncio
+import copy
 import itertools
 import json
 import os
@@ -226,6 +227,10 @@ class Workload(Recorder):
         """
         identity = identity or create_identity()
         request = messages.CommitRequest(identity=identity)
+        # Both fields are optional.
+        if random.random() < 0.9:
+            request.identity.record_key = (min(writes) if writes else conditions[0][0]).encode()
+            request.identity.attempt = 1
         origin = random.choice(keyspace.ORIGINS)
         partition_key = generate_token() if random.random() < 0.3 else ""
         request.origin, request.partition_key = origin.encode(), partition_key.encode()
@@ -290,8 +295,10 @@ class Workload(Recorder):
                 await self.send_commit(request)
 
     async def reuse_identity(self, original, smallest_key):
-        """Sends other contents with the same smallest key."""
+        """Sends other contents with the same smallest key, unless the identity names it."""
         request = messages.CommitRequest(identity=original.identity)
+        if request.identity.record_key and random.random() < 0.3:
+            smallest_key = random.choice(REGISTER_KEYS)
         later_keys = [key for key in REGISTER_KEYS[-3:] if key > smallest_key]
         for key in [smallest_key, *later_keys[: random.randint(0, 1)]]:
             request.mutations.add(put={"key": key.encode(), "value": b"reused identity"})
@@ -304,7 +311,10 @@ class Workload(Recorder):
         if outcome in ("answered", "conflict"):
             self.report_violation("reused_identity", id=original.identity.id.hex(), outcome=outcome)
 
-    async def send_commit(self, request):
+    async def send_commit(self, original):
+        """Sends a copy of `original`, and gives that the number of the next attempt."""
+        request = copy.deepcopy(original)
+        original.identity.attempt += bool(original.identity.attempt)
         store, start = self.choose_store(0.15), time.monotonic()
         # A timeout of 5 ms cancels the call while the commit is in progress.
         timeout = 0.005 if random.random() < 0.03 else random.choice([1.5, 1.5, 0.2, 4])
@@ -320,7 +330,7 @@ class Workload(Recorder):
         except CallError as error:
             fields = {"outcome": error.args[0]}
         fields.update(id=request.identity.id.hex(), store=store, start=start, end=time.monotonic())
-        self.write_record("attempt", **fields)
+        self.write_record("attempt", number=request.identity.attempt, **fields)
         return fields["outcome"]
 
     async def check_conditions(self):
@@ -479,7 +489,10 @@ class Workload(Recorder):
         request = messages.CreateFeedRequest(name=FEED_NAME, shard_count=keyspace.SHARD_COUNT)
         request.shard_by = messages.SHARD_BY_TRANSACTION
         request.prefixes.append(keyspace.ACCOUNT_PREFIX.encode())
-        await self.clients[self.store_names[0]].CreateFeed(request, timeout=30)
+        client = self.clients[self.store_names[0]]
+        response = await client.GetTimestamp(messages.GetTimestampRequest(), timeout=30)
+        request.request_ts = response.timestamp
+        await client.CreateFeed(request, timeout=30)
         balance = keyspace.TOTAL_BALANCE // len(ACCOUNT_KEYS)
         await self.commit_transaction({key: encode_balance(balance) for key in ACCOUNT_KEYS})
 
@@ -630,6 +643,7 @@ class FeedRecorder(Recorder):
             "shard_by": "SHARD_BY_TRANSACTION",
         }
         while True:
+            fields["request_ts"] = await self.fetch_request_ts()
             resolved, _ = await self.record_session(
                 "named", self.choose_store(), start_timestamps, random.uniform(0.5, 4), **fields
             )
@@ -655,6 +669,17 @@ class FeedRecorder(Recorder):
                     return code
                 await asyncio.sleep(0.1)
 
+    async def fetch_request_ts(self):
+        response = await self.call_until_answered("GetTimestamp", messages.GetTimestampRequest())
+        return response.timestamp
+
+    async def drop_feed(self, name):
+        """A delayed acknowledgement or `Feed` call can cause a `conflict`."""
+        while True:
+            request = messages.DropFeedRequest(name=name, request_ts=await self.fetch_request_ts())
+            if await self.call_until_answered("DropFeed", request) != "conflict":
+                return
+
     async def consume_shard_exactly_once(self, name, definition, shard, start_ts, end_time):
         """Keeps its own checkpoint, and pauses for longer than a short history retention."""
         cursor = {"ts": start_ts, "scanned_key": "", "checkpoint": None, "session": 0}
@@ -667,10 +692,7 @@ class FeedRecorder(Recorder):
             if cursor["session"] and random.random() < 0.7:
                 fields["session"] = cursor["session"]
             else:
-                request = messages.GetTimestampRequest()
-                fields["request_ts"] = (
-                    await self.call_until_answered("GetTimestamp", request)
-                ).timestamp
+                fields["request_ts"] = await self.fetch_request_ts()
                 cursor["session"] = 0
             if cursor["scanned_key"] is None and random.random() < 0.2:
                 fields["until_ts"] = cursor["ts"] + (random.randrange(3000) << 18) >> 18 << 18
@@ -692,8 +714,7 @@ class FeedRecorder(Recorder):
     async def cycle_named_feeds(self):
         """Creates, consumes and drops sharded feeds that have an initial scan."""
         while True:
-            name, request = f"cycle-{generate_token()}", messages.GetTimestampRequest()
-            start_ts = (await self.call_until_answered("GetTimestamp", request)).timestamp
+            name, start_ts = f"cycle-{generate_token()}", await self.fetch_request_ts()
             shard_by = random.choice(["SHARD_BY_KEY", "SHARD_BY_TRANSACTION"])
             options = {"shard_count": random.choice([2, 3]), "shard_by": shard_by}
             request = messages.CreateFeedRequest(name=name, request_ts=start_ts, **options)
@@ -708,7 +729,7 @@ class FeedRecorder(Recorder):
                     for shard in range(options["shard_count"])
                 )
             )
-            await self.call_until_answered("DropFeed", messages.DropFeedRequest(name=name))
+            await self.drop_feed(name)
             # Lets the collection point pass the keys that the feed held.
             await asyncio.sleep(random.uniform(0, 15))
 

@@ -151,7 +151,9 @@ def record_scenario(binary, scenario, arguments, run_directory):
         return start_process("bench", [binary, "bench", *options.split(), workload_file])
 
     def update_settings(**fields):
-        cluster.stores[0].admin.UpdateSettings(admin_messages.Settings(**fields), timeout=30)
+        store = cluster.stores[0]
+        request = admin_messages.Settings(**fields, request_ts=store.fetch_timestamp(30))
+        store.admin.UpdateSettings(request, timeout=30)
 
     try:
         cluster.create_nodes(scenario.store_count)

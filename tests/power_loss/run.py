@@ -55,10 +55,13 @@ def run_clients(options, addresses, store_ids, stop_writes, stop_all, output_pat
     def get_code(error):
         return dict(error.trailing_metadata() or ()).get("torpor-error-code", "grpc")
 
+    def fetch_timestamp(stub):
+        return stub.GetTimestamp(messages.GetTimestampRequest(), timeout=2).timestamp
+
     start_ts = None
     while not start_ts:
         with contextlib.suppress(grpc.RpcError):
-            start_ts = stubs[0].GetTimestamp(messages.GetTimestampRequest(), timeout=2).timestamp
+            start_ts = fetch_timestamp(stubs[0])
 
     def choose_index(generator):
         phase = random.Random(int(time.time() / options.phase_s) + options.seed)
@@ -96,13 +99,18 @@ def run_clients(options, addresses, store_ids, stop_writes, stop_all, output_pat
             identity = os.urandom(16)
             request = messages.CommitRequest(
                 mutations=mutations,
-                identity={"id": identity, "first_try_ms": int(time.time() * 1000)},
+                identity={
+                    "id": identity,
+                    "first_try_ms": int(time.time() * 1000),
+                    "record_key": min(changes),
+                },
             )
             digest = {
                 key: None if value is None else zlib.crc32(value) for key, value in changes.items()
             }
             started = time.time()
             while True:
+                request.identity.attempt += 1
                 try:
                     commit_ts = generator.choice(stubs).Commit(request, timeout=2).commit_ts
                     history["commits"].append((commit_ts, digest, started, time.time(), identity))
@@ -111,19 +119,21 @@ def run_clients(options, addresses, store_ids, stop_writes, stop_all, output_pat
                     break
                 except grpc.RpcError as error:
                     history["errors"]["commit " + get_code(error)] += 1
+                    if get_code(error) == "expired":
+                        # The model omits the transaction, so any of its writes is a violation.
+                        break
                     if stop_all.is_set():
                         return history["unknown"].append((digest, started, error.details()))
                     time.sleep(0.05)
             if sent_requests and generator.random() < 0.1:
                 request, commit_ts = generator.choice(sent_requests)
-                with contextlib.suppress(grpc.RpcError):
-                    history["resends"].append(
-                        (
-                            commit_ts,
-                            generator.choice(stubs).Commit(request, timeout=0.5).commit_ts,
-                            time.time(),
-                        )
-                    )
+                request.identity.attempt += 1
+                try:
+                    outcome = generator.choice(stubs).Commit(request, timeout=0.5).commit_ts
+                except grpc.RpcError as error:
+                    outcome = "expired" if get_code(error) == "expired" else None
+                if outcome is not None:
+                    history["resends"].append((commit_ts, outcome, time.time()))
             time.sleep(generator.random() * options.write_pause_s)
 
     def read_keys(number):
@@ -269,7 +279,9 @@ def run_clients(options, addresses, store_ids, stop_writes, stop_all, output_pat
                 stub = random.choice(stubs)
                 stub.CreateFeed(
                     messages.CreateFeedRequest(
-                        name=f"b{number:07d}", prefixes=[b"z" + os.urandom(1500) for _ in range(10)]
+                        name=f"b{number:07d}",
+                        request_ts=fetch_timestamp(stub),
+                        prefixes=[b"z" + os.urandom(1500) for _ in range(10)],
                     ),
                     timeout=1,
                 )
@@ -284,7 +296,10 @@ def run_clients(options, addresses, store_ids, stop_writes, stop_all, output_pat
                     (name, time.time()) for name in confirmed_names if name not in names
                 ]
                 for name in names - set(confirmed_names) - {"held"}:
-                    stub.DropFeed(messages.DropFeedRequest(name=name), timeout=1)
+                    stub.DropFeed(
+                        messages.DropFeedRequest(name=name, request_ts=fetch_timestamp(stub)),
+                        timeout=1,
+                    )
                 continue
             time.sleep(0.02)
 
