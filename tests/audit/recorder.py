@@ -11,6 +11,7 @@ import os
 import random
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 
 import keyspace
@@ -72,12 +73,18 @@ class Recorder:
         }
         self.store_names = list(self.clients)
         self.tasks = set()
+        # Has an entry for each kind of operation that was tried.
+        self.success_counts = Counter()
 
     def write_record(self, kind, **fields):
         self.history_file.write(json.dumps({"kind": kind, **fields}, separators=",:") + "\n")
 
     def report_violation(self, name, **details):
         self.write_record("violation", name=name, time=time.monotonic(), details=details)
+
+    def count_operation(self, method, is_success, options=()):
+        for kind in [method, *(f"{method} with {option}" for option in options)]:
+            self.success_counts[kind] += is_success
 
     def spawn_task(self, coroutine):
         task = asyncio.create_task(coroutine)
@@ -182,6 +189,7 @@ class Workload(Recorder):
         if is_pinned:
             options["store_id"] = self.control["store_ids"][store]
         record = dict(method=method, keys=keys, store=store, start=time.monotonic(), **options)
+        option_names = [*options, *(["reserve_for"] if reserve_for else [])]
         encoded_keys = [key.encode() for key in keys]
         try:
             if method == "get":
@@ -198,9 +206,11 @@ class Workload(Recorder):
             else:
                 rows, read_ts = await self.scan_pages(store, encoded_keys, options, timeout)
         except CallError as error:
+            self.count_operation(method, False, option_names)
             self.write_record("read_error", **record, end=time.monotonic(), error=error.args[0])
             return None
         record.update(end=time.monotonic(), read_ts=read_ts, rows=[decode_row(row) for row in rows])
+        self.count_operation(method, True, option_names)
         self.write_record("read", **record)
         return record
 
@@ -330,6 +340,8 @@ class Workload(Recorder):
         except CallError as error:
             fields = {"outcome": error.args[0]}
         fields.update(id=request.identity.id.hex(), store=store, start=start, end=time.monotonic())
+        set_fields = request.ListFields() + request.identity.ListFields()
+        self.count_operation("commit", "commit_ts" in fields, [it.name for it, _ in set_fields])
         self.write_record("attempt", number=request.identity.attempt, **fields)
         return fields["outcome"]
 
@@ -362,7 +374,9 @@ class Workload(Recorder):
                 messages.GetTimestampRequest(), timeout=1
             )
         except grpc.RpcError:
+            self.count_operation("GetTimestamp", False)
             return 0
+        self.count_operation("GetTimestamp", True)
         self.write_record(
             "timestamp", start=start, end=time.monotonic(), timestamp=response.timestamp
         )
@@ -600,6 +614,7 @@ class FeedRecorder(Recorder):
             error_code = "closed_by_consumer"
         finally:
             call.cancel()
+            self.count_operation(f"{mode} Feed", resolved is not None)
             self.write_record("session_end", id=session_id, end=time.monotonic(), error=error_code)
         await asyncio.sleep(0.1)
         return resolved, error_code
@@ -653,17 +668,20 @@ class FeedRecorder(Recorder):
                 try:
                     await self.clients[self.choose_store()].AcknowledgeFeed(request, timeout=1)
                     start_timestamps = [ts for ts in start_timestamps if ts > resolved.ts]
+                    self.count_operation("AcknowledgeFeed", True)
                 except grpc.RpcError:
-                    pass
+                    self.count_operation("AcknowledgeFeed", False)
                 start_timestamps = [*start_timestamps, resolved.ts]
 
     async def call_until_answered(self, method, request):
         while True:
             try:
-                return await getattr(self.clients[self.choose_store()], method)(
-                    request, timeout=1.5
-                )
+                call = getattr(self.clients[self.choose_store()], method)
+                response = await call(request, timeout=1.5)
+                self.count_operation(method, True)
+                return response
             except grpc.RpcError as error:
+                self.count_operation(method, False)
                 code = get_error_code(error)
                 if not code.startswith("grpc_") and code not in ("unavailable", "overloaded"):
                     return code
@@ -777,6 +795,7 @@ async def run_role(output_directory, role, arrival_rate):
     deadline = time.monotonic() + 45
     while recorder.tasks and time.monotonic() < deadline:
         await asyncio.wait(recorder.tasks, timeout=1)
+    recorder.write_record("successes", role=role, counts=recorder.success_counts)
     recorder.write_record("recorder_end", role=role, unfinished_count=len(recorder.tasks))
     recorder.history_file.close()
     # Skips the interpreter's shutdown, which can block on open gRPC streams.

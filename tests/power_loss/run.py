@@ -50,6 +50,7 @@ def run_clients(options, addresses, store_ids, stop_writes, stop_all, output_pat
         "gets": [],
         "feeds": [],
         "errors": collections.Counter(),
+        "successes": collections.Counter(),
     }
 
     def get_code(error):
@@ -286,12 +287,13 @@ def run_clients(options, addresses, store_ids, stop_writes, stop_all, output_pat
                     timeout=1,
                 )
                 confirmed_names = [*confirmed_names[-2:], f"b{number:07d}"]
-                history["errors"]["feeds created"] += 1
+                history["successes"]["CreateFeed"] += 1
                 if number % 4:
                     continue
                 names = {
                     it.name for it in stub.ListFeeds(messages.ListFeedsRequest(), timeout=1).feeds
                 }
+                history["successes"]["ListFeeds"] += 1
                 history["lost_feeds"] += [
                     (name, time.time()) for name in confirmed_names if name not in names
                 ]
@@ -300,6 +302,7 @@ def run_clients(options, addresses, store_ids, stop_writes, stop_all, output_pat
                         messages.DropFeedRequest(name=name, request_ts=fetch_timestamp(stub)),
                         timeout=1,
                     )
+                    history["successes"]["DropFeed"] += 1
                 continue
             time.sleep(0.02)
 
@@ -455,6 +458,22 @@ def check_history(history):
     return violations
 
 
+def check_successes(history, command_counts, options):
+    """Requires one success of each kind of operation, since `check_history` examines no refused one."""
+    counts = {kind: len(history[kind]) for kind in ("commits", "resends", "gets")}
+    counts["final scan"] = sum(scan[4] == {"final"} for scan in history["scans"])
+    counts["fresh scans"] = sum(scan[6] for scan in history["scans"]) - counts["final scan"]
+    counts["past scans"] = sum(not scan[6] for scan in history["scans"])
+    old_values = [txn[2] for feed in history["feeds"] for txn in feed["txns"]]
+    counts["feeds"] = old_values.count(None)
+    counts["feeds with old values"] = len(old_values) - counts["feeds"]
+    if options.placement_load:
+        counts |= {it: history["successes"][it] for it in ("CreateFeed", "ListFeeds", "DropFeed")}
+    commands = {"split", "merge", "move", "transfer-leader"} & command_counts.keys()
+    counts |= {command: command_counts[command] for command in commands}
+    return [("never_succeeded", kind) for kind, count in counts.items() if not count]
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in {
@@ -539,21 +558,9 @@ def main():
             == 0
         )
         if options.named_feed:
-            log_event(
-                testbed.run_command(
-                    "feed",
-                    "create",
-                    "held",
-                    "--prefix",
-                    "k005",
-                    "--prefix",
-                    "k006",
-                    "--prefix",
-                    "k007",
-                    "--prefix",
-                    "k008",
-                )
-            )
+            prefixes = [f"--prefix=k00{digit}" for digit in range(5, 9)]
+            status, _, error = testbed.run_command("feed", "create", "held", *prefixes)
+            assert status == 0, error
         stop_writes, stop_all, stop_faults = (
             multiprocessing.Event(),
             multiprocessing.Event(),
@@ -857,7 +864,7 @@ def main():
         stop_all.set()
         clients.join(60)
         history = pickle.loads((output / "history.pickle").read_bytes())
-        violations += check_history(history)
+        violations += check_history(history) + check_successes(history, counts, options)
         for node in testbed.nodes:
             violations += [
                 ("log", node.name, line[:400])
@@ -876,6 +883,7 @@ def main():
         "feed txns",
         sum(len(it["txns"]) for it in history["feeds"]),
         dict(counts),
+        dict(history["successes"]),
         dict(history["errors"]),
     )
     sys.exit(bool(violations))
