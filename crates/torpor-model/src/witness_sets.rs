@@ -33,6 +33,8 @@ pub enum Rule {
     /// The leader ignores a certification that is more than one epoch behind its log.
     OutdatedCertificationIsIgnored,
     VoteIsCertified,
+    /// An assumption of the fault model: stores that an operator has declared lost never answer again.
+    LostStoresStaySilent,
 }
 
 pub struct WitnessSets {
@@ -99,6 +101,7 @@ impl Leader {
 struct Store {
     remembered: Stamp,
     epoch_number: u8,
+    is_silent: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -183,6 +186,8 @@ pub enum Command {
     /// Enters a joint epoch, or replaces its incoming set.
     AddSet,
     RetireSet,
+    /// Replaces an outgoing set whose stores are declared lost, without a joint epoch.
+    ReplaceLostSet,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -228,7 +233,8 @@ impl WitnessSets {
         self.rules.check_rule(Rule::OutdatedCertificationIsIgnored, is_recent)?;
         let rules = [Rule::CertificationNeedsOutgoingSet, Rule::CertificationNeedsIncomingSet];
         for set in self.list_required_sets(epoch, rules) {
-            state.stores[set].remembered.merge_stamp(stamp).then_some(())?;
+            let store = &mut state.stores[set];
+            (!store.is_silent && store.remembered.merge_stamp(stamp)).then_some(())?;
         }
         Some(())
     }
@@ -247,6 +253,13 @@ impl WitnessSets {
             Command::AddSet => {
                 state.newest_set += 1;
                 epoch.incoming_set = state.newest_set;
+                state.publish_epoch(previous);
+            }
+            Command::ReplaceLostSet => {
+                state.stores[usize::from(previous.outgoing_set)].is_silent =
+                    self.rules.has_rule(Rule::LostStoresStaySilent);
+                state.newest_set += 1;
+                (epoch.outgoing_set, epoch.incoming_set) = (state.newest_set, state.newest_set);
                 state.publish_epoch(previous);
             }
             Command::RetireSet => {
@@ -299,7 +312,8 @@ impl WitnessSets {
             let store = &mut state.stores[set];
             self.rules
                 .check_rule(Rule::StartAdoptsNewerEpoch, store.epoch_number <= epoch.number)?;
-            store.remembered = lineage.covers_stamp(store.remembered).then_some(lineage)?;
+            store.remembered =
+                (!store.is_silent && lineage.covers_stamp(store.remembered)).then_some(lineage)?;
         }
         Some(())
     }
@@ -308,9 +322,9 @@ impl WitnessSets {
         let leader = &state.leaders[usize::from(term)];
         if state.entry_count < self.max_entry_count {
             let has_unused_set = usize::from(state.newest_set) + 1 < MAX_SET_COUNT;
-            let commands = [Command::Write, Command::RetireSet]
-                .into_iter()
-                .chain(has_unused_set.then_some(Command::AddSet));
+            let commands = [Command::Write, Command::RetireSet].into_iter().chain(
+                [Command::AddSet, Command::ReplaceLostSet].into_iter().filter(|_| has_unused_set),
+            );
             actions.extend(commands.map(|command| Action::Propose { term, command }));
         }
         let followers = (0..ZONE_COUNT).filter(|it| state.members[*it].term <= term);
@@ -385,8 +399,11 @@ impl Model for WitnessSets {
                 let epochs = state.published_epochs.iter().map(|it| it.number);
                 let returned =
                     epochs.max().filter(|_| self.rules.has_rule(Rule::RegistrationReturnsEpoch));
-                let restored =
-                    Store { remembered: state.get_stamp(), epoch_number: returned.unwrap_or(0) };
+                let restored = Store {
+                    remembered: state.get_stamp(),
+                    epoch_number: returned.unwrap_or(0),
+                    ..state.stores[usize::from(set)]
+                };
                 let replaced = std::mem::replace(&mut state.stores[usize::from(set)], restored);
                 // A store that only knows more than before permits nothing new.
                 let has_forgotten = restored.epoch_number < replaced.epoch_number
