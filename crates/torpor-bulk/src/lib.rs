@@ -33,7 +33,10 @@ pub use backup::{
 };
 pub use export::{ExportOptions, ExportSummary, export_rows};
 pub use format::{CsvOptions, Format, InputOptions};
-pub use import::{IMPORT_ORIGIN, ImportOptions, ImportSummary, check_rows, import_rows};
+pub use import::{
+    IMPORT_ORIGIN, ImportOptions, ImportSummary, Input, check_inputs, check_rows, import_inputs,
+    import_rows,
+};
 pub use progress::{Progress, ProgressState};
 
 fn invalid_argument(message: impl Into<String>) -> anyhow::Error {

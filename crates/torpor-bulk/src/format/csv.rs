@@ -58,12 +58,10 @@ struct Columns {
 struct Layout {
     key: Columns,
     value: Columns,
-    /// Normalized. Without a header there are none.
+    /// Normalized.
     names: Vec<String>,
     /// The header has spaces around its names, so those around unquoted fields are not data.
     is_padded: bool,
-    /// Of the first rows. Some programs omit empty fields, and some end each row with a delimiter.
-    min_field_count: Option<usize>,
 }
 
 fn normalize_name(name: &str) -> String {
@@ -72,23 +70,6 @@ fn normalize_name(name: &str) -> String {
 
 fn is_blank(cell: &Cell) -> bool {
     cell.text.is_empty() || !cell.is_quoted && cell.text.trim().is_empty()
-}
-
-fn create_surplus_error(index: usize) -> anyhow::Error {
-    invalid_argument(format!(
-        "field {} belongs to no column; quote a field that contains the delimiter",
-        index + 1
-    ))
-}
-
-/// Returns the fewest fields of the rows in `text` that end with a line break.
-fn find_min_field_count(text: &[u8], delimiter: u8) -> Option<usize> {
-    let mut records = RecordReader::new(text, delimiter);
-    let read_count = || {
-        let cells = records.read_record().ok()??;
-        Some((!cells.iter().all(is_blank) && !cells.last()?.ends_input).then_some(cells.len()))
-    };
-    std::iter::from_fn(read_count).flatten().min()
 }
 
 impl Layout {
@@ -107,7 +88,7 @@ impl Layout {
         let key = find_columns(options.key_column.as_deref().unwrap_or("key"))?;
         let value = find_columns(options.value_column.as_deref().unwrap_or("value"))?;
         let is_padded = cells.iter().any(|cell| !cell.is_quoted && cell.text != cell.text.trim());
-        Some(Self { key, value, names, is_padded, min_field_count: None })
+        Some(Self { key, value, names, is_padded })
     }
 
     fn list_used_columns(&self) -> impl Iterator<Item = usize> {
@@ -142,31 +123,15 @@ impl Layout {
 
     /// Refuses a row that may have been cut off, or whose fields may have shifted.
     fn check_complete(&self, cells: &[Cell]) -> Result<()> {
-        let Self { key, value, names, .. } = self;
-        let first_columns = [key, value].map(|it| it.text.into_iter().chain(it.base64).min());
-        let last_column = [key.text, key.base64, value.text, value.base64].into_iter().max();
-        // A line break shows that the fields were left out, and so does the file's habit.
-        let may_be_truncated = cells.last().is_some_and(|cell| cell.ends_input)
-            && Some(cells.len() - 1) <= last_column.flatten()
-            && self.min_field_count.is_none_or(|count| cells.len() < count);
-        let required_column = match may_be_truncated {
-            true => names.iter().rposition(|name| !name.is_empty()),
-            false => first_columns.into_iter().max().flatten(),
-        };
-        if let Some(index) = required_column.filter(|it| (cells.len()..names.len()).contains(it)) {
+        let (field_count, column_count) = (cells.len(), self.names.len());
+        if field_count != column_count {
+            let remedy = match field_count < column_count {
+                true => "it may be truncated; write empty fields too",
+                false => "quote a field that contains the delimiter, or delete a final delimiter",
+            };
             return Err(invalid_argument(format!(
-                "the row has no value for the column {:?}: it has {} of {} fields, and may be \
-                 truncated",
-                names[index],
-                cells.len(),
-                names.len()
+                "the row has {field_count} field(s), but the table has {column_count} columns; {remedy}"
             )));
-        }
-        // An empty surplus field can be the last column's, after a delimiter inside another field.
-        if cells.len() > names.len().max(self.min_field_count.unwrap_or(cells.len()))
-            && cells.iter().take(names.len()).filter(|cell| !is_blank(cell)).count() > 2
-        {
-            return Err(create_surplus_error(names.len()));
         }
         // An export ends with a line break, and any four characters are valid base64.
         if let [_, Cell { text: "", .. }, _, Cell { text, ends_input: true, .. }] = cells
@@ -185,24 +150,6 @@ impl Layout {
         HEADER.trim_end().split(',').eq(&self.names)
     }
 
-    /// Ignored columns can hold the words `key` and `value`. Such a `row` is data only if it has no
-    /// other name of this header, and a digit in its key or value, which few column names have.
-    fn is_data_row(&self, row: &Self) -> bool {
-        let is_used = |layout: &Self, index| layout.list_used_columns().any(|it| it == index);
-        let mut has_digit = false;
-        for (index, text) in row.names.iter().enumerate() {
-            let is_column_name = match is_used(row, index) {
-                true => is_used(self, index),
-                false => !text.is_empty() && self.names.contains(text),
-            };
-            if is_column_name {
-                return false;
-            }
-            has_digit |= is_used(self, index) && text.contains(char::is_numeric);
-        }
-        has_digit
-    }
-
     /// The header of a second, joined file can have other columns, or another order.
     fn is_repeated_header(&self, cells: &[Cell], options: &CsvOptions) -> bool {
         let key_name = options.key_column.as_deref().unwrap_or("key").trim();
@@ -213,7 +160,7 @@ impl Layout {
         };
         !options.is_headerless
             && (!key_name.is_ascii() || cells.iter().any(may_name_key))
-            && Self::from_header(cells, options).is_some_and(|row| !self.is_data_row(&row))
+            && Self::from_header(cells, options).is_some()
             // An export can hold the key "key" with the value "value".
             && !(self.is_export() && cells.len() == self.names.len() && cells.iter().any(is_blank))
     }
@@ -221,8 +168,8 @@ impl Layout {
     fn parse_row(&self, cells: &[Cell], options: &CsvOptions) -> Result<Mutation> {
         if self.is_repeated_header(cells, options) {
             return Err(invalid_argument(
-                "the row repeats the header; delete it, or import it as data with --no-header, or by \
-                 renaming the key column and passing --key-column",
+                "the row repeats the header; pass joined files as separate arguments, or import it \
+                 as data with --no-header, or by renaming the key column and passing --key-column",
             ));
         }
         let is_padded_quote =
@@ -236,21 +183,20 @@ impl Layout {
         }
         if !cells[0].is_quoted && cells[0].text.starts_with('\u{feff}') {
             return Err(invalid_argument(
-                "the row begins with a byte-order mark; import joined files one by one, or quote the key",
+                "the row begins with a byte-order mark; pass joined files separately, or quote the key",
             ));
         }
         self.check_complete(cells)?;
-        let column_count = self.names.len().max(2);
-        let is_unnamed = |index: usize| {
-            index >= column_count || self.names.get(index).is_some_and(String::is_empty)
-        };
         // A column without a name before the data holds row numbers.
         let first_index = self.list_used_columns().min().unwrap_or_default();
         let mut later_cells = cells.iter().enumerate().skip(first_index);
-        if let Some((index, _)) =
-            later_cells.find(|(index, cell)| is_unnamed(*index) && !cell.text.trim().is_empty())
+        if let Some((index, _)) = later_cells
+            .find(|(index, cell)| self.names[*index].is_empty() && !cell.text.trim().is_empty())
         {
-            return Err(create_surplus_error(index));
+            return Err(invalid_argument(format!(
+                "field {} belongs to no named column; quote a field that contains the delimiter",
+                index + 1
+            )));
         }
         build_put(self.get_field(cells, self.key), self.get_field(cells, self.value))
     }
@@ -272,8 +218,8 @@ impl<R: BufRead> CsvReader<R> {
     ) -> Result<Self> {
         if options.is_headerless {
             let [key, value] = [0, 1].map(|index| Columns { text: Some(index), base64: None });
-            let layout =
-                Layout { key, value, names: Vec::new(), is_padded: false, min_field_count: None };
+            let names = vec!["key".into(), "value".into()];
+            let layout = Layout { key, value, names, is_padded: false };
             if preamble.iter().take(2).any(|byte| *byte == 0) {
                 return Err(invalid_argument(
                     "line 1: the text has a zero byte; if it is UTF-16, pass --encoding utf-16le or \
@@ -290,8 +236,7 @@ impl<R: BufRead> CsvReader<R> {
             );
             return Ok(Self { records, layout, options: options.clone() });
         }
-        let (header_end, delimiter, mut layout) = find_header(preamble, options, notices)?;
-        layout.min_field_count = find_min_field_count(&preamble[header_end..], delimiter);
+        let (header_end, delimiter, layout) = find_header(preamble, options, notices)?;
         layout.report_unused_columns(notices)?;
         let mut records = RecordReader::new(input, delimiter);
         records.skip_text(&preamble[..header_end])?;
@@ -305,10 +250,7 @@ impl<R: BufRead> CsvReader<R> {
     pub fn read_row(&mut self) -> Result<Option<Mutation>> {
         while let Some(cells) = self.records.read_record()? {
             if !cells.iter().all(is_blank) {
-                let put = self.layout.parse_row(&cells, &self.options)?;
-                // The first row can be longer than the preamble.
-                self.layout.min_field_count.get_or_insert(cells.len());
-                return Ok(Some(put));
+                return self.layout.parse_row(&cells, &self.options).map(Some);
             }
         }
         Ok(None)

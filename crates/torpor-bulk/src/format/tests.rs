@@ -98,11 +98,11 @@ fn malformed_row_is_refused_with_its_line_number() {
     for (input, expected) in [
         (
             "title\r\nkey,value\r\na,\"1\r\n2\"\r\n\r\nb,1,5\r\n",
-            "line 6: field 3 belongs to no column",
+            "line 6: the row has 3 field(s), but the table has 2 columns",
         ),
-        ("value,,key\n1,5,a\n", "line 2: field 2 belongs to no column"),
-        ("key_base64,,key,value\n,5,a,1\n", "line 2: field 2 belongs to no column"),
-        ("key,value\na\n", "line 2: the row has no value"),
+        ("value,,key\n1,5,a\n", "line 2: field 2 belongs to no named column"),
+        ("key_base64,,key,value\n,5,a,1\n", "line 2: field 2 belongs to no named column"),
+        ("key,value\na\n", "line 2: the row has 1 field(s)"),
         ("key,value\n,1\n", "line 2: key is empty"),
         ("key,value\na,\"1\nb,2\n", "line 2: field 2 has no closing quote"),
         ("key,value\na,\"1\nb,\"2\"\n", "line 2: field 2 has no closing quote"),
@@ -119,7 +119,7 @@ fn malformed_row_is_refused_with_its_line_number() {
         ("Export of id,key,value\nkey,value\na,1\n", "line 2: the row repeats the header"),
         ("Export of id,key,value\nid,key,value\n1,a,1\n", "line 2: the row repeats the header"),
         ("key,value\n\u{feff}\"key\",\"value\"\n", "line 2: the row begins with a byte-order"),
-        ("key,value,\"a\nb\"\n,1\n", "line 3: key is empty"),
+        ("key,value,\"a\nb\"\n,1,\n", "line 3: key is empty"),
         ("key,value_base64\na,!\n", "line 2: value_base64 is not valid base64"),
         ("key,value,value\n", "the header has two columns"),
         ("a,1\nb,2\n", "the first 20 lines have no CSV header"),
@@ -162,6 +162,7 @@ fn delimiter_without_a_header_is_recognized_or_requested() {
     for (input, expected) in [
         ("a\tOslo, Norway\n", "line 1: the delimiter can be '\\t' or ','"),
         ("\na;1,5\n", "line 2: the delimiter can be ';' or ','"),
+        ("a,1\nb,2,\n", "line 2: the row has 3 field(s), but the table has 2 columns"),
         ("Meier, Eva;6\n", "line 1: the delimiter can be ',' or ';'"),
         ("a,1;2\n\u{feff}b,2\n", "line 2: the row begins with a byte-order mark"),
         ("a\0,\0x\0", "line 1: the text has a zero byte"),
@@ -172,37 +173,24 @@ fn delimiter_without_a_header_is_recognized_or_requested() {
 }
 
 #[test]
-fn row_can_omit_its_unused_last_columns_unless_it_may_be_truncated() {
-    for input in [
-        "key,value,note\na,1\né,x y,n\n",
-        "key,value,note\na,1\né,x y",
-        "key,value,note,date\na,1,n,d\né,x y,n",
-        "key,value,key_base64,value_base64\na,,,MQ==\né,x y\n",
+fn row_with_another_field_count_than_the_header_is_refused() {
+    let long_rows = format!("a,{},n\nb,2,n,", "v".repeat(PREAMBLE_BYTES));
+    for (header, rows, line_number, field_count) in [
+        ("site,key,value,note", "b,2,n", 2, 3),
+        ("key,value,note", "a,1", 2, 2),
+        ("key,value,note", "a,1,n\nb,2", 3, 2),
+        ("key,value,note", "a,1,250.00,", 2, 4),
+        ("key,value,note", &long_rows, 3, 4),
+        ("key,value,", "a,1", 2, 2),
+        ("key,value", "a,1\nb,2,,", 3, 4),
+        ("key,value,key_base64,value_base64", "a,1", 2, 2),
     ] {
-        assert_eq!(parse(input), build_expected_rows(), "{input:?}");
+        for (delimiter, ending) in [(",", ""), (",", "\n"), (";", "\r\n"), ("\t", "\n")] {
+            let input = format!("{header}\n{rows}{ending}").replace(',', delimiter);
+            let expected = format!("line {line_number}: the row has {field_count} field(s)");
+            assert!(parse(&input).is_err_and(|error| error.starts_with(&expected)), "{input:.80}");
+        }
     }
-    for input in ["key,value,note\na,1,n\nb,2", "key,note,value\na,n,1\nb,n\n"] {
-        assert!(parse(input).unwrap_err().starts_with("line 3: the row has no value"), "{input:?}");
-    }
-}
-
-#[test]
-fn empty_surplus_field_is_refused_if_it_can_hide_a_delimiter() {
-    for input in ["key,value,note\na,1,n,\né,x y,n,", "key,value\na,1\né,x y,,\n"] {
-        assert_eq!(parse(input), build_expected_rows(), "{input:?}");
-    }
-    let error = parse("key,value,note\na,1,250.00,\nb,Bremen,late\n").unwrap_err();
-    assert!(error.starts_with("line 2: field 4 belongs to no column"), "{error}");
-}
-
-#[test]
-fn final_delimiters_are_accepted_if_the_preamble_holds_no_whole_row() {
-    let value = "v".repeat(PREAMBLE_BYTES);
-    let rows = parse(format!("key,value,note\na,{value},n,\nb,2,n,\n"));
-    assert_eq!(rows.map(|rows| rows.len()), Ok(2));
-    assert_eq!(parse("key,value,note\na,1,n,"), Ok(vec![("a".into(), "1".into())]));
-    let error = parse(format!("key,value,note\na,{value},n\nb,1,250.00,\n")).unwrap_err();
-    assert!(error.starts_with("line 3: field 4 belongs to no column"), "{error}");
 }
 
 #[test]
@@ -216,36 +204,20 @@ fn later_row_rules_out_a_semicolon_as_the_delimiter() {
 }
 
 #[test]
-fn column_names_are_data_in_an_export_and_in_ignored_columns() {
+fn column_names_are_data_in_an_export() {
     let rows = parse([csv::HEADER, "key,value,,\nvalue,key,,\n"].concat());
     assert_eq!(rows, Ok(vec![("key".into(), "value".into()), ("value".into(), "key".into())]));
-    assert_eq!(parse("key,value,x,y\na,1,key,value\né,x y,,\n"), build_expected_rows());
 }
 
 #[test]
-fn joined_header_is_refused_although_it_omits_or_renames_ignored_columns() {
-    let accepted_headers = Vec::from_iter(
-        ["site,owner,key,value", "line1,Site,key,value", "id,remark,key,value", ",,key,value"]
-            .into_iter()
-            .filter(|header| {
-                !parse(format!("key,value,site,owner,note\n{header}\n"))
-                    .is_err_and(|error| error.starts_with("line 2: the row repeats the header"))
-            }),
-    );
-    assert_eq!(accepted_headers, [""; 0]);
-}
-
-#[test]
-#[should_panic(expected = "the header is imported")]
-fn joined_header_that_looks_like_data_is_refused() {
-    assert!(parse("key,value,x,y\nid,2026,key,value\n").is_err(), "the header is imported");
-}
-
-/// The row looks like one of a file whose rows all end with a delimiter.
-#[test]
-#[should_panic(expected = "the value is truncated")]
-fn unquoted_delimiter_in_every_row_is_refused() {
-    assert!(parse("key,value,note\na,1,250.00,\n").is_err(), "the value is truncated");
+fn row_that_would_be_accepted_as_a_header_is_refused() {
+    for header in
+        ["site,owner,key,value", "line1,Site,key,value", "id,2026,Key,VALUE", ",,key,value"]
+    {
+        let result = parse(format!("key,value,site,owner\n{header}\n"));
+        let expected = "line 2: the row repeats the header";
+        assert!(result.is_err_and(|error| error.starts_with(expected)), "{header}");
+    }
 }
 
 #[test]

@@ -27,6 +27,14 @@ pub struct ImportOptions {
     pub is_if_absent: bool,
 }
 
+/// One complete table, with its own format and header.
+pub struct Input<R> {
+    /// Precedes this input's errors and notices.
+    pub name: Option<String>,
+    pub reader: R,
+    pub options: InputOptions,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct ImportSummary {
     /// The rows in the input.
@@ -48,13 +56,25 @@ pub async fn import_rows(
     options: ImportOptions,
     progress: &Progress,
 ) -> Result<ImportSummary> {
+    let input = Input { name: None, reader: input, options: options.input };
+    import_inputs(client, [Ok(input)], options.is_if_absent, progress).await
+}
+
+/// Is [`import_rows`] for the rows of all `inputs`, in order. It takes one input at a time, so the
+/// iterator can open any number of files.
+pub async fn import_inputs(
+    client: &Client,
+    inputs: impl IntoIterator<Item = Result<Input<impl Read>>> + Send + 'static,
+    is_if_absent: bool,
+    progress: &Progress,
+) -> Result<ImportSummary> {
     const INTERRUPTION: &str = "the import stopped after some of its rows; it can be run again";
     let client = &client.with_overload_wait();
     progress.start_stage("Importing", None);
-    let run = ImportRun::start(client, options.is_if_absent).await?;
+    let run = ImportRun::start(client, is_if_absent).await?;
     let committer = Committer::new(client, Run::Import(run.into()));
     let (sender, mut windows) = mpsc::channel(1);
-    let parser = tokio::task::spawn_blocking(move || send_windows(input, &options, &sender));
+    let parser = tokio::task::spawn_blocking(move || send_windows(inputs, is_if_absent, &sender));
     let mut loader = Loader::new(client, || Writer::new(&committer, progress));
     while let Some(mutations) = windows.recv().await {
         loader.write_window(mutations).await.context(INTERRUPTION)?;
@@ -72,15 +92,15 @@ pub async fn import_rows(
 /// With `is_if_absent`, the last window comes first. So a repeated key only ever gets its last value,
 /// and a run after an interruption skips no key that has an earlier one.
 fn send_windows(
-    input: impl Read,
-    options: &ImportOptions,
+    inputs: impl IntoIterator<Item = Result<Input<impl Read>>>,
+    is_if_absent: bool,
     sender: &mpsc::Sender<Vec<Mutation>>,
 ) -> Result<Result<ImportSummary>> {
     let (mut window, mut stack) = (Window::default(), WindowStack::default());
     let mut has_lost_window = false;
-    let result = read_rows(input, &options.input, |mutation| {
+    let result = read_rows(inputs, |mutation| {
         window.push(mutation);
-        let result = match (window.is_full(), options.is_if_absent) {
+        let result = match (window.is_full(), is_if_absent) {
             (false, _) => Ok(()),
             (true, true) => stack.push_window(&window.take_sorted()),
             (true, false) => sender.blocking_send(window.take_sorted()).map_err(Into::into),
@@ -99,37 +119,59 @@ fn send_windows(
 
 /// Parses every row of `input` as [`import_rows`] does, without a cluster. It blocks.
 pub fn check_rows(input: impl Read, options: &InputOptions) -> Result<ImportSummary> {
-    read_rows(input, options, |_| Ok(()))
+    check_inputs([Ok(Input { name: None, reader: input, options: options.clone() })])
+}
+
+/// Is [`check_rows`] for several inputs.
+pub fn check_inputs(
+    inputs: impl IntoIterator<Item = Result<Input<impl Read>>>,
+) -> Result<ImportSummary> {
+    read_rows(inputs, |_| Ok(()))
 }
 
 fn read_rows(
-    input: impl Read,
-    options: &InputOptions,
+    inputs: impl IntoIterator<Item = Result<Input<impl Read>>>,
     mut handle_row: impl FnMut(Mutation) -> Result<()>,
 ) -> Result<ImportSummary> {
     let mut summary = ImportSummary::default();
-    let mut reader = RowReader::open(input, options, &mut summary.notices)?;
-    while let Some(mutation) = reader.read_row()? {
-        summary.row_count += 1;
-        summary.byte_count += mutation.count_bytes() as u64;
-        handle_row(mutation)?;
+    for input in inputs {
+        let (Input { name, reader, options }, mut notices) = (input?, Vec::new());
+        let result = RowReader::open(reader, &options, &mut notices).and_then(|mut reader| {
+            while let Some(mutation) = reader.read_row()? {
+                summary.row_count += 1;
+                summary.byte_count += mutation.count_bytes() as u64;
+                handle_row(mutation)?;
+            }
+            Ok(())
+        });
+        match name {
+            Some(name) => {
+                notices.iter_mut().for_each(|notice| *notice = format!("{name}: {notice}"));
+                result.context(name)?
+            }
+            None => result?,
+        }
+        summary.notices.append(&mut notices);
     }
     Ok(summary)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::Cursor;
+
     use super::*;
 
     /// Whichever window an interruption follows, the key then has no value or its last one.
     #[test]
     fn if_absent_sends_the_last_value_of_a_repeated_key_first() {
         let filler = "v".repeat(1 << 20);
-        let rows = (0..70).map(|index| format!("a,{index}\nb/{index},{filler}\n"));
-        let input = String::from("key,value\n") + &String::from_iter(rows);
+        let inputs = (0..70).map(|index| {
+            let reader = Cursor::new(format!("key,value\na,{index}\nb/{index},{filler}\n"));
+            Ok(Input { name: None, reader, options: InputOptions::default() })
+        });
         let (sender, mut receiver) = mpsc::channel(8);
-        let options = ImportOptions { is_if_absent: true, ..ImportOptions::default() };
-        send_windows(input.as_bytes(), &options, &sender).unwrap().unwrap();
+        send_windows(inputs, true, &sender).unwrap().unwrap();
         let windows = Vec::from_iter(std::iter::from_fn(|| receiver.try_recv().ok()));
         assert_eq!(windows[0][0], Mutation::Put { key: "a".into(), value: "69".into() });
         assert_eq!((windows.len(), windows.concat().len()), (3, 73));

@@ -4,7 +4,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use torpor_bulk::{CsvOptions, Format, ImportOptions, InputOptions, check_rows, import_rows};
+use torpor_bulk::{CsvOptions, Format, Input, InputOptions, check_inputs, import_inputs};
 
 use crate::bulk::{FormatName, format_amount, show_progress};
 use crate::client_args::ClientArgs;
@@ -16,9 +16,9 @@ use crate::parse::create_path_parser;
   CSV with a header that names the columns key and value, or JSON Lines such as {"key": "a", "value": "1"}.
   Binary data goes in key_base64 and value_base64. The import is not atomic, and can be run again."#)]
 pub struct Args {
-    /// The file, or - for standard input
-    #[arg(value_parser = create_path_parser())]
-    file: PathBuf,
+    /// The files, each with its own header, or - for standard input. A later row of a key wins
+    #[arg(required = true, value_name = "FILE", value_parser = create_path_parser())]
+    files: Vec<PathBuf>,
     /// Leave the keys that already exist unchanged
     #[arg(long)]
     if_absent: bool,
@@ -55,31 +55,48 @@ fn parse_delimiter(text: &str) -> Result<u8, &'static str> {
     }
 }
 
-fn open_input(path: &Path) -> Result<Box<dyn Read + Send>> {
-    if path == Path::new("-") {
+fn is_standard_input(path: &Path) -> bool {
+    path == Path::new("-")
+}
+
+fn describe_open_error(path: &Path) -> String {
+    format!("cannot open {}", path.display())
+}
+
+fn open_reader(path: &Path) -> Result<Box<dyn Read>> {
+    if is_standard_input(path) {
         return Ok(Box::new(std::io::stdin()));
     }
-    Ok(Box::new(
-        std::fs::File::open(path).with_context(|| format!("cannot open {}", path.display()))?,
-    ))
+    Ok(Box::new(std::fs::File::open(path).with_context(|| describe_open_error(path))?))
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let file = open_input(&args.file)?;
-    let Args { delimiter, key_column, value_column, encoding, .. } = args;
-    let is_tsv = args.file.extension().is_some_and(|it| it.eq_ignore_ascii_case("tsv"));
-    let delimiter = delimiter.or((args.no_header && is_tsv).then_some(b'\t'));
-    let input = InputOptions {
-        format: args.format.map(Format::from).or(Format::from_path(&args.file)),
-        encoding,
-        csv: CsvOptions { delimiter, is_headerless: args.no_header, key_column, value_column },
-    };
+    let Args { files, delimiter, key_column, value_column, encoding, no_header, format, .. } = args;
+    // A mistyped name writes nothing. Each file opens only in its turn, since it can be a pipe.
+    for path in files.iter().filter(|path| !is_standard_input(path)) {
+        path.metadata().with_context(|| describe_open_error(path))?;
+    }
+    let csv = CsvOptions { delimiter, is_headerless: no_header, key_column, value_column };
+    let needs_names = files.len() > 1;
+    let inputs = files.into_iter().map(move |path| {
+        let is_tsv = path.extension().is_some_and(|it| it.eq_ignore_ascii_case("tsv"));
+        let delimiter = delimiter.or((no_header && is_tsv).then_some(b'\t'));
+        let options = InputOptions {
+            format: format.map(Format::from).or(Format::from_path(&path)),
+            encoding: encoding.clone(),
+            csv: CsvOptions { delimiter, ..csv.clone() },
+        };
+        let name = needs_names.then(|| path.display().to_string());
+        Ok(Input { name, reader: open_reader(&path)?, options })
+    });
     let summary = if args.dry_run {
-        check_rows(file, &input)?
+        check_inputs(inputs)?
     } else {
         let client = args.client.connect().await?;
-        let options = ImportOptions { input, is_if_absent: args.if_absent };
-        show_progress(async |progress| import_rows(&client, file, options, progress).await).await?
+        show_progress(async |progress| {
+            import_inputs(&client, inputs, args.if_absent, progress).await
+        })
+        .await?
     };
     summary.notices.iter().for_each(|notice| print_notice(format!("notice: {notice}")));
     if args.client.json {

@@ -49,6 +49,31 @@ async fn import_stops_at_a_bad_row_and_names_its_line() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn import_reads_several_files_in_order_each_with_its_own_header() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let [first, second, third, malformed] = [
+        ("first.csv", "key,value\na,1\nb,1"),
+        ("second.csv", "\u{feff}Title\r\nValue;Key\r\n2;b\r\n2;c\r\n"),
+        ("third.jsonl", r#"{"key": "c", "value": "3"}"#),
+        ("malformed.csv", "site,key,value,note\nd,4,n\n"),
+    ]
+    .map(|(file_name, text)| {
+        let path = cluster.directory.path().join(file_name);
+        std::fs::write(&path, text).unwrap();
+        path.display().to_string()
+    });
+    cluster.run(&format!("import {first} missing.csv")).await.assert_error(&["missing.csv"]);
+    assert_rows(&client, &Rows::new()).await;
+    let output = cluster.run(&format!("import {first} {malformed}")).await;
+    output.assert_error(&["[invalid_argument]", "malformed.csv: line 2"]);
+    let summary = cluster.run_json_object(&format!("import {first} {second} {third}")).await;
+    assert_eq!(summary["rows"], 5);
+    let rows = [("a", "1"), ("b", "2"), ("c", "3")].map(|(key, value)| (key.into(), value.into()));
+    assert_rows(&client, &Rows::from(rows)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn repeated_key_ends_with_its_last_value_and_if_absent_protects_other_data() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
