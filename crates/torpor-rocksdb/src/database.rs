@@ -384,8 +384,14 @@ impl Database {
     /// Removes the files, outside level 0, that hold only keys below `end`. This can reveal older
     /// values of such keys.
     pub fn delete_files_before(&self, family: Family, end: &[u8]) {
+        // RocksDB includes its limit, and no byte string directly precedes `end`.
+        let files = self.db.live_files().or_abort(self.get_directory()).into_iter();
+        let last_keys = files
+            .filter(|file| file.column_family_name == <&str>::from(family))
+            .filter_map(|file| file.end_key);
+        let Some(last_key) = last_keys.filter(|key| key[..] < *end).max() else { return };
         self.retry_update(|| {
-            self.db.delete_file_in_range_cf(self.get_handle(family), &[][..], end)
+            self.db.delete_file_in_range_cf(self.get_handle(family), &[][..], &last_key[..])
         });
     }
 
@@ -512,6 +518,20 @@ mod tests {
             let summary = Summary { flush_number, ..Summary::default() };
             database.store_buffer(&WriteBuffer::new(flush_number, Vec::new()), summary);
             assert!(!database.has_unflushed_memtables(), "flush {flush_number} is not durable");
+        }
+    }
+
+    #[test]
+    fn removal_of_files_keeps_the_end_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let (database, _) = Database::open(directory.path(), MemoryBudget::new(64 << 20)).unwrap();
+        let mut updater = database.start_updates();
+        updater.put_value(Family::Deletions, b"a", &[]);
+        updater.apply_batch();
+        database.compact_family(Family::Deletions);
+        for (end, expected) in [(&b"a"[..], Some(())), (b"a\0", None)] {
+            database.delete_files_before(Family::Deletions, end);
+            assert_eq!(database.read_value(Family::Deletions, b"a", |_| ()), expected);
         }
     }
 

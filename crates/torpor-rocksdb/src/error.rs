@@ -37,8 +37,13 @@ impl OpenError {
 }
 
 /// RocksDB's C interface gives an error only as text. This is that of its subcode `kNoSpace`.
-pub fn is_out_of_space(error: &rocksdb::Error) -> bool {
-    error.as_ref().starts_with("IO error: No space left on device")
+///
+/// While writes are stopped and no recovery runs, `DelayWrite` wraps the background error in `Incomplete`.
+pub fn is_out_of_space(error: &impl AsRef<str>) -> bool {
+    error
+        .as_ref()
+        .trim_start_matches("Result incomplete: ")
+        .starts_with("IO error: No space left on device")
 }
 
 pub fn is_write_stall(error: &rocksdb::Error) -> bool {
@@ -63,5 +68,22 @@ impl<T, E: Display> OrAbort<T> for Result<T, E> {
             let _ = writeln!(io::stderr(), "fatal: the engine in {directory} failed: {error}");
             std::process::abort()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wrapped_background_error_is_out_of_space_only_for_enospc() {
+        for (message, expected) in [
+            ("IO error: No space left on device: While appending to file: 9.sst", true),
+            ("IO error: While appending to file: 9.sst: Input/output error", false),
+            ("Write stall", false),
+        ] {
+            assert_eq!(is_out_of_space(&message), expected);
+            assert_eq!(is_out_of_space(&format!("Result incomplete: {message}")), expected);
+        }
     }
 }
