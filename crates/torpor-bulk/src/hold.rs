@@ -13,6 +13,7 @@ use torpor_proto::named_feed::{HOLD_NAME_PREFIX, is_hold_name};
 /// How long the hold of a running backup or export outlasts its last renewal.
 pub(crate) const RUN_LEASE: Duration = Duration::from_secs(3600);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+const SHARED_FEEDS_PER_LEASE: u32 = 4;
 
 pub(crate) struct HistoryHold {
     client: Client,
@@ -73,19 +74,45 @@ impl HistoryHold {
         {
             earlier_feeds.remove(index);
         }
+        self.create_feed(held_ts, now_ts, self.lease).await?;
+        self.drop_feeds(earlier_feeds).await;
+        Ok(())
+    }
+
+    /// Holds the history at `held_ts` for at least one lease from now, and ends no other owner's lease.
+    /// A new feed outlasts the lease, so that a few feeds serve any number of owners.
+    pub async fn share_lease(&self, held_ts: Timestamp) -> Result<(), Error> {
+        let now_ts = self.client.get_timestamp().await?;
+        let is_sufficient = |feed: &NamedFeed| {
+            let start_ts = feed.shards[0].acknowledged.timestamp;
+            let expiry_ts = start_ts.saturating_add(feed.definition.max_hold.unwrap_or_default());
+            start_ts <= held_ts && expiry_ts >= now_ts.saturating_add(self.lease)
+        };
+        if self.list_feeds().await?.iter().any(is_sufficient) {
+            return Ok(());
+        }
+        let lease = self.lease.saturating_add(self.lease / SHARED_FEEDS_PER_LEASE);
+        self.create_feed(held_ts, now_ts, lease).await
+    }
+
+    async fn create_feed(
+        &self,
+        held_ts: Timestamp,
+        now_ts: Timestamp,
+        lease: Duration,
+    ) -> Result<(), Error> {
         let age = Duration::from_millis(now_ts.physical_ms().saturating_sub(held_ts.physical_ms()));
-        let max_hold = Some(age.saturating_add(self.lease));
+        let max_hold = Some(age.saturating_add(lease));
         let definition = FeedDefinition { max_hold, ..FeedDefinition::default() };
         let options =
             CreateFeedOptions { definition, start_ts: Some(held_ts), allows_existing: true };
         self.client.create_feed(&format!("{}{:x}", self.name_prefix, now_ts.0), options).await?;
-        self.drop_feeds(earlier_feeds).await;
         Ok(())
     }
 
     /// Ends the hold. After a failure, its lease does.
     pub async fn release_history(&self) {
-        self.keep_newest_leases(0).await;
+        self.drop_feeds(self.list_feeds().await.unwrap_or_default()).await;
     }
 
     /// Ends the leases that began after `min_ts`, and fails if one of them remains.
@@ -98,13 +125,6 @@ impl HistoryHold {
             }
         }
         Ok(())
-    }
-
-    pub async fn keep_newest_leases(&self, lease_count: usize) {
-        let mut feeds = self.list_feeds().await.unwrap_or_default();
-        feeds.sort_by_key(|feed| feed.created_ts);
-        feeds.truncate(feeds.len().saturating_sub(lease_count));
-        self.drop_feeds(feeds).await;
     }
 
     /// Leaves the hold as it was before this run.

@@ -118,8 +118,7 @@ pub async fn create_backup(
     let shared_hold = HistoryHold::new(client, &format!("backup-{manifest_id}"), lease);
     if lease.as_secs() > 0 {
         let failure = "the backup is complete, but the cluster does not keep the later history";
-        next_hold.renew_lease(timestamp).await.context(failure)?;
-        HistoryHold::new(client, &family, lease).keep_newest_leases(MAX_HELD_COPIES).await;
+        hold_later_history(client, &family, &next_hold, lease, timestamp).await.context(failure)?;
         // A hold that is older than this directory belongs to its original.
         _ = shared_hold
             .end_leases_after(read_creation_ts(directory).unwrap_or(Timestamp::MAX))
@@ -142,6 +141,22 @@ pub async fn create_backup(
         byte_count: chunks.iter().map(|chunk| chunk.byte_count).sum(),
         file_bytes: chunks.iter().map(|chunk| chunk.file_bytes).sum(),
     })
+}
+
+/// Nothing shows whether another directory of `family` still exists, so no hold ends to make room.
+/// The copies beyond [`MAX_HELD_COPIES`] share theirs.
+async fn hold_later_history(
+    client: &Client,
+    family: &str,
+    own_hold: &HistoryHold,
+    lease: Duration,
+    held_ts: Timestamp,
+) -> Result<(), Error> {
+    let copy_count = HistoryHold::new(client, family, lease).list_feeds().await?.len();
+    if copy_count < MAX_HELD_COPIES || !own_hold.list_feeds().await?.is_empty() {
+        return own_hold.renew_lease(held_ts).await;
+    }
+    HistoryHold::new(client, &format!("copies-{family}"), lease).share_lease(held_ts).await
 }
 
 /// A copy of `directory` has the same manifest, but needs holds of its own.

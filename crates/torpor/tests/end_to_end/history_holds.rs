@@ -139,7 +139,6 @@ async fn interrupted_full_backup_holds_its_snapshot_for_keep_history() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "copy 8 has ended the original's hold")]
 async fn backups_into_many_copies_keep_the_hold_of_the_original() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
@@ -152,5 +151,23 @@ async fn backups_into_many_copies_keep_the_hold_of_the_original() {
         cluster.run_json(&format!("backup {} --keep-history 2days", copy.display())).await;
         let feeds = client.list_feeds().await.unwrap();
         assert!(feeds.contains(&hold), "copy {index} has ended the original's hold");
+    }
+    // Further copies share a hold, unless they need a longer one.
+    for (index, (day_count, expected_count)) in
+        [(2, 9), (1, 9), (4, 10), (4, 10)].into_iter().enumerate()
+    {
+        let copy = cluster.directory.path().join(format!("shared-{index}"));
+        copy_backup(&original, &copy);
+        let lease = Duration::from_secs(day_count * 24 * 3600);
+        let options = BackupOptions { keep_history: Some(lease) };
+        let summary = create_backup(&client, &copy, options, &Progress::default()).await.unwrap();
+        let feeds = client.list_feeds().await.unwrap();
+        assert_eq!(feeds.len(), expected_count);
+        let newest = feeds.iter().max_by_key(|feed| feed.created_ts).unwrap();
+        let held_ts = newest.shards[0].retained_ts;
+        let expiry_ts = held_ts.saturating_add(newest.definition.max_hold.unwrap());
+        assert!(
+            held_ts <= summary.timestamp && summary.timestamp.saturating_add(lease) <= expiry_ts
+        );
     }
 }
