@@ -2,12 +2,9 @@
 
 use anyhow::{Context, Result};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use tokio::sync::oneshot;
-use tokio::task::JoinHandle;
-use tokio_util::sync::{CancellationToken, DropGuard};
 use torpor_client::{Checkpoint, Client, HistoryPosition, KeyRange, ScanRow, Timestamp};
 
-use crate::hold::{HistoryHold, RUN_LEASE};
+use crate::hold::BackgroundHold;
 use crate::snapshot::{RowEncoder, SnapshotReader};
 use crate::{Format, Progress};
 
@@ -57,35 +54,11 @@ pub async fn export_rows(
     let client = &client.with_overload_wait();
     let start_ts = client.get_timestamp().await?;
     let read_ts = options.read_ts.unwrap_or(start_ts);
-    let (hold_guard, hold_task) = start_hold(client, read_ts, progress).await;
+    let mut hold = BackgroundHold::spawn(client, "export", read_ts, progress);
+    hold.wait_for_start().await;
     let result = write_snapshot(client, output, options, read_ts, start_ts, progress).await;
-    drop(hold_guard);
-    hold_task.await?;
+    hold.release_history().await;
     result
-}
-
-/// Holds the history at `read_ts` until the guard is dropped. The task then releases it, since no
-/// export resumes.
-async fn start_hold(
-    client: &Client,
-    read_ts: Timestamp,
-    progress: &Progress,
-) -> (DropGuard, JoinHandle<()>) {
-    let hold =
-        HistoryHold::new(client, &format!("export-{:016x}", rand::random::<u64>()), RUN_LEASE);
-    let (cancellation, (start_sender, start_receiver)) =
-        (CancellationToken::new(), oneshot::channel());
-    let guard = cancellation.clone().drop_guard();
-    let task = progress.cleanup_tasks.spawn(async move {
-        let wait_for_end = async {
-            let _ = start_sender.send(());
-            cancellation.cancelled().await;
-        };
-        hold.run_held(|| read_ts, wait_for_end).await;
-        hold.release_history().await;
-    });
-    let _ = start_receiver.await;
-    (guard, task)
 }
 
 async fn write_snapshot(

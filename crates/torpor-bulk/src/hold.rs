@@ -7,10 +7,15 @@
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use torpor_client::{Client, CreateFeedOptions, Error, FeedDefinition, NamedFeed, Timestamp};
 use torpor_proto::named_feed::{HOLD_NAME_PREFIX, is_hold_name};
 
-/// How long the hold of a running backup or export outlasts its last renewal.
+use crate::Progress;
+
+/// How long the hold of a running operation outlasts its last renewal.
 pub(crate) const RUN_LEASE: Duration = Duration::from_secs(3600);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 const SHARED_FEEDS_PER_LEASE: u32 = 4;
@@ -152,5 +157,41 @@ impl HistoryHold {
         for feed in feeds {
             let _ = self.client.drop_feed(&feed.name).await;
         }
+    }
+}
+
+/// The hold of an operation that no later run resumes. Dropping it releases the history too, in one of
+/// the cleanup tasks of its [`Progress`].
+pub(crate) struct BackgroundHold {
+    start_receiver: oneshot::Receiver<()>,
+    guard: DropGuard,
+    task: JoinHandle<()>,
+}
+
+impl BackgroundHold {
+    pub fn spawn(client: &Client, kind: &str, held_ts: Timestamp, progress: &Progress) -> Self {
+        let hold =
+            HistoryHold::new(client, &format!("{kind}-{:016x}", rand::random::<u64>()), RUN_LEASE);
+        let (cancellation, (start_sender, start_receiver)) =
+            (CancellationToken::new(), oneshot::channel());
+        let guard = cancellation.clone().drop_guard();
+        let task = progress.cleanup_tasks.spawn(async move {
+            let wait_for_end = async {
+                let _ = start_sender.send(());
+                cancellation.cancelled().await;
+            };
+            hold.run_held(|| held_ts, wait_for_end).await;
+            hold.release_history().await;
+        });
+        Self { start_receiver, guard, task }
+    }
+
+    pub async fn wait_for_start(&mut self) {
+        let _ = (&mut self.start_receiver).await;
+    }
+
+    pub async fn release_history(self) {
+        drop(self.guard);
+        self.task.await.expect("the hold's task does not panic");
     }
 }

@@ -29,7 +29,7 @@ impl Progress {
         *self.state.lock()
     }
 
-    /// Waits until an export whose future has been dropped has released its history.
+    /// Waits until an operation whose future has been dropped has released its history.
     pub async fn wait_for_cleanup(&self) {
         self.cleanup_tasks.close();
         self.cleanup_tasks.wait().await;

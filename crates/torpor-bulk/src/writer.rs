@@ -142,7 +142,7 @@ impl Writer {
 
 /// Each kind of run keeps its late batches from overwriting newer data.
 pub(crate) enum Run {
-    Import(Box<ImportRun>),
+    Import(Arc<ImportRun>),
     Restore(Arc<RestoreRun>),
 }
 

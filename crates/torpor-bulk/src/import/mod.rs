@@ -1,9 +1,11 @@
 //! Loads CSV or JSON Lines as ordinary transactions.
 
+mod pauses;
 pub(crate) mod run;
 mod window_stack;
 
 use std::io::Read;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tokio::sync::mpsc;
@@ -71,15 +73,20 @@ pub async fn import_inputs(
     const INTERRUPTION: &str = "the import stopped after some of its rows; it can be run again";
     let client = &client.with_overload_wait();
     progress.start_stage("Importing", None);
-    let run = ImportRun::start(client, is_if_absent).await?;
-    let committer = Committer::new(client, Run::Import(run.into()));
+    let run = Arc::new(ImportRun::start(client, is_if_absent, progress).await?);
+    let committer = Committer::new(client, Run::Import(run.clone()));
     let (sender, mut windows) = mpsc::channel(1);
     let parser = tokio::task::spawn_blocking(move || send_windows(inputs, is_if_absent, &sender));
     let mut loader = Loader::new(client, || Writer::new(&committer, progress));
-    while let Some(mutations) = windows.recv().await {
-        loader.write_window(mutations).await.context(INTERRUPTION)?;
-    }
-    let written_count = loader.finish().await.context(INTERRUPTION)?;
+    let write_windows = async move {
+        while let Some(mutations) = windows.recv().await {
+            loader.write_window(mutations).await?;
+        }
+        loader.finish().await
+    };
+    let result = write_windows.await;
+    run.release_history().await;
+    let written_count = result.context(INTERRUPTION)?;
     match parser.await?.context(INTERRUPTION)? {
         Ok(summary) => Ok(ImportSummary { written_count, ..summary }),
         Err(error) if written_count == 0 => Err(error.context("no row was written")),

@@ -5,8 +5,9 @@
 //! process that still runs repeats it. A process that has been suspended may have been replaced, so
 //! it fails at a key that has changed during that pause.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use torpor_api::pause::PauseDetector;
@@ -18,51 +19,52 @@ use torpor_proto::txn::ReadSet;
 use torpor_routing::ReservedWriter;
 
 use super::IMPORT_ORIGIN;
+use super::pauses::Pauses;
+use crate::Progress;
+use crate::hold::BackgroundHold;
 use crate::writer::get_key_range;
-
-/// An import that has run for this long since a pause is an ordinary concurrent writer again.
-const PAUSE_RECORD_RETENTION: Duration = Duration::from_secs(600);
 
 pub(crate) struct ImportRun {
     client: Client,
     is_if_absent: bool,
+    progress: Progress,
     pause_detector: Arc<PauseDetector>,
     state: Mutex<RunState>,
 }
 
-#[derive(Default)]
 struct RunState {
-    /// The latest timestamp that the process has fetched, and the end of the last pause before it.
-    latest_ts: Timestamp,
+    /// The end of the last pause in `pauses`.
     resume_time: Option<Instant>,
-    /// The oldest first.
-    pauses: Vec<Pause>,
-    /// This run's commits that lie in a pause, or above `latest_ts` and so possibly in the next one.
-    own_commits: Vec<Timestamp>,
-}
-
-struct Pause {
-    start_ts: Timestamp,
-    end_ts: Timestamp,
+    pauses: Pauses,
+    /// Without the history since the first pause, every absent key may have been deleted in it.
+    hold: Option<BackgroundHold>,
 }
 
 /// The stored version of an imported key.
+#[derive(Clone, Copy)]
 struct StoredVersion {
     commit_ts: Timestamp,
     has_imported_value: bool,
 }
 
-impl Pause {
-    fn contains_ts(&self, timestamp: Timestamp) -> bool {
-        self.start_ts < timestamp && timestamp <= self.end_ts
-    }
-}
-
 impl ImportRun {
-    pub async fn start(client: &Client, is_if_absent: bool) -> Result<Self, Error> {
+    pub async fn start(
+        client: &Client,
+        is_if_absent: bool,
+        progress: &Progress,
+    ) -> Result<Self, Error> {
         let pause_detector = PauseDetector::start();
-        let state = RunState { latest_ts: client.get_timestamp().await?, ..RunState::default() };
-        Ok(Self { client: client.clone(), is_if_absent, pause_detector, state: state.into() })
+        let pauses = Pauses::new(client.get_timestamp().await?);
+        let state = RunState { resume_time: None, pauses, hold: None }.into();
+        let (client, progress) = (client.clone(), progress.clone());
+        Ok(Self { client, is_if_absent, progress, pause_detector, state })
+    }
+
+    pub async fn release_history(&self) {
+        let hold = self.state.lock().hold.take();
+        if let Some(hold) = hold {
+            hold.release_history().await;
+        }
     }
 
     /// Returns how many of `mutations`, which are ascending by key, were committed.
@@ -77,7 +79,7 @@ impl ImportRun {
             let txn = self.client.prepare_txn(request)?;
             match self.client.commit_txn(&txn).await {
                 Ok(Outcome::Committed(commit_ts)) => {
-                    self.state.lock().own_commits.push(commit_ts);
+                    self.state.lock().pauses.record_own_commit(commit_ts);
                     written_count += txn.mutations.len();
                 }
                 // A key that has just been created conflicts too, and the next try examines it.
@@ -129,7 +131,7 @@ impl ImportRun {
             };
             match writer.commit_group(reservation, request).await? {
                 Some(Outcome::Committed(commit_ts)) => {
-                    self.state.lock().own_commits.push(commit_ts);
+                    self.state.lock().pauses.record_own_commit(commit_ts);
                     remaining = rest;
                 }
                 Some(_) => break,
@@ -157,7 +159,11 @@ impl ImportRun {
         request.read_set.spans.extend(is_optimistic.then(|| get_key_range(&mutations)));
         let needs_versions = pause_start_ts.is_some() || is_retry && self.is_if_absent;
         let examined_mutations = if needs_versions { &mutations[..] } else { &[] };
-        let mut versions = self.read_versions(examined_mutations, fresh_ts).await?.into_iter();
+        let versions = self.read_versions(examined_mutations, fresh_ts).await?;
+        if !self.is_if_absent {
+            self.check_pauses(examined_mutations, &versions).await?;
+        }
+        let mut versions = versions.into_iter();
         for mutation in mutations {
             let key = mutation.key().clone();
             match versions.next().flatten() {
@@ -169,9 +175,6 @@ impl ImportRun {
                     request.conditions.extend(self.build_condition(&mutation));
                 }
                 Some(_) if self.is_if_absent => continue,
-                Some(version) if self.is_changed_during_pause(&version) => {
-                    return Err(create_pause_error(&KeyRange::from_key(&key)));
-                }
                 Some(StoredVersion { commit_ts, .. }) => {
                     request
                         .conditions
@@ -183,7 +186,7 @@ impl ImportRun {
         Ok((request, pause_start_ts.is_some()))
     }
 
-    /// Returns a fresh timestamp, and the start of the oldest recorded pause before it.
+    /// Returns a fresh timestamp, and the start of the first pause before it.
     async fn fetch_timestamp(&self) -> Result<(Timestamp, Option<Timestamp>), Error> {
         loop {
             let resume_time = self.pause_detector.get_resume_time();
@@ -192,22 +195,45 @@ impl ImportRun {
             if self.pause_detector.get_resume_time() != resume_time {
                 continue;
             }
-            if std::mem::replace(&mut state.resume_time, resume_time) != resume_time {
-                state.pauses.push(Pause { start_ts: state.latest_ts, end_ts: fresh_ts });
+            let follows_pause =
+                std::mem::replace(&mut state.resume_time, resume_time) != resume_time;
+            state.pauses.record_timestamp(fresh_ts, follows_pause);
+            let pause_start_ts = state.pauses.get_first_start_ts();
+            if let Some(held_ts) = pause_start_ts.filter(|_| state.hold.is_none()) {
+                state.hold =
+                    Some(BackgroundHold::spawn(&self.client, "import", held_ts, &self.progress));
             }
-            state.latest_ts = state.latest_ts.max(fresh_ts);
-            let RunState { latest_ts, pauses, own_commits, .. } = state;
-            pauses.retain(|pause| pause.end_ts.saturating_add(PAUSE_RECORD_RETENTION) > fresh_ts);
-            own_commits.retain(|ts| ts > latest_ts || pauses.iter().any(|it| it.contains_ts(*ts)));
-            return Ok((fresh_ts, pauses.first().map(|pause| pause.start_ts)));
+            return Ok((fresh_ts, pause_start_ts));
         }
     }
 
-    fn is_changed_during_pause(&self, version: &StoredVersion) -> bool {
-        let state = self.state.lock();
-        !version.has_imported_value
-            && state.pauses.iter().any(|pause| pause.contains_ts(version.commit_ts))
-            && !state.own_commits.contains(&version.commit_ts)
+    /// Fails if another writer has given one of the keys another value during a pause. `versions` are
+    /// the newest of `mutations`. One that follows a pause can hide such a change.
+    async fn check_pauses(
+        &self,
+        mutations: &[Mutation],
+        versions: &[Option<StoredVersion>],
+    ) -> Result<(), Error> {
+        let (mut mutations, mut versions) = (mutations.to_vec(), versions.to_vec());
+        let mut reads: BTreeMap<Timestamp, Vec<Mutation>> = BTreeMap::new();
+        loop {
+            for (mutation, version) in mutations.into_iter().zip(versions) {
+                let Some(version) = version.filter(|it| !it.has_imported_value) else { continue };
+                let pauses = &self.state.lock().pauses;
+                if pauses.contains_foreign_commit(version.commit_ts) {
+                    return Err(create_pause_error(&KeyRange::from_key(mutation.key())));
+                }
+                if let Some(end_ts) = pauses.find_previous_end_ts(version.commit_ts) {
+                    reads.entry(end_ts).or_default().push(mutation);
+                }
+            }
+            let Some((read_ts, remaining)) = reads.pop_last() else { return Ok(()) };
+            versions = match self.read_versions(&remaining, read_ts).await {
+                Err(Error::TooOld(_)) => Err(create_pause_error(&get_key_range(&remaining))),
+                result => result,
+            }?;
+            mutations = remaining;
+        }
     }
 
     async fn are_absent(&self, read_set: &ReadSet) -> Result<bool, Error> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use rustix::process::Signal;
+use tokio::io::AsyncWriteExt;
 use torpor_api::v1::{self, torpor_client::TorporClient};
 use torpor_bulk::{ImportOptions, Progress, RestoreOptions, import_rows, restore_backup};
 use torpor_client::{CommitRequest, CreateFeedOptions, Key, Mutation};
@@ -15,7 +16,7 @@ use crate::bulk_support::{
     spawn_waiting_import,
 };
 use crate::grpc::open_channel;
-use crate::harness::{Output, RunningCommand, TEST_TIMEOUT, TestCluster, limit_time};
+use crate::harness::{Output, RunningCommand, TEST_TIMEOUT, TestCluster, limit_time, wait_until};
 
 /// Longer than the shortest pause that a process detects.
 const PAUSE_DURATION: Duration = Duration::from_secs(1);
@@ -166,6 +167,33 @@ async fn suspended_import_fails_only_at_a_key_that_changed_meanwhile() {
         let value = client.get("a").await.unwrap().map(|row| row.value);
         assert_eq!(value, expected_value.map(Into::into));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn suspended_import_holds_its_history_and_finds_an_overwritten_change() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let mut child = spawn_waiting_import(&mut cluster.build_command("import -")).await;
+    send_signal(&child, Signal::STOP);
+    let paused_ts = client.put("changed", "during").await.unwrap();
+    tokio::time::sleep(PAUSE_DURATION).await;
+    send_signal(&child, Signal::CONT);
+    let mut write_window = async |key: &'static str| {
+        let rows = format!("{key},{}\n", "v".repeat(1 << 20)).repeat(32);
+        child.stdin.as_mut().unwrap().write_all(rows.as_bytes()).await.unwrap();
+    };
+    write_window("first").await;
+    wait_until("the history is held", async || client.list_feeds().await.unwrap().len() == 1).await;
+    assert!(client.list_feeds().await.unwrap()[0].shards[0].retained_ts < paused_ts);
+    client.put("changed", "after").await.unwrap();
+    client.put("concurrent", "after").await.unwrap();
+    write_window("concurrent").await;
+    let get_value = async |key| client.get(key).await.unwrap().unwrap().value;
+    wait_until("the row is imported", async || get_value("concurrent").await != "after").await;
+    write_window("changed").await;
+    Output::collect(child).await.assert_error(&["[conflict]", "changed"]);
+    assert_eq!(get_value("changed").await, "after");
+    assert_eq!(client.list_feeds().await.unwrap(), []);
 }
 
 #[tokio::test(flavor = "multi_thread")]
