@@ -7,6 +7,7 @@ Each sentence was judged against the words of the earlier promise. The endings o
 ## Fixed
 
 A [joined CSV header](bugs/import-second-header-shifts-columns.md) that omits or renames ignored columns is refused.
+[Strict CSV](strict-csv.md) later removed the exceptions for headers and surplus fields, and [shared holds](bugs/copied-backup-drops-hold.md) that for copies of a backup.
 
 ## Open, and now marked as known issues
 
@@ -14,9 +15,6 @@ A test with (x) is expected to fail. The others assert the deviation itself, bec
 
 | Promise | Deviation | Why it stays | Test |
 | --- | --- | --- | --- |
-| A repeated header is an error | Not if it looks like data | [Refusing it refuses valid rows](bugs/import-second-header-shifts-columns.md) | `joined_header_that_looks_like_data_is_refused` (x) |
-| A surplus field is an error | Not an empty one in every row | Such a file equals one with [final delimiters](bugs/import-refuses-valid-csv.md) | `unquoted_delimiter_in_every_row_is_refused` (x) |
-| `--keep-history` keeps every version | Backups into eight copies end the original's hold | The cluster cannot see which copies exist, and [keeping all](bugs/copied-backup-drops-hold.md) exhausts the holds. A larger number only moves the limit | `backups_into_many_copies_keep_the_hold_of_the_original` (x) |
 | An interrupted backup holds for an hour | A full one holds for `--keep-history`, as in 26897c9 | [A nightly job could not resume it](bugs/failed-full-backup-holds-one-hour.md) | `interrupted_full_backup_holds_its_snapshot_for_keep_history` |
 | `--timeout` limits each request | In a bulk command it starts again while data moves | [They failed at every run on a slow link](bugs/bulk-commands-on-slow-client-link.md) | `bulk_calls_outlast_their_timeout_while_they_transfer` |
 | A move is canceled after 10 minutes | Not while its store receives data | [It started over](bugs/slow-move-restarts.md) | `move_that_receives_data_outlasts_the_move_timeout` |
@@ -35,7 +33,6 @@ snapshot of a whole zone, the added store beside a full one, and the quota.
 
 | Sentence | Reason |
 | --- | --- |
-| Empty fields after the last column are accepted | Except for the case above, they hold no data and shift none. Spreadsheets write them, and 26897c9 accepted them |
 | A prefix deletion can fail with `conflict` | Completeness is promised for one that is run until it succeeds |
 | A store serves 1,024 feeds | 26897c9 had that limit, and hung. An overloaded store is promised to refuse |
 | A named feed refuses a per-region checkpoint from a stall | It never had that delivery. The checkpoint resumes its own kind of feed exactly |

@@ -26,3 +26,12 @@ is the meaning of the error, and resending its identity settles it.
 
 **Test.** `delayed_batch_overwrites_a_later_write_only_if_its_import_still_runs` and
 `suspended_import_fails_only_at_a_key_that_changed_meanwhile`.
+
+**The whole run.** The check ended 10 minutes after a pause, and a second write after the pause hid the first. Pauses are now kept, and a key
+whose version follows a pause is also read at that pause's end.
+
+Deleting the time limit alone would fail every import that runs for an hour after a pause of 0.5 s, since an absent key conflicts once the pause's
+history is collected. Reading the pause's deletions from the feed needs memory that follows the cluster's write rate, and a subscription to every region.
+So the import holds the history from its first pause, as an export does from its start. Without the `admin` role it cannot, and
+[fails](import-suspended-beyond-retention.md) after the retention. Every batch after a pause reads its keys first, and that cost is not measured.
+The test is `suspended_import_holds_its_history_and_finds_an_overwritten_change`.

@@ -1,0 +1,12 @@
+# Python's `run_transaction` reported success for a body that never ran
+
+**Cause.** Calling an `async` or generator function only creates an object. The transaction then had no writes, and so succeeded.
+
+| Option | Result |
+| --- | --- |
+| Inspect the function | Misses lambdas, wrappers and `map(txn.delete, keys)` |
+| Run or exhaust the result | Needs an event loop, and moves a result's side effects ahead of the commit |
+| Refuse every iterator | Breaks `return (key for key, _ in txn.scan(prefix))`, whose reads are complete |
+| Refuse awaitables and futures, and lazy results that still reference the transaction (chosen) | The reference count shows that through any wrapper. A reference from elsewhere costs only an error |
+
+**Test.** `test_body_that_defers_its_work_is_refused`.
