@@ -33,5 +33,6 @@ whose version follows a pause is also read at that pause's end.
 Deleting the time limit alone would fail every import that runs for an hour after a pause of 0.5 s, since an absent key conflicts once the pause's
 history is collected. Reading the pause's deletions from the feed needs memory that follows the cluster's write rate, and a subscription to every region.
 So the import holds the history from its first pause, as an export does from its start. Without the `admin` role it cannot, and
-[fails](import-suspended-beyond-retention.md) after the retention. Every batch after a pause reads its keys first, and that cost is not measured.
+[fails](import-suspended-beyond-retention.md) after the retention. Every batch after a pause reads its keys first: in three alternating runs on three
+shared cores, 150,000 rows of 251 bytes took 2.6 to 3.3 s instead of 1.6 to 1.9 s.
 The test is `suspended_import_holds_its_history_and_finds_an_overwritten_change`.
