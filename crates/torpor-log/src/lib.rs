@@ -34,6 +34,7 @@ mod manifest;
 mod recovery;
 
 use serde::{Deserialize, Serialize};
+pub use torpor_proto::stamp::SyncPosition;
 
 pub use disk::{Disk, DiskFile, FileDisk, LogFile, MemoryDisk, MemoryFile};
 pub use error::{LogError, ReplayError};
@@ -48,10 +49,6 @@ pub enum Stream {
     Data = 1,
     Witness = 2,
 }
-
-/// The number of batches synced since the log was created. Deleting segments does not lower it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct SyncPosition(pub u64);
 
 /// Numbers the segments of one log in order of creation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

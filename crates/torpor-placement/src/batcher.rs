@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::message::{Lane, NodeMessage};
-use torpor_proto::placement::{BatchId, FromPlacement, RegionReport, is_statistics_batch};
+use torpor_proto::placement::{
+    BatchId, DecisionIntent, FromPlacement, RegionReport, is_statistics_batch,
+};
 use torpor_proto::request::Response;
+use torpor_proto::stamp::{Incarnation, Observation};
 use torpor_proto::{Error, NodeId, Term, Timestamp, codec};
 
 use crate::clock::RunningTime;
@@ -26,6 +29,7 @@ const REPORT_QUEUE_INDEXES: [usize; 2] = [3, 5];
 const MAX_QUEUE_BYTES: usize = 32 << 20;
 const MAX_MERGED_TIMESTAMPS: u32 = 1 << 16;
 const MAX_MERGED_ATTEMPTS: usize = 4096;
+const MAX_MERGED_STAMPS: usize = 1024;
 const MAX_MERGED_REPORTS: usize = 512;
 /// An older batch takes no further request, since the request would expire with it.
 const MAX_MERGE_AGE: Duration = Duration::from_millis(100);
@@ -44,18 +48,27 @@ pub(crate) enum Requester {
         id: BatchId,
     },
     Local(Token),
+    StartingStore(NodeId, Incarnation),
 }
 
 impl BatchRequest {
     fn get_queue_index(&self) -> usize {
         match self {
             Self::Timestamps { .. } => 0,
+            // A batch is answered as a whole, so a query would wait for the commit of every decision in it.
+            Self::Decisions(batch)
+                if batch.finalized.is_empty()
+                    && batch.requests.iter().all(|it| it.intent == DecisionIntent::Query) =>
+            {
+                7
+            }
             Self::Decisions(_) => 1,
             Self::Directory(_) => 2,
             Self::Regions(reports) => {
                 REPORT_QUEUE_INDEXES[usize::from(is_statistics_batch(reports))]
             }
             Self::Feed(_) | Self::CheckHistory(_) => 4,
+            Self::Stamps(_) => 6,
         }
     }
 
@@ -66,6 +79,7 @@ impl BatchRequest {
             Self::Decisions(batch) => batch.requests.len(),
             Self::Directory(_) | Self::Feed(_) | Self::CheckHistory(_) => 1,
             Self::Regions(reports) => reports.len(),
+            Self::Stamps(_) => 0,
         }
     }
 
@@ -77,6 +91,7 @@ impl BatchRequest {
                     size_of_val(&batch.requests[..]) + size_of_val(&batch.finalized[..])
                 }
                 Self::Directory(request) => request.count_bytes(),
+                Self::Stamps(stamps) => stamps.iter().map(Observation::count_bytes).sum(),
                 Self::Feed(request) => codec::encode(request).len(),
                 Self::Regions(reports) => reports.iter().map(count_report_bytes).sum(),
             }
@@ -102,6 +117,10 @@ impl BatchRequest {
                 if reports.len() < MAX_MERGED_REPORTS =>
             {
                 reports.extend_from_slice(other);
+                true
+            }
+            (Self::Stamps(stamps), Self::Stamps(other)) if stamps.len() < MAX_MERGED_STAMPS => {
+                stamps.extend_from_slice(other);
                 true
             }
             _ => false,
@@ -187,9 +206,9 @@ impl Queue {
 
 pub(crate) struct Batcher {
     next_id: BatchId,
-    /// Timestamps, decisions, directory requests, descriptor reports, requests about feeds
-    /// and statistics reports. None waits behind another kind.
-    queues: [Queue; 6],
+    /// Timestamps, decisions, directory requests, descriptor reports, requests about feeds,
+    /// statistics reports, stamps and queries. None waits behind another kind.
+    queues: [Queue; 8],
 }
 
 impl Batcher {
@@ -204,6 +223,8 @@ impl Batcher {
                 Queue::new(250, 1000),
                 Queue::new(250, 1000),
                 Queue { max_in_flight_count: 1, ..Queue::new(1000, 5000) },
+                Queue { max_in_flight_count, ..Queue::new(250, 1000) },
+                Queue { max_in_flight_count, ..Queue::new(250, 1000) },
             ],
         }
     }
@@ -342,6 +363,7 @@ impl BatchResult {
             }
             Self::Decisions(decisions) => Self::Decisions(decisions[part].to_vec()),
             Self::Regions { is_removed } => Self::Regions { is_removed: is_removed[part].to_vec() },
+            Self::Stamps(result) => Self::Stamps(result.clone()),
             Self::Directory(result) => Self::Directory(result.clone()),
         }
     }
@@ -369,6 +391,12 @@ fn make_answer(requester: Requester, result: BatchResult) -> Action {
         }
         (Requester::Local(token), BatchResult::Timestamps { first }) => {
             Action::Reply { token, reply: Ok(Response::Timestamp(first)) }
+        }
+        (Requester::Store { store, id, relay }, BatchResult::Stamps(result)) => {
+            send(store, relay, FromPlacement::Stamps { id, result })
+        }
+        (Requester::StartingStore(store, incarnation), BatchResult::Stamps(result)) => {
+            Action::StoreRegistered { store, incarnation, result }
         }
         (Requester::Local(token), BatchResult::Directory(result)) => {
             let reply = result.map(|response| Response::Placement(Box::new(response)));

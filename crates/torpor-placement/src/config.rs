@@ -10,6 +10,8 @@ pub const MEMBER_IDS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
 #[derive(Clone, Debug)]
 pub struct MemberConfig {
+    /// An operator has attested this member's disk at one of its starts.
+    pub is_attested: bool,
     pub cluster: ClusterId,
     /// The founding members in the order of [`MEMBER_IDS`], also after they have been replaced.
     pub members: [NodeInfo; 3],

@@ -1,11 +1,15 @@
 //! The inputs and actions through which a driver runs a member.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use torpor_proto::NodeId;
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{PlacementRequest, ToPlacement};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::request::Reply;
+use torpor_proto::stamp::{CertificationResult, Incarnation, WitnessEpoch};
+use torpor_witness::{StoreRegistration, WitnessSets};
 
 /// The driver's handle for a request. The member replies to each token exactly once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -24,7 +28,9 @@ pub enum Input {
     /// Every [`Action::AppendLog`] up to `sequence` is durable.
     LogSynced { sequence: u64 },
     /// The result of an [`Action::CertifyLog`] of `member` that names this member as the leader.
-    LogCertified { member: NodeId, position: LogPosition },
+    LogCertified { member: NodeId, position: LogPosition, epoch: WitnessEpoch },
+    /// Gives [`Action::StoreRegistered`], unless no leader answers in time.
+    RegisterStore(StoreRegistration),
     /// The new log segment that [`Action::RequestCheckpoint`] asked for has been started.
     Checkpoint,
     /// No process listens at the address of this node.
@@ -44,6 +50,10 @@ pub enum Action {
     AppendLog { sequence: u64, record: Vec<u8> },
     /// The driver has the witnesses log that this member has synced its Raft log up to `position`.
     CertifyLog { leader: NodeId, position: LogPosition },
+    /// The driver passes this to the witness, which answers the store.
+    StoreRegistered { store: NodeId, incarnation: Incarnation, result: CertificationResult },
+    /// The driver passes these to the witness.
+    PublishWitnesses(Arc<WitnessSets>),
     /// The driver starts a new log segment, which takes every later append, and then gives
     /// [`Input::Checkpoint`].
     RequestCheckpoint,

@@ -26,6 +26,7 @@ mod scheduler;
 mod state;
 mod status;
 mod timelines;
+mod witnesses;
 
 pub use config::{MEMBER_IDS, MemberConfig, MoveLimit, SchedulerTuning, Tuning};
 pub use counters::{Counter, Counters};

@@ -12,6 +12,7 @@ use torpor_proto::placement::{
     PointAge, RegionReport, ToPlacement,
 };
 use torpor_proto::raft::{LogPosition, RaftMessage};
+use torpor_proto::stamp::{CertificationResult, Observation};
 use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, LogIndex, NodeId, Term, Timestamp, codec};
@@ -165,6 +166,7 @@ pub(crate) enum BatchRequest {
     Feed(FeedRequest),
     /// Gives `BatchResult::Directory`.
     CheckHistory(HistoryPosition),
+    Stamps(Vec<Observation>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -177,6 +179,7 @@ pub(crate) struct DecisionBatch {
 pub(crate) enum BatchResult {
     Timestamps { first: Timestamp },
     Decisions(Vec<Decision>),
+    Stamps(CertificationResult),
     Directory(Result<PlacementResponse, Error>),
     Regions { is_removed: Vec<bool> },
 }

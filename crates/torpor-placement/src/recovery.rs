@@ -1,7 +1,5 @@
 //! Rebuilds a member from the records of its log.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, codec};
@@ -9,10 +7,9 @@ use torpor_raft::{DurableState, HardState, LogAppend};
 
 use crate::clock::Clock;
 use crate::config::{MEMBER_IDS, MemberConfig, Tuning};
-use crate::directory::{DirectoryCommand, StoreState};
 use crate::log::{FORMAT_VERSION, MIN_FORMAT_VERSION, Record};
 use crate::member::Member;
-use crate::state::{Command, State};
+use crate::state::State;
 
 /// The log position of the empty state, the same on all members.
 const GENESIS_POSITION: LogPosition = LogPosition { index: LogIndex(1), term: Term(1) };
@@ -115,23 +112,6 @@ impl Recovery {
             }
         }
         Ok(state.take_image(Tuning::default().chunk_bytes).encode_chunks().collect())
-    }
-
-    /// Lists the stores whose removal is committed.
-    pub fn list_removed_stores(&self) -> BTreeSet<NodeId> {
-        let Some(RecoveredState { state, raft, .. }) = &self.complete else {
-            return BTreeSet::new();
-        };
-        let mut stores = BTreeSet::from_iter(state.directory.list_removed_stores());
-        for entry in raft.entries.iter().take((raft.commit.0 - raft.applied.index.0) as usize) {
-            if let Ok(Command::Directory(DirectoryCommand::PutNodes(nodes))) =
-                codec::decode(&entry.data)
-            {
-                let removed = nodes.iter().filter(|it| it.state == StoreState::Removed);
-                stores.extend(removed.map(|it| it.info.id));
-            }
-        }
-        stores
     }
 
     /// Builds a follower. Every replayed record must be durable.

@@ -10,9 +10,11 @@ use torpor_proto::disaster::Gap;
 use torpor_proto::named_feed::{FeedUpdate, NamedFeed};
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
+use torpor_proto::stamp::Observation;
 use torpor_proto::timeline::{Timeline, TimelineId};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Timestamp, codec};
+use torpor_witness::StampRegistry;
 
 use crate::decisions::{DecisionPage, DecisionRecord, DecisionTable};
 use crate::directory::{
@@ -20,6 +22,7 @@ use crate::directory::{
 };
 use crate::feeds::{FeedTable, FeedUsage, History, LazySpanPoints};
 use crate::timelines::Timelines;
+use crate::witnesses::WitnessChange;
 
 /// Collection follows a step of the timestamps at once by at most this much.
 pub(crate) const MAX_COLLECTION_STEP: Duration = Duration::from_secs(60);
@@ -57,6 +60,9 @@ pub(crate) enum Command {
     StartStrictTimeline(Timeline),
     /// Each named feed lowers the point of its own keys.
     CollectHistory(CollectionPoint),
+    /// Also registers the new incarnations among them, so the log's order decides every race of the two.
+    CertifyStamps(Vec<Observation>),
+    ChangeWitnesses(WitnessChange),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +82,8 @@ impl Command {
             }
             Self::Decide { .. }
             | Self::Directory(_)
+            | Self::CertifyStamps(_)
+            | Self::ChangeWitnesses(_)
             | Self::Reserved(_)
             | Self::UpdateFeed { .. }
             | Self::CollectSpans(_)
@@ -108,6 +116,8 @@ pub(crate) enum Chunk {
     /// Follows `Timelines`.
     FirstStrictTimeline(TimelineId),
     OperatorRequest(RequestRecord),
+    Stamps(Vec<Observation>),
+    Witnesses(WitnessChange),
 }
 
 pub(crate) struct State {
@@ -118,6 +128,8 @@ pub(crate) struct State {
     pub store_collection_point: CollectionPoint,
     pub span_points: LazySpanPoints,
     pub directory: Directory,
+    pub stamps: StampRegistry,
+    pub witnesses: WitnessChange,
     pub feeds: FeedTable,
     pub timelines: Timelines,
 }
@@ -130,6 +142,8 @@ impl Default for State {
             store_collection_point: CollectionPoint::default(),
             span_points: LazySpanPoints::default(),
             directory: Directory::default(),
+            stamps: StampRegistry::default(),
+            witnesses: WitnessChange::default(),
             feeds: FeedTable::default(),
             timelines: Timelines::default(),
         }
@@ -152,6 +166,8 @@ impl State {
                 self.timelines.first_strict_id.get_or_insert(timeline.id);
                 self.start_timeline(timeline);
             }
+            Command::CertifyStamps(stamps) => self.stamps.record_observations(stamps),
+            Command::ChangeWitnesses(change) => self.witnesses = change,
             Command::Directory(command) => self.directory.apply_command(command),
             Command::CollectSpans(point) => self.raise_store_point(point, MAX_COLLECTION_STEP),
             Command::CollectHistory(point) => self.raise_store_point(point, Duration::ZERO),
@@ -206,6 +222,10 @@ impl State {
         let mut chunks = VecDeque::from([header]);
         chunks.extend(key_chunks.into_iter().map(Chunk::SplitKeys));
         chunks.extend(decision_chunks.into_iter().map(Chunk::Decisions));
+        let stamp_chunks =
+            group_pages(self.stamps.list_entries(), chunk_bytes, Observation::count_bytes);
+        chunks.extend(stamp_chunks.into_iter().map(Chunk::Stamps));
+        chunks.push_back(Chunk::Witnesses(self.witnesses.clone()));
         chunks.extend(region_chunks.into_iter().map(Chunk::Regions));
         chunks.extend(self.directory.gaps.iter().cloned().map(Chunk::Gap));
         chunks.extend(self.directory.manual_merges.list_merges().cloned().map(Chunk::ManualMerge));
@@ -246,6 +266,8 @@ impl State {
             Chunk::FirstStrictTimeline(id) => self.timelines.first_strict_id = Some(id),
             Chunk::Feeds(feeds) => self.feeds = feeds,
             Chunk::Feed(feed, usage) => self.feeds.load_feed(feed, usage),
+            Chunk::Stamps(stamps) => self.stamps.record_observations(stamps),
+            Chunk::Witnesses(change) => self.witnesses = change,
             Chunk::Decisions(pages) => self.decisions.load_pages(pages),
             Chunk::Regions(pages) => {
                 for (id, page) in pages {

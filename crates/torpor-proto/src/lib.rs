@@ -27,6 +27,7 @@ pub mod request;
 mod retry_record;
 mod shard;
 pub mod span_points;
+pub mod stamp;
 pub mod time;
 pub mod timeline;
 mod topology;

@@ -11,6 +11,7 @@ use crate::named_feed::{FeedRequest, FeedResponse};
 use crate::operator::{OperatorRequest, OperatorResponse, RequestTime};
 use crate::region::{RegionCommand, RegionDescriptor};
 use crate::span_points::SpanPoints;
+use crate::stamp::{CertificationResult, Observation};
 use crate::timeline::{FeedKeys, HistoryPosition, TimelineRecord, TimelineStatus};
 use crate::txn::AttemptId;
 use crate::{ClusterId, Error, Key, KeyRange, NodeId, ReplicaId, Timestamp};
@@ -29,10 +30,12 @@ pub enum ToPlacement {
     /// Precedes a report if the sender's leaders have had lagging voters since the previous one.
     /// It holds each such voter's store.
     LaggingStores(Vec<NodeId>),
-    /// An encoded `Timestamps` or `Decisions` of the sender's neighbor `origin`, which reaches no member.
+    /// An encoded batch of the sender's neighbor `origin`, which reaches no member.
     Relayed { origin: NodeId, payload: Vec<u8> },
     /// Answers [`FromPlacement::AuditRequest`].
     Audit(ReplicaAudit),
+    /// Asks the placement log to certify `stamps`.
+    Stamps { id: BatchId, stamps: Vec<Observation> },
 }
 
 /// Every replica reports each descriptor that it applies. A replica that has no leader reports to
@@ -150,6 +153,10 @@ pub enum FromPlacement {
     AuditRequest,
     /// Refuses a request for timestamps. The sender was paused, has a leader, and serves within a second.
     Resuming,
+    Stamps {
+        id: BatchId,
+        result: CertificationResult,
+    },
 }
 
 /// Returns the cause and the remedy of a full disk whose history the feed `name` holds.
@@ -289,6 +296,7 @@ pub enum PlacementRequest {
     /// Divides the regions into a bounded number of equal spans, from the member's own state.
     GetRegionSpans,
     /// The node has stopped because it or a peer has served from an old disk. It repeats this.
+    /// Gives `Attested` or `Done`.
     ReportDivergence(NodeId),
     /// Returns the topology if it has a node with a higher ID, and otherwise `Done`.
     GetTopologyAbove(NodeId),
@@ -335,6 +343,8 @@ pub enum PlacementResponse {
     RegionSpans(Vec<RegionSpan>),
     Timeline(TimelineStatus),
     Timelines(TimelineRecord),
+    /// An operator has attested this member's disk. If that was wrong, the node can hold acknowledged writes.
+    Attested,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]

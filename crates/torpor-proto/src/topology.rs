@@ -13,10 +13,6 @@ impl Topology {
         self.nodes.iter().filter(move |info| info.role == role)
     }
 
-    pub fn list_store_zones(&self) -> impl Iterator<Item = (NodeId, String)> {
-        self.list_nodes(NodeRole::Store).map(|info| (info.id, info.zone.clone()))
-    }
-
     /// A node above the highest listed ID may be removed too, or newer than this topology.
     pub fn is_removed(&self, node: NodeId) -> bool {
         self.nodes.last().is_some_and(|last| node < last.id) && self.find_node(node).is_none()

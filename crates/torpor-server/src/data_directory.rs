@@ -72,6 +72,9 @@ pub struct Identity {
     pub successor: Option<Successor>,
     /// Set in a store that has been through a recovery of the placement service.
     pub fence: Option<Fence>,
+    /// An operator has attested this member's disk at one of its starts.
+    #[serde(default)]
+    pub is_attested: bool,
 }
 
 impl Identity {
@@ -89,6 +92,7 @@ impl Identity {
             set_aside_name: None,
             successor: None,
             fence: None,
+            is_attested: false,
         }
     }
 }

@@ -29,7 +29,6 @@ mod http;
 mod inbox;
 mod latency;
 mod listeners;
-mod log_origin;
 mod log_output;
 mod log_writer;
 mod metrics;
@@ -47,7 +46,9 @@ mod topology;
 mod transport;
 mod volume;
 
-pub use bootstrap::disaster::{MajorityLoss, PlacementRecovery, PlacementRecoveryOptions};
+pub use bootstrap::disaster::{
+    Attestation, MajorityLoss, PlacementRecovery, PlacementRecoveryOptions, attest_zones,
+};
 pub use bootstrap::init::{InitOptions, InitProgress, init_cluster};
 pub use log_output::start_log_output;
 pub use options::{Advertise, DiskLimit, NodeOptions, StoreOptions};

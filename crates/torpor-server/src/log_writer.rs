@@ -106,7 +106,7 @@ impl LogWriter {
     fn sync_log(&mut self, ends_batch: bool) -> Result<(), LogError> {
         if self.log.get_pending_bytes() == 0 && self.unsynced_positions.is_empty() {
             // The batch may have ended with a command that has synced it.
-            self.node.advance_stamp(self.log.get_synced_position(), false, ends_batch);
+            self.node.advance_stamp(self.log.get_synced_position(), ends_batch);
             return Ok(());
         }
         let start = Instant::now();
@@ -116,7 +116,7 @@ impl LogWriter {
         self.node.metrics.add(Metric::LogSyncMicroseconds, duration.as_micros() as u64);
         self.node.metrics.latencies.record_log_sync(duration);
         // The stamp moves first, so a frame that acknowledges these records carries their position.
-        self.node.advance_stamp(synced_position, !self.unsynced_positions.is_empty(), ends_batch);
+        self.node.advance_stamp(synced_position, ends_batch);
         if let Some(core) = self.node.get_core() {
             let is_checkpointing = self.newest_segment.is_some();
             let segment_bytes = if is_checkpointing { 0 } else { self.log.get_total_bytes() };

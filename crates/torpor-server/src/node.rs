@@ -3,7 +3,7 @@
 //! The witness gates every received frame, and the core starts only once the witness has confirmed
 //! that this node's disk is not an old copy.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -17,8 +17,12 @@ use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::request::Request;
+use torpor_proto::stamp::{CertificationRequest, CertificationResult, Incarnation, WitnessEpoch};
 use torpor_proto::{Error, NodeId, Timestamp};
-use torpor_witness::{Action, RESET_RECORD, StaleReason, Status, Witness, WitnessConfig};
+use torpor_witness::{
+    Action, RESET_RECORD, StaleReason, Status, StoreRegistration, Witness, WitnessConfig,
+    WitnessSets, ZoneId,
+};
 
 use crate::bootstrap::disaster::CoreExport;
 use crate::clock::{self, Timer};
@@ -64,7 +68,19 @@ pub trait Core: Send + Sync {
     fn handle_witnessed_positions(&self, _position: AppendPosition) {}
 
     /// Answers [`Node::certify_member_log`] of `member`, at the placement leader.
-    fn handle_witnessed_member(&self, _member: NodeId, _position: LogPosition) {}
+    fn handle_witnessed_member(
+        &self,
+        _member: NodeId,
+        _position: LogPosition,
+        _epoch: WitnessEpoch,
+    ) {
+    }
+
+    /// A store answers with [`Node::handle_certified_stamps`].
+    fn certify_stamps(&self, _request: CertificationRequest) {}
+
+    /// A member answers with [`Node::handle_registered_store`].
+    fn register_store(&self, _registration: StoreRegistration) {}
 
     fn handle_refused_connection(&self, _peer: NodeId) {}
 
@@ -138,8 +154,6 @@ pub struct NodeConfig {
     pub topology: Topology,
     /// The stores that share a region with this one.
     pub neighbors: Vec<NodeId>,
-    /// Those in the state of a placement member.
-    pub removed_stores: BTreeSet<NodeId>,
     pub leader_timeout: Duration,
     pub send_interval: Duration,
 }
@@ -148,8 +162,6 @@ pub struct Node {
     pub membership: Membership,
     /// Higher at every start of this node.
     pub incarnation: u64,
-    /// At its start, this node found that its files had been copied.
-    pub is_log_copied: bool,
     pub metrics: Arc<Metrics>,
     pub topology: Arc<TopologyCache>,
     pub transport: Arc<Transport>,
@@ -174,28 +186,18 @@ impl Node {
         config: NodeConfig,
         peer_listener: std::net::TcpListener,
     ) -> Result<Arc<Self>> {
-        let NodeConfig {
-            membership,
-            topology,
-            neighbors,
-            removed_stores,
-            leader_timeout,
-            send_interval,
-        } = config;
-        let is_log_copied = process.data_directory.is_log_copied()?;
+        let NodeConfig { membership, topology, neighbors, leader_timeout, send_interval } = config;
         let witness_config = WitnessConfig {
             node: membership.node,
-            placement_members: list_ids(&topology, NodeRole::Placement),
+            zone: ZoneId::from_name(&process.get_identity().zone),
+            placement_members: list_member_zones(&topology),
             neighbors,
             random_id: rand::random(),
             leader_timeout,
-            is_log_copied,
         };
         let (mut log, generation) = (recovered.log, topology.get_generation());
         let (mut witness, record) =
             recovered.witness.finish(witness_config, log.get_synced_position(), clock::get_time());
-        witness.set_stores(topology.list_store_zones());
-        witness.set_removed_stores(removed_stores);
         log.append(Stream::Witness, &record);
         witness.handle_log_synced(log.sync()?);
 
@@ -204,7 +206,6 @@ impl Node {
         let node = Arc::new(Self {
             membership,
             incarnation: witness.get_incarnation().counter,
-            is_log_copied,
             transport: Transport::new(
                 membership,
                 process.credentials.clone(),
@@ -237,6 +238,17 @@ impl Node {
     /// Waits until the witnesses have confirmed this node's disk. An old disk restarts the process.
     pub async fn wait_for_confirmation(&self) {
         self.confirmed.notified().await;
+    }
+
+    /// Ends that wait on an operator's word.
+    pub fn attest_disk(&self) {
+        self.update_witness(|witness| witness.attest_disk(clock::get_time()));
+    }
+
+    pub fn record_old_disk(&self, node: NodeId, zone: &str) {
+        self.update_witness(|it| {
+            it.record_old_disk(clock::get_time(), node, ZoneId::from_name(zone))
+        });
     }
 
     /// Waits until a peer reports that a recovery of the placement service has removed this node.
@@ -303,17 +315,36 @@ impl Node {
         self.update_witness(|it| it.certify_member_log(clock::get_time(), leader, position));
     }
 
-    pub fn set_removed_stores(&self, stores: BTreeSet<NodeId>) {
-        self.witness.lock().set_removed_stores(stores);
+    pub fn handle_certified_stamps(
+        &self,
+        member: NodeId,
+        request: CertificationRequest,
+        result: &CertificationResult,
+    ) {
+        self.update_witness(|it| {
+            it.handle_certified_stamps(clock::get_time(), member, request, result)
+        });
     }
 
-    pub fn advance_stamp(&self, synced_position: SyncPosition, has_data: bool, ends_batch: bool) {
+    pub fn handle_registered_store(
+        &self,
+        store: NodeId,
+        incarnation: Incarnation,
+        result: CertificationResult,
+    ) {
+        self.update_witness(|it| it.handle_registered_store(store, incarnation, result));
+    }
+
+    pub fn publish_witnesses(&self, sets: Arc<WitnessSets>) {
+        self.update_witness(|witness| witness.adopt_sets(sets));
+    }
+
+    pub fn advance_stamp(&self, synced_position: SyncPosition, ends_batch: bool) {
         self.update_witness(|witness| {
             witness.handle_log_synced(synced_position);
             if ends_batch {
                 witness.handle_batch_synced();
             }
-            witness.report_position(clock::get_time(), has_data);
         });
     }
 
@@ -335,8 +366,7 @@ impl Node {
         loop {
             let topology = changes.borrow_and_update().clone();
             self.update_witness(|witness| {
-                witness.set_placement_members(list_ids(&topology, NodeRole::Placement));
-                witness.set_stores(topology.list_store_zones());
+                witness.set_placement_members(list_member_zones(&topology))
             });
             changes.changed().await.expect("the node owns the sender");
         }
@@ -354,7 +384,7 @@ impl Node {
         let mut witness = self.witness.lock();
         update(&mut witness);
         self.transport.set_stamp(witness.get_stamp());
-        let (mut outbox, mut witnessed_members) = (self.create_outbox(), Vec::new());
+        let (mut outbox, mut core_actions) = (self.create_outbox(), Vec::new());
         for action in witness.drain_actions() {
             match action {
                 Action::Send { to, payload } => {
@@ -373,8 +403,14 @@ impl Node {
                     let position = AppendPosition { writer_index, sequence };
                     self.get_core().inspect(|core| core.handle_witnessed_positions(position));
                 }
-                Action::MemberWitnessed { member, position } => {
-                    witnessed_members.push((member, position));
+                Action::MemberWitnessed { .. }
+                | Action::CertifyStamps(_)
+                | Action::RegisterStore(_) => {
+                    core_actions.push(action);
+                }
+                Action::Restart => {
+                    tracing::warn!("restarting, because a peer has registered an old disk");
+                    self.log_commands.push_items([(LogCommand::Restart, 0)]);
                 }
                 Action::AppendLog { record } => {
                     self.log_commands.push_items([(LogCommand::AppendWitness { record }, 0)]);
@@ -396,8 +432,16 @@ impl Node {
         drop(witness);
         outbox.send_output();
         // A member locks the witness while it holds its own lock.
-        for (member, position) in witnessed_members {
-            self.get_core().inspect(|core| core.handle_witnessed_member(member, position));
+        let Some(core) = self.get_core() else { return };
+        for action in core_actions {
+            match action {
+                Action::MemberWitnessed { member, position, epoch } => {
+                    core.handle_witnessed_member(member, position, epoch);
+                }
+                Action::CertifyStamps(request) => core.certify_stamps(request),
+                Action::RegisterStore(registration) => core.register_store(registration),
+                action => unreachable!("{action:?} was performed under the lock"),
+            }
         }
     }
 
@@ -462,8 +506,9 @@ impl Node {
     }
 }
 
-fn list_ids(topology: &Topology, role: NodeRole) -> Vec<NodeId> {
-    topology.list_nodes(role).map(|info| info.id).collect()
+fn list_member_zones(topology: &Topology) -> BTreeMap<NodeId, ZoneId> {
+    let members = topology.list_nodes(NodeRole::Placement);
+    members.map(|info| (info.id, ZoneId::from_name(&info.zone))).collect()
 }
 
 impl FrameHandler for Node {

@@ -12,13 +12,15 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use torpor_placement::{
-    Action, Input, MEMBER_IDS, Member, MemberConfig, Recovery, SchedulerTuning, Token, Tuning,
+    Action, Input, Member, MemberConfig, Recovery, SchedulerTuning, Token, Tuning,
 };
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::request::{Request, Response};
+use torpor_proto::stamp::WitnessEpoch;
 use torpor_proto::{Error, MonotonicTime, NodeId};
+use torpor_witness::StoreRegistration;
 
 use crate::bootstrap::client::Endpoints;
 use crate::bootstrap::disaster::CoreExport;
@@ -96,21 +98,10 @@ async fn start_node(
     let mut recovery = Recovery::new();
     let log = RecoveredLog::open(process, |record| Ok(recovery.replay(record)?))?;
     process.update_identity(|identity| identity.is_bootstrapped = true)?;
-    // A founder's witness remembers the stores. A successor's has not heard from any yet.
-    let is_successor = !MEMBER_IDS.contains(&membership.node);
-    let stores = topology.list_nodes(NodeRole::Store).filter(|_| is_successor);
-    let neighbors = stores.map(|info| info.id).collect();
     let leader_timeout = torpor_store::Tuning::default().get_response_timeout();
     let send_interval = Duration::ZERO;
-    let removed_stores = recovery.list_removed_stores();
-    let config = NodeConfig {
-        membership,
-        topology,
-        neighbors,
-        removed_stores,
-        leader_timeout,
-        send_interval,
-    };
+    let config =
+        NodeConfig { membership, topology, neighbors: Vec::new(), leader_timeout, send_interval };
     let replayed_member = &process.recovery_state.replayed_member;
     *replayed_member.lock() = Some(recovery);
     let node =
@@ -154,6 +145,7 @@ fn start_member(
 ) -> Result<()> {
     let ConfirmedNode { node, founders, recovery } = confirmed;
     let config = MemberConfig {
+        is_attested: process.get_identity().is_attested,
         cluster: node.membership.cluster,
         members: founders,
         id: node.membership.node,
@@ -339,6 +331,10 @@ impl MemberDriver {
                 Action::CertifyLog { leader, position } => {
                     self.node.certify_member_log(leader, position);
                 }
+                Action::StoreRegistered { store, incarnation, result } => {
+                    self.node.handle_registered_store(store, incarnation, result);
+                }
+                Action::PublishWitnesses(sets) => self.node.publish_witnesses(sets),
                 Action::RequestCheckpoint => {
                     self.node.start_log_segment();
                     is_segment_started = true;
@@ -348,7 +344,6 @@ impl MemberDriver {
             }
         }
         if is_topology_changed {
-            self.node.set_removed_stores(state.member.list_removed_stores().collect());
             self.node.topology.merge_topology(&state.member.get_topology());
         }
         is_segment_started
@@ -394,9 +389,19 @@ impl Core for MemberDriver {
         }
     }
 
-    fn handle_witnessed_member(&self, member: NodeId, position: LogPosition) {
+    fn handle_witnessed_member(&self, member: NodeId, position: LogPosition, epoch: WitnessEpoch) {
         self.run_member(|state, (now, unix_ms)| {
-            state.member.handle_input(now, unix_ms, Input::LogCertified { member, position });
+            state.member.handle_input(
+                now,
+                unix_ms,
+                Input::LogCertified { member, position, epoch },
+            );
+        });
+    }
+
+    fn register_store(&self, registration: StoreRegistration) {
+        self.run_member(|state, (now, unix_ms)| {
+            state.member.handle_input(now, unix_ms, Input::RegisterStore(registration));
         });
     }
 

@@ -52,14 +52,11 @@ pub enum StartupPhase {
     #[error("the node is waiting for the placement service to confirm that its disk is current")]
     AwaitingWitnesses,
     #[error(
-        "the data directory is a copy, so every other placement member, or the stores of two \
-         zones, must confirm that it is current. Start them. If a member is lost or has an old disk, \
-         run `torpor recover --placement`, or `torpor recover --restored` if stores were restored too"
-    )]
-    AwaitingAllMembers,
-    #[error(
         "every other placement member, or the stores of two zones, must confirm that this member's \
-         disk is current. Start them, or run `torpor recover --placement` if they are lost"
+         disk is current. The stores of its own zone cannot if they have restarted with it, since the \
+         zone may have been restored from a snapshot. Start the nodes that are down. If no disk of this \
+         zone was restored, `torpor node attest ZONE --yes` ends the wait. If two members are lost, run \
+         `torpor recover --placement`"
     )]
     AwaitingAbsentWitnesses,
     #[error(
@@ -258,9 +255,7 @@ impl Process {
                 (self.join_blocker.lock().as_ref())
                     .map(|blocker| format!("the node is joining through --endpoints: {blocker}"))
             }
-            StartupPhase::AwaitingWitnesses
-            | StartupPhase::AwaitingAllMembers
-            | StartupPhase::AwaitingAbsentWitnesses => {
+            StartupPhase::AwaitingWitnesses | StartupPhase::AwaitingAbsentWitnesses => {
                 let mismatch = self.node.get().and_then(|it| it.transport.find_recent_mismatch());
                 mismatch.map(|it| format!("the node is waiting for its peers, and {it}"))
             }
@@ -282,13 +277,10 @@ impl Process {
             fatal::stop_with_error(reason)
         });
         let is_member = self.get_identity().role == NodeRole::Placement;
-        self.enter_phase(match node.is_log_copied && is_member {
-            true => StartupPhase::AwaitingAllMembers,
-            false => StartupPhase::AwaitingWitnesses,
-        });
+        self.enter_phase(StartupPhase::AwaitingWitnesses);
         let mut confirmation = std::pin::pin!(node.wait_for_confirmation());
         if tokio::time::timeout(ABSENT_WITNESS_TIMEOUT, &mut confirmation).await.is_err() {
-            if is_member && !node.is_log_copied {
+            if is_member {
                 self.enter_phase(StartupPhase::AwaitingAbsentWitnesses);
             }
             confirmation.await;

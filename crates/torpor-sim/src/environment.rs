@@ -62,6 +62,10 @@ pub(crate) struct Environment {
     pub greeted_peers: [NodeSet; NODE_ID_LIMIT],
     /// Numbers calls across all processes, so that no ID is reused.
     pub call_count: u64,
+    /// A node has started from an old disk, which can supersede its peers.
+    pub has_old_disks: bool,
+    /// The nodes that have found their disks old, and tell a waiting member so.
+    pub stale_nodes: NodeSet,
     /// Multiplies the CPU time of every store.
     pub cpu_slowdown: u32,
     /// By store and worker index, how late a worker begins its part of the next checkpoint.
@@ -88,6 +92,8 @@ impl Environment {
             topology,
             greeted_peers: Default::default(),
             call_count: 0,
+            has_old_disks: false,
+            stale_nodes: NodeSet::EMPTY,
             cpu_slowdown: 1,
             checkpoint_skews: BTreeMap::new(),
             awaited_filter: None,

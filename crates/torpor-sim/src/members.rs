@@ -1,7 +1,10 @@
 //! The members of the placement service, which change when one is replaced.
 
+use std::collections::BTreeMap;
+
 use torpor_proto::NodeId;
 use torpor_proto::placement::{NodeRole, Topology};
+use torpor_witness::ZoneId;
 
 use crate::config::ZONES;
 use crate::node_set::NodeSet;
@@ -26,6 +29,11 @@ impl Members {
 
     pub fn get_nodes(self) -> NodeSet {
         self.0.into_iter().fold(NodeSet::EMPTY, |nodes, zone| nodes | zone)
+    }
+
+    pub fn list_zones(self) -> BTreeMap<NodeId, ZoneId> {
+        let zones = self.0.into_iter().zip(ZONES.map(ZoneId::from_name));
+        zones.flat_map(|(members, zone)| members.iter().map(move |member| (member, zone))).collect()
     }
 
     pub fn get_zone(self, zone_index: usize) -> NodeSet {

@@ -9,6 +9,7 @@ use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{NodeMessage, RegionMessage};
 use torpor_proto::placement::{Decision, DecisionRequest, FromPlacement, ToPlacement};
 use torpor_proto::request::{RegionRequest, Reply};
+use torpor_proto::stamp::{CertificationRequest, CertificationResult};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{KeyRange, NodeId, Timestamp};
 
@@ -130,6 +131,8 @@ pub enum ControlInput {
     },
     /// Every lock of this committed attempt has been resolved through its region's log.
     Finalize(AttemptId),
+    /// Gives [`ControlAction::StampsCertified`], unless a later request replaces this one.
+    CertifyStamps(CertificationRequest),
     /// The placement members have changed. The nearest comes first.
     SetPlacementMembers(Vec<NodeId>),
     /// While the disk is full, the store's regions refuse new data.
@@ -163,6 +166,12 @@ pub enum ControlAction {
     Decision {
         token: Token,
         decision: Option<Decision>,
+    },
+    /// The answer that `member` has given or relayed.
+    StampsCertified {
+        member: NodeId,
+        request: CertificationRequest,
+        result: CertificationResult,
     },
     /// The store leads no region any more. It repeats in every round.
     HandedOver,

@@ -1,50 +1,13 @@
-//! Incarnations, stamps, and the list of where a node's earlier incarnations ended.
-
-use std::fmt;
+//! The list of where a node's earlier incarnations ended.
 
 use serde::{Deserialize, Serialize};
-use torpor_log::SyncPosition;
 use torpor_proto::NodeId;
+use torpor_proto::stamp::{Incarnation, Stamp, SyncPosition};
 
 use crate::StaleReason;
 
 /// A peer that missed more restarts than this needs one round trip to verify the node.
 const RECENT_END_COUNT: usize = 16;
-
-/// One run of a node, from a start to the next stop.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Incarnation {
-    /// 1 at the first start, and higher at every later one.
-    pub counter: u64,
-    /// Distinguishes the incarnations with one counter that copies of a disk produce.
-    pub random_id: u64,
-}
-
-impl fmt::Display for Incarnation {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{:016x}", self.counter, self.random_id)
-    }
-}
-
-/// States that `incarnation` has synced its log up to `position`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
-    pub incarnation: Incarnation,
-    /// Zero unless the node is serving.
-    pub position: SyncPosition,
-}
-
-impl Stamp {
-    /// Witnesses remember only serving incarnations. Any other has acknowledged nothing, and
-    /// remembering a start from the wrong disk would make the right disk look stale.
-    pub(crate) fn is_serving(self) -> bool {
-        self.position > SyncPosition(0)
-    }
-
-    pub(crate) fn is_covered_by(self, end: Self) -> bool {
-        self.incarnation == end.incarnation && self.position <= end.position
-    }
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct History {
@@ -65,14 +28,20 @@ impl History {
     }
 
     /// Fails unless this node's log has everything that it had when it issued `remembered`.
-    pub fn check_stamp(&self, witness: NodeId, remembered: Stamp) -> Result<(), StaleReason> {
+    /// A position above `synced_position` shows that the process was resumed from a memory snapshot.
+    pub fn check_stamp(
+        &self,
+        witness: NodeId,
+        remembered: Stamp,
+        synced_position: SyncPosition,
+    ) -> Result<(), StaleReason> {
         let incarnation = remembered.incarnation;
-        match self.find_end(incarnation) {
-            Some(end) if remembered.is_covered_by(end) => Ok(()),
-            Some(end) => {
-                Err(StaleReason::PositionBehind { witness, remembered, end_position: end.position })
+        let current_position = (incarnation == self.current).then_some(synced_position);
+        match self.find_end(incarnation).map(|end| end.position).or(current_position) {
+            Some(end_position) if remembered.position <= end_position => Ok(()),
+            Some(end_position) => {
+                Err(StaleReason::PositionBehind { witness, remembered, end_position })
             }
-            None if incarnation == self.current => Ok(()),
             None => Err(StaleReason::UnknownIncarnation { witness, incarnation }),
         }
     }

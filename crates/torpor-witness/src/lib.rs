@@ -1,138 +1,113 @@
-//! Detects a node that starts with an old or empty disk. It has no I/O and no clock.
+//! Keeps a node that starts with an old or empty disk from losing data. It has no I/O and no clock.
 //!
 //! Such a node has forgotten votes and acknowledged entries. Together with a replica that missed
-//! the same writes, it would form a majority that loses them.
+//! the same writes, it would form a majority that loses them. At most one zone has old disks at a time.
 //!
 //! Each start of a node is an [`Incarnation`]. Every frame carries a [`Stamp`]: the sender's
-//! incarnation and synced log position. The receiver is a *witness*, and remembers the newest one.
-//! A node's log lists the position at which each of its earlier incarnations ended, and **that list
-//! must cover every stamp that the node has issued**. Both sides check this: a node becomes
-//! [`Status::Stale`] when a witness shows it a stamp that it does not cover, and a witness drops
-//! the frames of a new incarnation until it has shown that it covers the remembered stamp.
+//! incarnation and synced log position. The receiver is a *witness*, and remembers the newest one. A
+//! node's log lists the position at which each of its earlier incarnations ended: its *lineage*. A witness
+//! drops the frames of a new incarnation until that lineage covers the remembered stamp.
 //!
-//! A starting node first asks its witnesses, which answer even while they are starting. It serves
-//! when each has answered or been silent for `leader_timeout`, and a required one has answered:
+//! **Once a stamp is certified, no incarnation that lacks it has served or will serve.** A leader shows
+//! an entry only once every voter has it, or the stamps of a majority that has it are certified.
 //!
-//! | Node | Witnesses | Required answer |
+//! # Certification and registration
+//!
+//! A starting node first *probes* its witnesses, which changes nothing, and becomes [`Status::Stale`] if
+//! one objects. It then *registers* its incarnation, which is final. Every registration shares a witness
+//! with every certification, and that witness refuses whichever of the two conflicts with the earlier one.
+//!
+//! | Node | A stamp is certified by | An incarnation is registered by |
 //! | --- | --- | --- |
-//! | Store | Its neighbors, the placement members | Two members, or every store |
-//! | Placement member | The other members, the stores | All other members, or nearly all stores of two zones |
+//! | Store | The placement log ([`StampRegistry`]), and another store | That log, or every other store |
+//! | Member | A member of another zone, and a quorum of the [`WitnessSets`] | All such members, or a quorum of those sets |
 //!
-//! Either set includes a node that saw the last acknowledgement: all nodes of the same role include
-//! its receiver, and a majority of the other role includes one that got its report. Requests and
-//! reports are relayed over any number of nodes. A node whose files were copied, or a member's
-//! successor, counts for no such set until it serves, except as one of "all other members".
-//! In a cluster without stores, a member that has served before needs only one other member.
-//! Of two copies of one disk that start together, a witness answers only the first.
+//! A witness in the node's own zone may have been restored together with it. So it counts for a store only
+//! while it serves, and for a member only once it has also heard that member serve since its own start.
 //!
-//! # What the witnesses know
+//! # Superseded peers
 //!
-//! A copy of a disk is detected if one answering witness remembers a position synced after the copy
-//! was taken. So positions are spread to those whose answer is required:
-//!
-//! - A store reports each sync to the members before it acknowledges anything in it, and they log
-//!   that. It does not wait for them. Without two confirmations, it searches for relays. A member
-//!   reports to some stores.
-//! - A leader holds the commit of a write that a voter lacks, until two members have synced the
-//!   positions of the others: [`Witness::request_certification`].
-//! - The placement leader holds what depends on an entry that a member lacks, until stores of two
-//!   zones have synced the positions of the others: [`Witness::certify_member_log`].
-//! - Each node tells the members the last stamps of its silent peers.
-//! - A starting member inherits the stamps of those that answer it.
-//!
-//! An old disk goes undetected if the reports of all that it lacks were lost in a crash, or if every
-//! witness that got them is silent or has an old disk too. A virtual machine resumed from a memory
-//! snapshot starts no new incarnation, and is not detected.
-//!
-//! # Divergence
-//!
-//! A witness also remembers the *lineage* of a serving incarnation: the ends of its predecessors. A
-//! lineage that does not cover a stamp proves that an old disk has served. A node of the same role
-//! that remembers such a stamp may hold committed entries that its peers have replaced, and stops
-//! with [`StaleReason::Diverged`]. Each log batch includes [`Witness::take_stamp_record`], so a node
-//! that has logged a commit has also logged the stamp of the frame that told it. A node
-//! announces a new lineage on its connections, and in the greeting of later ones. So the proof
-//! precedes every frame of a replica that has continued with the old disk.
+//! A disk that lacks only uncertified stamps can register. Nothing beyond it was acknowledged, but a peer of
+//! the same role that saw such a stamp may hold entries that the other replicas replace under the same term.
+//! Once that disk has served, the peer stops with [`StaleReason::Superseded`].
+//! Each log batch includes [`Witness::take_stamp_record`], so a
+//! node that has logged an entry has also logged the stamp of the frame that brought it. A node announces a
+//! new lineage on its connections, and in the greeting of later ones. So the proof precedes every frame of a
+//! replica that has continued with the old disk.
 //!
 //! # Driving it
 //!
 //! [`Recovery`] creates the [`Witness`]. The driver then calls [`Witness::handle_message`] for
 //! every `NodeMessage::Witness`, [`Witness::admit`] for every other frame,
-//! [`Witness::handle_log_synced`] and [`Witness::report_position`] after every sync, and
-//! [`Witness::flush`] at [`Witness::poll_timeout`], and performs the resulting [`Action`]s. It runs
-//! the store or the placement member only while the status is [`Status::Serving`].
+//! [`Witness::handle_log_synced`] after every sync, and [`Witness::flush`] at [`Witness::poll_timeout`], and
+//! performs the resulting [`Action`]s. It runs the store or the placement member only while the status is
+//! [`Status::Serving`].
 
 mod history;
 mod message;
-mod observation;
 mod peers;
 mod record;
-mod reporter;
+mod registry;
 mod startup;
 mod witness;
+mod witness_sets;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use torpor_log::SyncPosition;
 use torpor_proto::NodeId;
 use torpor_proto::raft::LogPosition;
+use torpor_proto::stamp::{CertificationRequest, Observation, SyncPosition, WitnessEpoch};
+pub use torpor_proto::stamp::{Incarnation, Stamp};
 
-pub use history::{Incarnation, Stamp};
 pub use record::{RESET_RECORD, Recovery};
+pub use registry::StampRegistry;
 pub use witness::Witness;
+pub use witness_sets::{WitnessSet, WitnessSets};
 
 /// The time between two log records, and between two heartbeats.
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between two requests to a peer that has not answered.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// During a replacement, a fourth member is listed.
-const MEMBER_COUNT: usize = 3;
-const MEMBER_MAJORITY: usize = 2;
+/// After this time without a certification, its requests also go through relays.
+const DIRECT_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// Returns how many of a zone's `store_count` stores can be silent, if that zone confirms a member.
-fn count_tolerated_stores(store_count: usize) -> usize {
-    (store_count / 8).min(4)
-}
+/// The checksum of a zone's name. Two zones with one checksum would only confirm each other less often.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ZoneId(u32);
 
-/// Returns how many of a zone's `store_count` stores certify a member's position. That is more than the
-/// member tolerates at its start, also if its disk then lists two further stores in the zone.
-pub fn count_certifying_stores(store_count: usize) -> usize {
-    count_tolerated_stores(store_count + 2) + 1
+impl ZoneId {
+    pub fn from_name(name: &str) -> Self {
+        Self(crc32fast::hash(name.as_bytes()))
+    }
 }
 
 #[derive(Clone, Debug)]
 pub struct WitnessConfig {
     /// A placement member if it is one of `placement_members`, and otherwise a store.
     pub node: NodeId,
-    pub placement_members: Vec<NodeId>,
-    /// The stores that share a region with this store. A placement member remembers its stores, so
-    /// its list may be empty. `node` is ignored.
+    pub zone: ZoneId,
+    pub placement_members: BTreeMap<NodeId, ZoneId>,
+    /// The stores that share a region with this store. `node` is ignored.
     pub neighbors: Vec<NodeId>,
     /// Drawn anew at each start, and not derived from anything on the disk.
     pub random_id: u64,
     pub leader_timeout: Duration,
-    /// The node has found that its files were copied since it last served.
-    pub is_log_copied: bool,
 }
 
 impl WitnessConfig {
     fn is_member(&self, node: NodeId) -> bool {
-        self.placement_members.contains(&node)
+        self.placement_members.contains_key(&node)
     }
 
     fn get_other_members(&self) -> impl Iterator<Item = NodeId> {
-        self.placement_members.iter().copied().filter(|member| *member != self.node)
+        self.placement_members.keys().copied().filter(|member| *member != self.node)
     }
 
-    /// A successor, which has the highest ID, counts only once its predecessor has left. Two of four
-    /// members would have none in common with the other two.
-    fn is_member_majority<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> bool {
-        let count_older = |node| self.placement_members.iter().filter(|it| *it < node).count();
-        let is_counted =
-            |node| self.placement_members.contains(node) && count_older(node) < MEMBER_COUNT;
-        nodes.into_iter().filter(|node| is_counted(node)).count() >= MEMBER_MAJORITY
+    fn get_last_member(&self) -> NodeId {
+        self.placement_members.keys().next_back().copied().unwrap_or_default()
     }
 }
 
@@ -161,7 +136,7 @@ pub enum StaleReason {
     UnknownIncarnation { witness: NodeId, incarnation: Incarnation },
     #[error("the log has been written to, but has no list of incarnations")]
     MissingHistory,
-    /// This node's own disk is current, and may hold the only copy of acknowledged writes.
+    /// Only in logs of earlier releases. This node's own disk is current, and may hold the only copy of acknowledged writes.
     #[error(
         "node {peer} has served from an old disk, without log records that this node saw it sync, \
          so the data of this node may have diverged from that of its peers"
@@ -172,16 +147,34 @@ pub enum StaleReason {
          sync, so the data of its peers may have diverged"
     )]
     ServedFromOldDisk { witness: NodeId },
+    /// This node's own disk is current. Within the fault model, no acknowledged write depends on it.
+    #[error(
+        "node {peer} has registered an old disk, without log records that this node saw it sync, \
+         so the data of this node may have diverged from that of its peers"
+    )]
+    Superseded { peer: NodeId },
 }
 
 impl StaleReason {
-    /// Returns whether the cluster may have two histories, between which an operator must choose.
+    /// Returns whether this node's data can differ from that of a replica at the same log position.
     pub fn is_divergence(self) -> bool {
-        matches!(self, Self::Diverged { .. } | Self::ServedFromOldDisk { .. })
+        matches!(
+            self,
+            Self::Diverged { .. } | Self::ServedFromOldDisk { .. } | Self::Superseded { .. }
+        )
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// A starting store's request that the placement log register it.
+#[derive(Clone, Debug)]
+pub struct StoreRegistration {
+    pub store: NodeId,
+    pub incarnation: Incarnation,
+    /// The first stamp of `incarnation`, and the stamps that the store remembers of its neighbors.
+    pub observations: Vec<Observation>,
+}
+
+#[derive(Clone, Debug)]
 pub enum Action {
     /// Sends `NodeMessage::Witness(payload)`. It may be lost.
     Send { to: NodeId, payload: Bytes },
@@ -190,7 +183,15 @@ pub enum Action {
     /// Answers [`Witness::request_certification`].
     PositionsWitnessed { writer_index: usize, sequence: u64 },
     /// Answers [`Witness::certify_member_log`] of `member`, at the placement leader.
-    MemberWitnessed { member: NodeId, position: LogPosition },
+    MemberWitnessed { member: NodeId, position: LogPosition, epoch: WitnessEpoch },
+    /// Joins the store's next batch for the placement service. [`Witness::handle_certified_stamps`]
+    /// takes the result, if there is one.
+    CertifyStamps(CertificationRequest),
+    /// Goes to this placement member. [`Witness::handle_registered_store`] takes the result, if there is one.
+    RegisterStore(StoreRegistration),
+    /// Restarts the process. Its leaders count acknowledgements that can never be certified, because their sender
+    /// has registered a disk without them. That disk may never serve, so this store need not be superseded.
+    Restart,
     /// Appends `record` to the log's witness stream, and syncs it.
     AppendLog { record: Vec<u8> },
 }

@@ -1,12 +1,13 @@
 //! The one message that witnesses exchange.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use torpor_proto::NodeId;
 use torpor_proto::raft::LogPosition;
+use torpor_proto::stamp::{CertificationResult, Incarnation, Observation, Stamp, WitnessEpoch};
 
-use crate::observation::Observation;
-use crate::reporter::Report;
-use crate::{Incarnation, Stamp};
+use crate::{WitnessSets, ZoneId};
 
 /// Serves as a request, an answer and a heartbeat. The sender's own stamp is on the frame.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -15,30 +16,47 @@ pub(crate) struct Message {
     pub ends: Vec<Stamp>,
     /// The newest stamp of the receiver that the sender remembers.
     pub remembered: Option<Stamp>,
-    /// The incarnation that this answers. It proves that `remembered` was read after that start.
-    pub answered_incarnation: Option<Incarnation>,
-    pub is_request: bool,
+    pub probe: Option<Probe>,
+    pub answer: Option<Answer>,
+    /// That of the origin.
+    pub zone: ZoneId,
+    /// That of the sender's witness sets.
+    pub epoch: WitnessEpoch,
+    /// Those sets, if the receiver may lack them.
+    pub sets: Option<Arc<WitnessSets>>,
     pub relay: Option<Relay>,
     pub body: Body,
+}
+
+/// Asks for an [`Answer`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    /// The highest ID of a placement member that the sender knows of.
+    pub last_member: NodeId,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    /// That of the probe. It proves that this message was created after that start.
+    pub incarnation: Incarnation,
+    /// The sender would register that incarnation.
+    pub can_register: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) enum Body {
     #[default]
     Empty,
-    Report(Report),
-    /// A placement member has received a store's report.
-    Confirmation,
-    /// A member answers once it has synced these stamps and that of the sender.
-    Positions(CertificationId, Vec<Observation>),
-    PositionsLogged(CertificationId),
-    /// The receiver returns those of its own observations that contradict these.
-    Query(Vec<Observation>),
-    Observations(Vec<Observation>),
-    /// In an answer: every store that the sender knows of. A store that may have forgotten stamps of
-    /// another store omits it there.
-    Stores(Vec<NodeId>),
-    /// The receiver answers once it has synced the sender's stamp.
+    /// Comes with a probe. The receiver answers once it has synced the sender's incarnation.
+    Registration,
+    Registered(Incarnation),
+    /// The receiving member passes a store's observations to the placement log.
+    LogRegistration(Vec<Observation>),
+    LogRegistrationResult(Incarnation, CertificationResult),
+    /// The receiving store answers once it has synced the sender's stamp, and these of the sender's zone.
+    StorePosition(u64, Vec<Observation>),
+    StorePositionLogged(Incarnation, u64),
+    /// The receiver answers once it has synced the sender's stamp, and the sets of that epoch.
     MemberPosition {
         end: MemberLogEnd,
         /// The receiver also passes the request on.
@@ -46,21 +64,20 @@ pub(crate) enum Body {
     },
     MemberPositionLogged(MemberLogEnd),
     /// Tells the placement leader that enough witnesses have answered the sender.
-    MemberPositionCertified(LogPosition),
+    MemberPositionCertified(MemberLogEnd),
+    /// Each lineage has served.
+    Observations(Vec<Observation>),
 }
 
 /// States that `member` has synced its Raft log up to `position`, which `leader` waits for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct MemberLogEnd {
     pub member: NodeId,
+    pub incarnation_counter: u64,
     pub leader: NodeId,
     pub position: LogPosition,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct CertificationId {
-    pub incarnation: Incarnation,
-    pub number: u64,
+    /// Only a quorum of this epoch certifies the position.
+    pub epoch: WitnessEpoch,
 }
 
 /// The nodes that forward a message, in order. It is empty for a direct message.
@@ -83,16 +100,6 @@ impl Relay {
         (!self.remaining_nodes.is_empty()).then(|| {
             self.return_route.insert(0, receiver);
             self.remaining_nodes.remove(0)
-        })
-    }
-
-    /// Replaces the last hop, to `destination`, by `route` unless that forms a loop. Returns the next hop.
-    pub fn try_extend_route(&mut self, route: &[NodeId], destination: NodeId) -> Option<NodeId> {
-        let is_visited = |node: &NodeId| *node == self.origin || self.return_route.contains(node);
-        let (next_hop, later_relays) = route.split_first()?;
-        (self.remaining_nodes.is_empty() && !route.iter().any(is_visited)).then(|| {
-            self.remaining_nodes = [later_relays, &[destination]].concat();
-            *next_hop
         })
     }
 }

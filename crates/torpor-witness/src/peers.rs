@@ -4,23 +4,22 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use torpor_log::SyncPosition;
+use torpor_proto::stamp::{Incarnation, Observation, Stamp, SyncPosition, WitnessEpoch};
 use torpor_proto::{MonotonicTime, NodeId};
 
-use crate::observation::Observation;
-use crate::{Incarnation, RETRY_INTERVAL, Stamp};
-
-/// Longer than a start waits for silent witnesses, plus the time until its first heartbeat.
-const START_GRANT_DURATION: Duration = Duration::from_secs(3);
+use crate::{RETRY_INTERVAL, ZoneId};
 
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
-    /// The newest serving stamp. Its position never decreases, also across incarnations.
+    /// The newest serving stamp. Any other start has acknowledged nothing, and remembering one from the wrong
+    /// disk would make the right disk look stale.
     remembered: Option<Stamp>,
     /// The value of `remembered` in the log.
     recorded: Option<Stamp>,
-    /// `remembered` comes from the log, so this node may have seen a later stamp before its restart.
-    is_replayed: bool,
+    /// The first stamp of the latest incarnation that this node has registered.
+    registered: Option<Stamp>,
+    /// The peer remembers a stamp that this node has registered without. Its frames can answer lost messages.
+    pub is_superseded: bool,
     /// Where the predecessors of the remembered incarnation ended.
     lineage: Vec<Stamp>,
     is_lineage_changed: bool,
@@ -31,8 +30,12 @@ pub(crate) struct Peer {
     announced_lineage: Option<(Incarnation, Vec<Stamp>)>,
     /// A later incarnation, and where its log says that the remembered incarnation ended.
     successor: Option<(Incarnation, Stamp)>,
-    /// The starting incarnation that was answered last, and until when that excludes its copies.
-    start_grant: Option<(Incarnation, MonotonicTime)>,
+    /// While serving, the peer has answered a probe of this node's present incarnation. So `remembered` covers
+    /// every certified stamp that an old disk of this node can lack.
+    pub has_answered_while_serving: bool,
+    /// That of the peer's witness sets, according to its latest message.
+    pub epoch: WitnessEpoch,
+    pub zone: Option<ZoneId>,
     contact_time: Option<MonotonicTime>,
     next_request_time: MonotonicTime,
 }
@@ -40,19 +43,38 @@ pub(crate) struct Peer {
 impl Peer {
     /// Returns whether the incarnation of `stamp` is verified, and if so remembers the stamp.
     pub fn admit_stamp(&mut self, now: MonotonicTime, stamp: Stamp) -> bool {
-        if !self.is_verified(stamp.incarnation) {
+        if self.is_superseded || !self.is_verified(stamp.incarnation) {
             return false;
         }
         self.contact_time = Some(now);
-        self.is_replayed &= !stamp.is_serving();
-        self.remember_stamp(stamp);
+        if stamp.is_serving() {
+            self.remember_stamp(stamp);
+        }
         true
+    }
+
+    /// From now on, the frames of every earlier incarnation than that of the verified `stamp` are dropped.
+    pub fn register_incarnation(&mut self, stamp: Stamp) {
+        if self.registered.is_none_or(|old| old.incarnation.counter < stamp.incarnation.counter) {
+            self.registered = Some(stamp);
+        }
+    }
+
+    /// Returns the registered stamp, until that incarnation or a later one has served.
+    fn find_pending_registration(&self) -> Option<Stamp> {
+        let served_counter = self.remembered.map(|stamp| stamp.incarnation.counter);
+        self.registered.filter(|stamp| Some(stamp.incarnation.counter) > served_counter)
+    }
+
+    /// Returns the stamp that every later incarnation must cover.
+    fn find_newest_stamp(&self) -> Option<Stamp> {
+        self.find_pending_registration().or(self.remembered)
     }
 
     /// Returns whether `stamp` is newer than the remembered one.
     fn remember_stamp(&mut self, stamp: Stamp) -> bool {
-        if !stamp.is_serving() || self.remembered.is_some_and(|old| old.position >= stamp.position)
-        {
+        let get_order = |stamp: Stamp| (stamp.incarnation.counter, stamp.position);
+        if self.remembered.is_some_and(|old| get_order(old) >= get_order(stamp)) {
             return false;
         }
         if self.remembered.replace(stamp).is_none_or(|old| old.incarnation != stamp.incarnation) {
@@ -80,32 +102,18 @@ impl Peer {
         }
     }
 
-    /// Remembers another witness's `observation`, and returns whether it was news. The peer did issue
-    /// that stamp, so its current disk covers it.
-    pub fn adopt_observation(&mut self, observation: Observation) -> bool {
-        let Observation { node, stamp, ref ends } = observation;
-        // Otherwise a witness that an old disk has misled could erase the proof against that disk.
-        let is_same_history = self.create_observation(node).is_none_or(|own| {
-            (own.stamp.incarnation == stamp.incarnation || !ends.is_empty())
-                && !own.contradicts_stamp(stamp)
-                && !observation.contradicts_stamp(own.stamp)
-        });
-        is_same_history && {
+    /// Remembers another witness's `observation` unless it conflicts. Returns whether its stamp is covered.
+    pub fn adopt_observation(&mut self, observation: &Observation) -> bool {
+        let &Observation { node, stamp, ref ends } = observation;
+        if self.find_newest_stamp().is_none_or(|remembered| observation.covers_stamp(remembered)) {
             self.record_ends(stamp.incarnation, ends);
-            self.remember_stamp(stamp)
+            self.remember_stamp(stamp);
         }
+        self.create_observation(node).is_some_and(|own| own.covers_stamp(stamp))
     }
 
     fn create_observation(&self, node: NodeId) -> Option<Observation> {
         Some(Observation { node, stamp: self.remembered?, ends: self.lineage.clone() })
-    }
-
-    /// Returns whether a later incarnation, starting or serving, has a log that lacks `stamp`.
-    pub fn is_stamp_fenced(&self, stamp: Stamp) -> bool {
-        let announced_ends = self.announced_lineage.iter().flat_map(|(_, ends)| ends);
-        self.remembered.is_none_or(|remembered| !stamp.is_covered_by(remembered))
-            && (self.lineage.iter().chain(announced_ends))
-                .any(|end| end.incarnation == stamp.incarnation && !stamp.is_covered_by(*end))
     }
 
     /// Returns true once for each new lineage.
@@ -122,7 +130,7 @@ impl Peer {
 
     /// A peer seen for the first time is verified, since no remembered stamp can contradict it.
     fn is_verified(&self, incarnation: Incarnation) -> bool {
-        let Some(remembered) = self.remembered else { return true };
+        let Some(remembered) = self.find_newest_stamp() else { return true };
         // The end is compared again each time, since a delayed frame can advance `remembered`.
         remembered.incarnation == incarnation
             || self.successor.is_some_and(|(successor, end)| {
@@ -132,27 +140,11 @@ impl Peer {
 
     /// Verifies `incarnation` if one of the `ends` of its predecessors covers the remembered stamp.
     pub fn verify_successor(&mut self, incarnation: Incarnation, ends: &[Stamp]) {
-        if let Some(remembered) = self.remembered
+        if let Some(remembered) = self.find_newest_stamp()
             && let Some(end) = ends.iter().find(|end| remembered.is_covered_by(**end))
         {
             self.successor = Some((incarnation, *end));
         }
-    }
-
-    /// Returns whether the answer to a request with `stamp` may count. Two copies of a current disk
-    /// can start at once, and neither is behind. Only one of them then gets a majority of answers.
-    pub fn try_grant_start(&mut self, now: MonotonicTime, stamp: Stamp, ends: &[Stamp]) -> bool {
-        let is_copy_of = |granted: Incarnation| {
-            let mut lineage = ends.iter().chain([&stamp]).map(|stamp| stamp.incarnation);
-            granted.counter > stamp.incarnation.counter
-                || lineage.any(|own| own.counter == granted.counter && own != granted)
-        };
-        let is_granted = self.is_verified(stamp.incarnation)
-            && !self.start_grant.is_some_and(|(granted, end)| now < end && is_copy_of(granted));
-        if is_granted && !stamp.is_serving() {
-            self.start_grant = Some((stamp.incarnation, now + START_GRANT_DURATION));
-        }
-        is_granted
     }
 
     /// Returns true at most once per [`RETRY_INTERVAL`].
@@ -185,24 +177,31 @@ impl Peers {
         self.0.get(&node)?.remembered
     }
 
+    pub fn find_newest_stamp(&self, node: NodeId) -> Option<Stamp> {
+        self.0.get(&node)?.find_newest_stamp()
+    }
+
+    pub fn list_pending_registrations(&self) -> Vec<(NodeId, Stamp)> {
+        self.0
+            .iter()
+            .filter_map(|(node, peer)| Some((*node, peer.find_pending_registration()?)))
+            .collect()
+    }
+
     pub fn get_contact_time(&self, node: NodeId) -> Option<MonotonicTime> {
         self.0.get(&node)?.contact_time
     }
 
-    pub fn has_recorded_stamp(&self, node: NodeId) -> bool {
-        self.0.get(&node).is_some_and(|peer| peer.recorded.is_some())
+    pub fn get_epoch(&self, node: NodeId) -> WitnessEpoch {
+        self.0.get(&node).map(|peer| peer.epoch).unwrap_or_default()
     }
 
-    pub fn may_have_forgotten_stamps(&self, node: NodeId) -> bool {
-        self.0.get(&node).is_some_and(|peer| peer.is_replayed)
+    pub fn find_zone(&self, node: NodeId) -> Option<ZoneId> {
+        self.0.get(&node)?.zone
     }
 
     pub fn get_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.0.keys().copied()
-    }
-
-    pub fn count_nodes(&self) -> usize {
-        self.0.len()
     }
 
     pub fn get_recent_nodes(
@@ -218,13 +217,14 @@ impl Peers {
         self.0.get(&node)?.create_observation(node)
     }
 
-    pub fn get_observations(
+    /// Lists the peers that this incarnation has heard, but not within `min_silence`.
+    pub fn list_silent_nodes(
         &self,
         now: MonotonicTime,
         min_silence: Duration,
-    ) -> impl Iterator<Item = Observation> {
-        let peers = self.0.iter().filter(move |(_, peer)| peer.is_silent(now, min_silence));
-        peers.filter_map(|(node, peer)| peer.create_observation(*node))
+    ) -> impl Iterator<Item = NodeId> {
+        let peers = self.0.iter().filter(|(_, peer)| peer.contact_time.is_some());
+        peers.filter(move |(_, peer)| peer.is_silent(now, min_silence)).map(|(node, _)| *node)
     }
 
     /// Returns the newest first.
@@ -290,7 +290,7 @@ impl Peers {
     fn replay_stamp(&mut self, node: NodeId, stamp: Stamp) {
         let peer = self.get_or_insert(node);
         if peer.remember_stamp(stamp) {
-            (peer.recorded, peer.is_replayed) = (Some(stamp), true);
+            peer.recorded = Some(stamp);
         }
     }
 }

@@ -1,25 +1,28 @@
 //! The witness's log records, and recovery from them.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use torpor_log::SyncPosition;
-use torpor_proto::MonotonicTime;
 use torpor_proto::codec::{self, DecodeError};
+use torpor_proto::stamp::{Observation, Stamp, SyncPosition};
+use torpor_proto::{MonotonicTime, NodeId};
 
 use crate::history::History;
-use crate::observation::Observation;
 use crate::peers::{PeerChanges, Peers};
-use crate::{StaleReason, Witness, WitnessConfig};
+use crate::{StaleReason, Witness, WitnessConfig, WitnessSets};
 
 /// Makes the node forget its stale verdict and its peers' stamps, once an operator has abandoned the
 /// history that they refer to. No [`Record`] starts with this byte.
 pub const RESET_RECORD: &[u8] = &[0xff];
-/// Precedes a [`Record`] that is followed by the lineages of peers. No `Record` starts with it.
+const RECORD_TAG: u8 = 0xfd;
+/// In format 3, precedes a [`Format1Record`] that is followed by the lineages of peers.
 const LINEAGE_TAG: u8 = 0xfe;
 
 /// The conclusions that outlast an incarnation.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Verdict {
-    pub has_served: bool,
+    /// That of the latest incarnation that was registered.
+    pub registered_counter: u64,
     /// Otherwise a restart while the objecting witness is down would serve.
     pub stale_reason: Option<StaleReason>,
 }
@@ -30,15 +33,28 @@ pub(crate) struct Record {
     pub history: Option<History>,
     pub verdict: Verdict,
     pub peers: PeerChanges,
+    pub lineages: Vec<Observation>,
+    /// Every incarnation that this node has registered, and has not seen serve.
+    pub registrations: Vec<(NodeId, Stamp)>,
+    pub sets: Option<Arc<WitnessSets>>,
 }
 
+/// The flag, which says whether the node has served, is not needed any more.
+type Format1Record = (Option<History>, bool, Option<StaleReason>, PeerChanges);
+
 impl Record {
-    pub fn encode_with_lineages(&self, lineages: Vec<Observation>) -> Vec<u8> {
-        if lineages.is_empty() {
-            codec::encode(self)
-        } else {
-            codec::encode(&(LINEAGE_TAG, self, lineages))
-        }
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(RECORD_TAG, self))
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let ((history, _, stale_reason, peers), lineages): (Format1Record, _) = match bytes {
+            [RECORD_TAG, record @ ..] => return codec::decode(record),
+            [LINEAGE_TAG, record @ ..] => codec::decode(record)?,
+            _ => (codec::decode(bytes)?, Vec::new()),
+        };
+        let verdict = Verdict { registered_counter: 0, stale_reason };
+        Ok(Self { history, verdict, peers, lineages, registrations: Vec::new(), sets: None })
     }
 }
 
@@ -48,6 +64,7 @@ pub struct Recovery {
     history: Option<History>,
     verdict: Verdict,
     peers: Peers,
+    sets: Arc<WitnessSets>,
     has_records: bool,
 }
 
@@ -55,18 +72,24 @@ impl Recovery {
     /// Takes the next record of the log's witness stream.
     pub fn replay(&mut self, record: &[u8]) -> Result<(), DecodeError> {
         if record == RESET_RECORD {
-            (self.verdict.stale_reason, self.peers) = Default::default();
+            (self.verdict.stale_reason, self.peers, self.sets) = Default::default();
             return Ok(());
         }
-        let (Record { history, verdict, peers }, lineages) = match record {
-            [LINEAGE_TAG, tagged_record @ ..] => codec::decode(tagged_record)?,
-            _ => (codec::decode(record)?, Vec::new()),
-        };
+        let Record { history, verdict, peers, lineages, registrations, sets } =
+            Record::decode(record)?;
         self.history = history.or(self.history.take());
-        self.verdict.has_served |= verdict.has_served;
-        self.verdict.stale_reason = self.verdict.stale_reason.or(verdict.stale_reason);
+        self.verdict = Verdict {
+            registered_counter: self.verdict.registered_counter.max(verdict.registered_counter),
+            stale_reason: self.verdict.stale_reason.or(verdict.stale_reason),
+        };
         self.peers.replay_changes(peers);
         self.peers.replay_lineages(lineages);
+        for (node, stamp) in registrations {
+            self.peers.get_or_insert(node).register_incarnation(stamp);
+        }
+        if let Some(sets) = sets.filter(|sets| sets.epoch > self.sets.epoch) {
+            self.sets = sets;
+        }
         self.has_records = true;
         Ok(())
     }
@@ -90,7 +113,7 @@ impl Recovery {
             self.verdict.stale_reason.get_or_insert(StaleReason::MissingHistory);
         }
         let history = History::start(self.history, log_position, config.random_id);
-        let witness = Witness::new(config, history, self.verdict, self.peers, now);
+        let witness = Witness::new(config, history, self.verdict, self.peers, self.sets, now);
         let record = witness.create_snapshot();
         (witness, record)
     }

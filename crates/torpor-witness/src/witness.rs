@@ -1,31 +1,42 @@
 //! The state machine that the driver calls.
 
 mod certification;
-mod dissemination;
 mod divergence;
 mod member_certification;
+mod registration;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use torpor_log::SyncPosition;
 use torpor_proto::codec::{self, DecodeError};
+use torpor_proto::stamp::{Observation, SyncPosition, WitnessEpoch};
 use torpor_proto::{MonotonicTime, NodeId};
 
 use self::certification::Certification;
 use self::member_certification::MemberCertification;
 use crate::history::History;
-use crate::message::{Body, Message, Relay, Route};
-use crate::observation::Observation;
+use crate::message::{Answer, Body, MemberLogEnd, Message, Probe, Relay, Route};
 use crate::peers::Peers;
 use crate::record::{Record, Verdict};
-use crate::reporter::Reporter;
 use crate::startup::Startup;
-use crate::{Action, Incarnation, RECORD_INTERVAL, StaleReason, Stamp, Status, WitnessConfig};
+use crate::{
+    Action, Incarnation, RECORD_INTERVAL, StaleReason, Stamp, Status, WitnessConfig, WitnessSets,
+    ZoneId,
+};
 
 /// A peer that has sent nothing for this long gets no heartbeats, so a removed one costs nothing.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The origin of a message.
+struct Sender {
+    node: NodeId,
+    stamp: Stamp,
+    zone: ZoneId,
+    /// Leads back to `node`.
+    route: Route,
+}
 
 /// One node's part in the protocol: it checks its own disk, and witnesses its peers.
 #[derive(Debug)]
@@ -34,22 +45,25 @@ pub struct Witness {
     history: History,
     verdict: Verdict,
     peers: Peers,
-    /// The stores of this node's topology, with their zones.
-    stores: BTreeMap<NodeId, String>,
-    removed_stores: BTreeSet<NodeId>,
+    /// The newest that this node has heard of.
+    sets: Arc<WitnessSets>,
+    /// That of the sets in the log.
+    recorded_epoch: WitnessEpoch,
+    /// The newest epoch when this store was registered. Its disk may lack those up to there.
+    registration_epoch: WitnessEpoch,
     /// `None` once the node serves or is stale.
     startup: Option<Startup>,
+    /// At a member, the route to each store that waits for the placement log.
+    registration_routes: BTreeMap<NodeId, Route>,
     synced_position: SyncPosition,
     /// `synced_position` when the last record was emitted.
     record_position: SyncPosition,
     next_record_time: MonotonicTime,
-    /// A remembered position covers Raft state, and is not in the log yet.
-    needs_urgent_record: bool,
-    next_urgent_record_time: MonotonicTime,
-    reporter: Reporter,
+    /// The answers that wait for the next log batch, and for the sync of the current one.
+    unbatched_answers: BTreeMap<(NodeId, Route), Body>,
+    unsynced_answers: BTreeMap<(NodeId, Route), Body>,
     certification: Certification,
     member_certification: MemberCertification,
-    last_queried_peer: NodeId,
     actions: Vec<Action>,
 }
 
@@ -59,26 +73,26 @@ impl Witness {
         history: History,
         verdict: Verdict,
         peers: Peers,
+        sets: Arc<WitnessSets>,
         now: MonotonicTime,
     ) -> Self {
-        let startup = Startup::new(&config, peers.get_nodes(), verdict.has_served, now);
         Self {
+            startup: verdict.stale_reason.is_none().then(|| Startup::new(&config, &sets, now)),
             config,
             history,
             verdict,
             peers,
-            stores: BTreeMap::new(),
-            removed_stores: BTreeSet::new(),
-            startup: verdict.stale_reason.is_none().then_some(startup),
+            recorded_epoch: sets.epoch,
+            sets,
+            registration_epoch: WitnessEpoch::default(),
+            registration_routes: BTreeMap::new(),
             synced_position: SyncPosition(0),
             record_position: SyncPosition(0),
             next_record_time: now + RECORD_INTERVAL,
-            needs_urgent_record: false,
-            next_urgent_record_time: now,
-            reporter: Reporter::default(),
+            unbatched_answers: BTreeMap::new(),
+            unsynced_answers: BTreeMap::new(),
             certification: Default::default(),
             member_certification: Default::default(),
-            last_queried_peer: NodeId::default(),
             actions: Vec::new(),
         }
     }
@@ -108,36 +122,26 @@ impl Witness {
     }
 
     /// Follows the replacement of placement members. A removed member keeps its own role.
-    pub fn set_placement_members(&mut self, mut members: Vec<NodeId>) {
-        let node = self.config.node;
-        if self.config.is_member(node) && !members.contains(&node) {
-            members.push(node);
-        }
+    pub fn set_placement_members(&mut self, mut members: BTreeMap<NodeId, ZoneId>) {
+        members.extend(self.is_member().then_some((self.config.node, self.config.zone)));
         self.config.placement_members = members;
         if let Some(startup) = &mut self.startup {
             self.config.get_other_members().for_each(|member| startup.add_witness(member));
         }
     }
 
-    /// Follows the removals in a member's state, which a topology cannot show for the highest ID. Such a
-    /// store certifies nothing, and no start waits for it.
-    pub fn set_removed_stores(&mut self, removed_stores: BTreeSet<NodeId>) {
-        if let Some(startup) = &mut self.startup {
-            startup.stores.retain(|store| !removed_stores.contains(store));
+    /// Adopts `sets` unless this node has newer ones. They spread from the placement leader to every node.
+    pub fn adopt_sets(&mut self, sets: Arc<WitnessSets>) {
+        if sets.epoch > self.sets.epoch {
+            self.sets = sets;
+            self.member_certification.handle_new_epoch();
         }
-        self.removed_stores = removed_stores;
-        self.set_stores(self.stores.clone());
     }
 
-    /// Follows the cluster's stores and their zones, from which the required answers follow.
-    pub fn set_stores(&mut self, stores: impl IntoIterator<Item = (NodeId, String)>) {
-        self.stores =
-            stores.into_iter().filter(|it| !self.removed_stores.contains(&it.0)).collect();
-        self.member_certification.set_zones(self.stores.values());
-        if let Some(startup) = &mut self.startup {
-            startup.stores.extend(self.stores.keys());
-            startup.zones = self.stores.clone();
-        }
+    /// Returns `None` until the present generation of the placement service has published any sets.
+    fn find_current_sets(&self) -> Option<&Arc<WitnessSets>> {
+        let generation = self.config.get_last_member().get_generation();
+        Some(&self.sets).filter(|sets| sets.epoch > WitnessEpoch { generation, number: 0 })
     }
 
     /// Takes the result of every log sync, before anything that depends on it is acknowledged.
@@ -154,7 +158,7 @@ impl Witness {
         let peer = self.peers.get_or_insert(from);
         let is_verified = peer.admit_stamp(now, stamp);
         if !is_verified && peer.try_start_request(now) {
-            self.send_request(&[], from, Body::Empty);
+            self.send_probe(&[], from, Body::Empty);
         } else if peer.try_start_announcement(now) {
             self.announce_lineage(from);
         }
@@ -174,72 +178,151 @@ impl Witness {
             return Ok(());
         }
         if let Some(to) = message.relay.as_mut().and_then(|it| it.take_next_hop(self.config.node)) {
-            self.forward_message(to, message);
+            self.send_message(to, &message);
             return Ok(());
         }
-        let (from, stamp, route) = match message.relay {
+        let (node, stamp, route) = match message.relay {
             None => (from, stamp, Route::new()),
             Some(relay) => (relay.origin, relay.origin_stamp, relay.return_route),
         };
+        let sender = Sender { node, stamp, zone: message.zone, route };
         if let Some(remembered) = message.remembered
-            && let Err(reason) = self.history.check_stamp(from, remembered)
+            && let Err(reason) = self.check_own_stamp(node, remembered)
         {
-            // If this node has served, the witness may have diverged from the other replicas.
-            let (node, ends) = (self.config.node, self.history.get_recent_ends().to_vec());
-            let own_observation = Observation { node, stamp: self.get_stamp(), ends };
-            self.send_body(&route, from, Body::Observations(vec![own_observation]));
+            self.handle_objection(&sender, remembered, reason);
+            return Ok(());
+        }
+        if stamp.is_serving() {
+            self.check_divergence(&Observation { node, stamp, ends: message.ends.clone() });
+        }
+        if let Body::Observations(observations) = &message.body {
+            observations.iter().for_each(|observation| self.check_divergence(observation));
+        }
+        message.sets.into_iter().for_each(|sets| self.adopt_sets(sets));
+        let is_own_member =
+            self.config.is_member(node) && !self.is_member() && sender.zone == self.config.zone;
+        // An answer counts only with the sets of its sender, which may require further answers.
+        let has_senders_sets = message.epoch <= self.sets.epoch;
+        let answer = message.answer.filter(|answer| answer.incarnation == self.history.current);
+
+        let peer = self.peers.get_or_insert(node);
+        (peer.epoch, peer.zone) = (message.epoch, Some(message.zone));
+        peer.record_ends(stamp.incarnation, &message.ends);
+        peer.verify_successor(stamp.incarnation, &message.ends);
+        let is_verified = peer.admit_stamp(now, stamp);
+        peer.has_answered_while_serving |= is_verified && stamp.is_serving() && answer.is_some();
+        let needs_answer = is_own_member && stamp.is_serving() && !peer.has_answered_while_serving;
+        let needs_probe = (!is_verified || needs_answer) && peer.try_start_request(now);
+
+        let can_register =
+            is_verified && message.probe.is_some_and(|it| self.can_register(&sender, it));
+        match message.body {
+            Body::Registration if can_register => self.register_peer(&sender),
+            Body::Registered(_) if !has_senders_sets => {}
+            body if is_verified => self.handle_body(now, &sender, body),
+            _ => {}
+        }
+        if self.peers.get_or_insert(node).try_start_announcement(now) {
+            self.announce_lineage(node);
+        }
+        if message.probe.is_some() || needs_probe {
+            let end = message.remembered.and_then(|old| self.history.find_end(old.incarnation));
+            let reply = Message {
+                ends: Vec::from_iter(end),
+                probe: needs_probe.then(|| self.create_probe()),
+                answer: is_verified
+                    .then_some(Answer { incarnation: stamp.incarnation, can_register }),
+                ..self.create_heartbeat(node)
+            };
+            self.send_through(&sender.route, node, reply);
+        }
+        if let Some(startup) = &mut self.startup {
+            match answer {
+                Some(answer) => {
+                    startup.record_answer(&self.config, node, stamp, sender.route, answer)
+                }
+                // A member's disk may name no store. The answer of this one brings the sets.
+                None if self.config.is_member(self.config.node) => startup.add_witness(node),
+                None => {}
+            }
+            self.advance_startup(now);
+        }
+        Ok(())
+    }
+
+    fn handle_body(&mut self, now: MonotonicTime, sender: &Sender, body: Body) {
+        let (Sender { node, route, .. }, current) = (sender, self.history.current);
+        match body {
+            Body::Registered(incarnation) if incarnation == current => {
+                self.startup.iter_mut().for_each(|startup| startup.record_registration(*node));
+            }
+            Body::LogRegistration(observations) => {
+                self.handle_log_registration(sender, observations)
+            }
+            Body::LogRegistrationResult(incarnation, result) if incarnation == current => {
+                self.handle_registration_result(now, *node, &result);
+            }
+            Body::StorePosition(number, observations) => {
+                self.handle_store_position(sender, number, &observations);
+            }
+            Body::StorePositionLogged(incarnation, number) if incarnation == current => {
+                self.handle_logged_position(*node, route, number);
+            }
+            Body::MemberPosition { end, needs_relays } => {
+                self.handle_member_position(now, sender, end, needs_relays);
+            }
+            Body::MemberPositionLogged(end) => {
+                self.handle_logged_member_position(*node, route, end)
+            }
+            Body::MemberPositionCertified(MemberLogEnd { member, position, epoch, .. }) => {
+                self.actions.push(Action::MemberWitnessed { member, position, epoch });
+            }
+            _ => {}
+        }
+    }
+
+    /// Fails unless this node's log covers its stamp `remembered`.
+    fn check_own_stamp(&self, witness: NodeId, remembered: Stamp) -> Result<(), StaleReason> {
+        self.history.check_stamp(witness, remembered, self.synced_position).map_err(|reason| {
             // A later incarnation only shows that a copy has continued from this disk.
             let has_served = self.get_status() == Status::Serving
                 && remembered.incarnation.counter <= self.history.current.counter;
-            self.become_stale(match has_served {
-                true => StaleReason::ServedFromOldDisk { witness: from },
-                false => reason,
-            });
-            return Ok(());
+            if has_served { StaleReason::ServedFromOldDisk { witness } } else { reason }
+        })
+    }
+
+    /// Returns whether a registration has excluded `remembered`, which can then never be certified.
+    fn is_stamp_excluded(&self, remembered: Stamp) -> bool {
+        remembered.incarnation.counter < self.verdict.registered_counter
+    }
+
+    /// `sender` remembers a stamp that this node lacks. Once this node has served without it, `sender` stops.
+    fn handle_objection(&mut self, sender: &Sender, remembered: Stamp, reason: StaleReason) {
+        let is_excluded = self.is_stamp_excluded(remembered);
+        if is_excluded || self.get_status() == Status::Serving {
+            let observation =
+                self.create_own_observation(self.history.find_end(remembered.incarnation));
+            self.send_body(&sender.route, sender.node, Body::Observations(vec![observation]));
         }
-        self.check_divergence(&Observation { node: from, stamp, ends: message.ends.clone() });
-        // Members that were all copied must be able to start each other.
-        let is_informed = (self.is_member() && self.config.is_member(from))
-            || !self.startup.as_ref().is_some_and(|startup| startup.is_uninformed(&self.config));
-        let peer = self.peers.get_or_insert(from);
-        peer.record_ends(stamp.incarnation, &message.ends);
-        peer.verify_successor(stamp.incarnation, &message.ends);
-        let needs_proof = !peer.admit_stamp(now, stamp) && peer.try_start_request(now);
-        let is_granted =
-            message.is_request && is_informed && peer.try_grant_start(now, stamp, &message.ends);
-        if peer.try_start_announcement(now) {
-            self.announce_lineage(from);
+        if is_excluded {
+            self.peers.get_or_insert(sender.node).is_superseded = true;
+        } else {
+            self.become_stale(reason);
         }
-        // A contradiction precedes the answer, so that a diverged node does not start.
-        self.handle_body(now, from, stamp, &route, message.body);
-        if message.is_request || needs_proof {
-            let end = message.remembered.and_then(|old| self.history.find_end(old.incarnation));
-            let answer = Message {
-                ends: Vec::from_iter(end),
-                answered_incarnation: is_granted.then_some(stamp.incarnation),
-                is_request: needs_proof,
-                body: self.create_answer_body(now, from),
-                ..self.create_heartbeat(from)
-            };
-            self.send_through(&route, from, answer);
-        }
-        if let Some(startup) = &mut self.startup {
-            if message.answered_incarnation == Some(self.history.current) {
-                startup.record_answer(&self.config, from, stamp, route);
-            } else if self.config.is_member(self.config.node) {
-                startup.add_witness(from);
-            }
-            self.try_finish_startup();
-        }
-        Ok(())
+    }
+
+    fn create_own_observation(&self, required_end: Option<Stamp>) -> Observation {
+        let ends = required_end.iter().chain(self.history.get_recent_ends()).copied().collect();
+        Observation { node: self.config.node, stamp: self.get_stamp(), ends }
     }
 
     /// Returns the origin of `payload`, if [`Witness::handle_message`] would stop this node for it.
     pub fn find_objector(&self, from: NodeId, payload: &[u8]) -> Option<NodeId> {
         let message: Message = codec::decode(payload).ok()?;
         let origin = message.relay.map_or(from, |relay| relay.origin);
-        let is_behind =
-            message.remembered.is_some_and(|it| self.history.check_stamp(origin, it).is_err());
+        let is_behind = (message.remembered).is_some_and(|it| {
+            self.check_own_stamp(origin, it).is_err() && !self.is_stamp_excluded(it)
+        });
         let has_diverged = matches!(&message.body, Body::Observations(observations)
             if observations.iter().any(|it| self.proves_divergence(it)));
         (is_behind || has_diverged).then_some(origin)
@@ -249,57 +332,81 @@ impl Witness {
     /// verify this node at once. Without it, `to` can drop frames for one round trip.
     pub fn create_greeting(&self, to: NodeId) -> Bytes {
         let body = self.create_greeting_body(to);
-        codec::encode(&Message { body, ..self.create_proof(to) }).into()
+        codec::encode(&self.complete_message(to, Message { body, ..self.create_proof(to) })).into()
     }
 
     /// Returns a record that replaces all earlier ones. The driver appends it after starting a log
     /// segment, and syncs it before deleting the earlier segments.
     pub fn create_snapshot(&self) -> Vec<u8> {
-        let history = Some(self.history.clone());
-        let record = Record { history, verdict: self.verdict, peers: self.peers.create_snapshot() };
-        record.encode_with_lineages(self.peers.list_lineages().collect())
+        let record = Record {
+            history: Some(self.history.clone()),
+            verdict: self.verdict,
+            peers: self.peers.create_snapshot(),
+            lineages: self.peers.list_lineages().collect(),
+            registrations: self.peers.list_pending_registrations(),
+            sets: Some(self.sets.clone()),
+        };
+        record.encode()
     }
 
     /// Returns a record of the stamps that are not in the log yet. The driver adds it to each batch,
     /// after the records of all earlier actions.
     pub fn take_stamp_record(&mut self) -> Option<Vec<u8>> {
-        self.certification.start_batch();
-        self.peers.has_changes().then(|| self.take_record())
+        self.unsynced_answers.append(&mut self.unbatched_answers);
+        (self.peers.has_changes() || self.recorded_epoch < self.sets.epoch)
+            .then(|| self.take_record())
     }
 
     fn take_record(&mut self) -> Vec<u8> {
-        self.needs_urgent_record = false;
-        let record =
-            Record { history: None, verdict: self.verdict, peers: self.peers.take_changes() };
-        record.encode_with_lineages(self.peers.take_changed_lineages())
+        let previous_epoch = std::mem::replace(&mut self.recorded_epoch, self.sets.epoch);
+        let record = Record {
+            history: None,
+            verdict: self.verdict,
+            peers: self.peers.take_changes(),
+            lineages: self.peers.take_changed_lineages(),
+            registrations: self.peers.list_pending_registrations(),
+            sets: (previous_epoch < self.sets.epoch).then(|| self.sets.clone()),
+        };
+        record.encode()
     }
 
-    /// Returns the time at which to call [`Witness::flush`]. A message or a report can move it
-    /// earlier.
+    /// Sends `answer` once every stamp that this node remembers now is synced.
+    fn answer_after_sync(&mut self, to: NodeId, route: &[NodeId], answer: Body) {
+        if self.unbatched_answers.is_empty() {
+            self.append_record();
+        }
+        self.unbatched_answers.insert((to, route.to_vec()), answer);
+    }
+
+    /// Follows the sync of the batch that ends with [`Witness::take_stamp_record`].
+    pub fn handle_batch_synced(&mut self) {
+        for ((to, route), answer) in std::mem::take(&mut self.unsynced_answers) {
+            match answer {
+                Body::StorePositionLogged(_, number) if to == self.config.node => {
+                    self.handle_logged_position(to, &route, number);
+                    continue;
+                }
+                Body::MemberPositionLogged(end) => self.notify_placement_leader(end),
+                _ => {}
+            }
+            self.send_body(&route, to, answer);
+        }
+    }
+
+    /// Returns the time at which to call [`Witness::flush`]. A message can move it earlier.
     pub fn poll_timeout(&self) -> MonotonicTime {
         let request_time = self.startup.as_ref().map(Startup::get_next_request_time);
         let times = [
             request_time,
             self.certification.poll_timeout(),
             self.member_certification.poll_timeout(),
-            self.reporter.poll_timeout(),
-            self.get_urgent_record_time(),
         ];
         times.into_iter().flatten().fold(self.next_record_time, MonotonicTime::min)
     }
 
     /// Runs the timers that are due.
     pub fn flush(&mut self, now: MonotonicTime) {
-        if let Some(startup) = &mut self.startup {
-            for (witness, route) in startup.poll_requests(now, &self.config) {
-                // A member's query is large, and another member's answer has every observation anyway.
-                let has_query =
-                    self.config.is_member(witness) && (route.is_empty() || !self.is_member());
-                let body = if has_query { self.create_query(now) } else { Body::Empty };
-                self.send_request(&route, witness, body);
-            }
-            self.try_finish_startup();
-        }
+        self.advance_startup(now);
         if now >= self.next_record_time {
             self.next_record_time = now + RECORD_INTERVAL;
             // With a hung disk, changes accumulate in `peers` and not in the driver's queue.
@@ -308,9 +415,11 @@ impl Witness {
             }
             if self.get_status() == Status::Serving {
                 self.send_heartbeats(now);
+                if !self.is_member() {
+                    self.certify_in_background(now);
+                }
             }
         }
-        self.flush_reports(now);
         self.flush_certification(now);
         self.flush_member_certification(now);
     }
@@ -327,16 +436,10 @@ impl Witness {
         self.config.is_member(self.config.node)
     }
 
-    fn try_finish_startup(&mut self) {
-        if self.startup.take_if(|startup| startup.is_complete(&self.config)).is_some() {
-            self.verdict.has_served = true;
-        }
-    }
-
     fn become_stale(&mut self, reason: StaleReason) {
         if self.verdict.stale_reason.is_none() {
             self.verdict.stale_reason = Some(reason);
-            (self.startup, self.reporter) = Default::default();
+            (self.startup, self.certification, self.member_certification) = Default::default();
             self.append_record();
         }
     }
@@ -352,38 +455,48 @@ impl Witness {
         self.actions.push(Action::AppendLog { record });
     }
 
-    /// Keeps the witnesses whose answer is required up to date, whatever other traffic there is.
+    /// Keeps the stamps that stores and members remember of each other recent, whatever other traffic there is.
     fn send_heartbeats(&mut self, now: MonotonicTime) {
-        let query = self.create_query(now);
-        for member in Vec::from_iter(self.config.get_other_members()) {
-            let heartbeat = Message { body: query.clone(), ..self.create_heartbeat(member) };
-            self.send_message(member, &heartbeat);
-        }
-        if self.is_member() {
-            for store in Vec::from_iter(self.get_recent_stores(now)) {
-                self.send_message(store, &self.create_heartbeat(store));
-            }
-        }
-    }
-
-    fn get_recent_stores(&self, now: MonotonicTime) -> impl Iterator<Item = NodeId> {
         let recent_nodes = self.peers.get_recent_nodes(now, CONTACT_TIMEOUT);
-        recent_nodes.filter(|node| !self.config.is_member(*node))
+        let stores = recent_nodes.filter(|node| self.is_member() && !self.config.is_member(*node));
+        for to in Vec::from_iter(self.config.get_other_members().chain(stores)) {
+            self.send_through(&[], to, self.create_heartbeat(to));
+        }
     }
 
     fn create_heartbeat(&self, to: NodeId) -> Message {
-        Message { remembered: self.peers.get_remembered(to), ..Message::default() }
+        Message { remembered: self.peers.find_newest_stamp(to), ..Message::default() }
     }
 
     fn create_proof(&self, to: NodeId) -> Message {
         Message { ends: self.history.get_recent_ends().to_vec(), ..self.create_heartbeat(to) }
     }
 
-    fn send_request(&mut self, route: &[NodeId], to: NodeId, body: Body) {
-        self.send_through(route, to, Message { is_request: true, body, ..self.create_proof(to) });
+    fn create_probe(&self) -> Probe {
+        Probe { last_member: self.config.get_last_member() }
+    }
+
+    fn send_probe(&mut self, route: &[NodeId], to: NodeId, body: Body) {
+        let probe = Some(self.create_probe());
+        self.send_through(route, to, Message { probe, body, ..self.create_proof(to) });
+    }
+
+    fn send_body(&mut self, route: &[NodeId], to: NodeId, body: Body) {
+        self.send_through(route, to, Message { body, ..Message::default() });
+    }
+
+    /// A store passes its sets on only where they are needed, since it may be from an abandoned history.
+    fn complete_message(&self, to: NodeId, message: Message) -> Message {
+        let needs_sets = self.is_member()
+            || message.answer.is_some()
+            || matches!(message.body, Body::Registered(_) | Body::MemberPosition { .. });
+        let sets =
+            (needs_sets && self.peers.get_epoch(to) < self.sets.epoch).then(|| self.sets.clone());
+        Message { zone: self.config.zone, epoch: self.sets.epoch, sets, ..message }
     }
 
     fn send_through(&mut self, route: &[NodeId], to: NodeId, message: Message) {
+        let message = self.complete_message(to, message);
         let Some((first_relay, later_relays)) = route.split_first() else {
             return self.send_message(to, &message);
         };
@@ -394,17 +507,6 @@ impl Witness {
             remaining_nodes: [later_relays, &[to]].concat(),
         });
         self.send_message(*first_relay, &Message { relay, ..message });
-    }
-
-    /// The last relay also uses its own route to a member. A store thus reaches the members over any
-    /// number of stores, although it tries only its peers.
-    fn forward_message(&mut self, to: NodeId, mut message: Message) {
-        self.send_message(to, &message);
-        if let Some((relay, route)) = message.relay.as_mut().zip(self.reporter.find_route(to))
-            && let Some(next_hop) = relay.try_extend_route(route, to)
-        {
-            self.send_message(next_hop, &message);
-        }
     }
 
     fn send_message(&mut self, to: NodeId, message: &Message) {

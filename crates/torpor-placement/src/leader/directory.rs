@@ -11,7 +11,7 @@ use crate::clock::RunningTime;
 use crate::config::to_replica_id;
 use crate::directory::{DirectoryCommand, DirectoryRequest, Step};
 use crate::message::BatchResult;
-use crate::scheduler::{Context, check_join_witnesses};
+use crate::scheduler::Context;
 use crate::state::Command;
 
 const PHASE_CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -83,11 +83,11 @@ impl Leadership {
         while let Some((origin, (request, matched_key_count))) = self.directory_queue.0.front_mut()
         {
             let step = match request {
-                DirectoryRequest::JoinStore(join) => directory
-                    .plan_store_join(join, config.cluster, |id, has_same_address| {
+                DirectoryRequest::JoinStore(join) => {
+                    directory.plan_store_join(join, config.cluster, |id, has_same_address| {
                         self.scheduler.describe_replacement_blocker(id, has_same_address, context)
                     })
-                    .and_then(|step| check_join_witnesses(step, context)),
+                }
                 DirectoryRequest::JoinMember(join) => {
                     directory.plan_member_join(join, config, |member| !liveness.is_down(member))
                 }

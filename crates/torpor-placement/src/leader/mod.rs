@@ -12,6 +12,7 @@ mod log_syncs;
 mod physical_time;
 mod reports;
 mod snapshot;
+mod stamps;
 mod timestamps;
 
 use std::collections::VecDeque;
@@ -31,15 +32,17 @@ use self::held_outputs::HeldOutputs;
 pub(crate) use self::log_syncs::LogSyncs;
 use self::reports::ReportPipeline;
 pub(crate) use self::snapshot::SNAPSHOT_TIMEOUT;
+use self::stamps::StampPipeline;
 pub(crate) use self::timestamps::BOUND_LEAD;
 use self::timestamps::TimestampAllocator;
 use crate::clock::{ClockReading, RunningTime};
 use crate::config::MemberConfig;
 use crate::counters::{Counter, Counters};
-use crate::directory::{DirectoryRequest, Membership};
+use crate::directory::DirectoryRequest;
 use crate::message::{BatchRequest, BatchResult};
 use crate::scheduler::Scheduler;
 use crate::state::{Command, State};
+use crate::witnesses::WitnessPlanner;
 
 const MAX_QUEUED_JOBS: usize = 64;
 /// The bound is not renewed while this many entries are uncommitted, as when two disks hang.
@@ -80,6 +83,7 @@ pub(crate) struct Leadership {
     pub scheduler: Scheduler,
     pub held_outputs: HeldOutputs,
     pub gate: Gate,
+    pub witnesses: WitnessPlanner,
     /// The entry that opened this term. Nothing is answered before it is applied, because only then
     /// does the state reflect all earlier terms.
     first_index: LogIndex,
@@ -87,6 +91,7 @@ pub(crate) struct Leadership {
     timestamp_queue: JobQueue<u32>,
     history_queue: JobQueue<HistoryPosition>,
     decisions: DecisionPipeline,
+    stamps: StampPipeline,
     reports: ReportPipeline,
     feeds: FeedPipeline,
     collection_clock: CollectionClock,
@@ -106,17 +111,20 @@ pub(crate) struct Leadership {
 
 impl Leadership {
     /// `raft` has just won its election.
-    pub fn new(now: RunningTime, id: NodeId, raft: &RaftGroup, membership: Membership) -> Self {
+    pub fn new(now: RunningTime, id: NodeId, raft: &RaftGroup, state: &State) -> Self {
+        let membership = state.directory.membership;
         Self {
             followers: Followers::new(now, id, raft.get_term(), membership),
             scheduler: Scheduler::default(),
             held_outputs: HeldOutputs::default(),
             gate: Gate::new(id, membership),
+            witnesses: WitnessPlanner::new(raft, state),
             first_index: raft.get_last_index(),
             allocator: None,
             timestamp_queue: JobQueue::default(),
             history_queue: JobQueue::default(),
             decisions: DecisionPipeline::default(),
+            stamps: StampPipeline::default(),
             reports: ReportPipeline::default(),
             feeds: FeedPipeline::default(),
             collection_clock: CollectionClock::default(),
@@ -139,6 +147,11 @@ impl Leadership {
         }
     }
 
+    /// Returns whether each member must have its syncs certified.
+    pub fn needs_certification(&self) -> bool {
+        self.held_outputs.needs_certification() || self.witnesses.needs_certification()
+    }
+
     pub fn add_batch(&mut self, member: NodeId, id: BatchId, request: BatchRequest) {
         let required_sequence = self.followers.request_confirmation(member);
         let origin = Origin { member, id, required_sequence };
@@ -146,6 +159,7 @@ impl Leadership {
             BatchRequest::Timestamps { count } => self.timestamp_queue.push_job(origin, count),
             BatchRequest::Decisions(batch) => self.decisions.queue.push_job(origin, batch),
             BatchRequest::Directory(request) => self.directory_queue.push_job(origin, (request, 0)),
+            BatchRequest::Stamps(stamps) => self.stamps.add_batch(origin, stamps),
             BatchRequest::Regions(reports) => self.reports.add_batch(origin, reports),
             BatchRequest::Feed(request) => self.feeds.add_request(origin, request),
             BatchRequest::CheckHistory(position) => self.history_queue.push_job(origin, position),
@@ -196,6 +210,7 @@ impl Leadership {
         self.decisions.answer_batches(applied_index, &state.decisions, &mut self.answers);
         self.decisions.propose_decisions(raft, &state.decisions, allocator, counters);
         self.decisions.answer_batches(applied_index, &state.decisions, &mut self.answers);
+        self.stamps.run_batches(raft, state, &mut self.answers);
         let last_issued = allocator.get_last_issued();
         self.feeds.run_requests(raft, state, last_issued, &mut self.answers);
         // Otherwise the entry of the current timeline has not been applied.

@@ -158,7 +158,10 @@ impl Member {
             Input::Request { token, request } => self.handle_request(token, request),
             Input::GetTimestamp { token } => self.handle_timestamp_request(token),
             Input::LogSynced { sequence } => self.handle_log_synced(sequence),
-            Input::LogCertified { member, position } => self.handle_certification(member, position),
+            Input::LogCertified { member, position, epoch } => {
+                self.handle_certification(member, position, epoch)
+            }
+            Input::RegisterStore(registration) => self.handle_registration(registration),
             Input::Checkpoint => self.start_checkpoint(),
             Input::ConnectionRefused(peer) => {
                 self.election.handle_refusal(self.clock.running, peer);
@@ -301,6 +304,7 @@ impl Member {
             links: &self.links,
             log_syncs: &self.log_syncs,
             directory: &self.state.directory,
+            witness_sets: &self.state.witnesses.sets,
             liveness: Liveness::new(
                 &self.clock,
                 self.config.id,
@@ -312,8 +316,12 @@ impl Member {
             counters: &mut self.counters,
         };
         leadership.run_directory(raft, &mut context);
+        let safe_index = leadership.held_outputs.get_safe_index();
+        let sets = leadership.witnesses.advance_change(raft, safe_index, &context);
+        self.actions.extend(sets.map(Action::PublishWitnesses));
         let deadline_ts = leadership.get_current_ts().saturating_add(COMMAND_LIFETIME);
-        for (path, commands) in leadership.scheduler.take_commands() {
+        for (path, mut commands) in leadership.scheduler.take_commands() {
+            commands.retain(|command| self.state.witnesses.allows_command(command));
             let message = FromPlacement::Commands(commands, deadline_ts);
             leadership.held_outputs.commands.hold_item(applied_index, (path, message));
         }

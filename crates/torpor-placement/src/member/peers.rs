@@ -188,8 +188,7 @@ impl Member {
             self.election.expedite_campaign(now);
         }
         if self.raft.is_leader() && !self.is_leader() {
-            let membership = self.state.directory.membership;
-            self.leadership = Some(Leadership::new(now, self.config.id, &self.raft, membership));
+            self.leadership = Some(Leadership::new(now, self.config.id, &self.raft, &self.state));
             self.log_syncs = Default::default();
             self.counters.add(Counter::ElectionsWon, 1);
         }
@@ -324,7 +323,7 @@ impl Member {
             self.forwarded_messages.clear();
         }
         let needs_certification =
-            self.leadership.as_ref().is_some_and(|it| it.held_outputs.needs_certification());
+            self.leadership.as_ref().is_some_and(Leadership::needs_certification);
         for (to, body) in mem::take(&mut self.outbox) {
             if !self.pass_gate(to, &body) {
                 continue;

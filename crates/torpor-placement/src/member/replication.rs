@@ -1,6 +1,7 @@
 //! Writes the Raft log, sends Raft's messages, and applies committed entries.
 
 use torpor_proto::raft::LogPosition;
+use torpor_proto::stamp::WitnessEpoch;
 use torpor_proto::{NodeId, codec};
 use torpor_raft::Outgoing;
 
@@ -48,7 +49,7 @@ impl Member {
 
     pub(super) fn request_certification(&mut self) {
         let leader = match &self.leadership {
-            Some(it) => it.held_outputs.needs_certification().then_some(self.config.id),
+            Some(it) => it.needs_certification().then_some(self.config.id),
             None => self.certification_leader,
         };
         if let Some(leader) = leader
@@ -59,9 +60,15 @@ impl Member {
     }
 
     /// A log that ends in the leader's term equals the leader's up to there.
-    pub(super) fn handle_certification(&mut self, member: NodeId, position: LogPosition) {
+    pub(super) fn handle_certification(
+        &mut self,
+        member: NodeId,
+        position: LogPosition,
+        epoch: WitnessEpoch,
+    ) {
         if let Some(leadership) = &mut self.leadership
             && position.term == self.raft.get_term()
+            && leadership.witnesses.accept_certification(epoch)
         {
             leadership.gate.record_certified_vote(member);
             leadership.held_outputs.record_certification(member, position.index);

@@ -8,6 +8,7 @@ use torpor_proto::placement::{
     PlacementResponse, RegionReport, StoreReport, ToPlacement, Topology,
 };
 use torpor_proto::{Error, NodeId, Timestamp, codec};
+use torpor_witness::StoreRegistration;
 
 use super::Member;
 use crate::batcher::Requester;
@@ -33,6 +34,7 @@ impl Member {
                 Ok(
                     message @ (ToPlacement::Timestamps { .. }
                     | ToPlacement::Decisions { .. }
+                    | ToPlacement::Stamps { .. }
                     | ToPlacement::Regions { .. }),
                 ) => (origin, Some(from), message),
                 _ => return self.counters.add(Counter::InvalidMessages, 1),
@@ -70,6 +72,9 @@ impl Member {
             ToPlacement::Timestamps { id, count: count @ 1..=MAX_BATCH_LENGTH } => {
                 (id, BatchRequest::Timestamps { count })
             }
+            ToPlacement::Stamps { id, stamps } if stamps.len() <= MAX_BATCH_LENGTH as usize => {
+                (id, BatchRequest::Stamps(stamps))
+            }
             ToPlacement::Decisions { id, requests, finalized }
                 if requests.len() <= MAX_BATCH_LENGTH as usize =>
             {
@@ -78,6 +83,17 @@ impl Member {
             _ => return self.counters.add(Counter::InvalidMessages, 1),
         };
         self.add_request(Requester::Store { store, id, relay }, request);
+    }
+
+    pub(super) fn handle_registration(&mut self, registration: StoreRegistration) {
+        let StoreRegistration { store, incarnation, observations: stamps } = registration;
+        let directory = &self.state.directory;
+        if directory.find_node(store).is_some() && !directory.is_store_fenced(store) {
+            self.add_request(
+                Requester::StartingStore(store, incarnation),
+                BatchRequest::Stamps(stamps),
+            );
+        }
     }
 
     /// A collection point that is lost is made up for by the next one.
@@ -122,7 +138,11 @@ impl Member {
             PlacementRequest::GetStatus => Ok(PlacementResponse::Status(self.get_status())),
             PlacementRequest::ReportDivergence(node) => {
                 self.divergence_deadlines.insert(node, self.clock.monotonic + DIVERGENCE_TIMEOUT);
-                Ok(PlacementResponse::Done)
+                Ok(if self.config.is_attested {
+                    PlacementResponse::Attested
+                } else {
+                    PlacementResponse::Done
+                })
             }
             PlacementRequest::GetRegionSpans => {
                 directory.list_region_spans().map(PlacementResponse::RegionSpans)
@@ -194,10 +214,6 @@ impl Member {
                 self.actions.push(Action::Reply { token, reply: Err(error) });
             }
         }
-    }
-
-    pub fn list_removed_stores(&self) -> impl Iterator<Item = NodeId> {
-        self.state.directory.list_removed_stores()
     }
 
     /// Lists the named feeds that this member knows of, which can be stale.

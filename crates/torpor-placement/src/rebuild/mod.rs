@@ -109,6 +109,8 @@ impl Rebuild {
         let mut state = survivor.unwrap_or_default();
         let unrecorded_gaps = state.directory.adopt_replicas(inventory)?;
         state.directory.adopt_nodes(nodes);
+        // The stores may continue from copies, and none has witnessed the new members.
+        (state.stamps, state.witnesses) = Default::default();
         state.store_collection_point =
             state.store_collection_point.merge(inventory.collection_point);
         state.span_points = state.span_points.merge(&inventory.span_points);

@@ -47,7 +47,6 @@ use self::operations::Operations;
 use self::pass::Pass;
 use self::pass_timer::PassTimer;
 use self::request_order::RequestOrder;
-pub(crate) use self::stop_check::check_join_witnesses;
 use self::view::View;
 use crate::clock::RunningTime;
 use crate::config::{MemberConfig, SchedulerTuning};
@@ -80,6 +79,7 @@ pub(crate) struct Context<'a> {
     pub attempt_expiry_ts: Timestamp,
     /// It reflects every entry of earlier terms.
     pub directory: &'a Directory,
+    pub witness_sets: &'a torpor_witness::WitnessSets,
     pub liveness: Liveness<'a>,
     pub links: &'a Links,
     pub log_syncs: &'a LogSyncs,

@@ -1,12 +1,11 @@
-//! Whether nodes can stop together, and whether the placement service keeps its witnesses after a join.
+//! Whether nodes can stop together.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use torpor_proto::check::DiskState;
 use torpor_proto::operator::OperatorResponse;
 use torpor_proto::{Error, NodeId, Timestamp};
-use torpor_witness::count_certifying_stores;
 
 use super::majority::{
     Defect, EVIDENCE_TIMEOUT, Evidence, MajorityLoss, find_loss, find_reported_defect,
@@ -15,7 +14,7 @@ use super::majority::{
 use super::node_requests::find_store;
 use super::{Context, Scheduler, make_response};
 use crate::clock::RunningTime;
-use crate::directory::{Copyset, DirectoryCommand, NodeRecord, Step, StoreState, to_copyset};
+use crate::directory::{Copyset, Step, to_copyset};
 
 /// A store does not count while the resolved timestamp of any of its replicas is older than this.
 const MAX_CAUGHT_UP_LAG_MS: u64 = 2000;
@@ -128,7 +127,7 @@ fn find_member_loss(
             .into()
     } else {
         match count_disconnected_regions(members, stores, min_time, context) {
-            0 if has_witnesses(members, stores, &[], min_time, context) => return None,
+            0 if has_witnesses(members, stores, min_time, context) => return None,
             0 => "only 2 placement members would be running, and they need running stores in two \
                   zones to answer"
                 .into(),
@@ -158,48 +157,10 @@ fn has_confirmed_majority(
     })
 }
 
-/// Delays a join after which too few stores of its zone would certify the service's entries. The joining
-/// store does not count, since it starts only once its own entry is certified.
-pub(crate) fn check_join_witnesses(step: Step, context: &Context) -> Result<Step, Error> {
-    let Step::Propose(DirectoryCommand::PutNodes(changes)) = &step else { return Ok(step) };
-    let zone = &changes.last().expect("the last change is the joining store").info.zone;
-    let [current_count, required_count] = [&[], &changes[..]].map(|changes| {
-        count_certifying_stores(
-            group_stores_by_zone(changes, context).get(zone).map_or(0, Vec::len),
-        )
-    });
-    let (stopped, min_time) = (BTreeSet::new(), context.now.saturating_sub(EVIDENCE_TIMEOUT));
-    if required_count <= current_count
-        || has_witnesses(&stopped, &stopped, changes, min_time, context)
-    {
-        return Ok(step);
-    }
-    Err(Error::Unavailable(format!(
-        "cannot add a store to zone {zone:?} yet: a placement member is not running, and the others \
-         would need {required_count} running stores in that zone to answer; start that member or the \
-         stores that are down, or remove those of that zone"
-    )))
-}
-
-/// Returns the stores of the topology that results from `changes`.
-fn group_stores_by_zone(
-    changes: &[NodeRecord],
-    context: &Context,
-) -> BTreeMap<String, Vec<NodeId>> {
-    let records = context.directory.list_stores().chain(changes);
-    let records = BTreeMap::from_iter(records.map(|record| (record.info.id, record)));
-    let mut stores_by_zone: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for record in records.into_values().filter(|it| it.state != StoreState::Removed) {
-        stores_by_zone.entry(record.info.zone.clone()).or_default().push(record.info.id);
-    }
-    stores_by_zone
-}
-
 /// The service answers only once all members have an entry, or stores of two zones certify it.
 fn has_witnesses(
     members: &BTreeSet<NodeId>,
     stores: &BTreeSet<NodeId>,
-    changes: &[NodeRecord],
     min_time: RunningTime,
     context: &Context,
 ) -> bool {
@@ -219,12 +180,7 @@ fn has_witnesses(
             && liveness.get_latest_report(store).is_some_and(|it| it.health.can_follow())
             && (members.is_empty() || reaches_remaining_member(store, members, min_time, context))
     };
-    let mut stores_by_zone = group_stores_by_zone(changes, context);
-    stores_by_zone.retain(|_, zone_stores| {
-        zone_stores.iter().filter(|store| can_certify(**store)).count()
-            >= count_certifying_stores(zone_stores.len())
-    });
-    stores_by_zone.len() >= 2
+    context.witness_sets.can_certify(can_certify)
 }
 
 /// Counts the regions with a running voter that would get no timestamps without `members` and `stores`.

@@ -41,6 +41,8 @@ pub struct Node {
 }
 
 pub struct Cluster {
+    /// The newest that a leader has published.
+    pub witness_sets: std::sync::Arc<torpor_witness::WitnessSets>,
     pub now: MonotonicTime,
     pub rng: SmallRng,
     pub loss_probability: f64,
@@ -81,6 +83,7 @@ impl Cluster {
             replies: BTreeMap::new(),
             nodes: Default::default(),
             tuning,
+            witness_sets: Default::default(),
             in_transit: BTreeMap::new(),
             last_id: 0,
         };
@@ -159,7 +162,15 @@ impl Cluster {
         let node = self.get_node(id);
         node.incarnation += 1;
         let incarnation = node.incarnation;
-        let config = MemberConfig { cluster: ClusterId(7), members, id, incarnation, seed, tuning };
+        let config = MemberConfig {
+            is_attested: false,
+            cluster: ClusterId(7),
+            members,
+            id,
+            incarnation,
+            seed,
+            tuning,
+        };
         let mut recovery = Recovery::new();
         node.records.iter().for_each(|record| recovery.replay(record).unwrap());
         node.member = Some(recovery.finish(config, now, unix_ms).unwrap());
@@ -329,12 +340,26 @@ impl Cluster {
             // These tests have no witnesses. The simulator runs them.
             Action::CertifyLog { leader, position } => {
                 let key = (self.now, self.allocate_id());
-                self.in_transit
-                    .insert(key, (leader, Input::LogCertified { member: from, position }));
+                self.in_transit.insert(
+                    key,
+                    (
+                        leader,
+                        Input::LogCertified {
+                            member: from,
+                            position,
+                            epoch: self.witness_sets.epoch,
+                        },
+                    ),
+                );
             }
             Action::RequestCheckpoint => node.segment_start = node.records.len(),
             Action::CheckpointReady => _ = node.records.drain(..node.segment_start),
-            Action::TopologyChanged => {}
+            Action::PublishWitnesses(sets) if sets.epoch > self.witness_sets.epoch => {
+                self.witness_sets = sets
+            }
+            Action::TopologyChanged
+            | Action::PublishWitnesses(_)
+            | Action::StoreRegistered { .. } => {}
         }
     }
 

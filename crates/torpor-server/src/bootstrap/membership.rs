@@ -11,7 +11,7 @@ use torpor_proto::Error;
 use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse, Topology};
 
 use super::client::Endpoints;
-use super::disaster::OfflineNode;
+use super::disaster::{OfflineNode, find_old_disks};
 use super::divergence::report_divergence;
 use super::join::create_join_request;
 use super::retirement::retire_when_unneeded;
@@ -72,7 +72,6 @@ pub async fn start_confirmed_node(
         let node = Node::start(process, log, config, peer_listener)?;
         confirm_membership(process, endpoints, &node).await;
         process.data_directory.advance_seals(membership)?;
-        process.data_directory.record_log_origin()?;
         return Ok(node);
     }
     drop(peer_listener);
@@ -80,7 +79,7 @@ pub async fn start_confirmed_node(
         Some(OfflineNode { topology: config.topology, log });
     if let Some(reason) = stale_reason.filter(|_| !awaits_rollback) {
         if reason.is_divergence() {
-            match report_divergence(process, endpoints, membership, reason.to_string()).await {}
+            match report_divergence(process, endpoints, membership, reason).await {}
         }
         match retire_when_unneeded(process, &endpoints, membership, reason.to_string()).await {}
     }
@@ -100,7 +99,15 @@ async fn confirm_membership(process: &Arc<Process>, endpoints: Endpoints, node: 
             }
         }
     };
+    let follow_old_disks = async {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            find_old_disks(process, node).await;
+        }
+    };
+    let is_member = process.get_identity().role == NodeRole::Placement;
     tokio::select! {
+        never = follow_old_disks, if is_member => match never as Infallible {},
         () = process.confirm_node(node) => {}
         never = follow_topology => match never as Infallible {},
     }

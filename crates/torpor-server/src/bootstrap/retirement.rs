@@ -28,15 +28,22 @@ pub async fn retire_when_unneeded(
             process.enter_phase(phase);
         }
         tokio::time::sleep(CHECK_INTERVAL).await;
-        let request = PlacementRequest::Operate(OperatorRequest::CheckRetirement(membership.node));
-        blockers = match endpoints.call_placement(membership.cluster, request).await {
-            Ok(PlacementResponse::Operator(OperatorResponse::StopCheck(blockers))) => blockers,
-            Ok(PlacementResponse::Operator(OperatorResponse::Pending)) => {
-                vec!["the other stores are confirming their replicas".to_owned()]
-            }
-            _ => vec!["the placement service does not answer".to_owned()],
-        };
+        blockers = list_retirement_blockers(endpoints, membership).await;
     }
     process.retire_identity(reason);
     std::future::pending().await
+}
+
+pub(super) async fn list_retirement_blockers(
+    endpoints: &Endpoints,
+    membership: Membership,
+) -> Vec<String> {
+    let request = PlacementRequest::Operate(OperatorRequest::CheckRetirement(membership.node));
+    match endpoints.call_placement(membership.cluster, request).await {
+        Ok(PlacementResponse::Operator(OperatorResponse::StopCheck(blockers))) => blockers,
+        Ok(PlacementResponse::Operator(OperatorResponse::Pending)) => {
+            vec!["the other stores are confirming their replicas".to_owned()]
+        }
+        _ => vec!["the placement service does not answer".to_owned()],
+    }
 }

@@ -107,7 +107,7 @@ impl Store {
         inputs.into_iter().for_each(|input| state.control.handle_input(now, input));
         state.control.flush(now);
         clock::observe_timestamp(now, state.control.get_newest_timestamp());
-        let mut worker_mask = 0_u64;
+        let (mut worker_mask, mut certifications) = (0_u64, Vec::new());
         for action in state.control.drain_actions() {
             match action {
                 ControlAction::Send { to, message } => {
@@ -124,6 +124,9 @@ impl Store {
                 ControlAction::Decision { token, decision } => {
                     let _ = state.decision_waiters.remove_waiter(token.0).send(decision);
                 }
+                ControlAction::StampsCertified { member, request, result } => {
+                    certifications.push((member, request, result));
+                }
                 ControlAction::HandedOver => self.control.handed_over.notify_one(),
             }
         }
@@ -135,6 +138,10 @@ impl Store {
             if worker_mask & (1 << worker_index) != 0 {
                 worker.inbox.wake_consumer();
             }
+        }
+        // The witness can start the next certification, which runs the control again.
+        for (member, request, result) in certifications {
+            self.node.handle_certified_stamps(member, request, &result);
         }
     }
 }

@@ -9,6 +9,7 @@ use torpor_proto::check::Health;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{Request, Response};
+use torpor_proto::stamp::CertificationRequest;
 use torpor_proto::{Error, MonotonicTime, NodeId, Timestamp};
 use torpor_routing::Gateway;
 use torpor_store::{ControlInput, WorkerInput};
@@ -182,6 +183,10 @@ impl Core for StoreCore {
             self.store.workers[writer_index].push_input(WorkerInput::LogSynced { sequence });
         }
         self.store.checkpointer.report_log_synced(positions, segment_bytes);
+    }
+
+    fn certify_stamps(&self, request: CertificationRequest) {
+        self.store.run_control([ControlInput::CertifyStamps(request)]);
     }
 
     fn handle_witnessed_positions(

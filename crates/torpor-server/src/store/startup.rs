@@ -88,14 +88,7 @@ async fn start_store(
     let (neighbors, leader_timeout) =
         (recovery.get_stores(), options.tuning.get_response_timeout());
     let send_interval = options.peer_send_interval;
-    let config = NodeConfig {
-        membership,
-        topology,
-        neighbors,
-        removed_stores: Default::default(),
-        leader_timeout,
-        send_interval,
-    };
+    let config = NodeConfig { membership, topology, neighbors, leader_timeout, send_interval };
     // A recovery of the placement service reads the replicas while the store waits for a member.
     let recovery_state = &process.recovery_state;
     recovery_state.engine.get_or_init(|| engine.clone());

@@ -125,9 +125,14 @@ impl Cluster {
             .trace
             .record_fault(self.get_time(), format_args!("replace the disk of n{node}"));
         self.environment.coverage.add_count("fault", "replace_disk", 1);
-        storage.is_old = true;
+        (storage.is_old, self.environment.has_old_disks) = (true, true);
         self.nodes[node.0 as usize].storage = storage;
         self.repair(crash);
+    }
+
+    /// Ends the wait of a starting `member`, as `torpor node attest` does.
+    pub fn attest_disk(&mut self, member: NodeId) {
+        self.nodes[member.0 as usize].schedule_event(&mut self.environment, LocalEvent::AttestDisk);
     }
 
     fn apply_faults(&mut self) {

@@ -46,7 +46,7 @@ impl ServerState {
     pub fn set_members(&mut self, members: Members) -> bool {
         let is_changed = std::mem::replace(&mut self.members, members) != members;
         if is_changed {
-            self.witness.set_placement_members(members.get_nodes().to_vec());
+            self.witness.set_placement_members(members.list_zones());
         }
         is_changed
     }

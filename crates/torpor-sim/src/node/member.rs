@@ -5,7 +5,6 @@ use torpor_log::SegmentId;
 use torpor_placement::{Action, Input, Member, MemberConfig, Recovery, Token};
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::Topology;
-use torpor_proto::raft::LogPosition;
 use torpor_proto::request::Request;
 use torpor_proto::{Error, NodeId};
 
@@ -31,6 +30,7 @@ impl MemberDriver {
     pub fn start(context: &mut Context<'_>, recovery: Recovery) -> Self {
         let Topology { cluster, nodes: founders, .. } = create_initial_topology();
         let config = MemberConfig {
+            is_attested: false,
             cluster,
             members: founders.try_into().expect("the service has three founders"),
             id: context.machine.node,
@@ -57,7 +57,6 @@ impl MemberDriver {
     fn publish_topology(&mut self, context: &mut Context<'_>) {
         self.topology = self.topology.merge(&self.member.get_topology());
         context.get_server().set_members(Members::from_topology(&self.topology));
-        context.get_server().witness.set_stores(self.topology.list_store_zones());
         context.environment.learn_members(&self.topology);
     }
 
@@ -95,13 +94,8 @@ impl MemberDriver {
         self.thread.push_input(context, Input::ConnectionRefused(peer));
     }
 
-    pub fn handle_certification(
-        &mut self,
-        context: &mut Context<'_>,
-        member: NodeId,
-        position: LogPosition,
-    ) {
-        self.thread.push_input(context, Input::LogCertified { member, position });
+    pub fn handle_witness_input(&mut self, context: &mut Context<'_>, input: Input) {
+        self.thread.push_input(context, input);
     }
 
     pub fn hand_over(&mut self, context: &mut Context<'_>) {
@@ -137,6 +131,18 @@ impl MemberDriver {
                 Action::AppendLog { sequence, record } => context.append_log(0, sequence, record),
                 Action::CertifyLog { leader, position } => {
                     context.schedule_at(now, LocalEvent::CertifyMemberLog { leader, position });
+                }
+                Action::StoreRegistered { store, incarnation, result } => {
+                    context.get_server().witness.handle_registered_store(
+                        store,
+                        incarnation,
+                        result,
+                    );
+                    context.schedule_at(now, LocalEvent::DriveWitness);
+                }
+                Action::PublishWitnesses(sets) => {
+                    context.get_server().witness.adopt_sets(sets);
+                    context.schedule_at(now, LocalEvent::DriveWitness);
                 }
                 Action::RequestCheckpoint => context.get_server().log_writer.request_segment(),
                 Action::CheckpointReady => {

@@ -36,9 +36,13 @@ use thread::ThreadId;
 
 pub(crate) enum LocalEvent {
     Start,
+    Restart,
     RunThread(ThreadId),
     ThreadTimer(ThreadId),
     WitnessTimer,
+    /// The role has given the witness an input.
+    DriveWitness,
+    AttestDisk,
     WitnessPositions {
         worker_index: usize,
         sequence: u64,
@@ -258,6 +262,10 @@ impl Node {
         }
         match (event, &mut self.process) {
             (Event::Local { generation, .. }, _) if generation != self.generation => {}
+            (Event::Local { event: LocalEvent::Restart, .. }, _) => {
+                self.crash(environment, false);
+                self.schedule_start(environment);
+            }
             (Event::Local { event: LocalEvent::Start, .. }, _) => {
                 self.reset_connections(environment);
                 self.process = Some(Process::start(environment, self));

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use futures::future::LocalBoxFuture;
 use torpor_log::{Log, Stream};
+use torpor_placement::Input;
 use torpor_proto::message::NodeMessage;
-use torpor_proto::placement::NodeRole;
 use torpor_proto::{Error, MonotonicTime, NodeId, Term};
 use torpor_routing::{CallError, GatewayNetwork, Router};
 
-use torpor_witness::{Action, Stamp, Status, WitnessConfig};
+use torpor_witness::{Action, StaleReason, Stamp, Status, WitnessConfig, ZoneId};
 
 use super::context::{Context, Machine, ServerState};
 use super::engine::RecordingEngine;
@@ -23,7 +23,7 @@ use crate::config::ZONES;
 use crate::coverage::Coverage;
 use crate::environment::Environment;
 use crate::network::{Packet, Payload};
-use crate::node_set::{NodeSet, is_client};
+use crate::node_set::is_client;
 use crate::session::Session;
 
 pub(crate) struct Process {
@@ -171,9 +171,10 @@ impl Process {
                         // A starting server keeps asking its endpoints for the topology.
                         let members = context.environment.members;
                         context.get_server().set_members(members);
-                        let stores =
-                            Vec::from_iter(context.environment.topology.list_store_zones());
-                        context.get_server().witness.set_stores(stores);
+                        for node in context.environment.stale_nodes.iter() {
+                            let zone = get_zone(context.environment, node);
+                            context.get_server().witness.record_old_disk(now, node, zone);
+                        }
                     }
                     context.get_server().witness.flush(now);
                     self.drive_witness(environment);
@@ -194,11 +195,15 @@ impl Process {
                 context.get_server().witness.certify_member_log(now, leader, position);
                 self.drive_witness(environment);
             }
-            (LocalEvent::SyncLog, _) => {
+            (LocalEvent::DriveWitness, _) => self.drive_witness(environment),
+            (LocalEvent::AttestDisk, _) => {
                 let now = context.get_now();
+                context.get_server().witness.attest_disk(now);
+                self.drive_witness(environment);
+            }
+            (LocalEvent::SyncLog, _) => {
                 let ServerState { log_writer, witness, .. } = context.get_server();
                 let batch = log_writer.sync_batch(witness);
-                witness.report_position(now, !batch.sequences.is_empty());
                 self.drive_witness(environment);
                 let context = &mut Context { environment, machine: &mut self.machine };
                 match &mut self.role {
@@ -314,6 +319,8 @@ impl Process {
         let actions: Vec<_> = server.witness.drain_actions().collect();
         let timeout = server.witness.poll_timeout();
         let is_serving = matches!(server.witness.get_status(), Status::Serving);
+        let is_superseded =
+            matches!(server.witness.get_status(), Status::Stale(StaleReason::Superseded { .. }));
         let is_stale = matches!(server.witness.get_status(), Status::Stale(_));
         let context = &mut Context { environment, machine: &mut self.machine };
         for action in actions {
@@ -332,11 +339,25 @@ impl Process {
                         driver.handle_witnessed_positions(context, writer_index, sequence);
                     }
                 }
-                Action::MemberWitnessed { member, position } => {
+                Action::MemberWitnessed { member, position, epoch } => {
                     if let Role::Member(driver) = &mut self.role {
-                        driver.handle_certification(context, member, position);
+                        driver.handle_witness_input(
+                            context,
+                            Input::LogCertified { member, position, epoch },
+                        );
                     }
                 }
+                Action::RegisterStore(registration) => {
+                    if let Role::Member(driver) = &mut self.role {
+                        driver.handle_witness_input(context, Input::RegisterStore(registration));
+                    }
+                }
+                Action::CertifyStamps(request) => {
+                    if let Role::Store(driver) = &mut self.role {
+                        driver.certify_stamps(context, request);
+                    }
+                }
+                Action::Restart => context.schedule_at(MonotonicTime(0), LocalEvent::Restart),
                 Action::AppendLog { record } => {
                     context.get_server().log_writer.append(Stream::Witness, record, None);
                 }
@@ -349,10 +370,13 @@ impl Process {
         if is_stale && !matches!(self.role, Role::Exiting) {
             let node = context.machine.node;
             assert!(
-                context.machine.is_disk_old,
+                context.machine.is_disk_old || (is_superseded && context.environment.has_old_disks),
                 "node {node} took its current disk for an old one"
             );
             context.environment.count_branch("old_disks_detected");
+            if !is_superseded {
+                context.environment.stale_nodes = context.environment.stale_nodes | node;
+            }
             self.role = Role::Exiting;
         } else if is_serving && matches!(self.role, Role::Starting(_)) {
             let Role::Starting(recovery) = std::mem::replace(&mut self.role, Role::Exiting) else {
@@ -384,6 +408,10 @@ impl Process {
         }
         context.write_log_batch();
     }
+}
+
+fn get_zone(environment: &Environment, node: NodeId) -> ZoneId {
+    ZoneId::from_name(ZONES[environment.network.get_zone_index(node)])
 }
 
 fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, Recovery) {
@@ -420,27 +448,23 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
             .expect("the log replays");
     }
     let members = environment.members;
-    let own_member: NodeSet = node.is_member.then_some(node.id).into_iter().collect();
+    let zone = get_zone(environment, node.id);
+    environment.stale_nodes = environment.stale_nodes - node.id;
+    let own_member = node.is_member.then_some((node.id, zone));
     let config = WitnessConfig {
-        // An old disk is a block-level snapshot.
-        is_log_copied: false,
+        zone,
         node: node.id,
         // A replaced member keeps its role until it learns of its removal.
-        placement_members: (members.get_nodes() | own_member).to_vec(),
+        placement_members: members.list_zones().into_iter().chain(own_member).collect(),
         neighbors: match &recovery {
             Recovery::Store { recovery, .. } => recovery.get_stores(),
-            Recovery::Member(_) if NodeSet::MEMBERS.contains(node.id) => Vec::new(),
-            // A successor's witness has not heard from any store yet.
-            Recovery::Member(_) => {
-                environment.topology.list_nodes(NodeRole::Store).map(|info| info.id).collect()
-            }
+            Recovery::Member(_) => Vec::new(),
         },
         random_id: environment.random.draw_u64(),
         leader_timeout: environment.config.store_tuning.get_response_timeout(),
     };
     let (mut witness, record) =
         witness_recovery.finish(config, log.get_synced_position(), MonotonicTime(0));
-    witness.set_stores(environment.topology.list_store_zones());
     log.append(Stream::Witness, &record);
     witness.handle_log_synced(log.sync().expect("the log syncs"));
     (ServerState { log_writer: LogWriter::new(log), witness, members }, recovery)

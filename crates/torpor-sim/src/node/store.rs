@@ -13,6 +13,7 @@ use torpor_proto::check::{DiskState, Health};
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Request, Response};
+use torpor_proto::stamp::CertificationRequest;
 use torpor_proto::{NodeId, RegionId, codec};
 use torpor_routing::{Gateway, Network};
 use torpor_store::{
@@ -242,6 +243,10 @@ impl StoreDriver {
             .push_input(context, WorkerInput::PositionsWitnessed { sequence });
     }
 
+    pub fn certify_stamps(&mut self, context: &mut Context<'_>, request: CertificationRequest) {
+        self.control_thread.push_input(context, ControlInput::CertifyStamps(request));
+    }
+
     pub fn handle_synced_batch(&mut self, context: &mut Context<'_>, batch: SyncedBatch) {
         for (worker_index, input) in self.checkpointer.handle_synced_batch(context, batch) {
             self.worker_threads[worker_index].push_input(context, input);
@@ -321,6 +326,13 @@ impl StoreDriver {
                     Caller::Timestamp(sender) => _ = sender.send(timestamp),
                     _ => panic!("{token:?} did not ask for a timestamp"),
                 },
+                ControlAction::StampsCertified { member, request, result } => {
+                    context
+                        .get_server()
+                        .witness
+                        .handle_certified_stamps(now, member, request, &result);
+                    context.schedule_at(now, LocalEvent::DriveWitness);
+                }
                 ControlAction::Decision { token, decision } => match self.callers.remove(token) {
                     Caller::Decision(sender) => _ = sender.send(decision),
                     _ => panic!("{token:?} did not ask for a decision"),

@@ -259,6 +259,9 @@ impl Control {
                 self.placement.request_decision(waiter, request, &mut self.output);
             }
             ControlInput::Finalize(attempt) => self.placement.finalize(attempt),
+            ControlInput::CertifyStamps(request) => {
+                self.placement.request_certification(now, request)
+            }
             ControlInput::SetPlacementMembers(members) => self.placement.set_members(members),
             ControlInput::SetDiskState(state) => self.detector.disk_state = state,
             ControlInput::SetEngineHealth(health) => self.detector.engine_health = health,
@@ -387,6 +390,9 @@ impl Control {
         match message {
             FromPlacement::Decisions { id, decisions } => {
                 self.placement.handle_decisions(id, decisions, &mut self.output);
+            }
+            FromPlacement::Stamps { id, result } => {
+                self.placement.handle_certification(from, id, result, &mut self.output);
             }
             FromPlacement::Regions { id, is_removed } => {
                 self.reporter.handle_answer(id, is_removed, &self.config, &mut self.output);

@@ -1,4 +1,4 @@
-//! Batches a store's requests for timestamps and decisions, and fails over between members.
+//! Batches a store's requests for timestamps, decisions and certifications, and fails over between members.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -8,6 +8,7 @@ use torpor_proto::message::{NodeMessage, QueryId};
 use torpor_proto::placement::{
     BatchId, Decision, DecisionRequest, MAX_BATCH_LENGTH, StoreReport, ToPlacement,
 };
+use torpor_proto::stamp::{CertificationRequest, CertificationResult};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
@@ -29,6 +30,12 @@ const IMMEDIATE_DECISION_BATCHES: usize = 2;
 const DECISION_BATCH_DELAY: Duration = Duration::from_millis(25);
 const MAX_DECISION_BATCHES: usize = 16;
 const MAX_QUEUE_LENGTH: usize = 8 * MAX_BATCH_LENGTH as usize;
+/// A certification waits this long to share the frame of a batch that is queued.
+const MAX_CERTIFICATION_WAIT: Duration = Duration::from_millis(2);
+/// The oldest is dropped, since a later one stands in for it. This many outlast a round trip of 500 ms.
+const MAX_CERTIFICATIONS: usize = 128;
+/// The neighbors through which a store without timestamps sends each try of a certification.
+const CERTIFICATION_RELAY_COUNT: usize = 3;
 /// Finalized attempts wait for a batch with requests, unless there are this many or a report is due.
 const FINALIZED_BATCH_LENGTH: usize = 1024;
 
@@ -181,6 +188,8 @@ pub(super) struct PlacementClient {
     timestamp_batch: Option<Batch<TimestampWaiter>>,
     decision_queue: VecDeque<(DecisionWaiter, DecisionRequest)>,
     decision_batches: Vec<Batch<(DecisionWaiter, DecisionRequest)>>,
+    /// Each has one waiter.
+    certifications: VecDeque<Batch<CertificationRequest>>,
     finalized: Vec<AttemptId>,
     is_finalized_due: bool,
     /// For the next report.
@@ -198,6 +207,7 @@ impl PlacementClient {
             timestamp_batch: None,
             decision_queue: VecDeque::new(),
             decision_batches: Vec::new(),
+            certifications: VecDeque::new(),
             finalized: Vec::new(),
             is_finalized_due: false,
             lagging_stores: BTreeSet::new(),
@@ -242,6 +252,65 @@ impl PlacementClient {
             return answer_decisions([((waiter, request), None)], output);
         }
         self.decision_queue.push_back((waiter, request));
+    }
+
+    pub fn request_certification(&mut self, now: MonotonicTime, request: CertificationRequest) {
+        if self.certifications.len() == MAX_CERTIFICATIONS {
+            self.certifications.pop_front();
+        }
+        let id = self.take_batch_id();
+        let message = ToPlacement::Stamps { id, stamps: request.observations.clone() };
+        let mut batch = Batch::new(id, message, vec![request], now);
+        if !self.timestamp_queue.is_empty() || !self.decision_queue.is_empty() {
+            let unsent = self.certifications.iter().find(|it| it.try_count == 0);
+            batch.retry_at = unsent.map_or(now + MAX_CERTIFICATION_WAIT, |it| it.retry_at);
+        }
+        self.certifications.push_back(batch);
+    }
+
+    pub fn handle_certification(
+        &mut self,
+        member: NodeId,
+        id: BatchId,
+        result: CertificationResult,
+        output: &mut Output,
+    ) {
+        if let Some(index) = self.certifications.iter().position(|batch| batch.id == id)
+            && let Some(request) =
+                self.certifications.drain(..=index).flat_map(|it| it.waiters).next_back()
+        {
+            output.actions.push(ControlAction::StampsCertified { member, request, result });
+        }
+    }
+
+    /// Only the latest certification is sent or repeated, since it stands in for the earlier ones.
+    fn send_certification(
+        &mut self,
+        now: MonotonicTime,
+        has_sent_batch: bool,
+        output: &mut Output,
+    ) {
+        let Some(batch) = self.certifications.back_mut() else { return };
+        if has_sent_batch && batch.try_count == 0 {
+            batch.retry_at = now;
+        }
+        if now >= batch.retry_at
+            && self
+                .timestamp_batch
+                .as_ref()
+                .is_some_and(|it| it.try_count > self.choice.members.len())
+        {
+            let relays = &batch.waiters[0].relays;
+            let first_index =
+                (batch.id.sequence as usize + batch.try_count) * CERTIFICATION_RELAY_COUNT;
+            for index in (first_index..).take(CERTIFICATION_RELAY_COUNT.min(relays.len())) {
+                output.send(
+                    relays[index % relays.len()],
+                    NodeMessage::ToPlacement(batch.message.clone()),
+                );
+            }
+        }
+        self.choice.send(batch, now, output);
     }
 
     /// Dropping an attempt only makes the service keep its record.
@@ -321,10 +390,12 @@ impl PlacementClient {
         let decision_retries = self.decision_batches.iter().map(|batch| batch.retry_at);
         let retries =
             self.timestamp_batch.iter().map(|batch| batch.retry_at).chain(decision_retries);
-        retries.chain(self.find_decision_batch_time()).min()
+        let certification_time = self.certifications.back().map(|batch| batch.retry_at);
+        retries.chain(certification_time).chain(self.find_decision_batch_time()).min()
     }
 
     pub fn flush(&mut self, now: MonotonicTime, output: &mut Output) {
+        let previous_batch_id = self.last_batch_id;
         if self.timestamp_batch.is_none() && !self.timestamp_queue.is_empty() {
             self.timestamp_batch = Some(self.take_timestamp_batch(now));
         }
@@ -342,6 +413,7 @@ impl PlacementClient {
         for batch in &mut self.decision_batches {
             self.choice.send(batch, now, output);
         }
+        self.send_certification(now, self.last_batch_id != previous_batch_id, output);
     }
 
     /// Returns when the next batch of decisions is due.

@@ -1,6 +1,6 @@
 //! Holds an entry's commit, or else its reply, until no old disk can lose the entry.
 //!
-//! That is so once every voter has the entry, or once two placement members have logged the log
+//! That is so once every voter has the entry, or once the placement log has certified the log
 //! positions of the region's stores. None of those can then start from a disk that lacks the entry.
 
 use std::collections::{BTreeSet, VecDeque};

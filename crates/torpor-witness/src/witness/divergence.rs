@@ -1,11 +1,11 @@
-//! Spreads the lineages of serving nodes, and stops this node if one proves that an old disk has served.
+//! Spreads the lineages of serving nodes, and stops this node if one lacks a stamp that it has seen.
 
 use bytes::Bytes;
+use torpor_proto::stamp::Observation;
 use torpor_proto::{NodeId, codec};
 
 use super::Witness;
 use crate::message::{Body, Message};
-use crate::observation::Observation;
 use crate::{Action, StaleReason};
 
 /// Bounds a greeting to about 8 KB. The members have the other lineages.
@@ -17,7 +17,7 @@ impl Witness {
     /// not notice that: it never compares committed entries, and their terms can even be equal.
     pub(super) fn check_divergence(&mut self, observation: &Observation) {
         if self.proves_divergence(observation) {
-            self.become_stale(StaleReason::Diverged { peer: observation.node });
+            self.become_stale(StaleReason::Superseded { peer: observation.node });
         }
     }
 
@@ -34,7 +34,12 @@ impl Witness {
             return;
         }
         let body = Body::Observations(Vec::from_iter(self.peers.find_observation(node)));
-        let payload = Bytes::from(codec::encode(&Message { body, ..Message::default() }));
+        let payload = Bytes::from(codec::encode(&Message {
+            body,
+            zone: self.config.zone,
+            epoch: self.sets.epoch,
+            ..Message::default()
+        }));
         for to in self.peers.get_nodes() {
             if to != node && self.has_same_role(to) {
                 self.actions.push(Action::Announce { to, payload: payload.clone() });

@@ -1,19 +1,18 @@
-//! Has another member and stores of two zones log the position of a placement member.
+//! Has a member of another zone and a quorum of the witness sets log the position of a placement member.
 //!
-//! A starting member hears all other members, or nearly all stores of two zones. Either set includes
-//! one of those witnesses. Each member sends its own position, and the witnesses answer the leader too,
-//! so their answers need no more trips between zones than the member's acknowledgement.
+//! Each member sends its own position, and the witnesses answer the leader too, so their answers need no
+//! more trips between zones than the member's acknowledgement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_proto::raft::LogPosition;
+use torpor_proto::stamp::WitnessEpoch;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term};
 
-use super::Witness;
+use super::{Sender, Witness};
 use crate::message::{Body, MemberLogEnd, Message, Relay};
-use crate::reporter::CONFIRMATION_TIMEOUT;
-use crate::{Action, Stamp, count_certifying_stores};
+use crate::{Action, DIRECT_ANSWER_TIMEOUT, WitnessConfig, WitnessSets};
 
 /// Both intervals are multiplied by the number of certifying stores in a zone.
 const SEND_INTERVAL: Duration = Duration::from_millis(2);
@@ -24,43 +23,49 @@ const MAX_STORE_SILENCE: Duration = Duration::from_millis(1500);
 
 type OrderedLogEnd = (Term, LogIndex);
 
-/// The newest log ends of one member that its witnesses have synced.
+/// The newest log end of one member that each witness has synced, unless it is certified.
 #[derive(Debug, Default)]
 struct LoggedEnds {
-    at_members: OrderedLogEnd,
-    /// The newest ends of as many stores as the zone needs, in ascending order.
-    at_stores: BTreeMap<String, Vec<(OrderedLogEnd, NodeId)>>,
-    by_zone: BTreeMap<String, OrderedLogEnd>,
+    /// The member's incarnation counter, and the epoch of its requests.
+    scope: (u64, WitnessEpoch),
+    ends: BTreeMap<NodeId, OrderedLogEnd>,
 }
 
 impl LoggedEnds {
-    fn record_store_answer(
+    /// Returns the position that the answer of `witness` certifies.
+    fn record_answer(
         &mut self,
-        store: NodeId,
-        zone: &str,
-        required_count: usize,
-        end: OrderedLogEnd,
-    ) {
-        let ends = self.at_stores.entry(zone.into()).or_default();
-        let end = ends.extract_if(.., |it| it.1 == store).fold(end, |end, it| end.max(it.0));
-        ends.insert(ends.partition_point(|it| it.0 < end), (end, store));
-        if let Some(surplus_count) = ends.len().checked_sub(required_count) {
-            ends.drain(..surplus_count);
-            self.by_zone.insert(zone.into(), ends[0].0);
+        witness: NodeId,
+        answer: MemberLogEnd,
+        config: &WitnessConfig,
+        sets: &WitnessSets,
+    ) -> Option<LogPosition> {
+        let scope = (answer.incarnation_counter, answer.epoch);
+        if answer.epoch != sets.epoch || scope < self.scope {
+            return None;
         }
-    }
-
-    fn get_certified_end(&self) -> OrderedLogEnd {
-        let mut ends = Vec::from_iter(self.by_zone.values().copied());
-        ends.sort_unstable();
-        ends.into_iter().nth_back(1).unwrap_or_default().min(self.at_members)
+        if std::mem::replace(&mut self.scope, scope) < scope {
+            self.ends.clear();
+        }
+        let end = self.ends.entry(witness).or_default();
+        *end = (answer.position.term, answer.position.index).max(*end);
+        let member_ends =
+            config.placement_members.keys().filter_map(|member| self.ends.get(member));
+        let max_end = member_ends.max()?;
+        let candidates = BTreeSet::from_iter(self.ends.values().map(|end| *end.min(max_end)));
+        let (term, index) = (candidates.into_iter())
+            .rfind(|end| sets.can_certify(|store| self.ends.get(&store) >= Some(end)))?;
+        self.ends.retain(|_, end| *end > (term, index));
+        Some(LogPosition { index, term })
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct MemberCertification {
-    store_counts: BTreeMap<String, usize>,
-    unsent: Option<MemberLogEnd>,
+    /// The leader that waits for the latest position, until that is certified.
+    request: Option<(NodeId, LogPosition)>,
+    is_request_sent: bool,
+    is_request_relayed: bool,
     send_time: MonotonicTime,
     logged_ends: BTreeMap<NodeId, LoggedEnds>,
     /// The answers without a relay since `relay_time` was set.
@@ -70,42 +75,50 @@ pub(super) struct MemberCertification {
 }
 
 impl MemberCertification {
-    /// `zones` has one item for each store.
-    pub fn set_zones<'a>(&mut self, zones: impl Iterator<Item = &'a String>) {
-        self.store_counts.clear();
-        zones.for_each(|zone| *self.store_counts.entry(zone.clone()).or_default() += 1);
-    }
-
-    fn count_required_stores(&self, zone: &str) -> usize {
-        count_certifying_stores(self.store_counts.get(zone).copied().unwrap_or_default())
-    }
-
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
-        self.unsent.map(|_| self.send_time)
+        match self.request {
+            Some(_) if !self.is_request_sent => Some(self.send_time),
+            Some(_) if !self.is_request_relayed => self.relay_time,
+            _ => None,
+        }
+    }
+
+    /// The answers to a request of an earlier epoch do not count any more.
+    pub fn handle_new_epoch(&mut self) {
+        self.is_request_sent = false;
     }
 }
 
 impl Witness {
     /// Leads to [`Action::MemberWitnessed`] at `leader`. This member must have synced its Raft log up to
-    /// `position`. A lost request is not repeated, since the log grows ten times a second.
+    /// `position`. A request is repeated only once, through relays, since the log grows ten times a second.
     pub fn certify_member_log(
         &mut self,
         now: MonotonicTime,
         leader: NodeId,
         position: LogPosition,
     ) {
-        let member = self.config.node;
-        self.member_certification.unsent = Some(MemberLogEnd { member, leader, position });
+        let state = &mut self.member_certification;
+        (state.request, state.is_request_sent) = (Some((leader, position)), false);
         self.flush_member_certification(now);
     }
 
     pub(super) fn flush_member_certification(&mut self, now: MonotonicTime) {
+        let has_sets = self.find_current_sets().is_some();
         let state = &mut self.member_certification;
-        let Some(end) = state.unsent.take_if(|_| now >= state.send_time) else { return };
-        let needs_relays = now >= *state.relay_time.get_or_insert(now + CONFIRMATION_TIMEOUT);
+        let is_due = state.poll_timeout().is_some_and(|time| now >= time);
+        if is_due {
+            (state.is_request_sent, state.is_request_relayed) = (true, true);
+        }
+        let Some((leader, position)) = state.request.filter(|_| is_due && has_sets) else { return };
+        let needs_relays = now >= *state.relay_time.get_or_insert(now + DIRECT_ANSWER_TIMEOUT);
+        state.is_request_relayed = needs_relays;
         let interval = if needs_relays { RELAYED_SEND_INTERVAL } else { SEND_INTERVAL };
-        let store_count = state.store_counts.values().copied().max().unwrap_or_default();
-        state.send_time = now + interval * count_certifying_stores(store_count) as u32;
+        let required_count = self.sets.list_zones().map(|(_, count)| count).max().unwrap_or(1);
+        state.send_time = now + interval * required_count as u32;
+        let (member, incarnation_counter) = (self.config.node, self.history.current.counter);
+        let end =
+            MemberLogEnd { member, incarnation_counter, leader, position, epoch: self.sets.epoch };
         for to in self.choose_member_witnesses(now, end) {
             self.send_body(&[], to, Body::MemberPosition { end, needs_relays });
         }
@@ -113,56 +126,63 @@ impl Witness {
 
     /// Returns the other members and twice the required stores, or at a store two of each zone. Half were
     /// heard last, and so are likely to be reachable. The others take turns, in case a disk hangs.
-    fn choose_member_witnesses(&self, now: MonotonicTime, end: MemberLogEnd) -> Vec<NodeId> {
-        let count_required = |zone: &String| self.member_certification.count_required_stores(zone);
-        let own_zone = self.stores.get(&self.config.node).filter(|zone| count_required(zone) == 1);
-        let mut contacts_by_zone: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for node in self.peers.get_recent_nodes(now, MAX_STORE_SILENCE) {
-            let (zone, contact_time) = (self.stores.get(&node), self.peers.get_contact_time(node));
-            if !self.config.is_member(node) && (zone.is_none() || zone != own_zone) {
-                contacts_by_zone.entry(zone).or_default().push((contact_time, node));
-            }
-        }
+    fn choose_member_witnesses(&self, now: MonotonicTime, end: MemberLogEnd) -> BTreeSet<NodeId> {
         let mut nodes =
-            Vec::from_iter(self.config.get_other_members().filter(|_| self.is_member()));
-        for (zone, mut contacts) in contacts_by_zone {
-            let count = zone.filter(|_| self.is_member()).map_or(1, count_required);
+            BTreeSet::from_iter(self.config.get_other_members().filter(|_| self.is_member()));
+        for (stores, required_count) in self.sets.list_zones() {
+            let find_contact =
+                |store: &NodeId| Some((self.peers.get_contact_time(*store)?, *store));
+            let mut contacts = Vec::from_iter(stores.iter().filter_map(find_contact));
+            contacts.retain(|(contact_time, _)| now < *contact_time + MAX_STORE_SILENCE);
+            if contacts.is_empty() || (required_count == 1 && stores.contains(&self.config.node)) {
+                continue;
+            }
+            let count = if self.is_member() { required_count } else { 1 };
             let start_index = end.position.index.0 as usize % contacts.len();
             nodes.extend(contacts.iter().cycle().skip(start_index).take(count).map(|it| it.1));
             contacts.sort_unstable();
             nodes.extend(contacts.iter().rev().take(count).map(|it| it.1));
         }
-        nodes.sort_unstable();
-        nodes.dedup();
         nodes
     }
 
-    /// `route` leads back to the member, which has sent the request with `stamp`.
+    /// An old disk in the zone of `member` can lack the registration that excludes a delayed request.
+    pub(super) fn can_certify_member(&mut self, member: &Sender) -> bool {
+        member.zone != self.config.zone
+            || (!self.is_member()
+                && self.peers.get_or_insert(member.node).has_answered_while_serving)
+    }
+
     pub(super) fn handle_member_position(
         &mut self,
         now: MonotonicTime,
-        stamp: Stamp,
-        route: &[NodeId],
+        member: &Sender,
         end: MemberLogEnd,
         needs_relays: bool,
     ) {
-        let answer = Body::MemberPositionLogged(end);
-        self.answer_after_sync(now, end.member, stamp.incarnation, route, answer);
+        if self.sets.epoch < end.epoch {
+            // Every message names the sender's epoch, so the next request brings the sets.
+            return self.send_body(&member.route, member.node, Body::Empty);
+        }
+        if self.can_certify_member(member) {
+            self.answer_after_sync(member.node, &member.route, Body::MemberPositionLogged(end));
+        }
         if !needs_relays {
             return;
         }
-        // A region must advance if one of its stores reaches one member, so one store may relay.
-        let body = Body::MemberPosition { end, needs_relays: self.is_member() };
-        let relay = Some(Relay {
-            origin: end.member,
-            origin_stamp: stamp,
-            return_route: [&[self.config.node], route].concat(),
-            remaining_nodes: Vec::new(),
-        });
-        let message = Message { body, relay, ..Message::default() };
         for to in self.choose_member_witnesses(now, end) {
-            if to != end.member && !route.contains(&to) {
-                self.send_message(to, &message);
+            if to != member.node && !member.route.contains(&to) {
+                // A region must advance if one of its stores reaches one member, so one store may relay.
+                let body = Body::MemberPosition { end, needs_relays: self.is_member() };
+                let relay = Some(Relay {
+                    origin: member.node,
+                    origin_stamp: member.stamp,
+                    return_route: [&[self.config.node], &member.route[..]].concat(),
+                    remaining_nodes: Vec::new(),
+                });
+                let message =
+                    self.complete_message(to, Message { body, relay, ..Message::default() });
+                self.send_message(to, &Message { zone: member.zone, ..message });
             }
         }
     }
@@ -183,30 +203,25 @@ impl Witness {
         end: MemberLogEnd,
     ) {
         let (state, is_own) = (&mut self.member_certification, end.member == self.config.node);
-        let zone = self.stores.get(&witness).map(|zone| (zone, state.count_required_stores(zone)));
-        let logged_end = (end.position.term, end.position.index);
-        let record_answer = |ends: &mut LoggedEnds| {
-            let previous_end = ends.get_certified_end();
-            if self.config.is_member(witness) {
-                ends.at_members = ends.at_members.max(logged_end);
-            } else if let Some((zone, required_count)) = zone {
-                ends.record_store_answer(witness, zone, required_count, logged_end);
-            }
-            Some(ends.get_certified_end()).filter(|certified_end| *certified_end > previous_end)
-        };
+        let record_answer =
+            |ends: &mut LoggedEnds| ends.record_answer(witness, end, &self.config, &self.sets);
         if is_own && route.is_empty() && record_answer(&mut state.direct_ends).is_some() {
             (state.direct_ends, state.relay_time) = Default::default();
         }
-        let Some((term, index)) = record_answer(state.logged_ends.entry(end.member).or_default())
-        else {
+        let Some(position) = record_answer(state.logged_ends.entry(end.member).or_default()) else {
             return;
         };
-        let position = LogPosition { index, term };
-        if end.leader == self.config.node {
-            self.actions.push(Action::MemberWitnessed { member: end.member, position });
+        let MemberLogEnd { member, leader, epoch, .. } = end;
+        state.request.take_if(|request| is_own && *request == (leader, position));
+        if leader == self.config.node {
+            self.actions.push(Action::MemberWitnessed { member, position, epoch });
         } else {
             // The stores may not reach the leader.
-            self.send_body(&[], end.leader, Body::MemberPositionCertified(position));
+            self.send_body(
+                &[],
+                leader,
+                Body::MemberPositionCertified(MemberLogEnd { position, ..end }),
+            );
         }
     }
 }

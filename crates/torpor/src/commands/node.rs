@@ -6,8 +6,10 @@ use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use torpor_api::v1;
 use torpor_client::{ClusterChange, NodeId};
+use torpor_server::Attestation;
 
 use super::change::wait_for_change;
+use super::recover::create_recovery_options;
 use super::status::describe_liveness;
 use crate::client_args::ClientArgs;
 use crate::format::{JsonObject, escape_bytes, format_table};
@@ -42,6 +44,18 @@ enum Action {
         #[command(flatten)]
         client: ClientArgs,
     },
+    /// State that no disk of these zones was restored from a copy, so that they serve while another
+    /// zone is unreachable
+    Attest {
+        /// The zones whose placement members wait
+        #[arg(required = true, value_delimiter = ',', value_name = "ZONE")]
+        zones: Vec<String>,
+        /// Confirm that acknowledged writes can be lost if a disk was restored
+        #[arg(long)]
+        yes: bool,
+        #[command(flatten)]
+        client: ClientArgs,
+    },
     /// Remove a store for good, and rebuild its replicas on the other stores of its zone
     Remove {
         /// The store's ID
@@ -59,6 +73,14 @@ pub async fn run(args: Args) -> Result<()> {
         Action::List(client) => list_nodes(&client).await,
         Action::Drain { id, undo, client } => drain_store(&client, NodeId(id), undo).await,
         Action::OkToStop { ids, client } => check_stop(&client, ids).await,
+        Action::Attest { zones, yes, client } => {
+            ensure!(
+                yes,
+                "acknowledged writes can be lost if a disk of these zones was restored from a snapshot \
+                 or a copy; pass --yes to state that none was"
+            );
+            attest_zones(&client, &zones).await
+        }
         Action::Remove { id, yes, client } => {
             ensure!(
                 yes,
@@ -67,6 +89,18 @@ pub async fn run(args: Args) -> Result<()> {
             remove_store(&client, NodeId(id)).await
         }
     }
+}
+
+async fn attest_zones(args: &ClientArgs, zones: &[String]) -> Result<()> {
+    let attestations = torpor_server::attest_zones(&create_recovery_options(args), zones).await?;
+    attestations.into_iter().try_for_each(|Attestation { zone, member, was_waiting }| {
+        if args.json {
+            let object = JsonObject::default().add("zone", zone).add("id", member.0);
+            return print_json(&object.add("was_waiting", was_waiting));
+        }
+        let result = if was_waiting { "starts" } else { "was serving already" };
+        print_line(format_args!("Placement member {member} of zone {zone} {result}."))
+    })
 }
 
 async fn drain_store(args: &ClientArgs, store: NodeId, is_undo: bool) -> Result<()> {

@@ -36,18 +36,28 @@ pub struct Args {
     client: ClientArgs,
 }
 
+/// Returns the options of a command that calls the nodes directly, since the placement service is down.
+pub fn create_recovery_options(args: &ClientArgs) -> PlacementRecoveryOptions {
+    let config = args.build_config();
+    PlacementRecoveryOptions {
+        endpoints: config.endpoints,
+        cluster_id: config.cluster_id,
+        members: Vec::new(),
+        lost_stores: Vec::new(),
+        is_restored: false,
+        credentials: config.credentials,
+        timeout: config.timeout,
+    }
+}
+
 pub async fn run(args: Args) -> Result<()> {
     let (lost, is_json) = (Vec::from_iter(args.lost.into_iter().map(NodeId)), args.client.json);
     if args.restored || !args.placement.is_empty() {
-        let config = args.client.build_config();
         let options = PlacementRecoveryOptions {
-            endpoints: config.endpoints,
-            cluster_id: config.cluster_id,
             members: args.placement,
             lost_stores: lost,
             is_restored: args.restored,
-            credentials: config.credentials,
-            timeout: config.timeout,
+            ..create_recovery_options(&args.client)
         };
         return super::recover_placement::run(options, args.yes, is_json).await;
     }

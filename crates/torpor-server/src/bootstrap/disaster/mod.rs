@@ -6,6 +6,7 @@
 //! In a cluster that was restored from copies, it first *rolls back* the stores: each region continues
 //! from its most recent replica, and the witnesses forget the abandoned history.
 
+mod attestation;
 mod calls;
 mod driver;
 mod majority;
@@ -22,6 +23,7 @@ use torpor_proto::inventory::LossRecord;
 use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
 use torpor_proto::{Timestamp, TxnId};
 
+pub use self::attestation::{Attestation, attest_zones, find_old_disks};
 pub use self::driver::{PlacementRecovery, PlacementRecoveryOptions};
 pub use self::majority::MajorityLoss;
 pub use self::service::{CoreExport, OfflineNode, RecoveryState, handle_request};
@@ -52,6 +54,8 @@ pub enum RecoveryRequest {
     Stage { offset: usize, bytes: Bytes },
     /// Makes a placement process restart as `successor`, with the staged records. Gives `Done`.
     Adopt { successor: Box<Successor>, checksum: u32 },
+    /// Makes a member that waits for its witnesses serve. Gives `Done`.
+    AttestDisk,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -79,6 +83,8 @@ pub struct NodeReport {
     is_serving: bool,
     /// The node does not start without a recovery, or under its present ID.
     has_old_disk: bool,
+    /// A witness has proven that, before the node served from this disk.
+    is_disk_refused: bool,
     /// The node is a store that has received a timestamp within its leader timeout.
     has_timestamps: bool,
 }

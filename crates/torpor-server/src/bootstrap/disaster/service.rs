@@ -75,6 +75,7 @@ pub async fn handle_request(
             staged_bytes.truncate(offset);
             staged_bytes.extend_from_slice(&bytes);
         }
+        RecoveryRequest::AttestDisk => super::attestation::attest_disk(process)?,
         RecoveryRequest::Adopt { successor, checksum } => {
             adopt_successor(process, *successor, checksum)?;
         }
@@ -100,10 +101,9 @@ fn describe_node(process: &Process) -> Box<NodeReport> {
     let has_old_disk = offline_topology.is_some()
         || matches!(
             process.get_phase(),
-            StartupPhase::AwaitingRetirement { .. }
-                | StartupPhase::AwaitingAllMembers
-                | StartupPhase::AwaitingAbsentWitnesses
+            StartupPhase::AwaitingRetirement { .. } | StartupPhase::AwaitingAbsentWitnesses
         );
+    let stale_reason = find_stale_reason(process);
     Box::new(NodeReport {
         role,
         zone,
@@ -114,8 +114,13 @@ fn describe_node(process: &Process) -> Box<NodeReport> {
         topology: topology.or(offline_topology),
         is_serving: core.is_some(),
         has_old_disk,
+        is_disk_refused: stale_reason.is_some_and(|reason| !reason.is_divergence()),
         has_timestamps: core.is_some_and(|core| core.has_timestamps()),
     })
+}
+
+fn find_stale_reason(process: &Process) -> Option<StaleReason> {
+    process.recovery_state.offline_node.lock().as_ref()?.log.get_stale_reason()
 }
 
 async fn read_export(process: &Process, offset: usize) -> Result<RecoveryResponse, Error> {
@@ -153,8 +158,7 @@ async fn create_export(process: &Process) -> Result<Vec<u8>, Error> {
         })?,
     };
     let engine = state.engine.get().expect("a store with replicas has an engine");
-    let stale_reason = state.offline_node.lock().as_ref().and_then(|it| it.log.get_stale_reason());
-    if stale_reason.is_some_and(StaleReason::is_divergence) {
+    if find_stale_reason(process).is_some_and(StaleReason::is_divergence) {
         // Its data can differ from that of a replica at the same log position.
         inventory.replicas.iter_mut().for_each(|replica| replica.has_unlogged_versions = true);
     }

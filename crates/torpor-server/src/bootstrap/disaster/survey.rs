@@ -118,7 +118,7 @@ fn check_rollback_is_needed(reports: &Reports, known: &Topology) -> Result<(), E
 
 /// Asks the given addresses, and then every node that an answer names. Also returns the merged
 /// topology and the clock offset.
-async fn discover_nodes(
+pub(super) async fn discover_nodes(
     options: &PlacementRecoveryOptions,
 ) -> Result<(Reports, Topology, i64), Error> {
     let mut addresses =

@@ -1,0 +1,151 @@
+//! Keeps the members' witness sets equal to the stores that run, so that a failed store counts in no quorum.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use torpor_proto::region::{RegionAction, RegionCommand};
+use torpor_proto::stamp::WitnessEpoch;
+use torpor_proto::{LogIndex, codec};
+use torpor_raft::RaftGroup;
+use torpor_witness::{WitnessSet, WitnessSets, ZoneId};
+
+use crate::clock::RunningTime;
+use crate::directory::{NodeRecord, StoreState};
+use crate::scheduler::Context;
+use crate::state::{Command, State};
+
+/// Each check visits every store.
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct WitnessChange {
+    /// Their entry was safe when this one was proposed.
+    previous: Arc<WitnessSets>,
+    pub sets: Arc<WitnessSets>,
+}
+
+impl WitnessChange {
+    /// A store gets replicas only once stores of two zones know of it. Otherwise an old disk could be
+    /// registered by every store that it knows of, but not by the one that has seen its last stamp.
+    pub fn allows_command(&self, command: &RegionCommand) -> bool {
+        match command.action {
+            RegionAction::Move { to, .. } => Some(to) <= self.sets.current.find_last_store(),
+            _ => true,
+        }
+    }
+}
+
+/// The leader's part, for one term.
+pub(crate) struct WitnessPlanner {
+    /// The latest in the leader's log, which ends it by `change_index`.
+    change: WitnessChange,
+    change_index: LogIndex,
+    published_epoch: WitnessEpoch,
+    certified_epoch: WitnessEpoch,
+    check_time: RunningTime,
+}
+
+impl WitnessPlanner {
+    /// `raft` has just won its election.
+    pub fn new(raft: &RaftGroup, state: &State) -> Self {
+        let entries = raft.get_unapplied_append().entries;
+        let unapplied_change =
+            entries.iter().rev().find_map(|entry| match codec::decode(&entry.data) {
+                Ok(Command::ChangeWitnesses(change)) => Some(change),
+                _ => None,
+            });
+        Self {
+            change: unapplied_change.unwrap_or_else(|| state.witnesses.clone()),
+            change_index: raft.get_last_index(),
+            published_epoch: WitnessEpoch::default(),
+            certified_epoch: WitnessEpoch::default(),
+            check_time: RunningTime::ZERO,
+        }
+    }
+
+    /// Returns whether a certification in `epoch` counts. A member may already have started on the answers
+    /// of the latest sets, which share a quorum only with those before them.
+    pub fn accept_certification(&mut self, epoch: WitnessEpoch) -> bool {
+        if epoch > self.certified_epoch {
+            (self.certified_epoch, self.check_time) = (epoch, RunningTime::ZERO);
+        }
+        epoch >= self.change.previous.epoch
+    }
+
+    /// Returns whether the replaced set has yet to learn of a change, even if every member has its entry.
+    pub fn needs_certification(&self) -> bool {
+        self.change.sets.incoming.is_some() && self.certified_epoch < self.change.sets.epoch
+    }
+
+    /// Proposes the next change if one is due. Returns the sets that the witnesses may now learn of.
+    pub fn advance_change(
+        &mut self,
+        raft: &mut RaftGroup,
+        safe_index: LogIndex,
+        context: &Context,
+    ) -> Option<Arc<WitnessSets>> {
+        // Nothing can certify the entry of the first sets.
+        let is_first = self.change.previous.epoch == WitnessEpoch::default();
+        let is_safe =
+            self.change_index <= if is_first { raft.get_applied().index } else { safe_index };
+        let sets = if is_safe { &self.change.sets } else { &self.change.previous }.clone();
+        if is_safe
+            && self.change_index <= raft.get_applied().index
+            && context.now >= self.check_time
+        {
+            self.check_time = context.now + CHECK_INTERVAL;
+            if let Some(next_sets) = self.plan_sets(context) {
+                self.change = WitnessChange { previous: sets.clone(), sets: next_sets.into() };
+                self.change_index =
+                    raft.propose(Command::ChangeWitnesses(self.change.clone()).encode());
+            }
+        }
+        (std::mem::replace(&mut self.published_epoch, sets.epoch) < sets.epoch).then_some(sets)
+    }
+
+    fn plan_sets(&self, context: &Context) -> Option<WitnessSets> {
+        let (directory, sets) = (context.directory, &*self.change.sets);
+        directory.get_created_regions().ok()?;
+        let records = directory.list_stores().filter(|record| record.state != StoreState::Removed);
+        let mut next = WitnessSets {
+            stores: records.map(|record| record.info.id).collect(),
+            last_node: directory.get_last_node_id(),
+            ..sets.clone()
+        };
+        let target = choose_witnesses(sets.incoming.as_ref().unwrap_or(&sets.current), context);
+        // A removed store never answers, so such a set can neither learn of a change nor register a start.
+        if !sets.current.can_certify(|store| next.stores.contains(&store)) {
+            (next.current, next.incoming) = (target, None);
+        } else if let Some(incoming) = next.incoming.take().filter(|_| !self.needs_certification())
+        {
+            next.current = incoming;
+        } else if target != sets.current {
+            next.incoming = Some(target);
+        }
+        let generation = context.config.id.get_generation();
+        let epoch = WitnessEpoch { generation, number: sets.epoch.number + 1 };
+        (next != *sets).then_some(WitnessSets { epoch, ..next })
+    }
+}
+
+/// Returns the active stores that run and can sync. A zone without any keeps its witnesses, which may return.
+fn choose_witnesses(previous: &WitnessSet, context: &Context) -> WitnessSet {
+    let Context { directory, liveness, .. } = *context;
+    let select_stores = |is_selected: &dyn Fn(&NodeRecord) -> bool| {
+        let records =
+            directory.list_stores().filter(|it| it.state != StoreState::Removed && is_selected(it));
+        WitnessSet::from_iter(records.map(|it| (it.info.id, ZoneId::from_name(&it.info.zone))))
+    };
+    let was_witness = |record: &NodeRecord| previous.contains_store(record.info.id);
+    let mut witnesses = select_stores(&|record| {
+        let store = record.info.id;
+        let can_sync = liveness.get_latest_report(store).is_some_and(|it| it.health.can_follow());
+        let is_running = (liveness.is_up(store) && can_sync)
+            || (liveness.is_unknown(store) && was_witness(record));
+        record.state == StoreState::Active && (is_running || previous.find_last_store().is_none())
+    });
+    witnesses.fill_zones(select_stores(&was_witness));
+    witnesses.fill_zones(select_stores(&|_| true));
+    witnesses
+}

@@ -1,0 +1,122 @@
+//! Both sides of a start: the node's requests, and the answers of its witnesses and of the placement log.
+
+use torpor_proto::stamp::{CertificationResult, Observation};
+use torpor_proto::{MonotonicTime, NodeId};
+
+use super::{Sender, Witness};
+use crate::message::{Body, Probe};
+use crate::startup::RequestKind;
+use crate::{Action, Incarnation, Status, StoreRegistration, ZoneId};
+
+impl Witness {
+    /// Ends the wait of a starting node, because an operator states that its disk is current. That is no
+    /// registration, so the node still stops at a witness's objection.
+    pub fn attest_disk(&mut self, now: MonotonicTime) {
+        if self.startup.take().is_some() {
+            self.next_record_time = now;
+        }
+    }
+
+    /// Takes the report of `node`, from after this member's start, that its own disk is old. It then answers no
+    /// more requests. If it is in another zone, this member's disk is current, since only one zone has old disks.
+    pub fn record_old_disk(&mut self, now: MonotonicTime, node: NodeId, zone: ZoneId) {
+        if zone != self.config.zone && self.is_member() {
+            self.startup.iter_mut().for_each(|startup| startup.record_registration(node));
+            self.advance_startup(now);
+        }
+    }
+
+    pub(super) fn advance_startup(&mut self, now: MonotonicTime) {
+        let sets = self.find_current_sets().cloned();
+        let Some(startup) = &mut self.startup else { return };
+        if startup.is_registered(&self.config, sets.as_deref()) {
+            return self.finish_startup(now);
+        }
+        for (to, route, kind) in startup.poll_requests(now, &self.config, sets.as_deref()) {
+            match kind {
+                RequestKind::Probe => self.send_probe(&route, to, Body::Empty),
+                RequestKind::Registration => self.send_probe(&route, to, Body::Registration),
+                RequestKind::LogRegistration => {
+                    let observations =
+                        self.list_uncertified_stamps(self.config.neighbors.iter().copied());
+                    self.send_body(&route, to, Body::LogRegistration(observations));
+                }
+            }
+        }
+    }
+
+    /// The first heartbeats go out at once, since a member's own zone certifies it only after hearing it serve.
+    fn finish_startup(&mut self, now: MonotonicTime) {
+        (self.startup, self.next_record_time) = (None, now);
+        self.verdict.registered_counter = self.history.current.counter;
+    }
+
+    /// Returns whether this node remembers every stamp of `sender` that it can have certified, and whether
+    /// `sender` knows of every other node that must register it.
+    pub(super) fn can_register(&mut self, sender: &Sender, probe: Probe) -> bool {
+        let is_other_zone = sender.zone != self.config.zone;
+        let is_current =
+            self.get_status() == Status::Serving && self.sets.epoch >= self.registration_epoch;
+        match (self.is_member(), self.config.is_member(sender.node)) {
+            (true, true) => is_other_zone && probe.last_member >= self.config.get_last_member(),
+            (true, false) => false,
+            (false, true) => is_other_zone || (is_current && self.can_certify_member(sender)),
+            (false, false) => {
+                let is_newer_store =
+                    |node| node > self.sets.last_node && !self.config.is_member(node);
+                !self
+                    .peers
+                    .get_nodes()
+                    .any(|it| is_newer_store(it) && self.peers.get_remembered(it).is_some())
+            }
+        }
+    }
+
+    pub(super) fn register_peer(&mut self, sender: &Sender) {
+        self.peers.get_or_insert(sender.node).register_incarnation(sender.stamp);
+        self.answer_after_sync(
+            sender.node,
+            &sender.route,
+            Body::Registered(sender.stamp.incarnation),
+        );
+    }
+
+    pub(super) fn handle_log_registration(
+        &mut self,
+        sender: &Sender,
+        observations: Vec<Observation>,
+    ) {
+        let (store, incarnation) = (sender.node, sender.stamp.incarnation);
+        self.registration_routes.insert(store, sender.route.clone());
+        self.actions.push(Action::RegisterStore(StoreRegistration {
+            store,
+            incarnation,
+            observations,
+        }));
+    }
+
+    /// Takes the result of an [`Action::RegisterStore`].
+    pub fn handle_registered_store(
+        &mut self,
+        store: NodeId,
+        incarnation: Incarnation,
+        result: CertificationResult,
+    ) {
+        let route = self.registration_routes.remove(&store).unwrap_or_default();
+        self.send_body(&route, store, Body::LogRegistrationResult(incarnation, result));
+    }
+
+    pub(super) fn handle_registration_result(
+        &mut self,
+        now: MonotonicTime,
+        member: NodeId,
+        result: &CertificationResult,
+    ) {
+        let (node, stamp) = (self.config.node, self.get_stamp());
+        self.check_refusals(member, result);
+        if self.get_status() == Status::Starting && result.find_refusal(node, stamp).is_none() {
+            self.registration_epoch = result.witness_epoch;
+            self.finish_startup(now);
+        }
+    }
+}
