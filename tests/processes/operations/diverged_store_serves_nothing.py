@@ -1,4 +1,4 @@
-"""A store that was paused while an old disk served must answer no get after it resumes.
+"""A store that was paused while an attested old disk served must answer no get after it resumes.
 
 It reaches only the third replica, so that one must give it the proof, ahead of all else.
 """
@@ -15,6 +15,7 @@ with Cluster() as cluster:
         cluster.set_partitions((["b1"], ["pa", "pb", "pc", "a1"]))
 
     cluster.restore_zone_behind_writes(Node.restore_snapshot, pause_node)
+    cluster.attest_zones("a", "c")
     cluster.run_command("put", "key", "later", "--timeout", "30s", check=True)
     b1.send_signal(signal.SIGCONT)
     values = []

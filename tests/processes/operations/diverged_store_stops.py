@@ -1,4 +1,4 @@
-"""After an old disk has served, the store with the lost write must stop, and `status` must say so.
+"""After a wrong attestation, the store with the lost write must stop, and `status` must say so.
 
 Its data must stay, and the runbook's recovery from it must give equal replicas with that write.
 """
@@ -15,6 +15,7 @@ def is_divergence_reported(cluster):
 with Cluster() as cluster:
     b1 = cluster["b1"]
     cluster.restore_zone_behind_writes(Node.restore_snapshot)
+    cluster.attest_zones("a", "c")
     cluster.run_command("put", "other", "1", "--timeout", "30s", check=True)
     # Only zone c remains to say that the old disk has served.
     for name in ("pa", "a1"):

@@ -1,6 +1,5 @@
 """Without a placement majority a get works while all three replicas run, also after two have restarted.
 
-Each may have forgotten the other's last position (journal/bugs/stores-confirm-recent-copy.md).
 --control restarts only one.
 """
 

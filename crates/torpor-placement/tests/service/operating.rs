@@ -227,35 +227,21 @@ fn settings_are_validated_replicated_and_move_the_collection_point() {
     assert_eq!(mock.command_count, 0);
 }
 
-/// A zone of 6 stores needs 2 of them to certify an entry, and a smaller zone needs 1.
 #[test]
-fn join_waits_while_it_would_leave_two_members_without_their_witnesses() {
-    for remedy in ["member", "store", "removal"] {
-        let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
-        let member = mock.cluster.get_roles()[2];
-        mock.cluster.crash_member(member);
-        mock.get_store(6).is_down = true;
-        mock.run_for_seconds(5);
-        for id in 7..=10 {
-            mock.join_store(id.into(), 0, &format!("store-{id}"), None).unwrap();
-            mock.get_store(id).is_down = true;
-        }
-        mock.run_for_seconds(5);
-        // A replacement at the same address keeps the size of the zone.
-        mock.replace_store(11, 0, "store-10", None).unwrap();
-        mock.get_store(11).is_down = true;
-        for replaces in [None, Some(NodeId(7))] {
-            let result = mock.replace_store(12, 0, "store-12", replaces);
-            let is_delayed =
-                matches!(&result, Err(Error::Unavailable(it)) if it.contains("2 running stores"));
-            assert!(is_delayed, "the join is not delayed: {result:?}");
-        }
-        match remedy {
-            "member" => mock.cluster.restart_member(member),
-            "store" => mock.get_store(7).is_down = false,
-            _ => drop(mock.send_operator_request(OperatorRequest::Remove(NodeId(7))).unwrap()),
-        }
-        mock.run_for_seconds(3);
-        mock.join_store(12, 0, "store-12", None).expect(remedy);
+fn stores_that_join_and_fail_leave_two_members_their_witnesses() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    let member = mock.cluster.get_roles()[2];
+    mock.cluster.crash_member(member);
+    mock.get_store(6).is_down = true;
+    mock.run_for_seconds(5);
+    for id in 7..=16 {
+        mock.join_store(id.into(), 0, &format!("store-{id}"), None).unwrap();
+        mock.get_store(id).is_down = true;
+        mock.run_for_seconds(1);
+        let sets = &mock.cluster.witness_sets;
+        assert!(
+            sets.stores.contains(&NodeId(id)) && sets.can_certify(|store| store.0 <= 5),
+            "{sets:?}"
+        );
     }
 }

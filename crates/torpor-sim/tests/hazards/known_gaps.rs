@@ -51,22 +51,6 @@ fn changed_child_advances_behind_a_parent_with_an_uncommitted_change() {
     });
 }
 
-/// The first zone has six stores, so one of them cannot witness the two members' next timestamp bound.
-#[test]
-#[should_panic(expected = "the feed has stalled")]
-fn feed_stays_fresh_with_two_members_and_one_store_of_a_large_zone() {
-    let mut script = Script::new(create_config(16, 1));
-    let (stores, members) = (script.get_stores(), script.get_members());
-    let (leader, followers) = script.get_roles();
-    for node in (stores | members).iter() {
-        let is_needed = members.contains(node) || node == leader || followers.contains(&node);
-        if !is_needed || is_same_zone(node, stores.to_vec()[2]) {
-            script.cut_power(node);
-        }
-    }
-    assert!(script.measure_max_lag(4 * MAX_LAG) < MAX_LAG, "the feed has stalled");
-}
-
 /// The write needs every voter or two members. The leader stays, although `follower` reaches both others.
 #[test]
 #[should_panic(expected = "a held commit blocks the get")]

@@ -45,3 +45,4 @@ mod stop_evidence;
 mod timestamp_service;
 mod unapplied_splits;
 mod verification;
+mod witness_sets;

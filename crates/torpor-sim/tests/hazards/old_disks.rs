@@ -3,6 +3,7 @@
 use futures::TryStreamExt;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::operator::{OperatorRequest, Setting};
+use torpor_proto::placement::ToPlacement;
 use torpor_routing::{ClusterChange, Freshness};
 use torpor_sim::{ClusterConfig, Fault, MessageFilter, NodeSet, Session, filters, get_key};
 
@@ -10,7 +11,12 @@ use crate::fixture::*;
 
 pub const WITNESS_MESSAGES: MessageFilter = MessageFilter {
     name: "WITNESS_MESSAGES",
-    matches: |message| matches!(message, NodeMessage::Witness(_)),
+    matches: |message| {
+        matches!(
+            message,
+            NodeMessage::Witness(_) | NodeMessage::ToPlacement(ToPlacement::Stamps { .. })
+        )
+    },
 };
 
 /// The last write follows `before_write`. The lagging replica is down from just before it.

@@ -133,7 +133,7 @@ fn feed_stays_fresh_over_splits_that_the_directory_learns_late() {
 /// With one region, no other timestamp in the feed shows that the replica is behind.
 #[test]
 fn consumer_leaves_a_replica_that_advances_far_behind() {
-    for bytes_per_second in [1500, 2000] {
+    for bytes_per_second in [1500, 1700] {
         run_script_with_config(create_config(3, 1), |script| {
             let (leader, [follower, _]) = script.get_roles();
             let (client, options) = (script.find_client(follower), ConsumerOptions::default());

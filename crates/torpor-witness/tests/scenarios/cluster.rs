@@ -1,6 +1,9 @@
 //! Drives witnesses over real logs on in-memory disks, and a network with a fixed latency.
+//!
+//! One registry stands in for the placement log. It answers a serving member that reaches another one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,12 +11,16 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use torpor_log::{Log, MemoryDisk, Stream};
 use torpor_proto::raft::LogPosition;
+use torpor_proto::stamp::{CertificationResult, Observation, WitnessEpoch};
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term};
-use torpor_witness::{Action, Recovery, Stamp, Status, Witness, WitnessConfig};
+use torpor_witness::{
+    Action, Recovery, Stamp, StampRegistry, Status, StoreRegistration, Witness, WitnessConfig,
+    WitnessSets, ZoneId,
+};
 
 pub const MEMBERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
-/// A fourth member, which exists only after [`Cluster::add_successor`].
-pub const SUCCESSOR: NodeId = NodeId(30);
+/// The successor of the first member, which exists only after [`Cluster::add_successor`].
+pub const SUCCESSOR: NodeId = NodeId(31);
 /// Neighbors of each other.
 pub const STORES: [NodeId; 3] = [NodeId(11), NodeId(12), NodeId(13)];
 /// A store without neighbors, in the zone of the last of [`STORES`].
@@ -26,14 +33,28 @@ pub fn get_all_nodes() -> impl Iterator<Item = NodeId> {
     MEMBERS.into_iter().chain(STORES).chain([COORDINATOR])
 }
 
+/// `MEMBERS` and `STORES` have the same zone at each index.
+fn get_zone(node: NodeId) -> ZoneId {
+    let zone_index = match node {
+        COORDINATOR => 2,
+        _ if STORES.contains(&node) => node.0 - STORES[0].0,
+        _ => (node.0 - 1) % 3,
+    };
+    ZoneId::from_name(&zone_index.to_string())
+}
+
+fn list_zones<Zones: FromIterator<(NodeId, ZoneId)>>(nodes: &[NodeId]) -> Zones {
+    nodes.iter().map(|node| (*node, get_zone(*node))).collect()
+}
+
 pub fn create_config(node: NodeId, random_id: u64) -> WitnessConfig {
     WitnessConfig {
         node,
-        placement_members: MEMBERS.to_vec(),
+        zone: get_zone(node),
+        placement_members: list_zones(&MEMBERS),
         neighbors: if STORES.contains(&node) { STORES.to_vec() } else { Vec::new() },
         random_id,
         leader_timeout: Duration::from_millis(LEADER_TIMEOUT_MS),
-        is_log_copied: false,
     }
 }
 
@@ -59,10 +80,8 @@ pub struct Cluster {
     pub max_extra_delay_ms: u64,
     /// The number of admitted data frames, by sender and receiver.
     pub admitted_counts: BTreeMap<(NodeId, NodeId), usize>,
-    /// The nodes that find their files copied when they start.
-    pub copied_nodes: BTreeSet<NodeId>,
-    /// The topology of the nodes that start from now on.
-    pub known_stores: Vec<NodeId>,
+    registry: StampRegistry,
+    sets: Arc<WitnessSets>,
     /// Links whose witness messages arrive only after [`Cluster::heal_links`], even if they are cut.
     pub held_links: BTreeSet<(NodeId, NodeId)>,
     /// The nodes whose position has been certified.
@@ -83,8 +102,8 @@ impl Cluster {
             loss_probability: 0.0,
             max_extra_delay_ms: 0,
             admitted_counts: BTreeMap::new(),
-            copied_nodes: BTreeSet::new(),
-            known_stores: STORES.into_iter().chain([COORDINATOR]).collect(),
+            registry: StampRegistry::default(),
+            sets: Arc::default(),
             held_links: BTreeSet::new(),
             certified_nodes: BTreeSet::new(),
             members: MEMBERS.to_vec(),
@@ -98,10 +117,54 @@ impl Cluster {
     /// Returns a cluster in which every node has served for a few seconds.
     pub fn create_serving(seed: u64) -> Self {
         let mut cluster = Self::new(seed);
+        let stores = [&STORES[..], &[COORDINATOR]].concat();
+        cluster.publish_sets(&stores, &stores, None);
         get_all_nodes().for_each(|node| cluster.start_node(node));
         cluster.run_for(4000);
         cluster.assert_all_serving();
         cluster
+    }
+
+    /// Starts the next epoch, which each member learns of from the placement log.
+    pub fn publish_sets(
+        &mut self,
+        stores: &[NodeId],
+        current: &[NodeId],
+        incoming: Option<&[NodeId]>,
+    ) {
+        self.sets = Arc::new(WitnessSets {
+            epoch: WitnessEpoch { generation: 0, number: self.sets.epoch.number + 1 },
+            current: list_zones(current),
+            incoming: incoming.map(list_zones),
+            stores: stores.iter().copied().collect(),
+            last_node: stores.iter().copied().fold(self.sets.last_node, NodeId::max),
+        });
+    }
+
+    fn reaches_placement_log(&self, member: NodeId) -> bool {
+        let is_serving =
+            |node| self.processes.contains_key(&node) && self.get_status(node) == Status::Serving;
+        let is_linked = |peer: &NodeId| {
+            *peer != member && is_serving(*peer) && !self.cut_links.contains(&(member, *peer))
+        };
+        self.members.contains(&member) && is_serving(member) && self.members.iter().any(is_linked)
+    }
+
+    fn record_stamps(&mut self, observations: &[Observation]) -> CertificationResult {
+        self.registry.record_observations(observations.to_vec());
+        CertificationResult {
+            refusals: self.registry.list_refusals(observations),
+            witness_epoch: self.sets.epoch,
+        }
+    }
+
+    pub fn attest_disk(&mut self, member: NodeId) {
+        let now = self.now;
+        self.get_witness_mut(member).attest_disk(now);
+    }
+
+    fn get_witness_mut(&mut self, node: NodeId) -> &mut Witness {
+        &mut self.processes.get_mut(&node).unwrap().witness
     }
 
     /// Starts `node`, after a power loss if it is running.
@@ -114,14 +177,10 @@ impl Cluster {
         })
         .unwrap();
         let config = WitnessConfig {
-            placement_members: self.members.clone(),
-            is_log_copied: self.copied_nodes.contains(&node),
+            placement_members: list_zones(&self.members),
             ..create_config(node, self.random.random())
         };
         let (mut witness, record) = recovery.finish(config, log.get_synced_position(), self.now);
-        let get_zone =
-            |store| (if store == COORDINATOR { STORES[2] } else { store }.0 % 3).to_string();
-        witness.set_stores(self.known_stores.iter().map(|store| (*store, get_zone(*store))));
         log.append(Stream::Witness, &record);
         witness.handle_log_synced(log.sync().unwrap());
         self.processes.insert(node, Process { witness, log, has_served: false });
@@ -138,7 +197,7 @@ impl Cluster {
     pub fn add_successor(&mut self) {
         self.members.push(SUCCESSOR);
         for process in self.processes.values_mut() {
-            process.witness.set_placement_members(self.members.clone());
+            process.witness.set_placement_members(list_zones(&self.members));
         }
         self.disks.insert(SUCCESSOR, MemoryDisk::default());
         self.start_node(SUCCESSOR);
@@ -165,8 +224,9 @@ impl Cluster {
         }
     }
 
-    pub fn count_frames(&self) -> usize {
-        self.frames.len()
+    /// Sends the greeting of a new connection.
+    pub fn connect_nodes(&mut self, from: NodeId, to: NodeId) {
+        self.send_frame(from, to, Some(self.get_witness(from).create_greeting(to)));
     }
 
     pub fn discard_frames(&mut self) {
@@ -185,7 +245,7 @@ impl Cluster {
             process.log.append(Stream::Witness, &record);
         }
         process.witness.handle_log_synced(process.log.sync().unwrap());
-        process.witness.report_position(self.now, true);
+        process.witness.handle_batch_synced();
         self.perform_actions(node);
     }
 
@@ -275,6 +335,10 @@ impl Cluster {
     }
 
     fn run_timers(&mut self, node: NodeId) {
+        if self.reaches_placement_log(node) {
+            let sets = self.sets.clone();
+            self.get_witness_mut(node).adopt_sets(sets);
+        }
         let Some(Process { witness, .. }) = self.processes.get_mut(&node) else { return };
         if self.now >= witness.poll_timeout() {
             witness.flush(self.now);
@@ -298,6 +362,26 @@ impl Cluster {
                 }
                 Action::PositionsWitnessed { .. } => _ = self.certified_nodes.insert(node),
                 Action::MemberWitnessed { member, .. } => _ = self.certified_nodes.insert(member),
+                Action::CertifyStamps(request) => {
+                    let mut members =
+                        self.members.iter().filter(|it| !self.cut_links.contains(&(node, **it)));
+                    if let Some(&member) = members.find(|it| self.reaches_placement_log(**it)) {
+                        let (now, result) = (self.now, self.record_stamps(&request.observations));
+                        self.get_witness_mut(node)
+                            .handle_certified_stamps(now, member, request, &result);
+                    }
+                }
+                Action::RegisterStore(StoreRegistration { store, incarnation, observations }) => {
+                    if self.reaches_placement_log(node) {
+                        let result = self.record_stamps(&observations);
+                        self.get_witness_mut(node).handle_registered_store(
+                            store,
+                            incarnation,
+                            result,
+                        );
+                    }
+                }
+                Action::Restart => return self.start_node(node),
                 Action::AppendLog { record } => {
                     let Process { witness, log, .. } = self.processes.get_mut(&node).unwrap();
                     log.append(Stream::Witness, &record);
@@ -306,9 +390,11 @@ impl Cluster {
                     }
                     witness.handle_log_synced(log.sync().unwrap());
                     witness.handle_batch_synced();
-                    witness.report_position(self.now, false);
                 }
             }
+        }
+        if self.get_witness(node).has_actions() {
+            self.perform_actions(node);
         }
     }
 }

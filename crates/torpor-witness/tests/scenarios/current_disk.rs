@@ -12,25 +12,65 @@ use crate::cluster::{
 const ROUND_TRIP_MS: u64 = 2 * LATENCY_MS;
 
 #[test]
-fn restart_of_every_process_serves_after_one_round_trip() {
+fn restart_of_every_process_serves_after_a_probe_and_a_registration() {
     let mut cluster = Cluster::create_serving(0);
     get_all_nodes().for_each(|node| cluster.start_node(node));
-    cluster.run_for(LATENCY_MS + ROUND_TRIP_MS);
+    cluster.run_for(LATENCY_MS + 2 * ROUND_TRIP_MS);
+    assert_eq!(MEMBERS.map(|member| cluster.get_status(member)), [Status::Serving; 3]);
+    // The placement log registers the stores at their next request.
+    cluster.run_for(2 * ROUND_TRIP_MS);
     cluster.assert_all_serving();
     assert!(get_all_nodes().all(|node| cluster.get_witness(node).get_incarnation().counter == 2));
 }
 
 #[test]
 fn dead_zone_delays_a_restart_by_leader_timeout() {
+    let [_, first_member, second_member] = MEMBERS;
+    for nodes in [[first_member, second_member], [STORES[1], STORES[2]], [first_member, STORES[2]]]
+    {
+        let mut cluster = Cluster::create_serving(0);
+        cluster.crash_node(MEMBERS[0]);
+        cluster.crash_node(STORES[0]);
+        nodes.into_iter().for_each(|node| cluster.start_node(node));
+        cluster.run_for(LEADER_TIMEOUT_MS);
+        assert_eq!(nodes.map(|node| cluster.get_status(node)), [Status::Starting; 2]);
+        cluster.run_for(4 * ROUND_TRIP_MS);
+        cluster.assert_all_serving();
+    }
+}
+
+#[test]
+fn zone_restarts_node_by_node_while_another_is_down() {
     let mut cluster = Cluster::create_serving(0);
-    get_all_nodes().for_each(|node| cluster.start_node(node));
     cluster.crash_node(MEMBERS[0]);
     cluster.crash_node(STORES[0]);
-    cluster.run_for(LEADER_TIMEOUT_MS);
-    assert_eq!(cluster.get_status(STORES[1]), Status::Starting);
-    assert_eq!(cluster.get_status(MEMBERS[1]), Status::Starting);
-    cluster.run_for(LATENCY_MS);
-    cluster.assert_all_serving();
+    for node in [STORES[1], MEMBERS[1], STORES[1], MEMBERS[1]] {
+        cluster.start_node(node);
+        cluster.run_for(LEADER_TIMEOUT_MS + 4 * ROUND_TRIP_MS);
+        cluster.assert_all_serving();
+    }
+}
+
+#[test]
+fn zones_that_restart_while_another_is_down_wait_for_it_or_for_an_attestation() {
+    for is_attested in [false, true] {
+        let mut cluster = Cluster::create_serving(0);
+        get_all_nodes().for_each(|node| cluster.start_node(node));
+        cluster.crash_node(MEMBERS[0]);
+        cluster.crash_node(STORES[0]);
+        cluster.run_for(20_000);
+        for &member in &MEMBERS[1..] {
+            assert_eq!(cluster.get_status(member), Status::Starting);
+            if is_attested {
+                cluster.attest_disk(member);
+            }
+        }
+        if !is_attested {
+            cluster.start_node(STORES[0]);
+        }
+        cluster.run_for(LEADER_TIMEOUT_MS + 4 * ROUND_TRIP_MS);
+        cluster.assert_all_serving();
+    }
 }
 
 #[test]
@@ -44,15 +84,18 @@ fn pause_of_the_starting_node_is_not_silence_of_its_neighbor() {
     assert_eq!(cluster.get_status(STORES[1]), Status::Starting);
 }
 
+/// Its disk could be a copy from before the first store joined.
 #[test]
-fn member_restarts_with_one_other_member_in_a_cluster_without_stores() {
+fn member_that_knows_of_no_witness_sets_needs_both_other_members() {
     let mut cluster = Cluster::new(0);
-    cluster.known_stores.clear();
     MEMBERS.into_iter().for_each(|member| cluster.start_node(member));
     cluster.run_for(1500);
     cluster.crash_node(MEMBERS[0]);
     cluster.start_node(MEMBERS[1]);
-    cluster.run_for(2100);
+    cluster.run_for(10_000);
+    assert_eq!(cluster.get_status(MEMBERS[1]), Status::Starting);
+    cluster.start_node(MEMBERS[0]);
+    cluster.run_for(100);
     cluster.assert_all_serving();
 }
 

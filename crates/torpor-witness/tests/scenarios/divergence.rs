@@ -15,7 +15,6 @@ const UNINFORMED_ZONE: [NodeId; 2] = [MEMBERS[2], STORES[2]];
 fn write_in_two_zones() -> (Cluster, [MemoryDisk; 2]) {
     let mut cluster = Cluster::create_serving(0);
     UNINFORMED_ZONE.into_iter().chain([COORDINATOR]).for_each(|node| cluster.crash_node(node));
-    cluster.known_stores = STORES.to_vec();
     let old_disks = RESTORED_ZONE.map(|node| cluster.copy_disk(node));
     RESTORED_ZONE.into_iter().for_each(|node| cluster.write_data(node));
     cluster.run_for(2500);
@@ -35,10 +34,16 @@ fn start_two_zones(cluster: &mut Cluster, disks: [MemoryDisk; 2]) {
     cluster.run_for(6000);
 }
 
+/// The operator takes the restore for a restart after a power loss.
+fn start_attested_zones(cluster: &mut Cluster, disks: [MemoryDisk; 2]) {
+    start_two_zones(cluster, disks);
+    [MEMBERS[0], MEMBERS[2]].into_iter().for_each(|member| cluster.attest_disk(member));
+    cluster.run_for(2000);
+}
+
 fn serve_from_old_disks() -> Cluster {
     let (mut cluster, old_disks) = write_in_two_zones();
-    start_two_zones(&mut cluster, old_disks);
-    // To these two zones, that is a restart after a power loss at the time of the snapshots.
+    start_attested_zones(&mut cluster, old_disks);
     cluster.assert_all_serving();
     cluster
 }
@@ -46,7 +51,7 @@ fn serve_from_old_disks() -> Cluster {
 #[track_caller]
 fn assert_informed_zone_diverged(cluster: &Cluster) {
     for (node, peer) in INFORMED_ZONE.into_iter().zip(RESTORED_ZONE) {
-        assert_eq!(cluster.get_status(node), Status::Stale(StaleReason::Diverged { peer }));
+        assert_eq!(cluster.get_status(node), Status::Stale(StaleReason::Superseded { peer }));
     }
 }
 
@@ -58,6 +63,9 @@ fn zone_that_holds_the_lost_writes_stops_for_good_when_its_partition_ends() {
             RESTORED_ZONE.into_iter().for_each(|node| cluster.crash_node(node));
         }
         cluster.heal_links();
+        for (from, to) in UNINFORMED_ZONE.into_iter().zip(INFORMED_ZONE) {
+            cluster.connect_nodes(from, to);
+        }
         cluster.run_for(3000);
         assert_informed_zone_diverged(&cluster);
         assert_eq!(UNINFORMED_ZONE.map(|node| cluster.get_status(node)), [Status::Serving; 2]);
@@ -67,13 +75,12 @@ fn zone_that_holds_the_lost_writes_stops_for_good_when_its_partition_ends() {
 }
 
 #[test]
-fn old_disk_that_has_served_is_not_retired_like_one_that_has_not() {
+fn old_disk_that_was_attested_is_not_retired_like_one_that_has_not_served() {
     let mut cluster = serve_from_old_disks();
     cluster.heal_links();
     cluster.run_for(3000);
-    for status in RESTORED_ZONE.map(|node| cluster.get_status(node)) {
-        assert!(matches!(status, Status::Stale(reason) if reason.is_divergence()), "{status:?}");
-    }
+    let status = cluster.get_status(MEMBERS[0]);
+    assert!(matches!(status, Status::Stale(StaleReason::ServedFromOldDisk { .. })), "{status:?}");
 }
 
 #[test]
@@ -110,6 +117,9 @@ fn proof_of_an_old_disk_outlasts_log_truncation_and_power_loss() {
         cluster.heal_links();
         cluster.discard_frames();
         UNINFORMED_ZONE.into_iter().chain(INFORMED_ZONE).for_each(|node| cluster.start_node(node));
+        for (from, to) in UNINFORMED_ZONE.into_iter().zip(INFORMED_ZONE) {
+            cluster.connect_nodes(from, to);
+        }
         cluster.run_for(3000);
         assert_informed_zone_diverged(&cluster);
         INFORMED_ZONE.into_iter().for_each(|node| cluster.assert_stale_without_serving(node));
@@ -117,24 +127,14 @@ fn proof_of_an_old_disk_outlasts_log_truncation_and_power_loss() {
 }
 
 #[test]
-fn zone_that_was_restored_from_copied_files_waits_for_every_member() {
+fn restored_zone_waits_for_the_zone_that_saw_its_writes() {
     let (mut cluster, old_disks) = write_in_two_zones();
-    cluster.copied_nodes.insert(MEMBERS[0]);
     start_two_zones(&mut cluster, old_disks);
     assert_eq!(RESTORED_ZONE.map(|node| cluster.get_status(node)), [Status::Starting; 2]);
     cluster.heal_links();
     cluster.run_for(3000);
     RESTORED_ZONE.into_iter().for_each(|node| cluster.assert_stale_without_serving(node));
     assert_eq!(INFORMED_ZONE.map(|node| cluster.get_status(node)), [Status::Serving; 2]);
-}
-
-#[test]
-fn current_copy_of_a_member_serves_once_every_member_answers() {
-    let mut cluster = Cluster::create_serving(0);
-    cluster.copied_nodes.extend(MEMBERS);
-    MEMBERS.into_iter().chain(STORES).for_each(|node| cluster.start_node(node));
-    cluster.run_for(100);
-    cluster.assert_all_serving();
 }
 
 #[test]
@@ -154,15 +154,14 @@ fn diverged_node_admits_no_frame_of_a_peer_that_continued_with_the_old_disk() {
             let (mut cluster, old_disks) = write_in_two_zones();
             // It gets these frames late, as after a pause.
             cluster.held_links.extend((!is_reconnected).then_some((uninformed, informed)));
-            start_two_zones(&mut cluster, old_disks);
+            start_attested_zones(&mut cluster, old_disks);
             cluster.assert_all_serving();
             cluster.admitted_counts.clear();
             RESTORED_ZONE.into_iter().for_each(|node| cluster.crash_node(node));
             cluster.heal_links();
             if is_reconnected {
                 cluster.start_node(uninformed);
-                let greeting = cluster.get_witness(uninformed).create_greeting(informed);
-                cluster.send_frame(uninformed, informed, Some(greeting));
+                cluster.connect_nodes(uninformed, informed);
             }
             cluster.send_frame(uninformed, informed, None);
             cluster.run_for(LATENCY_MS);

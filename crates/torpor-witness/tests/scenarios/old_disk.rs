@@ -114,7 +114,7 @@ fn copy_from_before_a_restart_is_detected_despite_an_equal_counter() {
     assert_eq!(cluster.get_witness(STORES[0]).get_incarnation().counter, incarnation.counter);
     cluster.start_node(STORES[0]);
     cluster.run_for(100);
-    let reason = StaleReason::UnknownIncarnation { witness: STORES[1], incarnation };
+    let reason = StaleReason::UnknownIncarnation { witness: MEMBERS[0], incarnation };
     assert_eq!(cluster.get_status(STORES[0]), Status::Stale(reason));
 }
 
@@ -128,7 +128,7 @@ fn restart_loop_does_not_hide_an_old_disk() {
 }
 
 #[test]
-fn late_witness_drops_frames_and_stops_the_store_for_good() {
+fn late_witness_of_a_registered_store_drops_its_frames_and_stops_for_good() {
     let [informed, _, restored] = STORES;
     let mut cluster = Cluster::create_serving(0);
     for node in [informed, restored] {
@@ -140,19 +140,21 @@ fn late_witness_drops_frames_and_stops_the_store_for_good() {
     cluster.cut_links(informed, get_all_nodes());
     cluster.start_with_disk(restored, old_disk);
     cluster.run_for(LEADER_TIMEOUT_MS + 200);
-    assert_eq!(cluster.get_status(restored), Status::Serving, "this is the detection limit");
+    assert_eq!(cluster.get_status(restored), Status::Serving, "it lacks no certified stamp");
 
     cluster.admitted_counts.clear();
     cluster.heal_links();
     cluster.run_for(200);
-    assert!(matches!(cluster.get_status(restored), Status::Stale(_)));
+    assert_eq!(cluster.get_status(restored), Status::Serving);
     assert!(!cluster.admitted_counts.contains_key(&(restored, informed)));
 
-    cluster.crash_node(informed);
-    cluster.truncate_log(restored);
-    cluster.start_node(restored);
-    cluster.run_for(3000);
-    cluster.assert_stale_without_serving(restored);
+    cluster.truncate_log(informed);
+    cluster.cut_links(informed, get_all_nodes());
+    cluster.start_node(informed);
+    assert_eq!(
+        cluster.get_status(informed),
+        Status::Stale(StaleReason::Superseded { peer: restored })
+    );
 }
 
 #[test]
@@ -169,15 +171,12 @@ fn current_disk_serves_after_a_start_from_an_old_one() {
 
 #[test]
 fn empty_member_does_not_trust_one_member_that_never_saw_it() {
-    for known_store_count in [0, STORES.len() + 1] {
-        let mut cluster = Cluster::new(0);
-        cluster.known_stores.truncate(known_store_count);
-        cluster.start_node(MEMBERS[1]);
-        for _ in 0..2 {
-            cluster.start_node(MEMBERS[2]);
-            cluster.run_for(10_000);
-            assert_eq!(cluster.get_status(MEMBERS[2]), Status::Starting);
-        }
+    let mut cluster = Cluster::new(0);
+    cluster.start_node(MEMBERS[1]);
+    for _ in 0..2 {
+        cluster.start_node(MEMBERS[2]);
+        cluster.run_for(10_000);
+        assert_eq!(cluster.get_status(MEMBERS[2]), Status::Starting);
     }
 }
 

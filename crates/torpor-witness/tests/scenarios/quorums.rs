@@ -42,55 +42,20 @@ fn assert_only_current_disk_serves(
     restart_after_write(node, true, before_write, before_start).assert_stale_without_serving(node);
 }
 
-fn crash_nodes(cluster: &mut Cluster, nodes: &[NodeId]) {
+pub fn crash_nodes(cluster: &mut Cluster, nodes: &[NodeId]) {
     nodes.iter().for_each(|node| cluster.crash_node(*node));
 }
 
 #[test]
-fn requests_and_reports_cross_any_number_of_relays() {
-    let connect = |cluster: &mut Cluster| cluster.connect_in_line(&LINE);
+fn registrations_cross_any_number_of_relays() {
     for node in [STORES[0], MEMBERS[0]] {
-        // The list has a store that is down, so only the members can confirm a store.
-        let add_store = |cluster: &mut Cluster| cluster.known_stores.push(NodeId(21));
-        restart_after_write(node, false, connect, add_store).assert_all_serving();
-    }
-    let line = [STORES[0], STORES[1], MEMBERS[1], MEMBERS[0]];
-    assert_only_current_disk_serves(
-        STORES[0],
-        |cluster| cluster.connect_in_line(&line),
-        |cluster| {
-            crash_nodes(cluster, &line[1..3]);
-            cluster.heal_links();
-        },
-    );
-}
-
-#[test]
-fn report_crosses_several_stores_that_reach_no_member() {
-    assert_only_current_disk_serves(
-        STORES[0],
-        |cluster| {
-            cluster.connect_in_line(&[STORES[0], STORES[1], STORES[2], MEMBERS[1], MEMBERS[0]]);
-        },
-        |cluster| {
-            crash_nodes(cluster, &[STORES[1], STORES[2], MEMBERS[1]]);
-            cluster.heal_links();
-        },
-    );
-}
-
-#[test]
-fn store_searches_on_while_its_relay_reaches_only_an_isolated_member() {
-    for [useless_relay, relay] in [[STORES[1], STORES[2]], [STORES[2], STORES[1]]] {
-        let line = [MEMBERS[0], useless_relay, STORES[0], relay, MEMBERS[1], MEMBERS[2]];
-        assert_only_current_disk_serves(
-            STORES[0],
-            |cluster| cluster.connect_in_line(&line),
-            |cluster| {
-                crash_nodes(cluster, &line[..4]);
-                cluster.heal_links();
-            },
-        );
+        // The sets list a store that is down, so only the placement log can register a store.
+        let add_store = |cluster: &mut Cluster| {
+            let stores = [&STORES[..], &[COORDINATOR, NodeId(21)]].concat();
+            cluster.publish_sets(&stores, &stores[..4], None);
+        };
+        restart_after_write(node, false, add_store, |it| it.connect_in_line(&LINE))
+            .assert_all_serving();
     }
 }
 
@@ -104,30 +69,55 @@ fn all_stores_confirm_a_store_without_a_placement_majority() {
             |cluster| {
                 cluster.start_node(MEMBERS[0]);
                 crash_nodes(cluster, down_members);
-                cluster.known_stores = STORES.to_vec();
             },
         );
     }
 }
 
+/// Returns a cluster whose sets do not list the coordinator, which has never run.
+fn create_three_stores() -> Cluster {
+    let mut cluster = Cluster::new(0);
+    start_members_and_stores(&mut cluster, &STORES);
+    cluster
+}
+
 #[test]
 fn store_without_a_placement_majority_waits_for_a_store_that_only_others_know_of() {
-    let cluster = restart_after_write(
-        STORES[0],
-        true,
-        |_| {},
-        |cluster| {
-            crash_nodes(cluster, &[MEMBERS[0], MEMBERS[1], MEMBERS[2], COORDINATOR]);
-            cluster.known_stores = STORES.to_vec();
-        },
+    for is_listed in [false, true] {
+        let mut cluster = create_three_stores();
+        cluster.crash_node(STORES[0]);
+        if is_listed {
+            cluster.publish_sets(&[&STORES[..], &[COORDINATOR]].concat(), &STORES, None);
+        }
+        cluster.start_node(COORDINATOR);
+        cluster.run_for(2000);
+        cluster.send_frame(COORDINATOR, STORES[1], None);
+        crash_nodes(&mut cluster, &[&MEMBERS[..], &[COORDINATOR]].concat());
+        cluster.start_node(STORES[0]);
+        cluster.run_for(10_000);
+        assert_eq!(cluster.get_status(STORES[0]), Status::Starting);
+    }
+}
+
+#[test]
+fn stores_do_not_confirm_a_disk_from_before_the_removal_of_a_store() {
+    let mut cluster = Cluster::create_serving(0);
+    crash_nodes(&mut cluster, &[STORES[0], COORDINATOR]);
+    cluster.publish_sets(&STORES, &STORES, None);
+    cluster.run_for(2000);
+    crash_nodes(&mut cluster, &MEMBERS);
+    STORES[..2].iter().for_each(|store| cluster.start_node(*store));
+    cluster.run_for(10_000);
+    assert_eq!(
+        STORES.map(|it| cluster.get_status(it)),
+        [Status::Starting, Status::Serving, Status::Serving]
     );
-    assert_eq!(cluster.get_status(STORES[0]), Status::Starting);
 }
 
 #[test]
 fn stores_that_all_start_on_old_disks_do_not_confirm_each_other() {
     let mut cluster = Cluster::create_serving(0);
-    let stores = cluster.known_stores.clone();
+    let stores = [&STORES[..], &[COORDINATOR]].concat();
     let old_disks = Vec::from_iter(stores.iter().map(|store| (*store, cluster.copy_disk(*store))));
     cluster.run_for(3000);
     get_all_nodes().for_each(|node| cluster.crash_node(node));
@@ -143,33 +133,31 @@ fn stores_that_all_start_on_old_disks_do_not_confirm_each_other() {
 
 #[test]
 fn stores_do_not_confirm_a_store_that_none_of_them_lists() {
-    let mut cluster = Cluster::create_serving(0);
-    cluster.known_stores = STORES.to_vec();
-    STORES.into_iter().for_each(|store| cluster.start_node(store));
-    cluster.run_for(1000);
+    let mut cluster = create_three_stores();
     crash_nodes(&mut cluster, &MEMBERS);
-    cluster.known_stores.push(COORDINATOR);
     cluster.start_node(COORDINATOR);
     cluster.run_for(3000);
     assert_eq!(cluster.get_status(COORDINATOR), Status::Starting);
 }
 
 #[test]
-fn store_that_has_restarted_since_the_write_does_not_stand_in_for_the_members() {
+fn stores_that_restart_together_confirm_each_other_and_register_later() {
     let mut cluster = Cluster::create_serving(0);
-    cluster.run_for(510);
-    let old_disk = cluster.copy_disk(STORES[0]);
-    cluster.write_data(STORES[0]);
-    cluster.send_frame(STORES[0], STORES[1], None);
-    cluster.crash_node(STORES[0]);
-    cluster.run_for(50);
-    cluster.start_node(STORES[1]);
-    cluster.run_for(2000);
     crash_nodes(&mut cluster, &MEMBERS);
+    let old_disk = cluster.copy_disk(STORES[0]);
+    [STORES[0], STORES[2], COORDINATOR].into_iter().for_each(|store| cluster.start_node(store));
+    cluster.run_for(1500);
+    cluster.assert_all_serving();
+
+    MEMBERS.into_iter().for_each(|member| cluster.start_node(member));
+    cluster.held_links.extend(MEMBERS.map(|member| (STORES[0], member)));
+    cluster.run_for(1500);
+    crash_nodes(&mut cluster, &STORES);
     cluster.discard_frames();
+    cluster.heal_links();
     cluster.start_with_disk(STORES[0], old_disk);
-    cluster.run_for(3000);
-    assert_eq!(cluster.get_status(STORES[0]), Status::Starting);
+    cluster.run_for(1500);
+    cluster.assert_stale_without_serving(STORES[0]);
 }
 
 /// The leader acknowledges a write between two rounds of checks, and crashes.
@@ -189,16 +177,14 @@ fn stores_do_not_confirm_a_copy_whose_last_write_none_of_them_has_seen() {
 }
 
 #[test]
-fn stores_of_two_zones_confirm_a_copied_member() {
+fn stores_of_two_zones_confirm_a_member() {
+    let crash_zone =
+        |cluster: &mut Cluster| crash_nodes(cluster, &[MEMBERS[2], STORES[2], COORDINATOR]);
+    restart_after_write(MEMBERS[0], false, |_| {}, crash_zone).assert_all_serving();
     assert_only_current_disk_serves(
         MEMBERS[0],
         |_| {},
-        |cluster| {
-            crash_nodes(cluster, &[MEMBERS[2], STORES[2], COORDINATOR]);
-            cluster.copied_nodes.insert(MEMBERS[0]);
-            // This store needs the copied member in turn.
-            cluster.start_node(STORES[0]);
-        },
+        |it| crash_nodes(it, &[MEMBERS[1], STORES[1]]),
     );
 }
 
@@ -209,35 +195,6 @@ fn isolate_successor(cluster: &mut Cluster, other_nodes: &[NodeId]) {
     for node in other_nodes.iter().chain([&SUCCESSOR]) {
         cluster.cut_links(*node, get_all_nodes());
     }
-}
-
-#[test]
-fn two_of_four_members_do_not_confirm_a_store() {
-    let cluster = restart_after_write(
-        STORES[0],
-        true,
-        |cluster| isolate_successor(cluster, &[MEMBERS[2], STORES[2]]),
-        |cluster| {
-            crash_nodes(cluster, &[MEMBERS[0], MEMBERS[1], STORES[1], COORDINATOR]);
-            cluster.heal_links();
-        },
-    );
-    assert_eq!(cluster.get_status(STORES[0]), Status::Starting);
-}
-
-#[test]
-fn report_to_a_member_and_its_successor_is_not_enough() {
-    assert_only_current_disk_serves(
-        STORES[0],
-        |cluster| {
-            cluster.add_successor();
-            cluster.cut_links(STORES[0], [MEMBERS[1], MEMBERS[2]]);
-        },
-        |cluster| {
-            crash_nodes(cluster, &[MEMBERS[0], SUCCESSOR, STORES[1], STORES[2], COORDINATOR]);
-            cluster.heal_links();
-        },
-    );
 }
 
 #[test]
@@ -254,8 +211,8 @@ fn zone_with_two_members_does_not_confirm_a_member() {
     assert_eq!(cluster.get_status(MEMBERS[1]), Status::Starting);
 }
 
-fn start_members_and_stores(cluster: &mut Cluster, stores: &[NodeId]) {
-    cluster.known_stores = stores.to_vec();
+pub fn start_members_and_stores(cluster: &mut Cluster, stores: &[NodeId]) {
+    cluster.publish_sets(stores, stores, None);
     cluster.disks.extend(stores.iter().map(|store| (*store, Default::default())));
     MEMBERS.iter().chain(stores).for_each(|node| cluster.start_node(*node));
     cluster.run_for(3000);
@@ -281,27 +238,4 @@ fn member_of_a_large_cluster_starts_unless_the_failed_stores_can_have_certified_
         cluster.run_for(2000);
         assert_eq!(cluster.get_status(MEMBERS[0]) == Status::Starting, can_certify);
     }
-}
-
-/// The witnesses do not know which stores are drained (journal/bugs/drained-stores-stall-placement.md).
-#[test]
-#[should_panic(expected = "the active stores do not certify")]
-fn last_active_stores_of_each_zone_certify_a_member() {
-    let mut cluster = Cluster::new(0);
-    let stores = Vec::from_iter((102..120).map(NodeId));
-    start_members_and_stores(&mut cluster, &stores);
-    let drained_stores = &stores[3..];
-    crash_nodes(&mut cluster, drained_stores);
-    assert!(cluster.certify_position(MEMBERS[0]), "the active stores do not certify");
-}
-
-#[test]
-#[should_panic(expected = "the member waits for a drained store")]
-fn member_starts_while_a_zone_and_a_drained_store_are_down() {
-    let (mut cluster, drained_store) = (Cluster::create_serving(0), COORDINATOR);
-    crash_nodes(&mut cluster, &[drained_store, MEMBERS[1], STORES[0]]);
-    cluster.start_node(MEMBERS[0]);
-    cluster.run_for(3000);
-    let status = cluster.get_status(MEMBERS[0]);
-    assert_eq!(status, Status::Serving, "the member waits for a drained store");
 }

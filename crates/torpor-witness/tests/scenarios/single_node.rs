@@ -6,8 +6,11 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use torpor_log::SyncPosition;
+use torpor_proto::stamp::Observation;
 use torpor_proto::{MonotonicTime, NodeId};
-use torpor_witness::{Action, Incarnation, Recovery, StaleReason, Stamp, Status, Witness};
+use torpor_witness::{
+    Action, Incarnation, Recovery, StaleReason, Stamp, StampRegistry, Status, Witness,
+};
 
 use crate::cluster::{COORDINATOR, MEMBERS, create_config};
 
@@ -91,6 +94,7 @@ fn delayed_frame_of_the_previous_incarnation_revokes_verification() {
     assert!(member.admit(START, COORDINATOR, previous_stamp(SyncPosition(5))));
     let greeting = store.create_greeting(MEMBERS[0]);
     member.handle_message(START, COORDINATOR, store.get_stamp(), &greeting).unwrap();
+    member.drain_actions().for_each(drop);
     assert!(member.admit(START, COORDINATOR, store.get_stamp()));
     assert!(member.admit(START, COORDINATOR, previous_stamp(SyncPosition(6))));
     assert!(!member.admit(START, COORDINATOR, store.get_stamp()));
@@ -135,19 +139,29 @@ fn arbitrary_bytes_are_rejected_or_leave_the_node_not_serving() {
 }
 
 #[test]
-fn witness_answers_one_of_two_copies_that_start_together_and_its_restart() {
-    let (mut member, _) = start_witness(MEMBERS[0], &[]);
-    let mut is_answered = |mut store: Witness| {
-        store.flush(START);
-        let request = take_payload(&mut store);
-        member.handle_message(START, COORDINATOR, store.get_stamp(), &request).unwrap();
-        let answer = take_payload(&mut member);
-        store.handle_message(START, MEMBERS[0], member.get_stamp(), &answer).unwrap();
-        store.get_unanswered_witnesses().all(|witness| witness != MEMBERS[0])
-    };
-    let (first, record) = start_witness(COORDINATOR, &[]);
-    let config = create_config(COORDINATOR, 7);
-    let (copy, _) = Recovery::default().finish(config, SyncPosition(0), START);
-    let (restarted, _) = start_witness(COORDINATOR, &[&record]);
-    assert_eq!([first, copy, restarted].map(&mut is_answered), [true, false, true]);
+fn placement_log_registers_one_of_two_copies_that_start_together_and_its_restart() {
+    let first = create_stamp(1, 0);
+    let copy = Stamp { incarnation: Incarnation { counter: 1, random_id: 7 }, ..first };
+    let mut registry = StampRegistry::default();
+    let starts = [(first, None), (copy, None), (create_stamp(2, 0), Some(create_stamp(1, 5)))];
+    let results = starts.map(|(stamp, end)| {
+        let observation = Observation { node: COORDINATOR, stamp, ends: Vec::from_iter(end) };
+        registry.record_observations(vec![observation.clone()]);
+        registry.list_refusals(&[observation]).is_empty()
+    });
+    assert_eq!(results, [true, false, true]);
+}
+
+#[test]
+fn process_that_resumes_from_a_memory_snapshot_stops_at_a_later_position() {
+    let ((mut member, _), (mut store, _)) =
+        (start_witness(MEMBERS[0], &[]), start_witness(COORDINATOR, &[]));
+    assert!(member.admit(
+        START,
+        COORDINATOR,
+        Stamp { position: SyncPosition(2), ..store.get_stamp() }
+    ));
+    let greeting = member.create_greeting(COORDINATOR);
+    store.handle_message(START, MEMBERS[0], member.get_stamp(), &greeting).unwrap();
+    assert!(matches!(store.get_status(), Status::Stale(StaleReason::PositionBehind { .. })));
 }

@@ -2,19 +2,21 @@
 
 use torpor_log::MemoryDisk;
 use torpor_proto::NodeId;
-use torpor_witness::Status;
+use torpor_witness::{StaleReason, Status};
 
-use crate::cluster::{COORDINATOR, Cluster, LATENCY_MS, MEMBERS, STORES, SUCCESSOR, get_all_nodes};
+use crate::cluster::{
+    COORDINATOR, Cluster, LATENCY_MS, LEADER_TIMEOUT_MS, MEMBERS, STORES, get_all_nodes,
+};
 
-/// Crashes `nodes[0]` at once after a write, and `nodes[1]` once it has the acknowledgement. Returns
+/// Crashes `nodes[0]` and `nodes[1]` at the moment when a write of the first is certified. Returns
 /// the disk of `nodes[0]` from just before that write.
 fn crash_after_write(cluster: &mut Cluster, nodes: [NodeId; 3]) -> MemoryDisk {
     let old_disk = cluster.copy_disk(nodes[0]);
     cluster.write_data(nodes[0]);
+    assert!(cluster.certify_position(nodes[0]));
     cluster.crash_node(nodes[0]);
-    cluster.run_for(LATENCY_MS);
     cluster.crash_node(nodes[1]);
-    cluster.run_for(2 * LATENCY_MS);
+    cluster.discard_frames();
     old_disk
 }
 
@@ -39,7 +41,7 @@ fn copy_that_lacks_only_the_last_write_is_detected() {
 }
 
 #[test]
-fn report_of_a_store_outlasts_a_power_loss_of_the_members() {
+fn stamp_of_a_store_outlasts_a_power_loss_of_the_members() {
     let mut cluster = Cluster::create_serving(0);
     cluster.crash_node(STORES[2]);
     let old_disk = crash_after_write(&mut cluster, STORES);
@@ -47,31 +49,83 @@ fn report_of_a_store_outlasts_a_power_loss_of_the_members() {
     assert_detected(&mut cluster, STORES[0], old_disk);
 }
 
-#[test]
-fn store_without_members_reports_through_a_neighbor_that_reaches_one() {
-    let mut cluster = Cluster::create_serving(0);
-    cluster.crash_node(STORES[2]);
-    cluster.cut_links(STORES[0], MEMBERS);
-    cluster.cut_links(STORES[1], [MEMBERS[0], MEMBERS[2]]);
-    cluster.run_for(2500);
-    let old_disk = crash_after_write(&mut cluster, STORES);
-    cluster.crash_node(MEMBERS[1]);
+/// Returns a disk of the follower `STORES[0]` without a write, whose stamp only the leader `STORES[1]` has.
+fn write_at_isolated_follower(cluster: &mut Cluster) -> MemoryDisk {
+    cluster.cut_links(STORES[0], get_all_nodes().filter(|node| *node != STORES[1]));
+    let old_disk = cluster.copy_disk(STORES[0]);
+    cluster.write_data(STORES[0]);
+    cluster.send_frame(STORES[0], STORES[1], None);
+    cluster.crash_node(STORES[0]);
+    cluster.run_for(LATENCY_MS);
     cluster.heal_links();
-    assert_detected(&mut cluster, STORES[0], old_disk);
+    old_disk
 }
 
 #[test]
-fn unconfirmed_report_is_repeated_through_a_relay() {
+fn leader_certifies_the_stamp_of_a_follower_that_reaches_no_member() {
+    for failed_nodes in [&[STORES[1]][..], &MEMBERS] {
+        let mut cluster = Cluster::create_serving(0);
+        let old_disk = write_at_isolated_follower(&mut cluster);
+        assert!(cluster.certify_position(STORES[1]));
+        cluster.start_node(STORES[1]);
+        failed_nodes.iter().for_each(|node| cluster.crash_node(*node));
+        assert_detected(&mut cluster, STORES[0], old_disk);
+    }
+}
+
+#[test]
+fn stamp_that_a_registered_disk_lacks_is_not_certified_and_stops_its_witness() {
     let mut cluster = Cluster::create_serving(0);
-    cluster.crash_node(STORES[2]);
-    cluster.run_for(500);
-    cluster.cut_links(STORES[0], MEMBERS);
-    let old_disk = cluster.copy_disk(STORES[0]);
-    cluster.write_data(STORES[0]);
-    cluster.run_for(130);
-    cluster.crash_node(STORES[1]);
+    let old_disk = write_at_isolated_follower(&mut cluster);
+    cluster.cut_links(STORES[1], get_all_nodes());
+    cluster.start_with_disk(STORES[0], old_disk);
+    cluster.run_for(1000);
+    cluster.assert_all_serving();
+
     cluster.heal_links();
-    assert_detected(&mut cluster, STORES[0], old_disk);
+    cluster.cut_links(STORES[1], get_all_nodes().filter(|node| !MEMBERS.contains(node)));
+    assert!(!cluster.certify_position(STORES[1]));
+    assert_eq!(
+        cluster.get_status(STORES[1]),
+        Status::Stale(StaleReason::Superseded { peer: STORES[0] })
+    );
+}
+
+#[test]
+fn leader_restarts_and_serves_if_the_registered_old_disk_has_not_served() {
+    let mut cluster = Cluster::create_serving(0);
+    let old_disk = write_at_isolated_follower(&mut cluster);
+    cluster.cut_links(STORES[1], get_all_nodes());
+    cluster.start_with_disk(STORES[0], old_disk);
+    // The result of the registration is on its way.
+    cluster.run_for(LEADER_TIMEOUT_MS + 2 * LATENCY_MS);
+    assert_eq!(cluster.get_status(STORES[0]), Status::Starting);
+    cluster.crash_node(STORES[0]);
+
+    cluster.heal_links();
+    assert!(
+        !cluster.certify_position(STORES[1]),
+        "a stamp that the registered disk lacks is certified"
+    );
+    assert_eq!(cluster.get_witness(STORES[1]).get_incarnation().counter, 2);
+    assert!(cluster.certify_position(STORES[1]));
+}
+
+/// During a move, the leader can be in the zone of a follower.
+#[test]
+fn stores_detect_a_follower_that_was_restored_together_with_its_leader() {
+    let (mut cluster, [leader, follower]) = (Cluster::create_serving(0), [COORDINATOR, STORES[2]]);
+    cluster.cut_links(follower, get_all_nodes().filter(|node| *node != leader));
+    let [leader_disk, follower_disk] = [leader, follower].map(|store| cluster.copy_disk(store));
+    cluster.write_data(follower);
+    cluster.send_frame(follower, leader, None);
+    cluster.crash_node(follower);
+    cluster.run_for(LATENCY_MS);
+    assert!(cluster.certify_position(leader));
+    MEMBERS.into_iter().for_each(|member| cluster.crash_node(member));
+    cluster.heal_links();
+    cluster.start_with_disk(leader, leader_disk);
+    assert_detected(&mut cluster, follower, follower_disk);
 }
 
 #[test]
@@ -88,41 +142,6 @@ fn neighbor_passes_on_the_last_position_of_a_store_that_could_not_report() {
     cluster.crash_node(STORES[1]);
     cluster.heal_links();
     assert_detected(&mut cluster, STORES[0], old_disk);
-}
-
-#[test]
-fn successor_of_a_member_vouches_for_a_store_only_with_the_stamps_of_two_members() {
-    let mut cluster = Cluster::create_serving(0);
-    cluster.crash_node(STORES[2]);
-    cluster.crash_node(MEMBERS[2]);
-    let old_disk = crash_after_write(&mut cluster, STORES);
-    // The third member never learns of the write, and the successor at first reaches only that one.
-    cluster.crash_node(MEMBERS[0]);
-    cluster.cut_links(MEMBERS[1], [MEMBERS[2], SUCCESSOR, STORES[0], COORDINATOR]);
-    cluster.add_successor();
-    cluster.start_node(MEMBERS[2]);
-    cluster.start_with_disk(STORES[0], old_disk.create_copy());
-    cluster.run_for(5000);
-    assert_eq!(cluster.get_status(STORES[0]), Status::Starting);
-
-    cluster.crash_node(STORES[0]);
-    cluster.heal_links();
-    cluster.cut_links(MEMBERS[2], [MEMBERS[1], SUCCESSOR]);
-    cluster.discard_frames();
-    cluster.run_for(100);
-    assert_eq!(cluster.get_status(SUCCESSOR), Status::Serving);
-    cluster.crash_node(MEMBERS[1]);
-    cluster.start_node(SUCCESSOR);
-    assert_detected(&mut cluster, STORES[0], old_disk);
-}
-
-#[test]
-fn busy_store_sends_a_member_one_report_in_ten_milliseconds() {
-    let mut cluster = Cluster::create_serving(0);
-    cluster.run_for(550);
-    cluster.discard_frames();
-    (0..100).for_each(|_| cluster.write_data(STORES[0]));
-    assert_eq!(cluster.count_frames(), MEMBERS.len());
 }
 
 /// Every node loses power at the moment when the write can be acknowledged.

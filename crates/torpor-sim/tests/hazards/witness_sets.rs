@@ -1,0 +1,105 @@
+//! Restarts of members and stores beside failed zones and stores, and restores of a whole zone.
+
+use torpor_proto::NodeId;
+use torpor_routing::Freshness;
+use torpor_sim::{FaultId, NodeSet};
+
+use crate::fixture::*;
+
+fn list_zone(script: &Script, store: NodeId) -> NodeSet {
+    (script.get_stores() | script.get_members())
+        .iter()
+        .filter(|it| is_same_zone(*it, store))
+        .collect()
+}
+
+fn find_member(script: &Script, store: NodeId) -> NodeId {
+    (list_zone(script, store) & script.get_members()).to_vec()[0]
+}
+
+fn stop_nodes(script: &mut Script, nodes: NodeSet) -> Vec<FaultId> {
+    nodes.iter().map(|node| script.cut_power(node)).collect()
+}
+
+fn restart_nodes(script: &mut Script, nodes: NodeSet) {
+    stop_nodes(script, nodes).into_iter().for_each(|outage| script.repair(outage));
+}
+
+#[test]
+fn restored_zone_does_not_serve_while_the_zone_with_its_writes_is_down() {
+    run_script(|script| {
+        let (leader, [follower, lagging]) = script.get_roles();
+        let [restored, informed, uninformed] =
+            [leader, follower, lagging].map(|it| list_zone(script, it));
+        let outages = stop_nodes(script, uninformed);
+        script.advance(3 * SECOND);
+        let old_disks = Vec::from_iter(restored.iter().map(|node| (node, script.copy_disk(node))));
+        script.put_value("new");
+        stop_nodes(script, informed);
+        old_disks.into_iter().for_each(|(node, disk)| script.replace_disk(node, disk));
+        script.advance(100 * MILLISECOND);
+        outages.into_iter().for_each(|outage| script.repair(outage));
+        script.advance(8 * SECOND);
+        assert_eq!(script.read_value(lagging, Freshness::default()), None);
+    });
+}
+
+#[test]
+fn attestation_ends_the_wait_of_two_zones_after_a_power_loss() {
+    run_script(|script| {
+        let (leader, [follower, failed]) = script.get_roles();
+        script.put_value("old");
+        stop_nodes(script, list_zone(script, failed));
+        let nodes = list_zone(script, leader) | list_zone(script, follower);
+        restart_nodes(script, nodes);
+        script.advance(10 * SECOND);
+        assert!((script.get_serving_nodes() & nodes).is_empty());
+        for store in [leader, follower] {
+            let member = find_member(script, store);
+            script.attest_disk(member);
+        }
+        script.wait_until(MAX_LAG, |it| it.get_serving_nodes().contains_all(nodes));
+        script.put_value("new");
+    });
+}
+
+#[test]
+fn every_node_restarts_beside_a_failed_zone_and_dead_stores() {
+    run_script_with_config(create_config(9, 3), |script| {
+        let (leader, [follower, failed]) = script.get_roles();
+        stop_nodes(script, list_zone(script, failed) | (script.get_stores() - leader - follower));
+        script.advance(5 * SECOND);
+        for node in [find_member(script, leader), leader, follower, find_member(script, follower)] {
+            restart_nodes(script, node.into());
+            script.wait_until(MAX_LAG, |it| it.get_serving_nodes().contains(node));
+            script.put_value("new");
+        }
+    });
+}
+
+#[test]
+fn store_that_returns_witnesses_the_members_again() {
+    run_script_with_config(create_config(6, 3), |script| {
+        let (leader, [follower, failed]) = script.get_roles();
+        let outage = script.cut_power(follower);
+        script.advance(5 * SECOND);
+        script.repair(outage);
+        script.advance(2 * SECOND);
+        stop_nodes(script, list_zone(script, failed) | (script.get_stores() - leader - follower));
+        script.put_value("new");
+    });
+}
+
+#[test]
+fn feed_stays_fresh_with_two_members_and_one_store_of_a_large_zone() {
+    let mut script = Script::new(create_config(16, 1));
+    let (stores, members) = (script.get_stores(), script.get_members());
+    let (leader, followers) = script.get_roles();
+    for node in (stores | members).iter() {
+        let is_needed = members.contains(node) || node == leader || followers.contains(&node);
+        if !is_needed || is_same_zone(node, stores.to_vec()[2]) {
+            script.cut_power(node);
+        }
+    }
+    assert!(script.measure_max_lag(4 * MAX_LAG) < MAX_LAG, "the feed has stalled");
+}
