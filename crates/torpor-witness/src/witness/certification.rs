@@ -18,10 +18,9 @@ use crate::{Action, DIRECT_ANSWER_TIMEOUT, Stamp, Status};
 
 /// A later request of the same writer stands in for a dropped one.
 const MAX_REQUEST_COUNT: usize = 4096;
-/// While fewer certifications are in flight, the next one starts at once.
-const IMMEDIATE_CERTIFICATION_COUNT: u64 = 2;
-/// Otherwise it follows the latest one after this time, and takes every request until then.
-const CERTIFICATION_DELAY: Duration = Duration::from_millis(10);
+/// A certification follows the latest one after this time for each unanswered one but the first, and takes every
+/// request until then. So a late placement service gets fewer of them.
+const CERTIFICATION_DELAY: Duration = Duration::from_millis(5);
 /// Bounds what the members forward for a store with many neighbors.
 const RELAYED_STORE_COUNT: usize = 2;
 /// Longer than the time between two heartbeats. Until then the members hear a peer itself.
@@ -68,8 +67,8 @@ impl Certification {
     }
 
     fn find_send_time(&self) -> Option<MonotonicTime> {
-        let is_immediate = self.sent_number - self.answered_number < IMMEDIATE_CERTIFICATION_COUNT;
-        let delay = if is_immediate { Duration::ZERO } else { CERTIFICATION_DELAY };
+        let delay = CERTIFICATION_DELAY
+            * (self.sent_number - self.answered_number).saturating_sub(1) as u32;
         self.has_unsent_request.then_some(self.send_time + delay)
     }
 
