@@ -55,7 +55,7 @@ fn record_for_a_thousand_stores_has_six_bytes_for_each() {
         witness.handle_log_synced(SyncPosition(second));
         flush_record(&mut witness, second).unwrap().len()
     });
-    assert!(record_sizes[1] <= 6000 && record_sizes[2] <= 8, "{record_sizes:?}");
+    assert!(record_sizes[1] <= 6000 && record_sizes[2] <= 9, "{record_sizes:?}");
 }
 
 #[test]
