@@ -1,4 +1,6 @@
-# Open: drained and stopped stores can stall the placement service
+# Drained and stopped stores could stall the placement service
+
+Fixed by [witness sets](../registration-and-witness-sets.md). This entry records the earlier attempts.
 
 **Found by** a model's independent test of the fixes for old disks. It is a regression of 366dd9e.
 

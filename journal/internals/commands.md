@@ -37,7 +37,6 @@ These timings and special cases supplement the manual.
 
 - A store counts for `ok-to-stop` once it has been healthy for 2 s, no replica lags by over 2 s or waits for a snapshot, and its disk
   has room for deletes. The target of a move in progress counts as a voter. Before a member stops, a store of each region must reach another member.
-- While a placement member is down, a join waits if the larger zone would leave the service too few running witnesses.
 - While a name lookup is slow or fails, nodes and clients dial the name's previous addresses.
 - A feed subscription and a transaction's recorded outcome are protected by their random IDs, of 64 and 128 bits.
 - `checkpoint_bytes` defaults to at most a 32nd of the log's file system. A log above 1 MiB also starts a checkpoint every 20 s, and after 2 s without writes.

@@ -1,0 +1,98 @@
+# Registration in the placement log, and witness sets
+
+## Problem
+
+The [witnesses](old-disk-detection.md) had been patched case by case, and three causes remained.
+
+1. **Nothing ordered a start and a certification.** A member confirmed a follower's old disk, and then certified the lost stamp
+   from a delayed request. That lost an acknowledged write in 16 of 16 simulator seeds, and in 6 of 9 runs of the binary.
+2. **A zone confirmed itself.** Its restored stores vouched for its restored member.
+3. **Quorums counted every store of the topology.** Among 300 stores, five dead ones and a lost zone kept a restarted member down.
+   A topology cannot show the removal of its highest ID, so removed stores did that too.
+
+Certification was also spaced by 0.2 ms for each peer, which is 60 ms among 300 stores.
+
+## Stores
+
+**One command certifies and registers.** The first design had two. But a leader can hold the stamp of an incarnation that the
+other stores started, and that died before it reached the log. Its certifications would then fail for ever. With the lineage in
+the request, certifying a new incarnation is its registration. The state keeps every end: with only the last 16, a store that
+restarted in a loop and then died would block each neighbor that had missed the loop.
+
+**A start probes first, and registers last.** Registering at once would let a start from the wrong disk exclude the right one.
+The same split at a witness avoids a fence from a mere probe, with which a copy of a running store could silence the original.
+
+**Without a placement majority, every store registers a start.** So each certified stamp must be on a store outside its zone. The
+leader syncs its followers' stamps, and a store of another zone syncs those of the leader's zone, both while the log commits.
+Before, no store synced them, and a restarted store could not vouch. Two stores that restart together now serve.
+
+**Where the request travels.**
+
+| Option | Result |
+| --- | --- |
+| A field of the decision batch | Built first. A batch is answered whole, so queries waited for the stamps' commit. Scripts that hold decisions also stopped every degraded write |
+| A message of its own in the same client, which leaves with the next timestamp or decision batch, or after 2 ms | Chosen. It shares the frame and the failover between members |
+| At most two in flight, then one every 10 ms | Replaced by 5 ms for each unanswered request, so that a late service gets fewer |
+
+A leader without timestamps still needs certifications during a move, so it sends them through its neighbors.
+
+**Deleted:** position reports to three members after each sync, their relay search, the inheritance of stamps between members, the
+queries for lineages, the 3 s start grant, the recognition of copied files, and the delay of joins.
+
+## Members
+
+| Option | Result |
+| --- | --- |
+| Each member keeps its own set, in its own log | Needs no epochs, since an old disk lacks the change's own stamp. Rejected: nobody can change the set of a member that is down, so it would wait for stores that were removed meanwhile |
+| A few witnesses in each zone | Rejected: a zone and five particular stores failing together would stop the service, although every region has a majority |
+| Shared sets, and a start satisfies every epoch since its disk's | Has the first option's fault |
+| Shared sets, and a start satisfies only the newest epoch that it hears of | Chosen. A stamp that only a retired set has covers entries that both other members have, or that a later stamp covers |
+| Dropping a zone without running stores from the set | Would end the wait after a later power loss. Rejected: a partition that moves to another zone would stop the service |
+
+Only safe sets are published. A set that was merely committed could be lost, and two sets would then share an epoch.
+
+If the operator removes unreachable witnesses of two zones, the old set can never learn of its replacement, and the leader replaces it
+in one step. The model loses an entry if those removed stores resume, which is the assumption about nodes that were declared lost.
+
+**A refused zone blocked the other two.** After a restored zone had been detected, it left the peer network, and the two restarted
+zones waited for it. A simulator script found that. Evidence that a witness passes on would need an expiry, and keeping refused nodes
+on the network could displace their running originals. So a waiting member asks the nodes' client addresses, and counts a node of another
+zone that reports a refused disk: only one zone has old disks, so its own is current.
+
+## A peer that saw a lost stamp
+
+It may have committed an empty entry, or hold entries of a term that gets a second leader, so it stops. It is now rebuilt without an
+operator, and the registered node keeps serving. Holding empty entries too would add a placement commit to every failover.
+
+To keep the alarm for real loss, a rebuild needs to know that the fault model held. Carrying each node's certified position in every
+frame, and certifying all peers once a second, were rejected for their traffic. A zone with old disks can only start by an attestation,
+so after any attestation such nodes wait for an operator.
+
+## Wrong guesses, found by the exhaustive models and by random restores
+
+- A leader and a follower in one zone, during a move, could be restored together. No other store had the follower's stamp.
+- A leader that joined after the copy was unknown to every store that the copy asks. A store now gets replicas only after a finished
+  change of the sets has named it. A store that was removed after the copy must still answer.
+- A registration overwrote the last serving stamp, and a serving copy could override a failed registration. A leader could then count a
+  lost acknowledgement. The two stamps are now kept apart, and nothing overrides a registration.
+- A store asked for its registration, stopped at an objection, and was registered afterwards. That superseded its peer, and 5 of 100
+  seeds ended without a majority. Only a lineage that has served supersedes now. Otherwise the peer restarts, which drops its
+  acknowledgements. Ignoring objections after the request was rejected, since it can stop two current stores instead of one old one.
+
+## Cost
+
+A degraded write waits for a placement commit: two round trips between zones from a follower's zone, instead of one. A start takes one
+more round trip and a sync, and a store waits for the placement leader.
+
+With round trips of 196 ms, a zone's loss under transactions across regions exceeded 3 s in one of 200 seeds. Queries for decisions
+shared batches with other stores' commits. With batches of their own, the median lag stayed at 2.54 s, the 90th percentile fell from
+2.75 to 2.70 s, and the maximum from 3.06 to 2.86 s. Throughput and latency on real processes were not measured.
+
+## What remains
+
+Both cases stop nodes, and lose nothing.
+
+- If both other replicas saw the lost stamp and were silent during the start, both stop. Repairing single replicas instead of whole nodes
+  would need a durable mark on every term that is not yet safe.
+- After a start that the stores registered, the log can hold a later stamp of the previous incarnation. Sending a request to the log only
+  after both syncs would exclude that, at the cost of a round trip for each degraded write.
