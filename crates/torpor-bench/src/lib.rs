@@ -23,6 +23,7 @@ mod report;
 pub mod scenario;
 mod session;
 mod shard;
+mod socket_writes;
 pub mod store;
 mod timer;
 mod torpor_store;

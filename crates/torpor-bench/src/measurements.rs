@@ -6,6 +6,8 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
+use crate::socket_writes::SocketWriteCounts;
+
 /// The length of one entry of the timeline.
 pub const INTERVAL: Duration = Duration::from_secs(1);
 
@@ -146,6 +148,7 @@ pub struct Measurements {
     /// Of all server processes. `None` if one did not answer or restarted.
     pub server_cpu: Option<Duration>,
     pub client_cpu: Duration,
+    pub socket_writes: SocketWriteCounts,
 }
 
 impl Measurements {
@@ -159,6 +162,7 @@ impl Measurements {
     pub fn merge(&mut self, other: &Self, is_feed_partitioned: bool) {
         self.duration = self.duration.max(other.duration);
         self.client_cpu += other.client_cpu;
+        self.socket_writes.client_count += other.socket_writes.client_count;
         self.timeline.resize_with(self.timeline.len().max(other.timeline.len()), Interval::default);
         for (interval, other_interval) in self.timeline.iter_mut().zip(&other.timeline) {
             let lags = [&interval.resolved_lag, &other_interval.resolved_lag];

@@ -55,12 +55,17 @@ impl ClusterMetrics {
 
     /// Returns the CPU time of all nodes, or `None` if that of any node is unknown.
     pub fn get_cpu_since(&self, earlier: &Self) -> Option<Duration> {
+        let seconds = self.list_increases_since(earlier, CPU_METRIC)?.iter().sum();
+        Duration::try_from_secs_f64(seconds).ok()
+    }
+
+    /// Returns each node's increase of the counter `name`, or `None` if there is no node, or if any is unknown.
+    pub fn list_increases_since(&self, earlier: &Self, name: &str) -> Option<Vec<f64>> {
         let increases = self.0.iter().zip(&earlier.0).map(|(now, before)| {
             let (now, before) = (now.as_ref()?, before.as_ref()?);
-            is_same_process(now, before).then_some(now.get(CPU_METRIC)? - before.get(CPU_METRIC)?)
+            is_same_process(now, before).then_some(now.get(name)? - before.get(name)?)
         });
-        let seconds = increases.sum::<Option<f64>>().filter(|_| !self.0.is_empty())?;
-        Duration::try_from_secs_f64(seconds).ok()
+        increases.collect::<Option<Vec<_>>>().filter(|increases| !increases.is_empty())
     }
 }
 

@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use crate::check::Findings;
 use crate::measurements::{INTERVAL, Interval, Measurements};
+use crate::socket_writes::SocketWriteRates;
 
 /// The figures of one period: a second of the timeline, or the whole load.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -103,6 +104,8 @@ pub struct Report {
     pub server_cpu_us_per_op: Option<f64>,
     pub ops_per_server_core_s: Option<f64>,
     pub client_cpu_us_per_op: Option<f64>,
+    #[serde(flatten)]
+    pub socket_writes: SocketWriteRates,
     pub errors_by_code: BTreeMap<String, u64>,
     pub error_example: Option<String>,
     #[serde(flatten)]
@@ -135,6 +138,7 @@ impl Report {
             server_cpu_us_per_op: server_cpu_s.and_then(|cpu_s| divide(cpu_s * 1e6, served_count)),
             ops_per_server_core_s: server_cpu_s.and_then(|cpu_s| divide(served_count, cpu_s)),
             client_cpu_us_per_op: divide(measurements.client_cpu.as_secs_f64() * 1e6, served_count),
+            socket_writes: measurements.socket_writes.get_rates(*duration),
             errors_by_code: total.counts.errors,
             error_example: total.counts.error_example,
             findings,
@@ -196,6 +200,7 @@ impl fmt::Display for Report {
         if let Some(cpu_us) = self.client_cpu_us_per_op {
             write_line("Client CPU", format_args!("{cpu_us} µs per operation"))?;
         }
+        write_line("Socket writes", format_args!("{}", self.socket_writes))?;
         write_line("Errors", format_args!("{}", figures.errors))?;
         if let Some(example) = &self.error_example {
             write_line("", format_args!("{:?}; the first: {example}", self.errors_by_code))?;

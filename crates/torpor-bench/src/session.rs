@@ -29,6 +29,7 @@ use crate::preload::{Partition, PreloadKind};
 use crate::process_group::ProcessGroup;
 use crate::report::{Figures, Report};
 use crate::shard::{RunContext, Shard};
+use crate::socket_writes::{SocketWriteCounts, count_client_writes};
 use crate::store::{Cluster, Scan, Store};
 use crate::value::{ValueEncoder, WriteId};
 
@@ -261,6 +262,7 @@ impl<S: Store> Session<S> {
         let metrics_before = ClusterMetrics::scrape(addresses, credentials.as_ref()).await;
         self.take_interval();
         let (start_time, cpu_before) = (Instant::now(), get_process_cpu());
+        let writes_before = count_client_writes();
         let start_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let schedule = Schedule { load, burst: self.options.workload.burst, start_time, duration };
         let mut shards =
@@ -278,16 +280,18 @@ impl<S: Store> Session<S> {
             }
         };
         timeline.push(self.take_interval());
+        let (client_cpu, write_count) =
+            (get_process_cpu() - cpu_before, count_client_writes() - writes_before);
+        let metrics = ClusterMetrics::scrape(addresses, credentials.as_ref()).await;
         Ok(Measurements {
             start_unix_ms,
             duration: sending_durations
                 .into_iter()
                 .fold(INTERVAL * timeline.len() as u32 - INTERVAL, Duration::max),
             timeline,
-            client_cpu: get_process_cpu() - cpu_before,
-            server_cpu: ClusterMetrics::scrape(addresses, credentials.as_ref())
-                .await
-                .get_cpu_since(&metrics_before),
+            client_cpu,
+            server_cpu: metrics.get_cpu_since(&metrics_before),
+            socket_writes: SocketWriteCounts::new(write_count, &metrics_before, &metrics),
         })
     }
 

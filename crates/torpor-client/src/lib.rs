@@ -51,4 +51,4 @@ pub use torpor_routing::{
     RecoveryReport, RegionInfo, RegionTable, Scan, ScanPage, ScanRow, UncheckedReplica,
     VerifyOptions, VerifyReport,
 };
-pub use torpor_tls::Credentials;
+pub use torpor_tls::{Credentials, DestinationRole, SocketWrites, TrafficKind, list_socket_writes};

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
-use torpor_tls::{Connection, Peer};
+use torpor_tls::{Connection, Peer, SocketLabel};
 
 use crate::grpc::ReadPacer;
 
@@ -52,6 +52,10 @@ impl AcceptedConnection {
             is_write_blocked: false,
             _counter: counter,
         }
+    }
+
+    pub fn get_label(&self) -> SocketLabel {
+        self.connection.get_label().clone()
     }
 
     pub fn get_peer(&self) -> Peer {
@@ -146,7 +150,9 @@ mod tests {
     async fn blocked_write_ends_at_the_idle_timeout() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let _frozen_client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let socket = Connection::Plaintext(listener.accept().await.unwrap().0);
+        let socket = listener.accept().await.unwrap().0;
+        let socket =
+            Connection::start_server(socket, torpor_tls::Service::Grpc, None).await.unwrap();
         let mut connection = AcceptedConnection::new(socket, ConnectionCounter::default(), false);
         connection.timer.as_mut().reset(Instant::now());
         connection.timer.as_mut().await;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use prometheus::proto::MetricFamily;
-use prometheus::{Counter, IntCounter, IntGauge, Registry, TextEncoder};
+use prometheus::{Counter, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder};
 use rustix::time::{ClockId, clock_gettime};
 use strum::{EnumCount, EnumMessage, IntoEnumIterator};
 use torpor_tls::Credentials;
@@ -142,10 +142,28 @@ impl Metrics {
         let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
         cpu_seconds.inc_by(cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9);
         registry.register(Box::new(cpu_seconds))?;
+        register_socket_writes(&registry)?;
         let families =
             [registry.gather(), self.latencies.collect_families(), collect_process_metrics()];
         TextEncoder::new().encode_to_string(&families.concat())
     }
+}
+
+fn register_socket_writes(registry: &Registry) -> prometheus::Result<()> {
+    let create_counters = |name, help| {
+        IntCounterVec::new(Opts::new(name, help), &["kind", "destination_role", "destination"])
+    };
+    let write_counts =
+        create_counters("torpor_socket_writes_total", "System calls that wrote to a socket.")?;
+    let byte_counts =
+        create_counters("torpor_socket_written_bytes_total", "Bytes written to sockets.")?;
+    for writes in torpor_tls::list_socket_writes() {
+        let labels = [writes.kind.into(), writes.role.into(), writes.destination.as_str()];
+        write_counts.with_label_values(&labels).inc_by(writes.write_count);
+        byte_counts.with_label_values(&labels).inc_by(writes.byte_count);
+    }
+    registry.register(Box::new(write_counts))?;
+    registry.register(Box::new(byte_counts))
 }
 
 /// Leaves out the library's CPU time, which is truncated to whole seconds.

@@ -2,7 +2,7 @@
 
 use tokio::sync::{Notify, watch};
 use torpor_proto::NodeId;
-use torpor_proto::placement::Topology;
+use torpor_proto::placement::{NodeRole, Topology};
 
 pub struct TopologyCache {
     topology: watch::Sender<Topology>,
@@ -30,6 +30,10 @@ impl TopologyCache {
 
     pub fn find_peer_address(&self, node: NodeId) -> Option<String> {
         self.topology.borrow().find_node(node).map(|info| info.addresses.peer.clone())
+    }
+
+    pub fn find_role(&self, node: NodeId) -> Option<NodeRole> {
+        self.topology.borrow().find_node(node).map(|info| info.role)
     }
 
     pub fn is_removed(&self, node: NodeId) -> bool {

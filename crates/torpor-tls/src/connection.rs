@@ -17,7 +17,9 @@ use tonic::transport::server::Connected;
 use tower::util::BoxService;
 
 use crate::credentials::{CertificateSummary, Configuration, summarize_certificate};
-use crate::{Credentials, Principal, Role};
+use crate::{
+    CountedSocket, Credentials, DestinationRole, Principal, Role, SocketLabel, TrafficKind,
+};
 
 /// rustls asks for 4 KiB at a time, which would be one system call each.
 const SOCKET_BUFFER_BYTES: usize = 32 << 10;
@@ -34,6 +36,18 @@ pub enum Service {
 }
 
 impl Service {
+    /// `dialed_address` is `None` for an accepted socket.
+    fn count_writes(self, socket: TcpStream, dialed_address: Option<&str>) -> CountedSocket {
+        let is_to_node = dialed_address.is_some() || self == Self::Peer;
+        let role = if is_to_node { DestinationRole::Node } else { DestinationRole::Client };
+        let (kind, destination) = match self {
+            Self::Peer => (TrafficKind::PeerHandshake, ""),
+            Self::Grpc => (TrafficKind::Grpc, dialed_address.unwrap_or_default()),
+            Self::Http => (TrafficKind::Http, ""),
+        };
+        CountedSocket::new(socket, kind, role, destination)
+    }
+
     pub(crate) fn get_alpn_protocol(self) -> &'static str {
         match self {
             Self::Peer => "torpor-peer",
@@ -55,13 +69,13 @@ pub enum Peer {
 }
 
 pub enum Connection {
-    Plaintext(TcpStream),
+    Plaintext(CountedSocket),
     Tls(Box<TlsConnection>),
 }
 
 /// It fails once the peer's certificate has expired, or its authority is no longer trusted.
 pub struct TlsConnection {
-    stream: TlsStream<BufReader<TcpStream>>,
+    stream: TlsStream<BufReader<CountedSocket>>,
     certificate: Option<CertificateSummary>,
     credentials: Credentials,
     verified_with: Arc<Configuration>,
@@ -87,6 +101,7 @@ impl Connection {
         credentials: Option<&Credentials>,
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
+        let socket = service.count_writes(socket, Some(address));
         let Some(credentials) = credentials else { return Ok(Self::Plaintext(socket)) };
         let configuration = credentials.get_configuration();
         let mut stream = TlsConnector::from(configuration.build_client_config(service))
@@ -106,6 +121,7 @@ impl Connection {
         credentials: Option<&Credentials>,
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
+        let socket = service.count_writes(socket, None);
         let Some(credentials) = credentials else { return Ok(Self::Plaintext(socket)) };
         let configuration = credentials.get_configuration();
         let acceptor = TlsAcceptor::from(configuration.build_server_config(service));
@@ -114,7 +130,7 @@ impl Connection {
     }
 
     fn identify_peer(
-        stream: TlsStream<BufReader<TcpStream>>,
+        stream: TlsStream<BufReader<CountedSocket>>,
         credentials: &Credentials,
         verified_with: Arc<Configuration>,
         must_be_node: bool,
@@ -137,9 +153,16 @@ impl Connection {
         certificate.map_or(Peer::Anonymous, |summary| Peer::Certified(summary.principal.clone()))
     }
 
+    pub fn get_label(&self) -> &SocketLabel {
+        match self {
+            Self::Plaintext(socket) => &socket.label,
+            Self::Tls(connection) => &connection.stream.get_ref().0.get_ref().label,
+        }
+    }
+
     /// Makes the calling runtime watch the socket, in place of the one that opened it.
     pub fn register_with_current_runtime(&mut self) -> io::Result<()> {
-        let socket = match self {
+        let CountedSocket { socket, .. } = match self {
             Self::Plaintext(socket) => socket,
             Self::Tls(connection) => connection.stream.get_mut().0.get_mut(),
         };
@@ -183,7 +206,7 @@ pub(crate) fn parse_server_name(address: &str) -> io::Result<ServerName<'static>
     ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).map_err(io::Error::other)
 }
 
-fn buffer_socket(socket: TcpStream) -> BufReader<TcpStream> {
+fn buffer_socket(socket: CountedSocket) -> BufReader<CountedSocket> {
     BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket)
 }
 

@@ -9,6 +9,7 @@ mod credentials;
 mod failure;
 mod principal;
 mod resolver;
+mod socket_writes;
 
 pub use authority::{Authority, CertificateRequest};
 pub use connection::{Connection, Peer, Service, create_grpc_connector};
@@ -16,6 +17,9 @@ pub use credentials::Credentials;
 pub use failure::{ConnectFailure, FailureKind, is_tls_error};
 pub use principal::{Principal, Role};
 pub use resolver::connect_socket;
+pub use socket_writes::{
+    CountedSocket, DestinationRole, SocketLabel, SocketWrites, TrafficKind, list_socket_writes,
+};
 
 /// The certificates of the trusted authorities. These three names are those of a Kubernetes secret.
 pub const CA_FILE: &str = "ca.crt";

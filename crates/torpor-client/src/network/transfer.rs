@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use torpor_proto::MonotonicTime;
 use torpor_routing::SLOW_TRANSFER_DURATION;
-use torpor_tls::{Connection, Service};
+use torpor_tls::{Connection, DestinationRole, Service, TrafficKind};
 
 use super::clock::Clock;
 use super::dial::Target;
@@ -63,6 +63,9 @@ impl ObservedConnection {
         let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
         let connection =
             Connection::start_client(socket, &address, Service::Grpc, credentials.as_ref()).await?;
+        if target.is_feed {
+            connection.get_label().set_traffic(TrafficKind::Feed, DestinationRole::Node, &address);
+        }
         Ok(Self {
             connection,
             clock,

@@ -9,6 +9,7 @@ use torpor_flow::{Cost, MemoryAccount, MemoryBudget, WorkClass};
 use torpor_proto::Error;
 use torpor_proto::request::ClientId;
 use torpor_routing::AsyncWindow;
+use torpor_tls::{DestinationRole, SocketLabel, TrafficKind};
 
 use super::pacing::TurnQueue;
 use super::pings::Pinger;
@@ -151,8 +152,10 @@ impl ClientConnection {
         }
     }
 
-    pub(super) fn select_runtime(&self, is_feed: bool) {
+    pub(super) fn select_runtime(&self, is_feed: bool, label: &SocketLabel) {
         if self.is_feed.swap(is_feed, Ordering::Relaxed) != is_feed {
+            let kind = if is_feed { TrafficKind::Feed } else { TrafficKind::Grpc };
+            label.set_traffic(kind, DestinationRole::Client, "");
             self.runtime_changed.notify_one();
         }
     }

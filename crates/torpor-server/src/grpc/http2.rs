@@ -16,6 +16,7 @@ use futures::future::BoxFuture;
 use h2::RecvStream;
 use h2::server::{Builder, SendResponse};
 use torpor_api::direct::FEED_HEADER;
+use torpor_tls::SocketLabel;
 use tower::ServiceExt;
 
 use super::batch_body::open_batch_body;
@@ -53,7 +54,7 @@ async fn accept_calls(
     router: Router,
     client: Arc<ClientConnection>,
 ) -> Result<(), h2::Error> {
-    let (peer, window) = (socket.get_peer(), &client.window);
+    let (peer, label, window) = (socket.get_peer(), socket.get_label(), &client.window);
     let mut connection = Builder::new()
         .initial_window_size(window.stream_bytes as u32)
         .initial_connection_window_size(window.get_base_bytes() as u32)
@@ -82,7 +83,7 @@ async fn accept_calls(
         .await
         {
             let (mut request, responder) = call?;
-            select_runtime(&client, &request);
+            select_runtime(&client, &request, &label);
             request.extensions_mut().insert(peer.clone());
             request.extensions_mut().insert(client.clone());
             client.get_runtime().spawn(serve_call(
@@ -101,13 +102,13 @@ async fn accept_calls(
     }
 }
 
-fn select_runtime(client: &ClientConnection, request: &Request<RecvStream>) {
+fn select_runtime(client: &ClientConnection, request: &Request<RecvStream>, label: &SocketLabel) {
     match request.uri().path() {
         ACKNOWLEDGE_PATH => {}
         "/torpor.v1.Direct/Exchange" => {
-            client.select_runtime(request.headers().contains_key(FEED_HEADER))
+            client.select_runtime(request.headers().contains_key(FEED_HEADER), label)
         }
-        path => client.select_runtime(path == "/torpor.v1.Torpor/Feed"),
+        path => client.select_runtime(path == "/torpor.v1.Torpor/Feed", label),
     }
 }
 

@@ -17,8 +17,10 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use torpor_node::{SendDecision, SendInterval};
 use torpor_proto::message::Lane;
+use torpor_proto::placement::NodeRole;
 use torpor_proto::{MonotonicTime, NodeId, codec};
 use torpor_routing::SLOW_TRANSFER_DURATION;
+use torpor_tls::{DestinationRole, SocketLabel, TrafficKind};
 
 use super::frame::{self, MAX_PAYLOAD_BYTES};
 use super::send_queue::SendQueue;
@@ -49,6 +51,8 @@ struct Connection {
     /// `None` while a thread or task writes.
     writer: Option<Writer>,
     closed: CancellationToken,
+    /// `None` once the label has the role of the peer.
+    incomplete_label: Option<SocketLabel>,
 }
 
 struct Writer {
@@ -243,7 +247,13 @@ impl Link {
         let closed = CancellationToken::new();
         let (sink, frames) = (stream.writer, SendQueue::default());
         let writer = Writer { rank, sink, closed: closed.clone(), frames };
-        let mut other = Some(Connection { rank, writer: Some(writer), closed: closed.clone() });
+        let incomplete_label = Some(stream.label).filter(|label| !self.update_label(label));
+        let mut other = Some(Connection {
+            rank,
+            writer: Some(writer),
+            closed: closed.clone(),
+            incomplete_label,
+        });
         let greeting = codec::encode(&self.transport.get_handler().create_greeting(self.peer));
         let mut greeting_frame = Vec::new();
         frame::append_frame(&mut greeting_frame, &self.transport.get_stamp(), &greeting);
@@ -269,6 +279,22 @@ impl Link {
         self.transport.metrics.add(Metric::PeerConnectionsOpened, 1);
         self.connected.notify_waiters();
         self.flush();
+    }
+
+    /// Returns whether the role of the peer is known. A new node connects before it is listed here.
+    fn update_label(&self, label: &SocketLabel) -> bool {
+        let kind = match self.lane {
+            Lane::Interactive => TrafficKind::PeerInteractive,
+            Lane::Bulk => TrafficKind::PeerBulk,
+            Lane::Control => TrafficKind::PeerControl,
+        };
+        let (role, destination) = match self.transport.topology.find_role(self.peer) {
+            Some(NodeRole::Store) => (DestinationRole::Store, self.peer.to_string()),
+            Some(NodeRole::Placement) => (DestinationRole::Placement, self.peer.to_string()),
+            None => (DestinationRole::Node, String::new()),
+        };
+        label.set_traffic(kind, role, &destination);
+        role != DestinationRole::Node
     }
 
     pub fn remove_connection(self: &Arc<Self>, rank: ConnectionRank) {
@@ -321,6 +347,9 @@ impl Link {
         let mut state = self.state.lock();
         state.unanswered_sweeps = state.unanswered_sweeps.map(|count| count.saturating_add(1));
         state.unacknowledged_sweeps = state.unacknowledged_sweeps.map(|count| count + 1);
+        if let Some(connection) = &mut state.connection {
+            connection.incomplete_label.take_if(|label| self.update_label(label));
+        }
         if self.is_silent(&state) {
             self.start_dialing(&mut state);
         }

@@ -5,7 +5,7 @@ use std::io;
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
-use torpor_tls::{Connection, Credentials, Service};
+use torpor_tls::{Connection, Credentials, Service, SocketLabel};
 
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// A buffer that has grown past this size is released when it empties.
@@ -36,6 +36,7 @@ impl ReadHalf {
 pub struct ByteStream {
     pub reader: ReadHalf,
     pub writer: WriteHalf,
+    pub label: SocketLabel,
 }
 
 impl ByteStream {
@@ -56,11 +57,12 @@ impl ByteStream {
     }
 
     fn split_connection(connection: Connection) -> Self {
+        let label = connection.get_label().clone();
         match connection {
-            Connection::Plaintext(socket) => Self::from_halves(socket.into_split()),
+            Connection::Plaintext(socket) => Self::from_halves(socket.split_socket(), label),
             // The halves share the TLS state behind a mutex, which is held only within one poll. A
             // write never waits for a read, so any thread can still write without a runtime.
-            connection => Self::from_halves(tokio::io::split(connection)),
+            connection => Self::from_halves(tokio::io::split(connection), label),
         }
     }
 
@@ -69,8 +71,9 @@ impl ByteStream {
             impl AsyncRead + Send + Unpin + 'static,
             impl AsyncWrite + Send + Unpin + 'static,
         ),
+        label: SocketLabel,
     ) -> Self {
         let reader = ReadHalf { source: Box::new(source), buffer: BytesMut::new() };
-        Self { reader, writer: Box::new(writer) }
+        Self { reader, writer: Box::new(writer), label }
     }
 }

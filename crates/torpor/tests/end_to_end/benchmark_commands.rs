@@ -44,6 +44,7 @@ async fn bench_repeats_beside_foreign_keys_and_shares_a_run() {
     assert_positive(&report, &["txn_per_s", "txn_p50_ms", "txn_p99_ms", "feed_events"]);
     assert_positive(&report, &["reads_per_s", "read_p50_ms", "read_p99_ms", "local_read_fraction"]);
     assert_positive(&report, &["resolved_lag_p99_ms", "resolved_lag_max_ms", "rows_read_back"]);
+    assert_positive(&report, &["client_socket_writes_per_s", "server_socket_writes_per_s"]);
     assert_eq!((&report["violations"], &report["errors"]), (&0.into(), &0.into()));
     assert_eq!(report["timeline"].as_array().unwrap().len(), 2);
 

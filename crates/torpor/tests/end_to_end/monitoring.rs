@@ -81,6 +81,15 @@ async fn each_kind_of_request_is_measured() {
         }
         assert!(count >= 1.0, "{series} is {count}");
     }
+    for (role, kind) in
+        [("store", "peer_control"), ("placement", "peer_interactive"), ("client", "http")]
+    {
+        let labels = format!("destination_role=\"{role}\",kind=\"{kind}\"}} ");
+        let page = fetch_body(&cluster, "store-1", "/metrics").await;
+        let lines = page.lines().filter(|line| line.starts_with("torpor_socket_writes_total"));
+        let counts = lines.filter_map(|line| line.split_once(&labels)?.1.parse::<u64>().ok());
+        assert!(counts.sum::<u64>() > 0, "no socket write has {labels} in {page}");
+    }
     wait_until("both roles serve the map of 4 regions", async || {
         let documents = [
             fetch_document(&cluster, "store-1").await,
