@@ -21,6 +21,7 @@ reached, and the last events of the first failure. It exits non-zero if a seed f
 | `--profile P` | `run` | Only the seeds of one profile: `general` or `restarts` |
 | `--jobs N` | `run` | Threads; the default is one per core |
 | `--max-failures N` | `run` | Stops after N failing seeds; the default is 20 |
+| `--digests` | `run` | Prints only a hash of each seed's events, packets, log records, client results and counters |
 | `--seconds N` | both | Simulated time of load and faults; the default is 60 |
 | `--region R`, `--node N` | `replay` | Only the lines about this region, or that involve this node |
 | `--from T`, `--until T` | `replay` | Only the lines between these simulated seconds |
