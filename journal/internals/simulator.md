@@ -18,7 +18,7 @@ reached, and the last events of the first failure. It exits non-zero if a seed f
 | Option | Command | Meaning |
 | --- | --- | --- |
 | `--seeds A..B` | `run` | The seeds A to B − 1 |
-| `--profile P` | `run` | Only the seeds of one profile: `general` or `restarts` |
+| `--profile P` | `run` | Only the seeds of one profile: `general`, `restarts` or `restores` |
 | `--jobs N` | `run` | Threads; the default is one per core |
 | `--max-failures N` | `run` | Stops after N failing seeds; the default is 20 |
 | `--digests` | `run` | Prints only a hash of each seed's events, packets, log records, client results and counters |
@@ -55,6 +55,11 @@ Every eighth seed, from 7 on, has the profile `restarts`: two or three workers, 
 deletes. Most of its faults are crashes, which follow a split, a merge, a start or a step of a checkpoint. Half of the workers begin
 each checkpoint up to 6 s late, unless a snapshot waits for it. In every seed, a crash can keep any subset of the unflushed region records.
 
+Every eighth seed, from 3 on, has the profile `restores`. A partition leaves one store, one member or one zone with a few partners,
+and their disks are copied. After a write or an election they start from the copies on the other side, and the partners return in
+stages. Such a disk may serve. A restored node or a superseded partner that stops is replaced, and any other stop fails the run. In
+some episodes the zone keeps its disks, and only then does the operator attest its waiting member.
+
 After the faults end, a quarter of the runs cut all power once more. Then an *audit* reads every
 replica and the retained change feed. The committed transactions are those that were acknowledged and
 those that reached any store's engine. Their replay in timestamp order is the model that the checkers
@@ -66,7 +71,7 @@ Each is one module in `crates/torpor-sim/src/checker/`. A panic in any code also
 
 | File | Property |
 | --- | --- |
-| `durability.rs` | P1. Every acknowledged version within the retention is in the final feed, and every replica ends equal to the model. A node on an old disk sends nothing but witness messages and errors |
+| `durability.rs` | P1. Every acknowledged version within the retention is in the final feed, and every replica ends equal to the model. A node on a copy that every witness can detect sends nothing but witness messages and errors |
 | `restart.rs` | At each start of a store, no replica has lost a version that it has applied, or regained an older one |
 | `fresh_reads.rs` | P2. Each key of a fresh read reflects the writes acknowledged before the read began |
 | `resolved_safety.rs` | P3. No value falls, and every write at or below a published value was sent and delivered before it |

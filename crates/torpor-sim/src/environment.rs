@@ -23,6 +23,7 @@ use crate::network::{Packet, Payload, SimulatedNetwork, Transit};
 use crate::node::{LocalEvent, StoreStep};
 use crate::node_set::{NODE_ID_LIMIT, NodeSet};
 use crate::random::Random;
+use crate::restore_record::RestoreRecord;
 use crate::time::{EventQueue, VirtualTime};
 use crate::trace::{Topic, Trace};
 
@@ -64,6 +65,7 @@ pub(crate) struct Environment {
     pub call_count: u64,
     /// A node has started from an old disk, which can supersede its peers.
     pub has_old_disks: bool,
+    pub restores: RestoreRecord,
     /// The nodes that have found their disks old, and tell a waiting member so.
     pub stale_nodes: NodeSet,
     /// Multiplies the CPU time of every store.
@@ -93,6 +95,7 @@ impl Environment {
             greeted_peers: Default::default(),
             call_count: 0,
             has_old_disks: false,
+            restores: RestoreRecord::default(),
             stale_nodes: NodeSet::EMPTY,
             cpu_slowdown: 1,
             checkpoint_skews: BTreeMap::new(),

@@ -21,6 +21,7 @@ mod node;
 mod node_set;
 mod random;
 mod regions;
+mod restore_record;
 mod scenario;
 mod session;
 mod time;

@@ -4,7 +4,7 @@ use torpor_sim::{RunOptions, RunReport, TraceFilter, run_seed};
 
 #[test]
 fn fixed_seeds_keep_every_property() {
-    let reports = Vec::from_iter((0..45).map(|seed| run_seed(seed, &RunOptions::default())));
+    let reports = Vec::from_iter((0..53).map(|seed| run_seed(seed, &RunOptions::default())));
     for (seed, RunReport { violations, .. }) in reports.iter().enumerate() {
         assert!(violations.is_empty(), "torpor-sim replay --seed {seed}: {violations:#?}");
     }

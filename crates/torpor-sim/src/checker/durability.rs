@@ -1,5 +1,5 @@
 //! P1: an acknowledged write survives any minority of replicas crashing, restarting or being cut
-//! off. A node on an old copy of its disk never votes, acknowledges or answers.
+//! off. A node on a copy of its disk that every witness can detect never votes, acknowledges or answers.
 
 use super::model::{Model, are_rows_equal};
 use super::{Audit, CheckResult, Property};

@@ -29,7 +29,7 @@ const FEED_TIMEOUT: Duration = Duration::from_secs(20);
 /// serves reads. A node on an old disk is excused.
 pub(crate) fn check_recovery(cluster: &mut Cluster) -> CheckResult {
     let get_servers = |cluster: &Cluster| {
-        (cluster.get_stores() | cluster.get_members()) - cluster.get_old_disk_nodes()
+        (cluster.get_stores() | cluster.get_members()) - cluster.get_lost_nodes()
     };
     let deadline = cluster.get_time() + RECOVERY_TIMEOUT;
     while let missing = (get_servers(cluster) | AUDITOR) - cluster.get_serving_nodes()
@@ -135,7 +135,7 @@ fn wait_until_settled(cluster: &mut Cluster, timeout: Duration) -> CheckResult {
 /// A successor that has lost its own disk stays a learner until another process joins.
 fn is_replacement_pending(cluster: &Cluster) -> bool {
     let successor = cluster.get_members().iter().last().expect("the service has members");
-    cluster.is_replacing_member() && !cluster.get_old_disk_nodes().contains(successor)
+    cluster.is_replacing_member() && !cluster.get_lost_nodes().contains(successor)
 }
 
 fn get_first_key(region: &RegionDescriptor) -> Key {
@@ -185,7 +185,7 @@ pub(crate) fn audit_cluster(cluster: &mut Cluster) -> Result<Audit, Violation> {
     // The scans run one at a time, since together they would exceed the scaled `max_queued_cost`.
     let mut replicas = Vec::new();
     for region in cluster.get_regions() {
-        for store in (get_voter_stores(&region) - cluster.get_old_disk_nodes()).iter() {
+        for store in (get_voter_stores(&region) - cluster.get_lost_nodes()).iter() {
             let scan = Scan { range: region.range.clone(), is_reverse: false, row_limit: 1000 };
             let options = ReadOptions { freshness: Freshness::At(end_ts), store: Some(store) };
             let task = async move |session: Session<Runtime>| session.scan_all(scan, options).await;

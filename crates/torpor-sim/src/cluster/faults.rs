@@ -130,6 +130,19 @@ impl Cluster {
         self.repair(crash);
     }
 
+    /// Gives the crashed `node` a copy of its disk that may lack only uncertified stamps. It may then
+    /// serve or stop, and a peer that saw a lost stamp may stop.
+    pub(crate) fn restore_recent_copy(&mut self, node: NodeId, copy: Storage) {
+        let environment = &mut self.environment;
+        environment
+            .trace
+            .record_fault(environment.now, format_args!("restore the disk of n{node}"));
+        environment.coverage.add_count("fault", "restore_recent_copy", 1);
+        environment.restores.restored_nodes = environment.restores.restored_nodes | node;
+        environment.restores.last_time = Some(environment.now);
+        self.nodes[node.0 as usize].storage = copy;
+    }
+
     /// Ends the wait of a starting `member`, as `torpor node attest` does.
     pub fn attest_disk(&mut self, member: NodeId) {
         self.nodes[member.0 as usize].schedule_event(&mut self.environment, LocalEvent::AttestDisk);

@@ -179,9 +179,18 @@ impl Cluster {
         self.nodes.iter().filter(|node| node.is_serving()).map(|node| node.id).collect()
     }
 
-    /// Returns the nodes whose disk has been replaced with an old or an empty one.
-    pub fn get_old_disk_nodes(&self) -> NodeSet {
-        self.nodes.iter().filter(|node| node.storage.is_old).map(|node| node.id).collect()
+    /// Returns the nodes that never serve again: their disk has been replaced with an old or an empty
+    /// one, or they have stopped because of a restored recent copy.
+    pub fn get_lost_nodes(&self) -> NodeSet {
+        let old_nodes = self.nodes.iter().filter(|node| node.storage.is_old).map(|node| node.id);
+        NodeSet::from_iter(old_nodes) | self.environment.restores.stopped_nodes
+    }
+
+    pub(crate) fn get_zone_servers(&self, zone_index: usize) -> NodeSet {
+        let servers = (self.stores | self.get_members()).iter();
+        servers
+            .filter(|node| self.environment.network.get_zone_index(*node) == zone_index)
+            .collect()
     }
 
     /// Returns the newest descriptors that any replica has applied, in key order.

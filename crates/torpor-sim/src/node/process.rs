@@ -319,8 +319,7 @@ impl Process {
         let actions: Vec<_> = server.witness.drain_actions().collect();
         let timeout = server.witness.poll_timeout();
         let is_serving = matches!(server.witness.get_status(), Status::Serving);
-        let is_superseded =
-            matches!(server.witness.get_status(), Status::Stale(StaleReason::Superseded { .. }));
+        let status = server.witness.get_status();
         let is_stale = matches!(server.witness.get_status(), Status::Stale(_));
         let context = &mut Context { environment, machine: &mut self.machine };
         for action in actions {
@@ -367,13 +366,27 @@ impl Process {
             self.witness_timer = Some(timeout);
             context.schedule_at(timeout, LocalEvent::WitnessTimer);
         }
-        if is_stale && !matches!(self.role, Role::Exiting) {
+        if let Status::Stale(reason) = status
+            && !matches!(self.role, Role::Exiting)
+        {
             let node = context.machine.node;
+            let is_superseded = matches!(reason, StaleReason::Superseded { .. });
+            let now = context.environment.now;
+            context
+                .environment
+                .trace
+                .record_fault(now, format_args!("n{node} is stale: {reason:?}"));
             assert!(
-                context.machine.is_disk_old || (is_superseded && context.environment.has_old_disks),
+                context.environment.restores.record_stop(node, reason)
+                    || context.machine.is_disk_old
+                    || (is_superseded && context.environment.has_old_disks),
                 "node {node} took its current disk for an old one"
             );
-            context.environment.count_branch("old_disks_detected");
+            context.environment.count_branch(if is_superseded {
+                "superseded_peers_stopped"
+            } else {
+                "old_disks_detected"
+            });
             if !is_superseded {
                 context.environment.stale_nodes = context.environment.stale_nodes | node;
             }
@@ -382,6 +395,9 @@ impl Process {
             let Role::Starting(recovery) = std::mem::replace(&mut self.role, Role::Exiting) else {
                 unreachable!("the role was just matched")
             };
+            if context.environment.restores.restored_nodes.contains(context.machine.node) {
+                context.environment.count_branch("restored_nodes_served");
+            }
             self.role = match recovery {
                 Recovery::Store { recovery, engine, is_first_start } => Role::Store(Box::new(
                     StoreDriver::start(context, *recovery, engine, is_first_start),

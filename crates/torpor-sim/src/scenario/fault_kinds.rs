@@ -70,9 +70,7 @@ pub(super) fn draw_faults(
     let (stores, members) = (cluster.get_stores(), cluster.get_members());
     let servers = stores | members;
     let clients: NodeSet = cluster.get_clients().into_iter().collect();
-    let get_zone_index = |node| cluster.environment.network.get_zone_index(node);
-    let zone: NodeSet =
-        servers.iter().filter(|id| get_zone_index(*id) == get_zone_index(node)).collect();
+    let zone = cluster.get_zone_servers(cluster.environment.network.get_zone_index(node));
     let peers = if members.contains(node) { members } else { stores } - node;
     let one_peer = NodeSet::from(random.choose(&peers.to_vec()));
     let others = random.choose(&[one_peer, peers, servers - node, (servers | clients) - node]);

@@ -47,7 +47,7 @@ const RESTART_FAULT_KINDS: [FaultKind; 7] = [
 ];
 const TRIGGER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Witnesses detect a copy once they have been in contact with the node for about 2 s after it.
-const OLD_DISK_CONTACT: Duration = Duration::from_millis(2500);
+pub(super) const OLD_DISK_CONTACT: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Copy)]
 enum Trigger {
@@ -110,6 +110,12 @@ impl FaultSchedule {
         match profile {
             Profile::General => schedule,
             Profile::Restarts => schedule.concentrate_on_restarts(),
+            // An episode of `Restores` needs intervals without faults, and only its zone has old disks.
+            Profile::Restores => Self {
+                max_interval: schedule.max_interval.max(Duration::from_secs(5)),
+                old_disk: None,
+                ..schedule
+            },
         }
     }
 

@@ -102,5 +102,5 @@ impl MemberReplacer {
 }
 
 fn find_lost_member(cluster: &Cluster) -> Option<NodeId> {
-    (cluster.get_members() & cluster.get_old_disk_nodes()).iter().next()
+    (cluster.get_members() & cluster.get_lost_nodes()).iter().next()
 }

@@ -8,6 +8,7 @@ mod member_replacer;
 mod operations;
 mod operator;
 mod overloads;
+mod restores;
 mod workload;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -26,6 +27,7 @@ use fault_schedule::FaultSchedule;
 use member_replacer::MemberReplacer;
 use operator::Operator;
 use overloads::Overloads;
+use restores::Restores;
 use workload::Workload;
 
 /// What the faults and operations of a run concentrate on.
@@ -35,11 +37,17 @@ pub enum Profile {
     General,
     /// Dense splits, merges and deletes, with crashes that follow them and the steps of checkpoints.
     Restarts,
+    /// Recent copies of the disks of a store, a member or a zone, restored during partitions.
+    Restores,
 }
 
 impl Profile {
     pub fn from_seed(seed: u64) -> Self {
-        if seed % 8 == 7 { Self::Restarts } else { Self::General }
+        match seed % 8 {
+            3 => Self::Restores,
+            7 => Self::Restarts,
+            _ => Self::General,
+        }
     }
 }
 
@@ -74,7 +82,7 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> RunReport {
     let config = ClusterConfig {
         trace_filter: options.trace_filter.clone(),
         ..match profile {
-            Profile::General => ClusterConfig::draw(&mut random),
+            Profile::General | Profile::Restores => ClusterConfig::draw(&mut random),
             Profile::Restarts => ClusterConfig::draw_for_restarts(&mut random),
         }
     };
@@ -111,8 +119,10 @@ fn run_scenario(
     let mut operator = Operator::draw(random.fork(), cluster, profile);
     let mut replacer = MemberReplacer::draw(random.fork(), cluster);
     let mut overloads = Overloads::draw(random.fork(), cluster);
+    let mut restores = Restores::draw(random.fork(), cluster, profile);
     while cluster.get_time() < end_time {
         let next_times = [
+            restores.run_due(cluster),
             workload.run_due(cluster),
             contention.run_due(cluster),
             consumers.run_due(cluster),

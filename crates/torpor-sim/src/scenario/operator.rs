@@ -41,7 +41,7 @@ impl Operator {
     pub fn draw(mut random: Random, cluster: &Cluster, profile: Profile) -> Self {
         let mut actions = random.draw_swarm(Action::VARIANTS);
         let (change_weight, idle_percent, intervals_ms) = match profile {
-            Profile::General => (2, 30, [300, 1500, 6000]),
+            Profile::General | Profile::Restores => (2, 30, [300, 1500, 6000]),
             Profile::Restarts => (12, 0, [100, 300, 600]),
         };
         actions.extend([(Action::Split, change_weight), (Action::Merge, change_weight)]);
@@ -92,7 +92,7 @@ impl Operator {
 
     fn replace_lost_stores(&mut self, cluster: &mut Cluster) {
         let lost_stores =
-            (cluster.get_old_disk_nodes() & cluster.get_stores()) - cluster.get_retired_stores();
+            (cluster.get_lost_nodes() & cluster.get_stores()) - cluster.get_retired_stores();
         self.joining_stores.extend(lost_stores.iter().map(|store| cluster.start_join(store, true)));
     }
 

@@ -1,0 +1,25 @@
+//! Which nodes have started from a recent copy of their disk, and which have stopped because of that.
+
+use torpor_proto::NodeId;
+use torpor_witness::StaleReason;
+
+use crate::node_set::NodeSet;
+use crate::time::VirtualTime;
+
+#[derive(Default)]
+pub(crate) struct RestoreRecord {
+    pub restored_nodes: NodeSet,
+    pub stopped_nodes: NodeSet,
+    pub last_time: Option<VirtualTime>,
+}
+
+impl RestoreRecord {
+    /// Returns whether a restore explains that `node` has stopped with `reason`, and records it if so.
+    pub fn record_stop(&mut self, node: NodeId, reason: StaleReason) -> bool {
+        let cause = if let StaleReason::Superseded { peer } = reason { peer } else { node };
+        if self.restored_nodes.contains(cause) {
+            self.stopped_nodes = self.stopped_nodes | node;
+        }
+        self.stopped_nodes.contains(node)
+    }
+}
