@@ -30,13 +30,20 @@ pub enum Inspection {
     GetActivity,
     /// Gives `Response::Slowest`. Like `GetReport`, it does not wait for a busy worker.
     GetSlowestReplica,
-    /// Gives `PlacementResponse::Regions` with the descriptors of the local replicas that hold any of
-    /// these ascending keys. Its cost follows the store's replica count.
-    LocateKeys(Vec<Key>),
-    /// Gives `Response::Survivors` with the local copies of this key, at the same cost.
+    /// Gives `PlacementResponse::Regions` with the descriptors of the local replicas that hold the keys.
+    LocateKeys(KeySearch),
+    /// Gives `Response::Survivors` with the local copies of this key. It visits every replica.
     ListSurvivors(Key),
     /// Gives `Response::ContendedKeys`.
     GetContendedKeys,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeySearch {
+    /// Up to [`MAX_LOCATED_KEYS`] keys. It can miss a replica that overlaps several others.
+    Indexed(Vec<Key>),
+    /// Visits every replica, so an empty result proves that the store has none with the key.
+    Exhaustive(Key),
 }
 
 pub const MAX_LOCATED_KEYS: usize = 1024;

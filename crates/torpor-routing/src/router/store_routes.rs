@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use torpor_proto::inspection::{Inspection, MAX_LOCATED_KEYS};
+use torpor_proto::inspection::{Inspection, KeySearch, MAX_LOCATED_KEYS};
 use torpor_proto::placement::{NodeRole, PlacementResponse};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::request::Response;
@@ -126,7 +126,7 @@ impl<N: Network> Router<N> {
     ) -> Vec<Option<RegionDescriptor>> {
         let topology = self.get_topology();
         let calls = topology.list_nodes(NodeRole::Store).map(|store| async move {
-            let inspection = Inspection::LocateKeys(keys.to_vec());
+            let inspection = Inspection::LocateKeys(KeySearch::Indexed(keys.to_vec()));
             match self.inspect_store(store.id, inspection, deadline).await? {
                 Response::Placement(response) => match *response {
                     PlacementResponse::Regions(descriptors) => Some(descriptors),

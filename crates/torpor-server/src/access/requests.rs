@@ -5,7 +5,7 @@
 
 use sha2::{Digest, Sha256};
 use torpor_proto::feed::{FeedPoll, SubscriptionId};
-use torpor_proto::inspection::Inspection;
+use torpor_proto::inspection::{Inspection, KeySearch};
 use torpor_proto::named_feed::{FeedRequest, FeedUpdate};
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::placement::PlacementRequest;
@@ -40,13 +40,13 @@ impl Caller {
                 }
                 // The reply holds only the keys that the caller may read.
                 Inspection::GetContendedKeys => self.check_role(Role::ReadOnly),
-                Inspection::LocateKeys(keys) => {
+                Inspection::LocateKeys(KeySearch::Indexed(keys)) => {
                     self.check_role(Role::ReadOnly)?;
                     keys.iter().try_for_each(|key| self.check_key(Role::ReadOnly, key))
                 }
-                Inspection::GetActivity | Inspection::ListSurvivors(_) => {
-                    self.check_role(Role::Admin)
-                }
+                Inspection::GetActivity
+                | Inspection::LocateKeys(KeySearch::Exhaustive(_))
+                | Inspection::ListSurvivors(_) => self.check_role(Role::Admin),
             },
             Request::GetTimestamp => self.check_role(Role::ReadOnly),
             Request::Placement(request) => self.authorize_placement(request),

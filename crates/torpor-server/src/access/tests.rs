@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use prost::Message;
 use torpor_proto::feed::{FeedPoll, SubscriptionId};
-use torpor_proto::inspection::{ContendedKey, Inspection, SlowestReplica};
+use torpor_proto::inspection::{ContendedKey, Inspection, KeySearch, SlowestReplica};
 use torpor_proto::named_feed::{ConsumerId, FeedRequest, FeedUpdate};
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::region::RegionDescriptor;
@@ -101,8 +101,10 @@ fn masked_range_keeps_only_allowed_boundaries() {
 fn inspection_shows_no_key_outside_the_prefixes() {
     let caller = create_caller("torpor:read-only?prefix=b");
     let is_allowed = |mut request| caller.authorize_request(&mut request).is_ok();
-    assert!(is_allowed(Request::Inspect(Inspection::LocateKeys(vec!["b5".into()]))));
-    assert!(!is_allowed(Request::Inspect(Inspection::LocateKeys(vec!["a5".into(), "b5".into()]))));
+    let locate_keys = |search| Request::Inspect(Inspection::LocateKeys(search));
+    assert!(is_allowed(locate_keys(KeySearch::Indexed(vec!["b5".into()]))));
+    assert!(!is_allowed(locate_keys(KeySearch::Indexed(vec!["a5".into(), "b5".into()]))));
+    assert!(!is_allowed(locate_keys(KeySearch::Exhaustive("b5".into()))));
     assert!(!is_allowed(Request::Inspect(Inspection::GetActivity)));
     assert!(!is_allowed(Request::Placement(PlacementRequest::GetRegionSpans.into())));
     assert!(caller.check_http_path("/status.json").is_err());

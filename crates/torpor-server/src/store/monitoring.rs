@@ -6,7 +6,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::sync::oneshot;
 use torpor_proto::check::Health;
-use torpor_proto::inspection::{Inspection, MAX_LOCATED_KEYS, StoreActivity, rank_contended_keys};
+use torpor_proto::inspection::{
+    Inspection, KeySearch, MAX_LOCATED_KEYS, StoreActivity, rank_contended_keys,
+};
 use torpor_proto::inventory::Inventory;
 use torpor_proto::limits::{MAX_RESOLVED_LAG_MS, check_limit};
 use torpor_proto::placement::PlacementResponse;
@@ -106,10 +108,12 @@ impl Store {
             Inspection::ListSurvivors(key) => Response::Survivors(
                 self.query_workers(move |worker| worker.list_survivors(&key)).await?,
             ),
-            Inspection::LocateKeys(keys) => {
-                check_limit("key count of the route search", keys.len(), MAX_LOCATED_KEYS)?;
-                let keys = Arc::new(keys);
-                let descriptors = self.query_workers(move |worker| worker.locate_keys(&keys));
+            Inspection::LocateKeys(search) => {
+                if let KeySearch::Indexed(keys) = &search {
+                    check_limit("key count of the route search", keys.len(), MAX_LOCATED_KEYS)?;
+                }
+                let search = Arc::new(search);
+                let descriptors = self.query_workers(move |worker| worker.locate_keys(&search));
                 Response::Placement(PlacementResponse::Regions(descriptors.await?).into())
             }
         })

@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, LocalBoxFuture};
 use parking_lot::Mutex;
 use torpor_proto::disaster::Survivor;
 use torpor_proto::feed::FeedPoll;
-use torpor_proto::inspection::Inspection;
+use torpor_proto::inspection::{Inspection, KeySearch};
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::{Decision, DecisionRequest, PlacementResponse, Topology};
 use torpor_proto::region::RegionDescriptor;
@@ -68,7 +68,7 @@ enum Command {
 pub(super) enum StoreCommand {
     CallWorker { worker_index: usize, request: RegionRequest, sender: oneshot::Sender<Reply> },
     PollWorker { worker_index: usize, poll: Box<FeedPoll>, sender: oneshot::Sender<Reply> },
-    LocateKeys(Vec<Key>, oneshot::Sender<Vec<RegionDescriptor>>),
+    LocateKeys(KeySearch, oneshot::Sender<Vec<RegionDescriptor>>),
     ListSurvivors(Key, oneshot::Sender<Vec<Survivor>>),
     GetTimestamp(oneshot::Sender<Option<Timestamp>>),
     Decide(DecisionRequest, oneshot::Sender<Option<Decision>>),
@@ -157,8 +157,8 @@ impl Host for Runtime {
 
     async fn inspect_store(&self, inspection: Inspection) -> Reply {
         match inspection {
-            Inspection::LocateKeys(keys) => {
-                let create = |sender| Command::Store(StoreCommand::LocateKeys(keys, sender));
+            Inspection::LocateKeys(search) => {
+                let create = |sender| Command::Store(StoreCommand::LocateKeys(search, sender));
                 let descriptors = self.await_command(create).await;
                 Ok(Response::Placement(PlacementResponse::Regions(descriptors).into()))
             }

@@ -479,9 +479,9 @@ impl StoreDriver {
                         (ReplyTarget::Gateway(sender), estimate_request_bytes(&request.operation));
                     self.submit_request(context, worker_index, target, request, bytes);
                 }
-                StoreCommand::LocateKeys(keys, sender) => {
+                StoreCommand::LocateKeys(search, sender) => {
                     _ = sender
-                        .send(self.workers.iter().flat_map(|it| it.locate_keys(&keys)).collect());
+                        .send(self.workers.iter().flat_map(|it| it.locate_keys(&search)).collect());
                     context.schedule_after(Duration::ZERO, LocalEvent::RuntimeTimer(0));
                 }
                 StoreCommand::ListSurvivors(key, sender) => {

@@ -112,7 +112,11 @@ impl Worker {
         if replica.reported_epoch < replica.state.descriptor.epoch {
             replica.report_descriptor(context);
         }
-        self.replicas.insert(replica.get_region_id(), Box::new(replica));
+        let region = replica.get_region_id();
+        if self.replicas.insert(region, Box::new(replica)).is_none() {
+            let get_start = |region| &self.replicas[&region].state.descriptor.range.start[..];
+            self.key_index.insert_region(region, get_start);
+        }
     }
 
     pub(crate) fn load_tombstone(
@@ -198,6 +202,7 @@ impl Worker {
     fn unload_replica(&mut self, region: RegionId) -> Option<Box<Replica>> {
         self.context.abandon_pull(region);
         let mut replica = self.replicas.remove(&region)?;
+        self.key_index.remove_region(region, &replica.state.descriptor.range.start);
         let context = &mut self.context;
         if replica.is_leader() {
             replica.update_group(context, |group| group.step_down());

@@ -9,17 +9,20 @@ mod dispatch;
 mod environment;
 mod held_replies;
 mod inspection;
+mod key_index;
 mod leader_wait;
 mod log_writer;
 mod output;
 mod prefetch;
 mod round;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use torpor_proto::inspection::KeySearch;
 use torpor_proto::region::{RegionDescriptor, ReplicaStatus};
-use torpor_proto::{Key, MonotonicTime, RegionId, Timestamp};
+use torpor_proto::{MonotonicTime, RegionId, Timestamp};
 
 pub(crate) use self::admission::AdmittedWork;
 use self::admission::PendingRequest;
@@ -27,6 +30,7 @@ pub(crate) use self::context::Context;
 use self::deferred_messages::{DeferredMessages, PeerMessage};
 pub(crate) use self::environment::Environment;
 use self::inspection::SlowestSearch;
+use self::key_index::KeyIndex;
 use self::leader_wait::{LeaderWaits, MAX_LEADER_WAIT};
 pub(crate) use self::output::{Output, Ticket, TicketHolder};
 pub use self::prefetch::PrefetchDepth;
@@ -37,10 +41,14 @@ use crate::lifecycle::{BlockedOffers, Checkpoints, Exports, ImportBounds, Vacanc
 use crate::region::Tombstone;
 use crate::replica::Replica;
 
+/// Replicas can overlap, as a merge's target and source do, so a key need not be in the nearest one.
+const EXAMINED_REPLICAS_PER_KEY: usize = 4;
+
 pub(crate) type Replicas = FxHashMap<RegionId, Box<Replica>>;
 
 pub struct Worker {
     pub(crate) replicas: Replicas,
+    pub(crate) key_index: KeyIndex,
     pub(crate) tombstones: FxHashMap<RegionId, Tombstone>,
     pub(crate) context: Context,
     pub(crate) exports: Exports,
@@ -59,6 +67,7 @@ impl Worker {
     pub(crate) fn new(context: Context) -> Self {
         Self {
             replicas: Replicas::default(),
+            key_index: KeyIndex::default(),
             tombstones: FxHashMap::default(),
             context,
             exports: Exports::default(),
@@ -78,13 +87,22 @@ impl Worker {
         self.replicas.values().map(|replica| &replica.state.descriptor)
     }
 
-    /// Returns the descriptors of the replicas that hold any of the ascending `keys`.
-    pub fn locate_keys(&self, keys: &[Key]) -> Vec<RegionDescriptor> {
-        let has_key = |descriptor: &&RegionDescriptor| {
-            let index = keys.partition_point(|key| *key < descriptor.range.start);
-            keys.get(index).is_some_and(|key| descriptor.range.contains(key))
+    /// Returns the descriptors of the replicas that hold the keys of `search`.
+    pub fn locate_keys(&self, search: &KeySearch) -> Vec<RegionDescriptor> {
+        let keys = match search {
+            KeySearch::Indexed(keys) => keys,
+            KeySearch::Exhaustive(key) => {
+                let descriptors = self.list_descriptors();
+                return descriptors.filter(|it| it.range.contains(key)).cloned().collect();
+            }
         };
-        self.list_descriptors().filter(has_key).cloned().collect()
+        let get_descriptor = |region| &self.replicas[&region].state.descriptor;
+        let get_start = |region| &get_descriptor(region).range.start[..];
+        let regions = keys.iter().flat_map(|key| {
+            (self.key_index.list_preceding_regions(key, get_start).take(EXAMINED_REPLICAS_PER_KEY))
+                .filter(|region| get_descriptor(*region).range.contains(key))
+        });
+        BTreeSet::from_iter(regions).into_iter().map(get_descriptor).cloned().collect()
     }
 
     /// Lists every replica that has its data, with a timestamp up to which it holds every version.

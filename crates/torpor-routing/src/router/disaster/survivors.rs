@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use torpor_proto::disaster::{LostRegions, RecoveryStep, Survivor};
-use torpor_proto::inspection::Inspection;
+use torpor_proto::inspection::{Inspection, KeySearch};
 use torpor_proto::operator::OperatorResponse;
 use torpor_proto::placement::{NodeRole, PlacementResponse};
 use torpor_proto::region::{Peer, RegionDescriptor};
@@ -194,7 +194,7 @@ impl<N: Network> Router<N> {
         store: NodeId,
         timeout: Duration,
     ) -> Result<Vec<RegionDescriptor>, Error> {
-        let request = Request::Inspect(Inspection::LocateKeys(vec![key.clone()]));
+        let request = Request::Inspect(Inspection::LocateKeys(KeySearch::Exhaustive(key.clone())));
         let response = self.call_survivor(store, request, timeout).await?;
         let response = *expect_response!(response, Response::Placement)?;
         expect_response!(response, PlacementResponse::Regions)
