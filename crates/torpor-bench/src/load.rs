@@ -103,6 +103,7 @@ async fn start_arrivals<S: Store>(
         let is_late =
             |arrival| wake_offset.saturating_sub(arrival).as_secs_f64() * rate > MAX_DUE_COUNT;
         late_wake_count = if is_late(arrival) { late_wake_count + 1 } else { 0 };
+        let first_client_index = client_index;
         while arrival < wake_offset.min(duration) {
             let operation = shard.context.generator.draw_operation(arrival, rng);
             let scheduled_time = start_time + arrival;
@@ -117,6 +118,7 @@ async fn start_arrivals<S: Store>(
             client_index += 1;
             arrival = draw_arrival(arrival, rate, burst, rng);
         }
+        shard.recorder.lock().counts.arrivals += (client_index - first_client_index) as u64;
     }
     Ok(timer.sleep_until(start_time + duration).await?)
 }

@@ -11,6 +11,8 @@ use crate::socket_writes::SocketWriteCounts;
 /// The length of one entry of the timeline.
 pub const INTERVAL: Duration = Duration::from_secs(1);
 
+const FULL_RATE_INTERVAL_COUNT: usize = 5;
+
 /// Durations, rounded up by less than 1%, as (microseconds, count) in ascending order. It is sparse,
 /// because every second of a run keeps three.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -70,6 +72,8 @@ impl DistributionRecorder {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
+    /// The operations that an open loop offered.
+    pub arrivals: u64,
     pub local_reads: u64,
     pub remote_reads: u64,
     /// Attempts that were repeated because of a conflict.
@@ -101,6 +105,7 @@ impl Interval {
         self.reads.merge(&other.reads);
         self.resolved_lag.merge(&other.resolved_lag);
         let (counts, other) = (&mut self.counts, &other.counts);
+        counts.arrivals += other.arrivals;
         counts.local_reads += other.local_reads;
         counts.remote_reads += other.remote_reads;
         counts.conflicts += other.conflicts;
@@ -158,6 +163,27 @@ impl Measurements {
         total
     }
 
+    /// Returns the start of the first five consecutive intervals at the full rate of an open loop. Such an
+    /// interval serves 95% of its arrivals, fails at most 0.1%, and leaves at most a quarter in flight.
+    pub fn find_time_to_full_rate(&self) -> Option<Duration> {
+        let (mut arrival_sum, mut finished_sum) = (0, 0);
+        let at_full_rate = Vec::from_iter(self.timeline.iter().map(|interval| {
+            let (arrivals, error_count) =
+                (interval.counts.arrivals, interval.counts.count_errors());
+            let served_count =
+                interval.transactions.count_samples() + interval.reads.count_samples();
+            arrival_sum += arrivals;
+            finished_sum += served_count + error_count;
+            arrivals > 0
+                && 100 * served_count >= 95 * arrivals
+                && 1000 * error_count <= arrivals
+                && arrival_sum <= finished_sum + arrivals / 4
+        }));
+        let mut windows =
+            at_full_rate.windows(at_full_rate.len().clamp(1, FULL_RATE_INTERVAL_COUNT));
+        windows.position(|window| !window.contains(&false)).map(|index| INTERVAL * index as u32)
+    }
+
     /// Adds the measurements of a process that ran at the same time against the same cluster.
     pub fn merge(&mut self, other: &Self, is_feed_partitioned: bool) {
         self.duration = self.duration.max(other.duration);
@@ -184,6 +210,29 @@ impl Measurements {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn full_rate_begins_once_the_backlog_and_the_errors_have_ended() {
+        for (first_counts, expected_s) in [
+            (&[][..], Some(0)),
+            (&[(100, 0), (1000, 0), (1900, 0)], Some(2)),
+            (&[(1000, 0), (990, 10)], Some(2)),
+            (&[(0, 0)], None),
+        ] {
+            let counts = first_counts.iter().chain(&[(1000, 0); 6]);
+            let timeline = counts.map(|&(served_count, error_count)| {
+                let errors = [("overloaded".into(), error_count)].into();
+                let counts = Counts { arrivals: 1000, errors, ..Counts::default() };
+                Interval {
+                    reads: Distribution(vec![(1, served_count)]),
+                    counts,
+                    ..Interval::default()
+                }
+            });
+            let measurements = Measurements { timeline: timeline.collect(), ..Default::default() };
+            assert_eq!(measurements.find_time_to_full_rate(), expected_s.map(Duration::from_secs));
+        }
+    }
 
     #[test]
     fn merged_quantiles_cover_the_samples_of_both_parts() {

@@ -30,6 +30,8 @@ pub struct RunOptions {
     pub process_count: u16,
     /// Each process follows only its partition of the keys, and writes only the shipments there.
     pub is_feed_partitioned: bool,
+    /// The clients connect only when a period of load starts, so they have no connection and no route.
+    pub is_cold_start: bool,
 }
 
 impl RunOptions {
@@ -46,6 +48,7 @@ impl RunOptions {
             process_index: 0,
             process_count: 1,
             is_feed_partitioned: false,
+            is_cold_start: false,
         }
     }
 

@@ -121,7 +121,7 @@ impl<S: Store> Shard<S> {
             Error::OutcomeUnknown(_) | Error::Unavailable(_) => kind == PreloadKind::ColdRows,
             error => is_overload(error),
         };
-        let commit = async || self.clients[0].commit(mutations.clone()).await;
+        let commit = async || self.get_clients()[0].commit(mutations.clone()).await;
         let commit_ts = self.retry_call(is_repeatable, commit).await?;
         for (target, checksum) in hot_rows {
             checker.record_committed(target, commit_ts, checksum);
@@ -138,7 +138,8 @@ impl<S: Store> Shard<S> {
             checker.is_followed(*row) && checker.begin_read(*row).get_commit_ts() > start_ts
         });
         let read_row = async |index: usize, row: RowIndex| {
-            let client = &self.clients[index % self.clients.len()];
+            let clients = self.get_clients();
+            let client = &clients[index % clients.len()];
             self.retry_call(is_overload, async || self.get_row(client, row).await).await?;
             if checker.begin_read(row).has_events() {
                 self.retry_call(is_overload, async || self.scan_events(client, row).await).await?;

@@ -99,6 +99,8 @@ pub struct Report {
     pub violations: u64,
     pub start_unix_ms: u64,
     pub duration_s: f64,
+    /// `None` if the offered rate was never reached, and for a closed loop.
+    pub time_to_full_rate_s: Option<u64>,
     pub ranges: u32,
     pub server_cpu_s: Option<f64>,
     pub server_cpu_us_per_op: Option<f64>,
@@ -133,6 +135,7 @@ impl Report {
             violations: findings.count_violations(),
             start_unix_ms: measurements.start_unix_ms,
             duration_s: duration.as_secs_f64(),
+            time_to_full_rate_s: measurements.find_time_to_full_rate().map(|it| it.as_secs()),
             ranges: range_count,
             server_cpu_s,
             server_cpu_us_per_op: server_cpu_s.and_then(|cpu_s| divide(cpu_s * 1e6, served_count)),
@@ -170,6 +173,9 @@ impl fmt::Display for Report {
             format!("p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, max {max_ms:.1} ms")
         };
         write_line("Load", format_args!("{:.1} s on {} ranges", self.duration_s, self.ranges))?;
+        if let Some(seconds) = self.time_to_full_rate_s {
+            write_line("Full rate", format_args!("after {seconds} s"))?;
+        }
         let latency = format_quantiles(figures.txn_p50_ms, figures.txn_p99_ms, figures.txn_max_ms);
         let (rate, conflicts) = (figures.txn_per_s, figures.conflicts);
         write_line(

@@ -131,9 +131,6 @@ impl<S: Store> Session<S> {
         self.shards =
             try_join_all((0..self.options.thread_count).map(|index| self.start_shard(index)))
                 .await?;
-        if self.options.is_feed_partitioned {
-            self.load_routes().await?;
-        }
         (self.on_progress)(Progress::Stage("Preloading"));
         if !self.options.is_preload_reused {
             self.preload(PreloadKind::ColdRows).await?;
@@ -154,31 +151,28 @@ impl<S: Store> Session<S> {
         self.group.synchronize(&self.client, "subscribed").await
     }
 
-    async fn load_routes(&self) -> Result<()> {
-        (self.on_progress)(Progress::Stage("Loading the routes"));
-        let load_routes = async |shard: Rc<Shard<S>>, _| {
-            Ok(try_join_all(shard.clients.iter().map(S::load_routes)).await?)
-        };
-        self.run_on_shards(load_routes).await.map(drop)
-    }
-
     /// Fills the clients' route caches, and runs `load` without measuring it.
     pub async fn warm_up(&self, load: Load, duration: Duration) -> Result<()> {
-        self.load_routes().await?;
+        (self.on_progress)(Progress::Stage("Loading the routes"));
+        let load_routes = async |shard: Rc<Shard<S>>, _| {
+            Ok(try_join_all(shard.get_clients().iter().map(S::load_routes)).await?)
+        };
+        self.run_on_shards(load_routes).await?;
         self.run_load(load, duration).await.map(drop)
     }
 
     async fn start_shard(&self, shard_index: usize) -> Result<LocalThread<Shard<S>>> {
-        let process_index = self.options.process_index;
-        let Cluster { client_config, zones, .. } = self.cluster.clone();
-        let zone_indexes = self.options.list_client_zones(shard_index, zones.len());
+        let (process_index, cluster) = (self.options.process_index, self.cluster.clone());
+        let mut zone_indexes = self.options.list_client_zones(shard_index, cluster.zones.len());
+        if self.options.is_cold_start {
+            // This client only writes the preload.
+            zone_indexes.truncate(1);
+        }
         let seed = self.options.workload.seed
             ^ (u64::from(process_index) << 48 | (shard_index as u64) << 32);
         let (context, recorder) = (self.context.clone(), self.recorders[shard_index + 1].clone());
         LocalThread::start(format!("bench-{shard_index}"), async move || {
-            let client_zones = zone_indexes.into_iter().map(|index| &zones[index]);
-            let clients =
-                try_join_all(client_zones.map(|zone| S::connect(&client_config, zone))).await?;
+            let clients = RefCell::new(connect_clients(&cluster, zone_indexes).await?);
             let mut rng = SmallRng::seed_from_u64(seed);
             Ok(Shard {
                 context,
@@ -265,8 +259,14 @@ impl<S: Store> Session<S> {
         let writes_before = count_client_writes();
         let start_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let schedule = Schedule { load, burst: self.options.workload.burst, start_time, duration };
+        let (cluster, options) = (self.cluster.clone(), self.options.clone());
         let mut shards =
             pin!(self.run_on_shards(async move |shard, Partition { index, count }| {
+                if options.is_cold_start {
+                    // The operations that fall due meanwhile count this time as latency.
+                    let zone_indexes = options.list_client_zones(index, cluster.zones.len());
+                    shard.clients.replace(connect_clients(&cluster, zone_indexes).await?);
+                }
                 run_schedule(shard, Schedule { load: load.divide(index, count), ..schedule }).await
             }));
 
@@ -412,6 +412,14 @@ impl<S: Store> Session<S> {
     pub(crate) fn get_checker(&self) -> &Checker {
         &self.context.checker
     }
+}
+
+async fn connect_clients<S: Store>(
+    cluster: &Cluster<S::Config>,
+    zone_indexes: Vec<usize>,
+) -> Result<Rc<[S]>> {
+    let zones = zone_indexes.into_iter().map(|index| &cluster.zones[index]);
+    Ok(try_join_all(zones.map(|zone| S::connect(&cluster.client_config, zone))).await?.into())
 }
 
 fn get_process_cpu() -> Duration {

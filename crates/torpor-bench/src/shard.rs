@@ -1,6 +1,7 @@
 //! One load thread's state, and the execution and checking of single operations.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
@@ -35,7 +36,7 @@ pub struct RunContext {
 
 pub struct Shard<S> {
     pub context: Arc<RunContext>,
-    pub clients: Vec<S>,
+    pub clients: RefCell<Rc<[S]>>,
     pub recorder: Arc<Mutex<Recorder>>,
     /// Draws arrivals and operations. Values use another generator, so that the order of
     /// completions cannot change the operations that a seed produces.
@@ -45,6 +46,10 @@ pub struct Shard<S> {
 }
 
 impl<S: Store> Shard<S> {
+    pub fn get_clients(&self) -> Rc<[S]> {
+        self.clients.borrow().clone()
+    }
+
     /// Executes `operation`, checks its result, and records its latency from `scheduled_time`.
     pub async fn execute(
         &self,
@@ -52,7 +57,8 @@ impl<S: Store> Shard<S> {
         operation: Operation,
         scheduled_time: Instant,
     ) {
-        let client = &self.clients[client_index % self.clients.len()];
+        let clients = self.get_clients();
+        let client = &clients[client_index % clients.len()];
         // The futures of scans and transactions are boxed, so that the task of a get stays small.
         let result = match operation {
             Operation::Get(row) => self.get_row(client, row).await.map(Some),

@@ -11,6 +11,8 @@ use torpor_proto::request::Reply;
 use torpor_proto::stamp::{CertificationResult, Incarnation, WitnessEpoch};
 use torpor_witness::{StoreRegistration, WitnessSets};
 
+use crate::RouteRead;
+
 /// The driver's handle for a request. The member replies to each token exactly once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Token(pub u64);
@@ -45,6 +47,9 @@ pub enum Action {
     Send { to: NodeId, lane: Lane, message: NodeMessage },
     /// Answers [`Input::Request`] or [`Input::GetTimestamp`].
     Reply { token: Token, reply: Reply },
+    /// Answers [`Input::Request`] with the result of `read`. It can take milliseconds, so the driver
+    /// executes it where no input waits for it.
+    ReadRoutes { token: Token, read: Box<RouteRead> },
     /// Appends one record to the log, and syncs it. After a restart the driver passes the records
     /// to [`Recovery::replay`](crate::Recovery::replay) in order.
     AppendLog { sequence: u64, record: Vec<u8> },

@@ -1,7 +1,7 @@
 //! One member of the placement service: timestamps, commit decisions, the directory and the scheduler.
 //!
 //! A [`Member`] is a deterministic state machine without I/O. [`Recovery`] builds it from the records
-//! of its log. `docs/placement.md` describes the protocols and why they are safe.
+//! of its log. `journal/internals/placement.md` describes the protocols and why they are safe.
 
 mod batcher;
 mod clock;
@@ -30,6 +30,7 @@ mod witnesses;
 
 pub use config::{MEMBER_IDS, MemberConfig, MoveLimit, SchedulerTuning, Tuning};
 pub use counters::{Counter, Counters};
+pub use directory::RouteRead;
 pub use io::{Action, Input, Token};
 pub use member::Member;
 pub use message::format_member_message;

@@ -41,8 +41,10 @@ impl State {
             return Ok(());
         }
         uncovered_ranges.truncate(MAX_ROUTE_RANGES);
-        let regions =
-            self.directory.get_routes_of_ranges(&uncovered_ranges, MAX_EXAMINED_REGIONS)?;
+        let regions = self
+            .directory
+            .get_created_regions()?
+            .get_routes_of_ranges(&uncovered_ranges, MAX_EXAMINED_REGIONS)?;
         let removed_stores = Vec::from_iter(self.directory.list_removed_stores());
         if regions.iter().any(|region| !region.has_lost_majority(&removed_stores, &[])) {
             return Err(create_refusal());

@@ -25,6 +25,8 @@ pub mod read;
 pub mod region;
 pub mod request;
 mod retry_record;
+pub mod route_page;
+pub mod route_request;
 mod shard;
 pub mod span_points;
 pub mod stamp;

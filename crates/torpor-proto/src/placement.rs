@@ -1,5 +1,6 @@
 //! The protocols of the placement service.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,8 @@ use crate::inspection::{RegionSpan, SlowestReplica};
 use crate::named_feed::{FeedRequest, FeedResponse};
 use crate::operator::{OperatorRequest, OperatorResponse, RequestTime};
 use crate::region::{RegionCommand, RegionDescriptor};
+use crate::route_page::RoutePage;
+use crate::route_request::RouteQuery;
 use crate::span_points::SpanPoints;
 use crate::stamp::{CertificationResult, Observation};
 use crate::timeline::{FeedKeys, HistoryPosition, TimelineRecord, TimelineStatus};
@@ -278,11 +281,8 @@ pub enum PlacementRequest {
         /// The [`hash_split_keys`] of the caller's keys, since another caller may have staged others.
         split_key_hash: u64,
     },
-    /// Like `GetRoutes`, but returns the last regions that overlap `range`, still in ascending order.
-    GetLastRoutes {
-        range: KeyRange,
-        limit: u32,
-    },
+    /// Gives `Routes`, from the member's own state, which can be stale.
+    GetRoutesAround(RouteQuery),
     /// Registers a blank process as the successor of a placement member: of `replaces`, or else of
     /// the one with the same zone and peer address. Gives `JoinedMember` or `Removed`.
     JoinMember {
@@ -315,6 +315,8 @@ pub enum PlacementRequest {
     /// Follows a refusal of `CheckHistory`. Gives `Done` if lost stores can have served the position for
     /// these keys, and gaps cover them all. Gives `Unavailable` until their regions are recovered.
     CheckLostPosition(HistoryPosition, FeedKeys),
+    /// Gives `RouteIndex`, which can be stale.
+    GetRouteIndex,
 }
 
 pub fn hash_split_keys(keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> u64 {
@@ -345,6 +347,9 @@ pub enum PlacementResponse {
     Timelines(TimelineRecord),
     /// An operator has attested this member's disk. If that was wrong, the node can hold acknowledged writes.
     Attested,
+    Routes(RoutePage),
+    /// Ascending keys that divide the regions into a bounded number of similar parts.
+    RouteIndex(Arc<[Key]>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]

@@ -12,6 +12,7 @@ use crate::inspection::{ContendedKey, Inspection, SlowestReplica, StoreActivity}
 use crate::placement::{PlacementRequest, PlacementResponse, StoreReport};
 use crate::read::{ReadRequest, ReadResponse, ReserveRequest};
 use crate::region::{RegionDescriptor, ReplicaStatus};
+use crate::route_request::RouteRequest;
 use crate::txn::{
     AttemptId, ContentHash, CoordinateRequest, LockRequest, LockResponse, Outcome, OutcomeRequest,
     RetryKey, Txn,
@@ -42,6 +43,8 @@ pub enum Request {
     Ping,
     /// Tells the coordinator of a large transaction that its caller still waits. Gives `Response::Done`.
     KeepAlive(TxnId),
+    /// For a store. Gives `PlacementResponse::Routes` or `PlacementResponse::RouteIndex`.
+    GetRoutes(Box<RouteRequest>),
 }
 
 impl Request {

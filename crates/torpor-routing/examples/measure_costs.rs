@@ -20,6 +20,7 @@ use torpor_proto::placement::{NodeInfo, NodeRole, PlacementRequest, PlacementRes
 use torpor_proto::read::ReadResponse;
 use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::request::{RegionOperation, Reply, Request, Response};
+use torpor_proto::route_page::RoutePage;
 use torpor_proto::txn::{CommittedWrite, Mutation, Outcome};
 use torpor_proto::{
     ClusterId, Epoch, Key, KeyRange, MonotonicTime, NodeId, RegionId, ReplicaId, Timestamp,
@@ -145,6 +146,13 @@ impl Network for SyntheticCluster {
                     .await;
                 }
                 Response::Feed(self.build_frame(node, *poll).into())
+            }
+            Request::GetRoutes(request) => {
+                let start = Key::copy_from_slice(request.query.get_position().get_key());
+                let range = KeyRange { start, ..request.query.range };
+                let regions = self.list_routes(&range, request.query.radius + 1);
+                let page = RoutePage::from_descriptors(&regions).unwrap();
+                Response::Placement(PlacementResponse::Routes(page).into())
             }
             Request::Placement(request) => match *request {
                 PlacementRequest::CheckHistory(_) => {

@@ -8,7 +8,6 @@ mod gateway;
 mod network;
 mod ranges;
 mod request_ts;
-mod route_page;
 mod router;
 mod transaction;
 mod verify;
@@ -26,5 +25,6 @@ pub use router::{
     ReadOptions, RecoveryReport, RegionInfo, Reservation, ReservedWriter, Router, Scan, ScanPage,
     ScanRow,
 };
+use torpor_proto::route_page;
 pub use transaction::Transaction;
 pub use verify::{Divergence, DivergentKey, UncheckedReplica, VerifyOptions, VerifyReport};

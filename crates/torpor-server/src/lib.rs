@@ -38,6 +38,7 @@ mod outbox;
 mod placement;
 mod placement_gauges;
 mod process;
+mod route_reader;
 mod seal;
 mod shutdown;
 mod status_page;

@@ -34,6 +34,7 @@ use crate::options::NodeOptions;
 use crate::outbox::{Outbox, ReplyTarget, TokenTable};
 use crate::placement_gauges;
 use crate::process::{self, Process, StartupPhase, ThreadCounts};
+use crate::route_reader::RouteReader;
 use crate::shutdown::{StopMode, wait_for_hand_over};
 use crate::transport::FrameHandler;
 
@@ -172,6 +173,7 @@ fn start_member(
         runtime: process.peer_runtime.clone(),
         state: Mutex::new(state),
         timer: Timer::new(),
+        route_reader: RouteReader::start(node.create_outbox())?,
         is_new,
     };
     let (driver, process) = (Arc::new(driver), process.clone());
@@ -225,6 +227,7 @@ struct MemberDriver {
     runtime: tokio::runtime::Handle,
     state: Mutex<MemberState>,
     timer: Timer,
+    route_reader: RouteReader,
     /// This process has joined. A restarted member cannot tell without a leader whether it is a voter.
     is_new: bool,
 }
@@ -324,6 +327,10 @@ impl MemberDriver {
                 Action::Send { to, lane, message } => state.outbox.add_message(to, lane, &message),
                 Action::Reply { token, reply } => {
                     state.outbox.add_reply(state.targets.remove_waiter(token.0), reply);
+                }
+                Action::ReadRoutes { token, read } => {
+                    let target = state.targets.remove_waiter(token.0);
+                    self.route_reader.submit_read(read, target, &mut state.outbox);
                 }
                 Action::AppendLog { sequence, record } => {
                     self.node.append_log(AppendPosition { writer_index: 0, sequence }, record);

@@ -30,6 +30,11 @@ impl InitialRegions {
         self.layout = Some(layout);
     }
 
+    /// Shares the keys and the layout. The copy cannot search by copyset.
+    pub fn copy_routes(&self) -> Self {
+        Self { split_keys: self.split_keys.clone(), layout: self.layout.clone(), ..Self::default() }
+    }
+
     /// `None` until the regions have been created.
     pub fn get_layout(&self) -> Option<&Arc<Layout>> {
         self.layout.as_ref()

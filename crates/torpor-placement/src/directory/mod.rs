@@ -10,6 +10,7 @@ mod rebuild;
 mod record;
 mod request;
 mod request_log;
+mod routes;
 mod split_keys;
 mod table;
 #[cfg(test)]
@@ -23,11 +24,9 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::disaster::Gap;
 use torpor_proto::inspection::{MAX_REGION_SPANS, RegionSpan};
 use torpor_proto::operator::ClusterSettings;
-use torpor_proto::placement::{
-    MAX_ROUTE_RANGES, NodeInfo, NodeRole, Topology, UNREPORTED_REGION_CAUSE,
-};
+use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
 use torpor_proto::region::RegionDescriptor;
-use torpor_proto::{Error, Key, KeyRange, NodeId, RegionId, limits};
+use torpor_proto::{Error, Key, NodeId, RegionId};
 
 pub(crate) use self::join::JoinRequest;
 use self::layout::Layout;
@@ -38,16 +37,15 @@ pub(crate) use self::page::{Page, PageId};
 pub(crate) use self::record::{Copyset, Region, to_copyset};
 pub(crate) use self::request::{DirectoryRequest, Step};
 pub(crate) use self::request_log::{Goal, RequestLog, RequestRecord};
+pub use self::routes::RouteRead;
+use self::routes::collect_page;
+pub(crate) use self::routes::shorten_route_request;
 pub(crate) use self::split_keys::KeyPage;
 pub(crate) use self::table::RegionTable;
 pub(crate) use self::totals::CopysetTotals;
 use self::totals::RegionTotals;
 pub(crate) use self::update::RegionUpdate;
 use crate::config::{MEMBER_IDS, MemberConfig};
-
-const MAX_PAGE_REGIONS: u32 = 8192;
-/// A page ends with the region whose keys take it past this size.
-const MAX_PAGE_KEY_BYTES: usize = 2 << 20;
 
 /// A node that has joined. The founding members have no record. A record is never deleted, so that
 /// its ID is not reused and its token stays refused.
@@ -240,42 +238,6 @@ impl Directory {
     }
 
     /// Returns the first regions that overlap `range`.
-    pub fn get_routes(&self, range: &KeyRange, limit: u32) -> Result<Vec<RegionDescriptor>, Error> {
-        limits::check_range(range)?;
-        collect_routes(self.get_created_regions()?.list_overlapping(range), limit)
-    }
-
-    pub fn get_routes_of_ranges(
-        &self,
-        ranges: &[KeyRange],
-        limit: u32,
-    ) -> Result<Vec<RegionDescriptor>, Error> {
-        limits::check_limit("range count of the route request", ranges.len(), MAX_ROUTE_RANGES)?;
-        ranges.iter().try_for_each(limits::check_range)?;
-        let (table, mut previous_id) = (self.get_created_regions()?, None);
-        let regions = (ranges.iter().flat_map(|range| table.list_overlapping(range)))
-            .filter(|region| !region.record.is_fragment)
-            .filter(|region| previous_id.replace(region.record.id) != Some(region.record.id));
-        match (collect_page(regions, limit), ranges.first()) {
-            // The error makes the caller ask another member, since this one can be stale.
-            (page, Some(range)) if page.is_empty() => self.get_routes(range, limit),
-            (page, _) => Ok(page),
-        }
-    }
-
-    /// Returns the last regions that overlap `range`, in ascending order.
-    pub fn get_last_routes(
-        &self,
-        range: &KeyRange,
-        limit: u32,
-    ) -> Result<Vec<RegionDescriptor>, Error> {
-        limits::check_range(range)?;
-        let regions = self.get_created_regions()?.list_regions_before(&range.end);
-        let mut page = collect_routes(regions.take_while(|it| it.range.overlaps(range)), limit)?;
-        page.reverse();
-        Ok(page)
-    }
-
     pub fn list_region_spans(&self) -> Result<Vec<RegionSpan>, Error> {
         let span_length = self.count_regions().div_ceil(MAX_REGION_SPANS);
         Ok(self.get_created_regions()?.list_spans(span_length as usize))
@@ -306,28 +268,4 @@ impl Directory {
             }
         }
     }
-}
-
-fn collect_page(regions: impl Iterator<Item = Region>, limit: u32) -> Vec<RegionDescriptor> {
-    let mut key_bytes = 0;
-    let page = regions.take(limit.min(MAX_PAGE_REGIONS) as usize).take_while(|region| {
-        let has_space = key_bytes < MAX_PAGE_KEY_BYTES;
-        key_bytes += region.range.start.len() + region.range.end.len();
-        has_space
-    });
-    page.map(Region::into_descriptor).collect()
-}
-
-/// Ends the page before the first fragment. No replica ever had that range in that epoch, and a feed
-/// relies on an epoch to name the range that a store serves.
-fn collect_routes(
-    regions: impl Iterator<Item = Region>,
-    limit: u32,
-) -> Result<Vec<RegionDescriptor>, Error> {
-    let mut regions = regions.peekable();
-    if let Some(Region { record, .. }) = regions.next_if(|region| region.record.is_fragment) {
-        // It names no boundary, which can be a key that the caller may not read.
-        return Err(Error::Unavailable(format!("region {} {UNREPORTED_REGION_CAUSE}", record.id)));
-    }
-    Ok(collect_page(regions.take_while(|region| !region.record.is_fragment), limit))
 }

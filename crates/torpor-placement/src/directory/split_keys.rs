@@ -77,7 +77,7 @@ impl KeyPage {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct SplitKeys {
     /// Each page, with the index of its first key.
     pages: Vec<(u64, Arc<KeyPage>)>,

@@ -16,6 +16,8 @@ use super::page::{ChangedPage, PAGE_CAPACITY, Page, PageId};
 use super::record::{Copyset, Region, RegionRecord};
 use super::totals::RegionTotals;
 
+const MAX_SAMPLED_KEYS: usize = 1024;
+
 /// Only start keys are stored, so the regions are always sorted, disjoint and without gaps. Every
 /// lookup requires that the regions have been created.
 #[derive(Default)]
@@ -94,7 +96,7 @@ impl RegionTable {
         let first_page = self.get_page(self.find_page_id(key));
         let first_index = first_page.find_index(key, &self.initial);
         let later_ids = self.page_ids.range::<[u8], _>((Excluded(key), Unbounded));
-        let later_pages = later_ids.map(|(_, id)| (self.get_page(*id), 0));
+        let later_pages = later_ids.map_while(|(_, id)| Some((self.pages.get(id)?, 0)));
         iter::once((first_page, first_index)).chain(later_pages).flat_map(move |(page, first)| {
             (first..page.count_regions()).map(move |index| self.get_page_region(page, index))
         })
@@ -104,7 +106,7 @@ impl RegionTable {
     pub fn list_regions_before(&self, end: &[u8]) -> impl Iterator<Item = Region> {
         let bound = if end.is_empty() { Unbounded } else { Excluded(end) };
         let pages = self.page_ids.range::<[u8], _>((Unbounded, bound)).rev();
-        pages.map(|(_, id)| self.get_page(*id)).flat_map(move |page| {
+        pages.map_while(|(_, id)| self.pages.get(id)).flat_map(move |page| {
             let mut count = page.count_regions();
             if !end.is_empty() {
                 let index = page.find_index(end, &self.initial).min(count - 1);
@@ -129,6 +131,64 @@ impl RegionTable {
         let missing_count = spans.len() * span_length - region_count;
         spans.last_mut().into_iter().for_each(|span| span.region_count -= missing_count as u64);
         spans
+    }
+
+    /// Returns the start keys of evenly spaced pages, without the first.
+    pub(super) fn sample_keys(&self) -> Arc<[Key]> {
+        let step = self.page_ids.len().div_ceil(MAX_SAMPLED_KEYS);
+        self.page_ids.keys().step_by(step).skip(1).cloned().collect()
+    }
+
+    /// Lists the page at the start of `range`, and those of `region_count` further regions in it.
+    pub(super) fn list_first_pages(
+        &self,
+        range: &KeyRange,
+        region_count: u32,
+    ) -> impl Iterator<Item = PageId> {
+        let later = self.page_ids.range::<[u8], _>((Excluded(&range.start[..]), Unbounded));
+        let ids = later.take_while(|(start, _)| range.ends_after(start)).map(|(_, id)| *id);
+        iter::once(self.find_page_id(&range.start)).chain(self.limit_pages(ids, region_count))
+    }
+
+    /// Lists the pages of the last `region_count` regions of `range`, whose end is bounded.
+    pub(super) fn list_last_pages(
+        &self,
+        range: &KeyRange,
+        region_count: u32,
+    ) -> impl Iterator<Item = PageId> {
+        let (first_id, mut is_complete) = (self.find_page_id(&range.start), false);
+        let earlier = self.page_ids.range::<[u8], _>((Unbounded, Excluded(&range.end[..])));
+        let mut ids = (earlier.rev().map(|(_, id)| *id))
+            .take_while(move |id| !std::mem::replace(&mut is_complete, *id == first_id));
+        ids.next().into_iter().chain(self.limit_pages(ids, region_count))
+    }
+
+    fn limit_pages(
+        &self,
+        ids: impl Iterator<Item = PageId>,
+        mut region_count: u32,
+    ) -> impl Iterator<Item = PageId> {
+        ids.take_while(move |id| {
+            let remainder = region_count.saturating_sub(self.count_page_regions(&[*id]) as u32);
+            std::mem::replace(&mut region_count, remainder) > 0
+        })
+    }
+
+    pub(super) fn count_page_regions(&self, ids: &[PageId]) -> usize {
+        ids.iter().map(|id| self.get_page(*id).count_regions()).sum()
+    }
+
+    /// Returns a table that shares the pages `ids`. It supports only listings that start within them,
+    /// and those end at the first missing page.
+    pub(super) fn copy_excerpt(&self, ids: &[PageId]) -> Self {
+        let mut excerpt = Self { initial: self.initial.copy_routes(), ..Self::default() };
+        for (id, page) in ids.iter().map(|id| (*id, self.get_page(*id))) {
+            // The start of the next page is the end of this one.
+            let starts = self.page_ids.range(page.get_start_key(0, &self.initial)..).take(2);
+            excerpt.page_ids.extend(starts.map(|(start, id)| (start.clone(), *id)));
+            excerpt.pages.insert(id, page.clone());
+        }
+        excerpt
     }
 
     pub fn list_moving_regions(&self) -> impl Iterator<Item = Region> {

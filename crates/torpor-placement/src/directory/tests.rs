@@ -5,8 +5,12 @@ use std::collections::BTreeMap;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use torpor_proto::placement::RegionReport;
+use torpor_proto::KeyRange;
+use torpor_proto::placement::{PlacementRequest, RegionReport};
 use torpor_proto::region::Peer;
+use torpor_proto::request::Response;
+use torpor_proto::route_page::{Position, RoutePage};
+use torpor_proto::route_request::RouteQuery;
 use torpor_proto::{Epoch, ReplicaId, codec};
 
 use super::page::ChangedPage;
@@ -113,13 +117,38 @@ fn assert_routes_partition_the_keys(state: &State) {
         (count_whole(&mut regions.iter()), count_whole(&mut regions.iter().rev()));
     let descriptors: Vec<_> = regions.into_iter().map(Region::into_descriptor).collect();
     assert_eq!(
-        state.directory.get_routes(&range, 8192).unwrap_or_default(),
+        state.directory.get_created_regions().unwrap().get_routes(&range, 8192).unwrap_or_default(),
         descriptors[..head_count]
     );
+    let query = RouteQuery::new(Position::Before(&range.end), range.clone(), 8192);
     assert_eq!(
-        state.directory.get_last_routes(&range, 8192).unwrap_or_default(),
-        descriptors[descriptors.len() - tail_count..]
+        state.directory.regions.get_routes_around(&query).ok(),
+        RoutePage::from_descriptors(&descriptors[descriptors.len() - tail_count..]).ok()
     );
+    check_excerpts(&state.directory.regions);
+}
+
+/// Checks that a read on an excerpt equals the same read on `table`.
+fn check_excerpts(table: &RegionTable) {
+    let mut deferred_count = 0;
+    for (index, limit) in (0..1400).step_by(37).zip([130, 300, 700, u32::MAX].into_iter().cycle()) {
+        let key = make_key(index);
+        let range = KeyRange::new(make_key(index / 2), make_key(index + 400));
+        let ranges = vec![range.clone(), KeyRange::new(make_key(index + 700), "")];
+        let query = |position, range| RouteQuery::new(position, range, limit);
+        for request in [
+            PlacementRequest::GetRoutes { range: range.clone(), limit },
+            PlacementRequest::GetRoutesOfRanges { ranges, limit },
+            PlacementRequest::GetRoutesAround(query(Position::At(&key), range)),
+            PlacementRequest::GetRoutesAround(query(Position::Before(&key), KeyRange::default())),
+        ] {
+            let Some(read) = RouteRead::prepare(table, &request) else { continue };
+            let expected = table.read_routes(&request).map(|it| Response::Placement(it.into()));
+            assert!(read.execute() == expected, "{request:?}");
+            deferred_count += 1;
+        }
+    }
+    assert_eq!(deferred_count > 0, table.list_regions_from(&[]).count() > 256);
 }
 
 #[test]
@@ -210,10 +239,16 @@ fn error_for_an_unreported_region_does_not_depend_on_its_boundaries() {
             table.plan_update(&report).into_iter().for_each(|update| table.apply_update(&update));
         }
         let range = KeyRange::new(make_key(8), make_key(9));
+        let query = RouteQuery::new(Position::Before(&range.end), range.clone(), 0);
         [
-            state.directory.get_routes(&range, 1).unwrap_err(),
-            state.directory.get_last_routes(&range, 1).unwrap_err(),
-            state.directory.get_routes_of_ranges(&[range], 1).unwrap_err(),
+            state.directory.get_created_regions().unwrap().get_routes(&range, 1).unwrap_err(),
+            state.directory.regions.get_routes_around(&query).unwrap_err(),
+            state
+                .directory
+                .get_created_regions()
+                .unwrap()
+                .get_routes_of_ranges(&[range], 1)
+                .unwrap_err(),
         ]
     });
     assert!(first_errors.iter().all(|it| matches!(it, Error::Unavailable(_))), "{first_errors:?}");

@@ -13,6 +13,7 @@ use torpor_proto::{Error, LogIndex, NodeId};
 
 use super::Member;
 use crate::clock::RunningTime;
+use crate::directory::{RouteRead, shorten_route_request};
 use crate::io::{Action, Token};
 use crate::message::Body;
 
@@ -66,9 +67,14 @@ impl Member {
                 incarnation: self.config.incarnation,
                 sequence: self.reads.last_sequence,
             };
-            self.outbox.push((peer, Body::Read { id, request: request.clone() }));
+            self.outbox.push((peer, Body::Read { id, request: shorten_route_request(&request) }));
             let deadline = self.clock.running + RELAY_TIMEOUT;
             self.reads.relayed.insert(id, RelayedRead { token, request, deadline });
+        } else if self.is_state_current()
+            && let Ok(table) = self.state.directory.get_created_regions()
+            && let Some(read) = RouteRead::prepare(table, &request)
+        {
+            self.actions.push(Action::ReadRoutes { token, read: read.into() });
         } else {
             self.send_reply(token, self.read_state(&request));
         }
@@ -105,38 +111,30 @@ impl Member {
 
     fn read_state(&self, request: &PlacementRequest) -> Result<PlacementResponse, Error> {
         let directory = &self.state.directory;
-        let routes = match request {
+        match request {
             PlacementRequest::GetRoutesOfRanges { .. } | PlacementRequest::GetTopologyAbove(_)
                 if !self.is_state_current() =>
             {
                 let message = format!("placement member {} reaches no leader", self.config.id);
-                return Err(Error::Unavailable(message));
+                Err(Error::Unavailable(message))
             }
             PlacementRequest::GetTopologyAbove(known)
                 if directory.list_nodes(&self.config).all(|node| node.id <= *known) =>
             {
-                return Ok(PlacementResponse::Done);
+                Ok(PlacementResponse::Done)
             }
             PlacementRequest::GetTopology | PlacementRequest::GetTopologyAbove(_) => {
-                return Ok(PlacementResponse::Topology(self.get_topology()));
+                Ok(PlacementResponse::Topology(self.get_topology()))
             }
             PlacementRequest::GetTimelines => {
                 let record = self.state.timelines.get_record(self.state.timestamp_bound);
-                return Ok(PlacementResponse::Timelines(record));
+                Ok(PlacementResponse::Timelines(record))
             }
             PlacementRequest::CheckLostPosition(position, keys) => {
                 self.state.check_lost_position(*position, keys)?;
-                return Ok(PlacementResponse::Done);
+                Ok(PlacementResponse::Done)
             }
-            PlacementRequest::GetRoutes { range, limit } => directory.get_routes(range, *limit),
-            PlacementRequest::GetRoutesOfRanges { ranges, limit } => {
-                directory.get_routes_of_ranges(ranges, *limit)
-            }
-            PlacementRequest::GetLastRoutes { range, limit } => {
-                directory.get_last_routes(range, *limit)
-            }
-            _ => Err(Error::InvalidArgument("the request is not a read of the directory".into())),
-        };
-        routes.map(PlacementResponse::Regions)
+            request => directory.get_created_regions()?.read_routes(request),
+        }
     }
 }

@@ -134,7 +134,8 @@ impl Member {
             | PlacementRequest::GetRoutesOfRanges { .. }
             | PlacementRequest::GetTimelines
             | PlacementRequest::CheckLostPosition(..)
-            | PlacementRequest::GetLastRoutes { .. } => return self.start_read(token, request),
+            | PlacementRequest::GetRouteIndex
+            | PlacementRequest::GetRoutesAround(_) => return self.start_read(token, request),
             PlacementRequest::GetStatus => Ok(PlacementResponse::Status(self.get_status())),
             PlacementRequest::ReportDivergence(node) => {
                 self.divergence_deadlines.insert(node, self.clock.monotonic + DIVERGENCE_TIMEOUT);

@@ -89,7 +89,8 @@ fn directory_takes_the_newest_descriptors_and_reuses_no_identifier() {
     ]);
     let (state, report) = rebuild_state(None, &inventory, &create_nodes(&[4, 5]), &[]).unwrap();
     let directory = &state.directory;
-    let routes = directory.get_routes(&KeyRange::default(), 10).unwrap();
+    let routes =
+        directory.get_created_regions().unwrap().get_routes(&KeyRange::default(), 10).unwrap();
     assert_eq!(routes, [0, 2].map(|index| inventory.replicas[index].descriptor.clone()));
     assert!(directory.regions.list_regions_from(b"").all(|region| region.record.is_fixed));
     assert_eq!((report.region_count, report.gap), (2, None));
@@ -217,7 +218,15 @@ fn rollback_supersedes_a_newer_directory_that_has_been_through_a_recovery() {
         replica.descriptor = descriptor.clone();
     }
     let (state, _) = rebuild_state(Some(&survivor), &inventory, &nodes, &[]).unwrap();
-    assert_eq!(state.directory.get_routes(&KeyRange::default(), 10).unwrap(), expected);
+    assert_eq!(
+        state
+            .directory
+            .get_created_regions()
+            .unwrap()
+            .get_routes(&KeyRange::default(), 10)
+            .unwrap(),
+        expected
+    );
 }
 
 #[test]

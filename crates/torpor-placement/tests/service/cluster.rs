@@ -60,6 +60,7 @@ pub struct Cluster {
     /// Every other message to a store.
     pub store_messages: Vec<(NodeId, FromPlacement)>,
     replies: BTreeMap<Token, Reply>,
+    pub deferred_read_count: usize,
     nodes: BTreeMap<NodeId, Node>,
     tuning: Tuning,
     in_transit: BTreeMap<(MonotonicTime, u64), (NodeId, Input)>,
@@ -81,6 +82,7 @@ impl Cluster {
             answers: BTreeMap::new(),
             store_messages: Vec::new(),
             replies: BTreeMap::new(),
+            deferred_read_count: 0,
             nodes: Default::default(),
             tuning,
             witness_sets: Default::default(),
@@ -332,6 +334,10 @@ impl Cluster {
             Action::Send { message, .. } => panic!("unexpected message {message:?}"),
             Action::Reply { token, reply } => {
                 assert!(self.replies.insert(token, reply).is_none(), "{token:?} answered twice");
+            }
+            Action::ReadRoutes { token, read } => {
+                assert!(self.replies.insert(token, read.execute()).is_none());
+                self.deferred_read_count += 1;
             }
             Action::AppendLog { sequence, record } => {
                 node.last_sequence = sequence;

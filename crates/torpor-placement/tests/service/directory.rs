@@ -4,6 +4,8 @@ use torpor_proto::placement::{
     ToPlacement, hash_split_keys,
 };
 use torpor_proto::region::RegionDescriptor;
+use torpor_proto::route_page::{Position, RoutePage};
+use torpor_proto::route_request::RouteQuery;
 use torpor_proto::{Error, ErrorCode, Key, KeyRange, NodeId};
 
 use crate::cluster::Cluster;
@@ -162,6 +164,18 @@ fn staging_validates_keys_ignores_duplicates_and_can_start_over() {
 }
 
 #[test]
+fn only_long_reads_of_routes_are_left_to_the_driver() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    join_stores(&mut cluster, [1, 1, 1]);
+    create_regions(&mut cluster, &make_split_keys(3000));
+    for (limit, expected_count) in [(1, 0), (100, 0), (1000, 1)] {
+        let request = PlacementRequest::GetRoutes { range: KeyRange::default(), limit };
+        assert_eq!(get_regions(&mut cluster, MEMBER, request).len(), limit as usize);
+        assert_eq!(cluster.deferred_read_count, expected_count);
+    }
+}
+
+#[test]
 fn route_pages_and_initial_regions_match_a_full_listing() {
     let mut cluster = Cluster::start(1, Tuning { chunk_bytes: 100, ..Tuning::default() });
     let stores = join_stores(&mut cluster, [2, 3, 2]);
@@ -178,10 +192,11 @@ fn route_pages_and_initial_regions_match_a_full_listing() {
             all.iter().filter(|region| region.range.overlaps(&range)).cloned().collect();
         let request = PlacementRequest::GetRoutes { range: range.clone(), limit };
         assert_eq!(get_regions(&mut cluster, MEMBER, request), expected[..expected.len().min(5)]);
-        let request = PlacementRequest::GetLastRoutes { range, limit };
+        let query = RouteQuery::new(Position::Before(end), range, 4);
+        let page = RoutePage::from_descriptors(&expected[expected.len().saturating_sub(5)..]);
         assert_eq!(
-            get_regions(&mut cluster, MEMBER, request),
-            expected[expected.len().saturating_sub(5)..]
+            cluster.send_request(MEMBER, PlacementRequest::GetRoutesAround(query)).ok(),
+            page.ok().map(PlacementResponse::Routes)
         );
     }
     let ranges = [2, 2, 3, 9, 30].map(|index| all[index].range.clone()).into();

@@ -168,7 +168,7 @@ defer_large_writes(writes, max_bytes as usize);
         }
         let router = self.router.clone();
         self.calls.push(Box::pin(async move {
-            router.refresh_addresses(router.compute_deadline(ROUTE_LOAD_TIMEOUT)).await;
+            router.refresh_feed_addresses(router.compute_deadline(ROUTE_LOAD_TIMEOUT)).await;
             Completion::AddressRefresh
         }));
         Ok(())

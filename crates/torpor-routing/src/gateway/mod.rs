@@ -25,7 +25,7 @@ pub use self::admission::{AsyncPermit, AsyncWindow};
 pub(crate) use self::coordinator::MAX_PARALLEL_PARTS;
 use self::registry::Registry;
 use crate::network::{expect_response, run_until};
-use crate::router::Location;
+use crate::router::{Location, RouteServer};
 use crate::{CallError, Network, Router};
 
 /// How long a store waits for the node to which it forwards a request.
@@ -85,6 +85,7 @@ pub struct Gateway<H> {
 
 struct Shared<H> {
     router: Router<GatewayNetwork<H>>,
+    route_server: RouteServer,
     registry: Mutex<Registry>,
     coordination_window: AsyncWindow,
     bulk_coordination_window: AsyncWindow,
@@ -111,6 +112,7 @@ impl<H: Host> Gateway<H> {
             let network = GatewayNetwork { host, store, gateway: gateway.clone() };
             Shared {
                 router: Router::with_location(network, location, topology),
+                route_server: RouteServer::default(),
                 registry: Mutex::default(),
                 coordination_window: AsyncWindow::new(window_size, WorkClass::Write),
                 bulk_coordination_window: AsyncWindow::new(window_size, WorkClass::BulkWrite),
@@ -176,6 +178,10 @@ impl<H: Host> Gateway<H> {
             }
             Request::Placement(request) => router
                 .call_placement(*request, FORWARD_TIMEOUT)
+                .map(|result| result.map(|response| Response::Placement(response.into())))
+                .boxed(),
+            Request::GetRoutes(request) => (self.shared.route_server)
+                .serve_request(router, *request, |load| self.get_host().spawn(load))
                 .map(|result| result.map(|response| Response::Placement(response.into())))
                 .boxed(),
             Request::Forward { store, request } => self.forward_request(store, *request).boxed(),

@@ -10,9 +10,6 @@ use crate::ranges::{find_overlapping, merge_ranges};
 use crate::route_page::{Position, Route};
 use crate::{Network, Router};
 
-/// The regions that a cache miss loads, for each part that the transaction has so far.
-const ROUTES_PER_PART: u32 = 4;
-
 /// Enough for any transaction without scans: each written or read key can have its own region.
 const MAX_PART_COUNT: usize = 2 * MAX_TXN_KEYS;
 
@@ -81,13 +78,8 @@ impl<N: Network> Splitter<'_, N> {
     async fn find_part(&mut self, key: &Key) -> Result<&mut Part, Error> {
         let preceding = self.parts.range::<Key, _>(..=key).next_back();
         if !preceding.is_some_and(|(_, part)| part.range.contains(key)) {
-            // Every store coordinates, and most transactions touch a few scattered regions. Whole
-            // pages for those would make the placement service send each store most of the directory.
-            let page_length = ROUTES_PER_PART * (self.parts.len() as u32 + 1);
-            let (route, range) = self
-                .router
-                .locate_with_page_length(Position::At(key), page_length, self.deadline)
-                .await?;
+            let (route, range) =
+                self.router.locate_region(Position::At(key), self.deadline).await?;
             self.add_part(route, range)?;
         }
         let (_, part) = self.parts.range_mut::<Key, _>(..=key).next_back().expect("it was added");

@@ -10,9 +10,9 @@ use torpor_flow::Cost;
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
+use super::cache::Invalidation;
 use super::health::{PING_DELAY, Path, SILENCE_TIMEOUT};
 use super::keep_alive::find_large_txn;
-use super::locate::FALLBACK_DELAY;
 use super::{MAX_TRANSFER_DURATION, Retry, Router};
 use crate::network::run_until;
 use crate::route_page::{Position, Route};
@@ -340,9 +340,11 @@ impl<N: Network> Router<N> {
         }
         request.set_timeout(retry.deadline - send_time);
         let loss_timeout =
-            matches!(request, Request::Region(_) | Request::Coordinate(_)).then(|| {
-                LOSS_TIMEOUT.max(LOSS_TIMEOUT_PER_COST * health.get_shedder(&request).1.0 as u32)
-            });
+            matches!(request, Request::Region(_) | Request::Coordinate(_) | Request::GetRoutes(_))
+                .then(|| {
+                    LOSS_TIMEOUT
+                        .max(LOSS_TIMEOUT_PER_COST * health.get_shedder(&request).1.0 as u32)
+                });
         let result = if self.should_outlast_transfer(path, retry, send_time) {
             Box::pin(self.call_slow_path(path, request, silence_timeout, loss_timeout, retry)).await
         } else if let Some(loss_timeout) = loss_timeout {
@@ -505,13 +507,15 @@ impl<N: Network> Router<N> {
         route: Route,
         retry: &mut Retry,
     ) -> Result<T, Error> {
-        self.shared.routes.write().invalidate_region(key, route.region);
-        // Most stale routes are older than the directory's. After that, it can be as stale as the cache.
         let now = self.get_network().now();
-        if let Some(stale_since) = retry.stale_route_time {
+        let stale_since = retry.stale_route_time.unwrap_or(now);
+        let invalidation = Invalidation { epoch: route.epoch, time: now, stale_since };
+        self.shared.routes.write().invalidate_region(key, route.region, invalidation);
+        // Most stale routes are older than the directory's. After that, it can be as stale as the cache.
+        if retry.stale_route_time.is_some() {
             self.back_off(retry).await?;
-            if now - stale_since >= FALLBACK_DELAY {
-                let search = self.replace_route_from_stores(key, route);
+            if now - stale_since >= self.get_search_delay() {
+                let search = self.search_route(key, Some(route.epoch));
                 Box::pin(run_until(self.get_network(), retry.deadline, search)).await;
             }
         }

@@ -25,6 +25,9 @@ use crate::network::expect_response;
 
 /// While nodes are unreachable, a router asks this often whether their addresses have changed.
 const ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+/// See [`Router::get_fallback_interval`].
+const FALLBACK_INTERVAL_PER_NODE: Duration = Duration::from_millis(50);
+const MAX_FALLBACK_INTERVAL: Duration = Duration::from_secs(5);
 /// How often a feed asks whether nodes have joined.
 pub(crate) const DISCOVERY_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a region's report waits for a replica that is down, or for a majority.
@@ -195,7 +198,7 @@ impl<N: Network> Router<N> {
         // can be the only one that this client reaches. So route requests start at a random node.
         let needs_variety = match request {
             PlacementRequest::GetRoutes { .. }
-            | PlacementRequest::GetLastRoutes { .. }
+            | PlacementRequest::GetRoutesAround(_)
             | PlacementRequest::GetRoutesOfRanges { .. } => true,
             // A store learns of new members from the topology.
             PlacementRequest::GetTopology => self.shared.nodes.is_in_store(),
@@ -221,9 +224,22 @@ impl<N: Network> Router<N> {
 
     /// Makes one try to reload the topology, unless another request has done so recently.
     pub(crate) async fn refresh_addresses(&self, deadline: MonotonicTime) {
+        let interval = match self.shared.nodes.is_in_store() {
+            true => ADDRESS_REFRESH_INTERVAL,
+            false => ADDRESS_REFRESH_INTERVAL.max(self.get_fallback_interval()),
+        };
+        self.reload_topology(interval, deadline).await;
+    }
+
+    /// Is [`Self::refresh_addresses`] for a feed, whose lag can depend on a moved store.
+    pub(crate) async fn refresh_feed_addresses(&self, deadline: MonotonicTime) {
+        self.reload_topology(ADDRESS_REFRESH_INTERVAL, deadline).await;
+    }
+
+    async fn reload_topology(&self, interval: Duration, deadline: MonotonicTime) {
         // A stale member refuses this request. Its topology would bring old addresses back.
         let request = PlacementRequest::GetTopologyAbove(NodeId(0));
-        if self.claim_refresh(&self.shared.address_refresh_time, ADDRESS_REFRESH_INTERVAL)
+        if self.claim_refresh(&self.shared.address_refresh_time, interval)
             && let Some(PlacementResponse::Topology(topology)) =
                 self.try_placement(request, deadline).await
         {
@@ -262,6 +278,16 @@ impl<N: Network> Router<N> {
         {
             self.merge_topology(&topology);
         }
+    }
+
+    /// Returns how often a client may ask a member or every store because of a failure. All clients meet
+    /// the same failures, and a larger cluster has more of them.
+    pub(super) fn get_fallback_interval(&self) -> Duration {
+        self.scale_by_nodes(FALLBACK_INTERVAL_PER_NODE).min(MAX_FALLBACK_INTERVAL)
+    }
+
+    pub(super) fn scale_by_nodes(&self, interval_per_node: Duration) -> Duration {
+        interval_per_node * self.get_topology().nodes.len() as u32
     }
 
     /// Returns true at most once in each `interval`.
@@ -333,7 +359,7 @@ impl<N: Network> Router<N> {
     }
 
     /// Returns a few nodes with `role`, the nearest first, preferring those not suspected.
-    fn list_nearest(&self, role: NodeRole) -> Vec<NodeId> {
+    pub(super) fn list_nearest(&self, role: NodeRole) -> Vec<NodeId> {
         let nodes = &self.shared.nodes;
         let mut candidates = nodes.list_nodes(role, self.get_network().get_random());
         if candidates.len() > MAX_CANDIDATES {

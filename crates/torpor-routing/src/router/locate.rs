@@ -1,21 +1,29 @@
-//! Looks up routes, and loads the missing ones from the placement service.
+//! Looks up routes, and loads the missing ones.
 
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{pending, select};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::route_request::RouteQuery;
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId};
 
-use super::{Hedging, MAX_ROUTE_LOADS, Retry, Router};
+use super::cache::Invalidation;
+use super::health::SILENCE_TIMEOUT;
+use super::route_load::RouteLoad;
+use super::{Hedging, Retry, Router};
 use crate::Network;
 use crate::network::{expect_response, run_until};
 use crate::route_page::{Position, Route, RoutePage};
 
-/// The most regions that one cache miss loads.
-const CACHE_PAGE_LENGTH: u32 = 256;
-/// The regions in one request of [`Router::load_routes`].
-const BULK_PAGE_LENGTH: u32 = 16 * CACHE_PAGE_LENGTH;
+/// The most route pages that one router loads at a time.
+pub(super) const MAX_ROUTE_LOADS: usize = 16;
+/// The neighbors on each side that a cache miss loads. With short keys, they fit in one packet.
+const MISS_RADIUS: u32 = 23;
+/// The same for a miss at the edge of a cached page, which is probably part of a scan.
+const SEQUENTIAL_RADIUS: u32 = 255;
+/// The same for [`Router::load_routes`].
+const BULK_RADIUS: u32 = 2047;
 /// While stores are unreachable, a router asks this often whether a region has left them.
 const ROUTE_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 /// A shorter outage is a failover, whose requests should not wait for the placement service too.
@@ -23,24 +31,24 @@ const MIN_ROUTE_REFRESH_OUTAGE: Duration = Duration::from_secs(2);
 /// By then a read of the directory has tried every path, and routes that may be stale are accepted.
 pub(super) const FALLBACK_DELAY: Duration = Duration::from_secs(1);
 
+/// Misses in the same gap of a cache take the same lock, so one of them loads it.
+pub(super) fn get_lock_index(gap_start: &[u8]) -> usize {
+    crc32fast::hash(gap_start) as usize % MAX_ROUTE_LOADS
+}
+
 impl<N: Network> Router<N> {
     /// Caches the route of every region, so that no later request waits for one. `timeout` applies
     /// to each of its requests.
     pub async fn load_routes(&self, timeout: Duration) -> Result<(), Error> {
         let mut start = Key::new();
         loop {
-            let range = KeyRange::new(start.clone(), "");
-            let request = PlacementRequest::GetRoutes { range, limit: BULK_PAGE_LENGTH };
-            let (position, deadline) = (Position::At(&start), self.compute_deadline(timeout));
-            let page = self.fetch_routes(request, position, deadline).await?;
-            // An invalidation copies its page, so cached pages stay short.
-            let (region_count, length) = (page.routes.len(), CACHE_PAGE_LENGTH as usize);
-            let parts = (0..region_count).step_by(length);
-            let parts = parts.filter_map(|it| page.copy_regions(it..region_count.min(it + length)));
-            parts.for_each(|part| self.shared.routes.write().insert_page(part));
-            start = page.get_end();
-            if start.is_empty() {
-                return Ok(());
+            let position = Position::At(&start);
+            match self.find_cached(position, |page, _| page.get_end()) {
+                Some(end) if end.is_empty() => return Ok(()),
+                Some(end) => start = end,
+                None => {
+                    self.fill_gap(position, BULK_RADIUS, self.compute_deadline(timeout)).await?
+                }
             }
         }
     }
@@ -55,19 +63,6 @@ impl<N: Network> Router<N> {
         self.inspect_region(position, deadline, inspect).await
     }
 
-    /// Like `locate_region`, but a cache miss loads at most `page_length` regions.
-    pub(crate) async fn locate_with_page_length(
-        &self,
-        position: Position<'_>,
-        page_length: u32,
-        deadline: MonotonicTime,
-    ) -> Result<(Route, KeyRange), Error> {
-        if self.find_cached(position, |_, _| ()).is_none() {
-            Box::pin(self.fill_gap(position, page_length.min(CACHE_PAGE_LENGTH), deadline)).await?;
-        }
-        self.locate_region(position, deadline).await
-    }
-
     /// Calls `inspect` with the page and the index of the region at `position`. Unlike
     /// `locate_region`, it touches no reference count that other threads share.
     pub(super) async fn inspect_region<T>(
@@ -80,7 +75,7 @@ impl<N: Network> Router<N> {
             if let Some(output) = self.find_cached(position, &inspect) {
                 return Ok(output);
             }
-            Box::pin(self.fill_gap(position, CACHE_PAGE_LENGTH, deadline)).await?;
+            Box::pin(self.fill_gap(position, MISS_RADIUS, deadline)).await?;
         }
     }
 
@@ -92,6 +87,20 @@ impl<N: Network> Router<N> {
         self.shared.routes.read().find_region(position).map(|(page, index)| inspect(page, index))
     }
 
+    pub(super) fn cache_page(&self, page: RoutePage) {
+        let now = self.get_network().now();
+        self.shared.routes.write().insert_page(page, now);
+    }
+
+    pub(super) async fn query_directory(
+        &self,
+        query: &RouteQuery,
+        deadline: MonotonicTime,
+    ) -> Result<RoutePage, Error> {
+        let request = PlacementRequest::GetRoutesAround(query.clone());
+        self.fetch_routes(request, query.get_position(), deadline).await
+    }
+
     /// Sends a request for routes, and returns a page that holds `position`. It is not cached.
     pub(crate) async fn fetch_routes(
         &self,
@@ -101,9 +110,13 @@ impl<N: Network> Router<N> {
     ) -> Result<RoutePage, Error> {
         let mut retry = Retry::new(deadline);
         let page = loop {
-            let response = self.call_member(&request, &mut retry).await?;
-            let descriptors = expect_response!(response, PlacementResponse::Regions)?;
-            match RoutePage::from_descriptors(&descriptors) {
+            let page = match self.call_member(&request, &mut retry).await? {
+                PlacementResponse::Regions(descriptors) => {
+                    RoutePage::from_descriptors(&descriptors)
+                }
+                response => Ok(expect_response!(response, PlacementResponse::Routes)?),
+            };
+            match page {
                 Ok(page) if page.find_index(position).is_some() => break page,
                 Ok(_) => {}
                 Err(error) => retry.record_error(None, error),
@@ -142,7 +155,7 @@ impl<N: Network> Router<N> {
     }
 
     /// Reloads the topology if `pages` name an unknown store.
-    async fn learn_stores(
+    pub(super) async fn learn_stores(
         &self,
         pages: &[RoutePage],
         hedging: Hedging,
@@ -176,13 +189,20 @@ impl<N: Network> Router<N> {
         {
             return false;
         }
-        let range = KeyRange::new(Key::copy_from_slice(key), "");
-        let request = PlacementRequest::GetRoutes { range, limit: 1 };
-        let Some(PlacementResponse::Regions(regions)) = self.try_placement(request, deadline).await
-        else {
-            return false;
+        let query = RouteQuery::new(Position::At(key), KeyRange::default(), 0);
+        let page = if self.shared.nodes.is_in_store() {
+            let response = self.try_placement(PlacementRequest::GetRoutesAround(query), deadline);
+            response.await.and_then(|it| expect_response!(it, PlacementResponse::Routes).ok())
+        } else {
+            // While two replicas answer, the region is available, and a store's cached route suffices.
+            let is_urgent = route.stores.iter().filter(|it| self.is_suspected(**it)).count() > 1;
+            let (epoch, time) = (route.epoch, self.get_network().now());
+            let invalidation = is_urgent.then_some(Invalidation { epoch, time, stale_since: time });
+            let load = RouteLoad { router: self, query, invalidation, miss_time: time };
+            let mut retry = Retry::new(deadline.min(time + SILENCE_TIMEOUT));
+            load.query_stores(&mut retry).await.ok().flatten()
         };
-        let is_outdated = regions.first().is_some_and(|region| region.epoch > route.epoch);
+        let is_outdated = page.is_some_and(|page| page.routes[0].epoch > route.epoch);
         if is_outdated {
             // Its neighbors have probably changed too, and one load replaces them all.
             self.shared.routes.write().invalidate_page(key);
@@ -193,52 +213,45 @@ impl<N: Network> Router<N> {
     async fn fill_gap(
         &self,
         position: Position<'_>,
-        limit: u32,
+        radius: u32,
         deadline: MonotonicTime,
     ) -> Result<(), Error> {
         let fallback = pin!(async {
             // Only a reverse scan asks for that position, and it needs the placement service anyway.
             let Position::At(key) = position else { return pending().await };
-            self.get_network().sleep_until(self.compute_deadline(FALLBACK_DELAY)).await;
+            self.get_network().sleep_until(self.compute_deadline(self.get_search_delay())).await;
             self.load_route_from_stores(key).await;
             Ok(())
         });
-        let load = pin!(self.load_routes_from_directory(position, limit, deadline));
+        let load = pin!(self.load_gap(position, radius, deadline));
         select(load, fallback).await.factor_first().0
     }
 
-    async fn load_routes_from_directory(
+    async fn load_gap(
         &self,
         position: Position<'_>,
-        limit: u32,
+        radius: u32,
         deadline: MonotonicTime,
     ) -> Result<(), Error> {
+        let miss_time = self.get_network().now();
         let gap_start = self.shared.routes.read().find_gap(position).start;
-        let lock_index = crc32fast::hash(&gap_start) as usize % MAX_ROUTE_LOADS;
-        let lock = self.shared.route_load_locks[lock_index].lock();
+        let lock = self.shared.route_load_locks[get_lock_index(&gap_start)].lock();
         let Some(_guard) = run_until(self.get_network(), deadline, lock).await else {
             let message = "the timeout expired while loading routes from the placement service";
             return Err(Error::Unavailable(message.into()));
         };
-        let gap = {
+        let (gap, invalidation) = {
             let routes = self.shared.routes.read();
             if routes.find_region(position).is_some() {
                 return Ok(());
             }
-            routes.find_gap(position)
+            (routes.find_gap(position), routes.find_invalidation(position))
         };
-        let request = match position {
-            Position::At(key) => {
-                let range = KeyRange::new(Key::copy_from_slice(key), gap.end);
-                PlacementRequest::GetRoutes { range, limit }
-            }
-            Position::Before(end) => {
-                let range = KeyRange::new(gap.start, Key::copy_from_slice(end));
-                PlacementRequest::GetLastRoutes { range, limit }
-            }
-        };
-        let page = self.fetch_routes(request, position, deadline).await?;
-        self.shared.routes.write().insert_page(page);
+        let is_sequential = [&gap.start, &gap.end].iter().any(|it| **it == position.get_key());
+        let radius = if is_sequential { radius.max(SEQUENTIAL_RADIUS) } else { radius };
+        let query = RouteQuery::new(position, gap, radius);
+        let load = RouteLoad { router: self, query, invalidation, miss_time };
+        self.cache_page(load.fetch_page(deadline).await?);
         Ok(())
     }
 }

@@ -24,6 +24,9 @@ mod read;
 mod reserve;
 mod reserved_writer;
 mod retry;
+mod route_index;
+mod route_load;
+mod route_server;
 mod scan;
 mod slow_links;
 mod store_routes;
@@ -49,6 +52,7 @@ pub use self::delete_prefix::{DeletePrefixOptions, DeletionCounts};
 pub use self::disaster::{LostRegion, RecoveryReport};
 pub(crate) use self::health::Path;
 use self::hedge::Hedging;
+use self::locate::MAX_ROUTE_LOADS;
 pub(crate) use self::nodes::Location;
 use self::nodes::NodeTable;
 pub use self::operate::ClusterChange;
@@ -58,13 +62,12 @@ pub use self::read::{Freshness, GetResult, MultiGetResult, ReadOptions};
 pub(crate) use self::reserve::MAX_RESERVED_KEYS;
 pub use self::reserved_writer::{Reservation, ReservedWriter};
 pub(crate) use self::retry::Retry;
+use self::route_index::RouteIndex;
+pub(crate) use self::route_server::RouteServer;
 pub use self::scan::{Scan, ScanPage, ScanRow};
 pub(crate) use self::slow_links::MAX_TRANSFER_DURATION;
 use crate::Network;
 use crate::route_page::Route;
-
-/// The most route pages that one router loads at a time.
-const MAX_ROUTE_LOADS: usize = 16;
 
 /// A handle to a cluster. Clones share the route cache and the nodes' health.
 ///
@@ -80,13 +83,16 @@ struct Shared<N> {
     network: N,
     nodes: NodeTable,
     routes: RwLock<RouteCache>,
+    route_index: RouteIndex,
     contended_keys: ContendedKeys,
     /// Requests that miss in the same gap of the cache take the same lock, so one of them loads it.
     route_load_locks: [futures::lock::Mutex<()>; MAX_ROUTE_LOADS],
     address_refresh_time: AtomicU64,
     discovery_time: AtomicU64,
     route_refresh_time: AtomicU64,
-    store_search_time: AtomicU64,
+    member_query_time: AtomicU64,
+    key_search_time: AtomicU64,
+    range_search_time: AtomicU64,
     queued_search_keys: Mutex<BTreeSet<Key>>,
     /// Until this time, every try outlasts a slow transfer.
     slow_link_deadline: AtomicU64,
@@ -116,13 +122,16 @@ impl<N: Network> Router<N> {
         let shared = Shared {
             nodes: NodeTable::new(topology, location),
             routes: RwLock::default(),
+            route_index: RouteIndex::default(),
             contended_keys: ContendedKeys::default(),
             route_load_locks: Default::default(),
             address_refresh_time: AtomicU64::new(network.now().0),
             discovery_time: AtomicU64::new(network.now().0),
             route_refresh_time: AtomicU64::new(network.now().0),
             queued_search_keys: Default::default(),
-            store_search_time: AtomicU64::new(network.now().0),
+            member_query_time: AtomicU64::new(network.now().0),
+            key_search_time: AtomicU64::new(network.now().0),
+            range_search_time: AtomicU64::new(network.now().0),
             slow_link_deadline: AtomicU64::default(),
             retry_budget: RetryBudget::default(),
             network,

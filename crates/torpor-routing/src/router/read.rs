@@ -10,7 +10,7 @@ use torpor_proto::cluster_clock::scale_to_slowest_rate;
 use torpor_proto::limits::{MAX_READ_KEYS, check_key, check_limit};
 use torpor_proto::read::{Consistency, ReadRequest, ReadResponse, ReadTarget, Row};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
-use torpor_proto::{Error, Key, MonotonicTime, NodeId, Timestamp, Value};
+use torpor_proto::{Epoch, Error, Key, MonotonicTime, NodeId, Timestamp, Value};
 
 use super::{Retry, Router, Target};
 use crate::Network;
@@ -266,6 +266,8 @@ impl<N: Network> Router<N> {
                 return Err(error);
             }
             retry.record_error(None, error);
+            // A later epoch from a store's cache can be outdated too.
+            let route = Route { epoch: Epoch(u32::MAX), ..route };
             return self.invalidate_route(key, route, retry).await;
         }
         let build_request = || {

@@ -9,20 +9,21 @@ use torpor_proto::inspection::{Inspection, KeySearch, MAX_LOCATED_KEYS};
 use torpor_proto::placement::{NodeRole, PlacementResponse};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::request::Response;
-use torpor_proto::{Key, KeyRange, MonotonicTime};
+use torpor_proto::{Epoch, Key, KeyRange, MonotonicTime};
 
 use super::Router;
 use super::health::SILENCE_TIMEOUT;
+use super::locate::FALLBACK_DELAY;
+use super::route_load::LAST_RESORT_DELAY;
 use crate::Network;
-use crate::route_page::{Position, REPLICA_COUNT, Route, RoutePage};
+use crate::route_page::{Position, RoutePage};
 
-/// A search visits every replica of every store, so a router sends at most 1,000 such requests a second.
-const SEARCH_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
-/// About 100 times what a search takes, since it blocks the workers and many routers can search.
-const SEARCH_INTERVAL_PER_REPLICA: Duration = Duration::from_micros(10);
-const SEARCH_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A search asks every store. A router's feeds send at most 1,000 such requests a second.
+const RANGE_SEARCH_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
+/// A store sends at most 250 a second for keys, since one search carries all that are waiting.
+const KEY_SEARCH_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
 /// The routes that have been found wait no longer for the next search.
-const MAX_SEARCH_DELAY: Duration = Duration::from_millis(50);
+pub(super) const MAX_SEARCH_DELAY: Duration = Duration::from_millis(50);
 const MAX_REGIONS_PER_RANGE: usize = 32;
 /// No further search of one range starts after this time. Until they end, the caller uses none of their
 /// routes, and does not ask the directory for that range.
@@ -31,20 +32,48 @@ const MAX_RANGE_SEARCH_DURATION: Duration = Duration::from_millis(250);
 const MAX_QUEUED_BYTES: usize = 64 << 10;
 
 impl<N: Network> Router<N> {
+    /// Returns how long a request waits for its route before this router searches. The stores search
+    /// on behalf of a client before it does.
+    pub(super) fn get_search_delay(&self) -> Duration {
+        if self.shared.nodes.is_in_store() { FALLBACK_DELAY } else { LAST_RESORT_DELAY }
+    }
+
     /// Returns once the route of `key` is cached, which may be never.
     pub(super) async fn load_route_from_stores(&self, key: &[u8]) {
-        let network = self.get_network();
         while self.find_cached(Position::At(key), |_, _| ()).is_none() {
-            if !self.claim_search() {
-                self.queue_search(key);
-                let delay = self.get_search_interval().min(MAX_SEARCH_DELAY);
-                network.sleep_until(network.now() + delay).await;
-            } else if let Some(page) = self.find_route_at_stores(key).await {
-                self.shared.routes.write().insert_page(page);
-            } else {
-                network.sleep_until(network.now() + SEARCH_RETRY_INTERVAL).await;
+            if !self.search_route(key, None).await {
+                self.get_network().sleep_until(self.compute_deadline(MAX_SEARCH_DELAY)).await;
             }
         }
+    }
+
+    /// Searches for `key` and the queued keys, and caches their routes, except for one of `key` at or
+    /// below `stale_epoch`. Returns false, and queues `key`, if no search is due.
+    pub(super) async fn search_route(&self, key: &[u8], stale_epoch: Option<Epoch>) -> bool {
+        let interval = match self.shared.nodes.is_in_store() {
+            true => self.scale_by_nodes(KEY_SEARCH_INTERVAL_PER_NODE).max(MAX_SEARCH_DELAY),
+            false => self.get_fallback_interval(),
+        };
+        if !self.claim_refresh(&self.shared.key_search_time, interval) {
+            self.queue_search(key);
+            return false;
+        }
+        let mut keys = std::mem::take(&mut *self.shared.queued_search_keys.lock());
+        keys.insert(Key::copy_from_slice(key));
+        let keys = Vec::from_iter(keys);
+        let descriptors =
+            self.locate_keys_at_stores(&keys, self.compute_deadline(SILENCE_TIMEOUT)).await;
+        for (located_key, descriptor) in keys.iter().zip(descriptors) {
+            let get_epoch = |page: &RoutePage, index: usize| page.routes[index].epoch;
+            if let Some(page) = descriptor.and_then(|it| RoutePage::from_descriptors(&[it]).ok())
+                && let epoch = Some(get_epoch(&page, 0))
+                && epoch >= self.find_cached(Position::At(located_key), get_epoch)
+                && (located_key != key || epoch > stale_epoch)
+            {
+                self.cache_page(page);
+            }
+        }
+        true
     }
 
     /// Lets the next search, whoever makes it, cache the route of `key` too.
@@ -55,67 +84,27 @@ impl<N: Network> Router<N> {
         }
     }
 
-    /// Makes one try to cache a successor of `stale_route`, which holds `key`.
-    pub(super) async fn replace_route_from_stores(&self, key: &[u8], stale_route: Route) {
-        if self.claim_search()
-            && let Some(page) = self.find_route_at_stores(key).await
-            && page.routes[0].epoch > stale_route.epoch
-        {
-            self.shared.routes.write().insert_page(page);
-        }
-    }
-
     /// Returns a page for each of the first regions of `range`, or none. They are not cached.
     pub(crate) async fn fetch_routes_from_stores(&self, range: &KeyRange) -> Vec<RoutePage> {
         let (network, mut pages, mut key) = (self.get_network(), Vec::new(), range.start.clone());
         let deadline = self.compute_deadline(MAX_RANGE_SEARCH_DURATION);
+        let interval = self.scale_by_nodes(RANGE_SEARCH_INTERVAL_PER_NODE);
         while pages.len() < MAX_REGIONS_PER_RANGE
             && network.now() < deadline
-            && self.claim_search()
-            && let Some(page) = self.find_route_at_stores(&key).await
+            && self.claim_refresh(&self.shared.range_search_time, interval)
+            && let search_deadline = self.compute_deadline(SILENCE_TIMEOUT)
+            && let Some(descriptor) =
+                self.locate_keys_at_stores(&[key], search_deadline).await.remove(0)
+            && let Ok(page) = RoutePage::from_descriptors(&[descriptor])
         {
             key = page.get_end();
             pages.push(page);
-            if key.is_empty()
-                || !range.contains(&key)
-                || self.get_search_interval() > MAX_SEARCH_DELAY
-            {
+            if key.is_empty() || !range.contains(&key) || interval > MAX_SEARCH_DELAY {
                 break;
             }
-            network.sleep_until(network.now() + self.get_search_interval()).await;
+            network.sleep_until(network.now() + interval).await;
         }
         pages
-    }
-
-    fn get_search_interval(&self) -> Duration {
-        let topology = self.get_topology();
-        let store_count = topology.list_nodes(NodeRole::Store).count().max(1);
-        let replicas_per_store = topology.region_count as usize * REPLICA_COUNT / store_count;
-        (SEARCH_INTERVAL_PER_NODE * topology.nodes.len() as u32)
-            .max(SEARCH_INTERVAL_PER_REPLICA * replicas_per_store as u32)
-    }
-
-    fn claim_search(&self) -> bool {
-        self.claim_refresh(&self.shared.store_search_time, self.get_search_interval())
-    }
-
-    async fn find_route_at_stores(&self, key: &[u8]) -> Option<RoutePage> {
-        let mut keys = std::mem::take(&mut *self.shared.queued_search_keys.lock());
-        keys.insert(Key::copy_from_slice(key));
-        let (keys, mut own_page) = (Vec::from_iter(keys), None);
-        let descriptors =
-            self.locate_keys_at_stores(&keys, self.compute_deadline(SILENCE_TIMEOUT)).await;
-        for (located_key, descriptor) in keys.iter().zip(descriptors) {
-            let page = descriptor.and_then(|it| RoutePage::from_descriptors(&[it]).ok());
-            if located_key == key {
-                own_page = page;
-            } else if let Some(page) = page
-                && self.find_cached(Position::At(located_key), |_, _| ()).is_none()
-            {
-                self.shared.routes.write().insert_page(page);
-            }
-        }
-        own_page
     }
 
     /// Asks every store for its replicas, and returns the newest descriptor of each of the ascending `keys`.

@@ -5,6 +5,7 @@ mod feed;
 mod mock;
 mod reads;
 mod retries;
+mod route_loads;
 mod route_searches;
 mod slow_links;
 mod slow_nodes;

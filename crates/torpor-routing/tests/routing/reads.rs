@@ -175,7 +175,9 @@ fn scan_of_empty_regions_fans_out_and_loads_routes_in_pages() {
             assert_eq!(page.unwrap().remaining, None);
             assert!(duration < Duration::from_millis(100), "{duration:?}");
             assert_eq!(
-                cluster.take_call_count(|_, call| matches!(call, Request::Placement(_))),
+                cluster.take_call_count(
+                    |_, call| matches!(call, Request::GetRoutes(it) if !it.needs_index)
+                ),
                 12
             );
         });
@@ -188,7 +190,12 @@ fn concurrent_misses_load_a_route_once() {
         let router = cluster.create_router("a");
         let gets = (0..100).map(|_| router.get(make_key(500), ReadOptions::default(), TIMEOUT));
         assert!(join_all(gets).await.iter().all(Result::is_ok));
-        assert_eq!(cluster.take_call_count(|_, call| matches!(call, Request::Placement(_))), 1);
+        assert_eq!(
+            cluster.take_call_count(
+                |_, call| matches!(call, Request::GetRoutes(it) if !it.needs_index)
+            ),
+            1
+        );
     });
 }
 

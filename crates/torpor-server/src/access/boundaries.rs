@@ -1,10 +1,10 @@
 //! Region boundaries are often keys of rows, so a caller sees only those within its prefixes.
 
 use torpor_api::v1::feed_event::Event;
-use torpor_proto::KeyRange;
 use torpor_proto::inspection::ContendedKey;
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{Reply, Response};
+use torpor_proto::{Key, KeyRange};
 
 use super::{Caller, Role};
 
@@ -52,9 +52,30 @@ impl Caller {
             return Some(Ok(Response::Slowest(Some(slowest))));
         }
         let Ok(Response::Placement(response)) = reply else { return None };
-        let PlacementResponse::Regions(regions) = &**response else { return None };
-        let mut regions = regions.clone();
-        regions.iter_mut().for_each(|region| self.mask_region_range(&mut region.range));
-        Some(Ok(Response::Placement(Box::new(PlacementResponse::Regions(regions)))))
+        let response = match &**response {
+            PlacementResponse::Regions(regions) => {
+                let mut regions = regions.clone();
+                regions.iter_mut().for_each(|region| self.mask_region_range(&mut region.range));
+                PlacementResponse::Regions(regions)
+            }
+            // The query was narrowed to one prefix, which holds every inner bound.
+            PlacementResponse::Routes(page) => {
+                let mut range = KeyRange::new(page.get_start(), page.get_end());
+                self.mask_region_range(&mut range);
+                PlacementResponse::Routes(page.replace_outer_bounds(&range))
+            }
+            PlacementResponse::RouteIndex(keys) => PlacementResponse::RouteIndex(
+                keys.iter().map(|it| self.mask_index_key(it)).collect(),
+            ),
+            _ => return None,
+        };
+        Some(Ok(Response::Placement(response.into())))
+    }
+
+    /// Lowers `key` to the end of the caller's keys below it, which keeps its order with each of them.
+    fn mask_index_key(&self, key: &Key) -> Key {
+        let mut below = KeyRange::new("", key.clone());
+        self.mask_region_range(&mut below);
+        below.end
     }
 }

@@ -11,6 +11,8 @@ use torpor_proto::operator::OperatorRequest;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::read::{ReadRequest, ReadTarget};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request};
+use torpor_proto::route_page::Position;
+use torpor_proto::route_request::RouteQuery;
 use torpor_proto::timeline::FeedKeys;
 use torpor_proto::txn::Txn;
 use torpor_proto::{Error, KeyRange, codec};
@@ -50,6 +52,7 @@ impl Caller {
             },
             Request::GetTimestamp => self.check_role(Role::ReadOnly),
             Request::Placement(request) => self.authorize_placement(request),
+            Request::GetRoutes(request) => self.narrow_query(&mut request.query),
             Request::Forward { store: _, request } => self.authorize_request(request),
         }
     }
@@ -133,20 +136,13 @@ impl Caller {
             | PlacementRequest::CheckHistory(_)
             | PlacementRequest::GetTimelines
             | PlacementRequest::GetStatus => self.check_role(Role::ReadOnly),
-            PlacementRequest::GetRoutes { range, limit: _ } => {
-                self.narrow_range(range, |allowed, range| allowed.contains(&range.start))
-            }
+            // The reply's keys are masked.
+            PlacementRequest::GetRouteIndex => self.check_role(Role::ReadOnly),
+            PlacementRequest::GetRoutes { range, limit: _ } => self.narrow_from_start(range),
             PlacementRequest::GetRoutesOfRanges { ranges, limit: _ } => {
-                ranges.iter_mut().try_for_each(|range| {
-                    self.narrow_range(range, |allowed, range| allowed.contains(&range.start))
-                })
+                ranges.iter_mut().try_for_each(|range| self.narrow_from_start(range))
             }
-            PlacementRequest::GetLastRoutes { range, limit: _ } => {
-                self.narrow_range(range, |allowed, range| {
-                    allowed.contains_range(&KeyRange::new(allowed.start.clone(), range.end.clone()))
-                        && range.ends_after(&allowed.start)
-                })
-            }
+            PlacementRequest::GetRoutesAround(query) => self.narrow_query(query),
             PlacementRequest::CheckLostPosition(_, FeedKeys::Named(name)) => {
                 self.check_named_feed_consumer(name)
             }
@@ -201,18 +197,23 @@ impl Caller {
         self.check_named_feed_consumer(name)
     }
 
-    /// A router asks for the region at one end of `range`, and for those beyond it only to fill its
-    /// cache. So that end must be allowed, and the rest is cut off at the end of the prefix.
-    fn narrow_range(
-        &self,
-        range: &mut KeyRange,
-        holds_position: impl Fn(&KeyRange, &KeyRange) -> bool,
-    ) -> Result<(), Error> {
-        self.check_role(Role::ReadOnly)?;
-        if let Some(allowed) = self.find_range(|allowed| holds_position(allowed, range))? {
-            let narrowed = allowed.intersect(range);
-            *range = narrowed.ok_or_else(|| Error::InvalidArgument("the range is empty".into()))?;
-        }
+    fn narrow_from_start(&self, range: &mut KeyRange) -> Result<(), Error> {
+        *range = self.narrow_range(range, Position::At(&range.start))?;
         Ok(())
+    }
+
+    fn narrow_query(&self, query: &mut RouteQuery) -> Result<(), Error> {
+        query.range = self.narrow_range(&query.range, query.get_position())?;
+        Ok(())
+    }
+
+    /// A router asks for the region at `position`, and for the rest of `range` only to fill its cache.
+    /// So that position must be allowed, and the rest is cut off at the bounds of its prefix.
+    fn narrow_range(&self, range: &KeyRange, position: Position) -> Result<KeyRange, Error> {
+        self.check_role(Role::ReadOnly)?;
+        let Some(allowed) = self.find_range(|allowed| position.is_within(allowed))? else {
+            return Ok(range.clone());
+        };
+        allowed.intersect(range).ok_or_else(|| Error::InvalidArgument("the range is empty".into()))
     }
 }

@@ -6,9 +6,11 @@ use prost::Message;
 use torpor_proto::feed::{FeedPoll, SubscriptionId};
 use torpor_proto::inspection::{ContendedKey, Inspection, KeySearch, SlowestReplica};
 use torpor_proto::named_feed::{ConsumerId, FeedRequest, FeedUpdate};
-use torpor_proto::placement::PlacementRequest;
-use torpor_proto::region::RegionDescriptor;
+use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::region::{self, RegionDescriptor};
 use torpor_proto::request::{Request, Response};
+use torpor_proto::route_page::{Position, RoutePage};
+use torpor_proto::route_request::{RouteQuery, RouteRequest};
 use torpor_proto::{Epoch, RegionId, Timestamp};
 use torpor_tls::Principal;
 
@@ -54,13 +56,17 @@ fn request_for_routes_is_narrowed_to_the_prefix_at_its_position() {
     let narrow = |is_last, start: &'static str, end: &'static str| {
         let (range, limit) = (KeyRange::new(start, end), 1);
         let mut request = Request::Placement(Box::new(match is_last {
-            true => PlacementRequest::GetLastRoutes { range, limit },
+            true => PlacementRequest::GetRoutesAround(RouteQuery::new(
+                Position::Before(end.as_bytes()),
+                range,
+                limit,
+            )),
             false => PlacementRequest::GetRoutes { range, limit },
         }));
         caller.authorize_request(&mut request).ok()?;
         let Request::Placement(request) = request else { unreachable!() };
         let (PlacementRequest::GetRoutes { range, .. }
-        | PlacementRequest::GetLastRoutes { range, .. }) = *request
+        | PlacementRequest::GetRoutesAround(RouteQuery { range, .. })) = *request
         else {
             unreachable!()
         };
@@ -94,6 +100,42 @@ fn masked_range_keeps_only_allowed_boundaries() {
         let mut range = actual;
         caller.mask_region_range(&mut range);
         assert_eq!(range, expected);
+    }
+}
+
+#[test]
+fn routes_from_a_store_show_no_key_outside_the_prefixes() {
+    let caller = create_caller("torpor:read-only?prefix=b&prefix=e");
+    let create_request = |key: &str, range| {
+        let query = RouteQuery::new(Position::At(key.as_bytes()), range, 9);
+        let request =
+            RouteRequest { query, needs_index: true, stale_route: None, is_overdue: false };
+        Request::GetRoutes(request.into())
+    };
+    assert!(caller.authorize_request(&mut create_request("d", KeyRange::default())).is_err());
+    let mut request = create_request("b5", KeyRange::default());
+    caller.authorize_request(&mut request).unwrap();
+    assert_eq!(request, create_request("b5", KeyRange::new("b", "c")));
+
+    let create_index =
+        |keys: [&'static str; 4]| PlacementResponse::RouteIndex(keys.map(Into::into).into());
+    let create_page = |bounds: [&'static str; 3]| {
+        let descriptors = [0, 1].map(|index| RegionDescriptor {
+            id: RegionId(index as u64),
+            epoch: Epoch(1),
+            range: KeyRange::new(bounds[index], bounds[index + 1]),
+            voters: [region::Peer { replica: Default::default(), store: Default::default() }; 3]
+                .into(),
+            replica_move: None,
+        });
+        PlacementResponse::Routes(RoutePage::from_descriptors(&descriptors).unwrap())
+    };
+    for responses in [
+        [["a-secret", "b5", "d-secret", "z-secret"], ["\0", "b5", "c", "f"]].map(create_index),
+        [["a-secret", "b5", "d-secret"], ["b", "b5", "c"]].map(create_page),
+    ] {
+        let [reply, expected] = responses.map(|response| Ok(Response::Placement(response.into())));
+        assert_eq!(caller.mask_reply(&reply), Some(expected));
     }
 }
 

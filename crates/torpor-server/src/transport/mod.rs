@@ -297,6 +297,8 @@ fn choose_lane(request: &Request) -> Lane {
         Request::PollFeed(_) => Lane::Bulk,
         Request::Placement(request) => match **request {
             PlacementRequest::GetRoutes { .. }
+            | PlacementRequest::GetRoutesAround(_)
+            | PlacementRequest::GetRouteIndex
             | PlacementRequest::GetRoutesOfRanges { .. }
             | PlacementRequest::GetInitialRegions { .. }
             | PlacementRequest::StageSplitKeys { .. } => Lane::Bulk,

@@ -128,6 +128,13 @@ impl MemberDriver {
                     let caller = self.callers.remove(&id).expect("a token gets one reply");
                     context.send_message(caller, NodeMessage::Reply { id, reply: Box::new(reply) });
                 }
+                Action::ReadRoutes { token: Token(id), read } => {
+                    let caller = self.callers.remove(&id).expect("a token gets one reply");
+                    context.send_message(
+                        caller,
+                        NodeMessage::Reply { id, reply: read.execute().into() },
+                    );
+                }
                 Action::AppendLog { sequence, record } => context.append_log(0, sequence, record),
                 Action::CertifyLog { leader, position } => {
                     context.schedule_at(now, LocalEvent::CertifyMemberLog { leader, position });

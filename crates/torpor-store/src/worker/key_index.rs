@@ -88,8 +88,11 @@ mod tests {
         for last_id in (1..REGION_COUNT).step_by(2) {
             read_count.set(0);
             let actual = index.list_preceding_regions(&starts[last_id as usize], get_start);
-            let expected = (0..=last_id).rev().filter(|id| !is_removed(id)).map(RegionId);
-            assert!(actual.take(3).eq(expected.take(3)), "last_id {last_id}");
+            let expected = (0..=last_id).rev().filter(|id| !is_removed(id)).map(|id| id / 2);
+            assert!(
+                actual.map(|region| region.0 / 2).take(3).eq(expected.take(3)),
+                "last_id {last_id}"
+            );
             assert!(read_count.get() <= 24, "{} keys read", read_count.get());
         }
     }

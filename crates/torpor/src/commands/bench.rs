@@ -33,6 +33,9 @@ pub struct Args {
     /// First run the load for this long without measuring it, to fill the caches of routes and rows
     #[arg(long, value_name = "DURATION", value_parser = parse_period)]
     warm_up: Option<Duration>,
+    /// Connect all clients only when the load starts, with empty route caches, as after a deploy
+    #[arg(long, conflicts_with_all = ["warm_up", "find_capacity", "rates"])]
+    cold_start: bool,
     /// Keep this many operations in flight, instead of offering a rate
     #[arg(long, value_name = "COUNT", conflicts_with_all = ["rate", "find_capacity"])]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_IN_FLIGHT_COUNT)))]
@@ -158,6 +161,7 @@ pub async fn run(args: Args) -> Result<()> {
         process_index: args.process_index.unwrap_or(0),
         process_count: args.processes.unwrap_or(1),
         is_feed_partitioned: args.partition_feed,
+        is_cold_start: args.cold_start,
         ..args.workload.build_options()?
     };
     let rate = options.workload.rate;

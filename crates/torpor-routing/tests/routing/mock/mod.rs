@@ -15,6 +15,7 @@ use futures::task::LocalSpawnExt;
 use parking_lot::{Mutex, MutexGuard};
 use rand::Rng;
 use torpor_proto::feed::FeedPoll;
+use torpor_proto::inspection::{Inspection, KeySearch};
 use torpor_proto::placement::{Decision, DecisionRequest};
 use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::{AttemptId, Mutation};
@@ -57,6 +58,7 @@ pub struct Faults {
     pub cut_from_stores: BTreeSet<NodeId>,
     /// What the failure detector of every store reports.
     pub silent_neighbors: Vec<NodeId>,
+    pub is_search_refused: bool,
     pub reply_loss_probability: f64,
     pub extra_latency: Duration,
     /// Added to every call to a node.
@@ -91,6 +93,8 @@ pub struct State {
     pub faults: Faults,
     /// Every call of a client.
     pub client_calls: Vec<(NodeId, Request)>,
+    /// Every call of a store to another node.
+    pub store_calls: Vec<(NodeId, Request)>,
     connections: BTreeMap<NodeId, SlowConnection>,
     timers: BTreeMap<MonotonicTime, Vec<oneshot::Sender<()>>>,
     spawned: Vec<BoxFuture<'static, ()>>,
@@ -107,6 +111,7 @@ pub fn run_test(seed: u64, region_count: usize, test: impl AsyncFnOnce(Cluster) 
         model: Model::new(seed, region_count),
         faults: Faults::default(),
         client_calls: Vec::new(),
+        store_calls: Vec::new(),
         connections: BTreeMap::new(),
         timers: BTreeMap::new(),
         spawned: Vec::new(),
@@ -276,6 +281,8 @@ impl Network for MockNode {
         assert_ne!(Some(node), self.store, "a host is asked to call its own store");
         if self.store.is_none() {
             self.cluster.lock().client_calls.push((node, request.clone()));
+        } else {
+            self.cluster.lock().store_calls.push((node, request.clone()));
         }
         if self.cluster.lock().faults.killed.contains(&node) {
             return Err(CallError::NotSent);
@@ -357,6 +364,16 @@ impl Host for MockNode {
 
     fn finalize(&self, attempt: AttemptId) {
         self.cluster.lock().model.finalize(attempt);
+    }
+
+    async fn inspect_store(&self, inspection: Inspection) -> Reply {
+        let state = self.cluster.lock();
+        match inspection {
+            Inspection::LocateKeys(KeySearch::Indexed(keys)) if !state.faults.is_search_refused => {
+                Ok(state.model.locate_keys(self.store.unwrap(), &keys))
+            }
+            _ => Err(Error::Unavailable("the mock refuses this inspection".into())),
+        }
     }
 
     fn spawn(&self, future: BoxFuture<'static, ()>) {

@@ -11,6 +11,7 @@ use torpor_proto::placement::{
 use torpor_proto::read::{Consistency, ReadRequest, ReadResponse, ReadTarget, Row};
 use torpor_proto::region::{Peer, RegionDescriptor, ReplicaStatus};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Response};
+use torpor_proto::route_page::RoutePage;
 use torpor_proto::timeline::TimelineStatus;
 use torpor_proto::txn::{
     AttemptId, CommittedWrite, Expected, LockRequest, LockResponse, Outcome, Txn,
@@ -191,14 +192,35 @@ impl Model {
                 regions.truncate((limit as usize).min(self.max_response_rows));
                 PlacementResponse::Regions(regions)
             }
-            PlacementRequest::GetLastRoutes { range, limit } => {
-                let mut regions: Vec<_> = find_routes(range).rev().take(limit as usize).collect();
-                regions.reverse();
-                PlacementResponse::Regions(regions)
+            PlacementRequest::GetRoutesAround(query) => {
+                let (position, regions) = (query.get_position(), &self.directory);
+                let count = regions.partition_point(|it| position.is_at_or_above(&it.range.start));
+                let radius = (query.radius as usize).min(self.max_response_rows - 1);
+                let indexes = count.saturating_sub(radius + 1)..regions.len().min(count + radius);
+                let page = RoutePage::from_descriptors(&regions[indexes])?;
+                PlacementResponse::Routes(page.select_regions(&query).unwrap())
+            }
+            PlacementRequest::GetRouteIndex => {
+                let regions = self.directory.iter().step_by(128).skip(1);
+                PlacementResponse::RouteIndex(regions.map(|it| it.range.start.clone()).collect())
             }
             request => panic!("the model does not serve {request:?}"),
         };
         Ok(Response::Placement(response.into()))
+    }
+
+    pub fn locate_keys(&self, store: NodeId, keys: &[Key]) -> Response {
+        let count_starts = |key| self.regions.partition_point(|it| it.range.start <= key);
+        let regions = keys.iter().map(|key| &self.regions[count_starts(key) - 1]);
+        let regions = regions.filter(|region| region.find_peer(store).is_some());
+        Response::Placement(PlacementResponse::Regions(regions.cloned().collect()).into())
+    }
+
+    /// Moves the first replica of a region to `store`, and publishes that.
+    pub fn move_replica(&mut self, region_index: usize, store: NodeId) {
+        let region = &mut self.regions[region_index];
+        (region.voters[0].store, region.epoch) = (store, Epoch(region.epoch.0 + 1));
+        self.publish_routes();
     }
 
     pub fn find_replica(&self, store: NodeId, region: RegionId) -> Option<&RegionDescriptor> {

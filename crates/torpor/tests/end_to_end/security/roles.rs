@@ -14,6 +14,8 @@ use torpor_proto::operator::OperatorRequest;
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::read::{Consistency, ReadRequest, ReadTarget};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Response};
+use torpor_proto::route_page::Position;
+use torpor_proto::route_request::RouteQuery;
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Epoch, RegionId};
 
@@ -87,7 +89,11 @@ fn list_forbidden_requests(region: RegionId, allowed_txn: &Txn) -> Vec<Request> 
     ];
     let placement_requests = [
         PlacementRequest::GetRoutes { range: KeyRange::default(), limit: 10 },
-        PlacementRequest::GetLastRoutes { range: KeyRange::default(), limit: 10 },
+        PlacementRequest::GetRoutesAround(RouteQuery::new(
+            Position::Before(b""),
+            KeyRange::default(),
+            10,
+        )),
         PlacementRequest::GetInitialRegions { store: NodeId(4), offset: 0, limit: 10 },
         PlacementRequest::CreateRegions { split_key_count: 0, split_key_hash: 0 },
         PlacementRequest::Operate(OperatorRequest::Split("b/3".into())),

@@ -3,14 +3,17 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use torpor_proto::region::RegionDescriptor;
-use torpor_proto::{Epoch, Error, Key, KeyRange, NodeId, RegionId};
+use serde::{Deserialize, Serialize};
 
-pub(crate) const REPLICA_COUNT: usize = 3;
+use crate::region::RegionDescriptor;
+use crate::route_request::RouteQuery;
+use crate::{Epoch, Error, Key, KeyRange, NodeId, RegionId};
+
+pub const REPLICA_COUNT: usize = 3;
 
 /// Where a region's replicas are believed to be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Route {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
     pub region: RegionId,
     pub epoch: Epoch,
     /// The presumed leader is first.
@@ -27,13 +30,22 @@ impl Route {
 
 /// A point in the key space at which to look for a region.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Position<'a> {
+pub enum Position<'a> {
     At(&'a [u8]),
     /// Just below the exclusive end of a range. An empty end is unbounded.
     Before(&'a [u8]),
 }
 
-impl Position<'_> {
+impl<'a> Position<'a> {
+    pub fn get_key(self) -> &'a [u8] {
+        let (Self::At(key) | Self::Before(key)) = self;
+        key
+    }
+
+    pub fn is_within(self, range: &KeyRange) -> bool {
+        self.is_at_or_above(&range.start) && self.is_below_end(&range.end)
+    }
+
     /// Returns whether a range that starts at `start` starts at or below this position.
     pub fn is_at_or_above(self, start: &[u8]) -> bool {
         match self {
@@ -52,12 +64,28 @@ impl Position<'_> {
 }
 
 /// At least one region. Each region's end is the next one's start.
-#[derive(Debug)]
-pub(crate) struct RoutePage {
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "PageFields")]
+pub struct RoutePage {
     pub routes: Box<[Route]>,
     /// Bound `index` is `bound_bytes[bound_offsets[index]..bound_offsets[index + 1]]`.
     bound_offsets: Box<[u32]>,
     bound_bytes: Bytes,
+}
+
+type PageFields = (Box<[Route]>, Box<[u32]>, Bytes);
+
+impl TryFrom<PageFields> for RoutePage {
+    type Error = &'static str;
+
+    fn try_from((routes, bound_offsets, bound_bytes): PageFields) -> Result<Self, Self::Error> {
+        let is_valid = !routes.is_empty()
+            && bound_offsets.len() == routes.len() + 2
+            && bound_offsets.is_sorted()
+            && bound_offsets[routes.len() + 1] as usize == bound_bytes.len();
+        let page = Self { routes, bound_offsets, bound_bytes };
+        is_valid.then_some(page).ok_or("the bounds of a route page do not match its routes")
+    }
 }
 
 impl RoutePage {
@@ -94,6 +122,20 @@ impl RoutePage {
     pub fn copy_regions(&self, indexes: Range<usize>) -> Option<Self> {
         let bounds = (indexes.start..=indexes.end).map(|index| self.get_bound(index));
         (!indexes.is_empty()).then(|| Self::new(self.routes[indexes].into(), bounds))
+    }
+
+    /// Copies the regions of `query`, which is valid. Returns `None` if the page lacks its position.
+    pub fn select_regions(&self, query: &RouteQuery) -> Option<Self> {
+        let (index, radius) = (self.find_index(query.get_position())?, query.radius as usize);
+        let Range { start, end } = self.find_overlap(&query.range);
+        self.copy_regions(start.max(index.saturating_sub(radius))..end.min(index + radius + 1))
+    }
+
+    /// Copies the page with another start of its first region, and another end of its last.
+    pub fn replace_outer_bounds(&self, range: &KeyRange) -> Self {
+        let inner_bounds = (1..self.routes.len()).map(|index| self.get_bound(index));
+        let bounds = [&range.start[..]].into_iter().chain(inner_bounds).chain([&range.end[..]]);
+        Self::new(self.routes.clone(), bounds)
     }
 
     /// Returns the start of region `index`, which is also the end of region `index - 1`.

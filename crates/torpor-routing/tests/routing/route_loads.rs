@@ -1,0 +1,147 @@
+//! The work that many clients' cache misses cause at the members and the stores.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use torpor_proto::inspection::Inspection;
+use torpor_proto::request::Request;
+use torpor_proto::{Error, NodeId};
+use torpor_routing::{Network, ReadOptions, Router};
+
+use crate::mock::{Cluster, MockNode, TIMEOUT, make_key, run_test};
+
+const REGION_COUNT: usize = 20_000;
+const MEMBERS: [NodeId; 3] = [NodeId(7), NodeId(8), NodeId(9)];
+const STORE_COUNT: usize = 6;
+
+fn create_clients(cluster: &Cluster, client_count: usize) -> Vec<Router<MockNode>> {
+    let zones = ["a", "b", "c"].into_iter().cycle().take(client_count);
+    zones.map(|zone| cluster.create_router(zone)).collect()
+}
+
+async fn get_key(router: &Router<impl Network>, key_index: usize) -> Result<(), Error> {
+    router.get(make_key(key_index), ReadOptions::default(), TIMEOUT).await.map(drop)
+}
+
+/// Each router reads `key_count` random keys at once.
+async fn get_random_keys(routers: &[Router<impl Network>], key_count: usize) {
+    let gets = routers.iter().cycle().take(routers.len() * key_count).map(|router| {
+        get_key(router, router.get_network().get_random() as usize % (10 * REGION_COUNT))
+    });
+    join_all(gets).await.into_iter().for_each(Result::unwrap);
+}
+
+/// Counts the recorded calls of the clients, and those of the stores.
+fn count_calls(cluster: &Cluster, is_counted: fn(NodeId, &Request) -> bool) -> [usize; 2] {
+    let state = cluster.lock();
+    [&state.client_calls, &state.store_calls]
+        .map(|calls| calls.iter().filter(|call| is_counted(call.0, &call.1)).count())
+}
+
+fn is_member_call(node: NodeId, _: &Request) -> bool {
+    MEMBERS.contains(&node)
+}
+
+fn is_search(_: NodeId, request: &Request) -> bool {
+    matches!(request, Request::Inspect(Inspection::LocateKeys(_)))
+}
+
+#[test]
+fn work_of_the_members_does_not_grow_with_the_cold_clients() {
+    for client_count in [30, 3000] {
+        run_test(0, REGION_COUNT, async move |cluster| {
+            get_random_keys(&create_clients(&cluster, client_count), 10).await;
+            let [from_clients, from_stores] = count_calls(&cluster, is_member_call);
+            // Each zone loads the directory once, in pages of about 1,000 regions.
+            assert!(from_stores <= 100, "{from_stores} loads for {client_count} clients");
+            assert_eq!((from_clients, count_calls(&cluster, is_search)), (0, [0, 0]));
+        });
+    }
+}
+
+#[test]
+fn cold_gateways_share_the_loads_of_their_zone() {
+    run_test(0, REGION_COUNT, async |cluster| {
+        let gateways = (1..=STORE_COUNT as u32).map(|store| cluster.get_gateway(NodeId(store)));
+        get_random_keys(&Vec::from_iter(gateways.map(|it| it.get_router().clone())), 1000).await;
+        let [_, load_count] = count_calls(&cluster, is_member_call);
+        assert!(load_count <= 100, "{load_count} loads");
+    });
+}
+
+#[test]
+fn slow_members_get_no_request_from_clients_and_cause_few_searches() {
+    for delay_ms in [150, 400, 900, 3000] {
+        run_test(0, REGION_COUNT, async move |cluster| {
+            let delays = MEMBERS.map(|member| (member, Duration::from_millis(delay_ms)));
+            cluster.lock().faults.queue_delays.extend(delays);
+            let clients = create_clients(&cluster, 1000);
+            let ((), duration) = cluster.measure(get_random_keys(&clients, 1)).await;
+            let calls = [is_member_call, is_search].map(|it| count_calls(&cluster, it));
+            println!("delay_ms {delay_ms}: {calls:?} in {duration:?}");
+            let [[client_loads, store_loads], [client_searches, store_searches]] = calls;
+            assert_eq!((client_loads, client_searches), (0, 0));
+            assert!(store_loads <= 200);
+            // A store searches at most every 50 ms.
+            assert!(store_searches <= STORE_COUNT.pow(2) * duration.as_millis() as usize / 50);
+        });
+    }
+}
+
+#[test]
+fn slow_stores_get_each_request_for_routes_once() {
+    run_test(0, 10, async |cluster| {
+        let delays = (1..=STORE_COUNT as u32).map(|it| (NodeId(it), Duration::from_secs(1)));
+        cluster.lock().faults.queue_delays.extend(delays);
+        get_key(&cluster.create_router("a"), 0).await.unwrap();
+        let is_load = |_, request: &Request| !matches!(request, Request::Ping | Request::Region(_));
+        assert_eq!(cluster.take_call_count(is_load), 1);
+    });
+}
+
+#[test]
+fn stale_route_of_many_clients_is_reloaded_once_by_each_store() {
+    run_test(0, 1, async |cluster| {
+        let clients = create_clients(&cluster, 1000);
+        let read_at_store = async |store| {
+            let options = ReadOptions { store: Some(NodeId(store)), ..ReadOptions::default() };
+            let gets = clients.iter().map(|client| client.get(make_key(0), options, TIMEOUT));
+            join_all(gets).await.into_iter().for_each(|result| drop(result.unwrap()));
+        };
+        read_at_store(1).await;
+        cluster.lock().model.move_replica(0, NodeId(4));
+        cluster.lock().store_calls.clear();
+        let gets = clients.iter().map(|client| get_key(client, 0));
+        join_all(gets).await.into_iter().for_each(Result::unwrap);
+        let [from_clients, from_stores] = count_calls(&cluster, is_member_call);
+        assert!(from_clients == 0 && (1..=STORE_COUNT).contains(&from_stores), "{from_stores}");
+
+        // The stores' routes are now newer than those of some clients, and yet outdated.
+        cluster.sleep(Duration::from_secs(2)).await;
+        join_all(create_clients(&cluster, 60).iter().map(|client| get_key(client, 0))).await;
+        cluster.lock().model.move_replica(0, NodeId(5));
+        read_at_store(5).await;
+    });
+}
+
+#[test]
+fn cold_client_finds_its_routes_if_no_store_reaches_a_member() {
+    run_test(0, REGION_COUNT, async |cluster| {
+        cluster.lock().faults.cut_from_stores.extend((1..=9).map(NodeId));
+        get_random_keys(&create_clients(&cluster, 3), 3).await;
+    });
+}
+
+#[test]
+fn cold_clients_find_their_routes_without_any_member() {
+    for (client_count, key_count) in [(1, 1000), (1000, 1)] {
+        run_test(0, REGION_COUNT, async move |cluster| {
+            cluster.lock().faults.frozen.extend(MEMBERS);
+            let clients = create_clients(&cluster, client_count);
+            let ((), duration) = cluster.measure(get_random_keys(&clients, key_count)).await;
+            assert!(duration < Duration::from_secs(2), "{duration:?}");
+            let search_count: usize = count_calls(&cluster, is_search).iter().sum();
+            assert!(search_count < 500, "{search_count} requests of searches");
+        });
+    }
+}
