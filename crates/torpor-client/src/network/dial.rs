@@ -3,10 +3,12 @@
 use std::error::Error as _;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Instant;
 
 use futures::future::BoxFuture;
 use futures::{Stream, TryFutureExt};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::transport::Endpoint;
 use tonic::{Code, Status, Streaming};
@@ -32,6 +34,8 @@ pub struct Target {
     pub clock: Arc<Clock>,
     /// Shared by all connections to the node, since a replaced one still completes its calls.
     pub slow_transfer_time: Arc<AtomicU64>,
+    /// When a TCP handshake with the node last succeeded.
+    pub accept_time: Arc<Mutex<Option<Instant>>>,
 }
 
 pub type DialError = ConnectFailure;

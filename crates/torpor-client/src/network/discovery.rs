@@ -53,7 +53,9 @@ pub async fn discover_cluster(config: &ClientConfig) -> Result<Discovery, Error>
             attempts.push(async move {
                 (index, attempt.await.unwrap_or_else(|_| Err(create_dial_error("no answer"))))
             });
-            silence_deadline = Instant::now() + SILENCE_TIMEOUT;
+            // Once every endpoint has an attempt open, further ones would add to the load of slow nodes.
+            let repeat_count = attempts.len().saturating_sub(addresses.len()) as u32;
+            silence_deadline = Instant::now() + SILENCE_TIMEOUT * (1 + 3 * repeat_count);
         }
         started_count = due_count;
         let is_refused = failures.iter().all(|failure| {
@@ -135,6 +137,7 @@ async fn fetch_topology(address: &str, config: &ClientConfig) -> Result<Discover
         address: address.to_owned(),
         expected,
         is_feed: false,
+ accept_time: Arc::default(),
         slow_transfer_time: Arc::default(),
         credentials,
         clock: Arc::default(),

@@ -23,6 +23,9 @@ use super::dial::Target;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A busy node is often silent for a moment, and new connections from all its clients would add to its load.
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(500);
+/// A node that has completed the TCP handshake is probably only slow, so another dial waits this long.
+/// A feed's link does not wait, since its recovery from a partition bounds the lag.
+const ACCEPTED_DIAL_INTERVAL: Duration = Duration::from_millis(1500);
 /// An unreachable node is dialed until it has had no call for this long.
 const DEMAND_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -193,7 +196,13 @@ impl Shared {
                     } else if last_demand.elapsed() > DEMAND_TIMEOUT {
                         return None;
                     }
-                    dials.push(start_dial());
+                    let accept_time = *self.target.accept_time.lock();
+                    if dials.is_empty()
+                        || self.target.is_feed
+                        || accept_time.is_none_or(|time| time.elapsed() >= ACCEPTED_DIAL_INTERVAL)
+                    {
+                        dials.push(start_dial());
+                    }
                 }
             }
             self.state.send_if_modified(|state| {

@@ -195,6 +195,24 @@ async fn silent_endpoint_is_skipped_or_reported() {
 }
 
 #[tokio::test]
+async fn node_that_accepts_connections_but_is_slow_gets_few_dials() {
+    let [store, endpoint] = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let node = MockNode::start().await;
+    let (network, mut topology) = (node.connect().await, node.get_topology());
+    topology.nodes[0].addresses.client = store.local_addr().unwrap().to_string();
+    network.learn_topology(&topology);
+    let config = ClientConfig::new([endpoint.local_addr().unwrap().to_string()]);
+    let (config, start_time) = (ClientConfig { timeout: 5 * SILENCE_TIMEOUT, ..config }, Instant::now());
+    _ = tokio::join!(call_node(&network, Request::Ping, TEST_TIMEOUT), DirectNetwork::connect(&config));
+
+    for listener in [store, endpoint] {
+        listener.set_nonblocking(true).unwrap();
+        let dial_count = listener.incoming().take_while(Result::is_ok).count() as u64;
+        assert!(dial_count <= 2 + start_time.elapsed().as_secs(), "{dial_count} dials");
+    }
+}
+
+#[tokio::test]
 async fn endpoint_of_another_cluster_is_outvoted_or_reported() {
     let nodes = [ClusterId(9), CLUSTER, CLUSTER].map(MockNode::start_in_cluster);
     let addresses = nodes.each_ref().map(|node| &node.address);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use torpor_proto::MonotonicTime;
@@ -57,8 +57,9 @@ pub struct ObservedConnection {
 
 impl ObservedConnection {
     pub async fn dial(target: Target, progress: Arc<TransferProgress>) -> io::Result<Self> {
-        let Target { address, credentials, clock, slow_transfer_time, .. } = target;
+        let Target { address, credentials, clock, slow_transfer_time, accept_time, .. } = target;
         let socket = torpor_tls::connect_socket(&address).await?;
+ *accept_time.lock() = Some(Instant::now());
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
         let connection =

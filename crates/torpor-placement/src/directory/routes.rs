@@ -67,7 +67,7 @@ impl RouteRead {
         })
     }
 
-    /// Returns an upper bound of the regions that [`Self::execute`] visits.
+    /// Returns an upper bound of the regions that [`Self::execute`] returns.
     pub fn count_regions(&self) -> usize {
         self.region_count
     }

@@ -174,8 +174,13 @@ impl RegionTable {
         })
     }
 
+    /// Counts no fragment, since that does not count toward the limit of a request either.
     pub(super) fn count_page_regions(&self, ids: &[PageId]) -> usize {
-        ids.iter().map(|id| self.get_page(*id).count_regions()).sum()
+        let count_regions = |id: &PageId| match self.get_page(*id) {
+            Page::Changed(page) => page.records.iter().filter(|it| !it.is_fragment).count(),
+            page => page.count_regions(),
+        };
+        ids.iter().map(count_regions).sum()
     }
 
     /// Returns a table that shares the pages `ids`. It supports only listings that start within them,

@@ -5,6 +5,7 @@ mod coordinator;
 mod lease;
 mod parts;
 mod registry;
+mod topology_relay;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -16,7 +17,7 @@ use parking_lot::{Mutex, RwLock};
 use torpor_flow::{Cost, WorkClass};
 use torpor_proto::feed::{FeedFrame, FeedPoll};
 use torpor_proto::inspection::Inspection;
-use torpor_proto::placement::{Decision, DecisionRequest, Topology};
+use torpor_proto::placement::{Decision, DecisionRequest, PlacementRequest, Topology};
 use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, MonotonicTime, NodeId, RegionId, Timestamp, TxnId};
@@ -24,6 +25,7 @@ use torpor_proto::{Error, MonotonicTime, NodeId, RegionId, Timestamp, TxnId};
 pub use self::admission::{AsyncPermit, AsyncWindow};
 pub(crate) use self::coordinator::MAX_PARALLEL_PARTS;
 use self::registry::Registry;
+use self::topology_relay::TopologyRelay;
 use crate::network::{expect_response, run_until};
 use crate::router::{Location, RouteServer};
 use crate::{CallError, Network, Router};
@@ -86,6 +88,7 @@ pub struct Gateway<H> {
 struct Shared<H> {
     router: Router<GatewayNetwork<H>>,
     route_server: RouteServer,
+ topology_relay: TopologyRelay,
     registry: Mutex<Registry>,
     coordination_window: AsyncWindow,
     bulk_coordination_window: AsyncWindow,
@@ -113,6 +116,7 @@ impl<H: Host> Gateway<H> {
             Shared {
                 router: Router::with_location(network, location, topology),
                 route_server: RouteServer::default(),
+ topology_relay: TopologyRelay::default(),
                 registry: Mutex::default(),
                 coordination_window: AsyncWindow::new(window_size, WorkClass::Write),
                 bulk_coordination_window: AsyncWindow::new(window_size, WorkClass::BulkWrite),
@@ -175,6 +179,9 @@ impl<H: Host> Gateway<H> {
             Request::PollFeed(poll) => self.poll_workers(*poll).boxed(),
             Request::GetTimestamp => {
                 async { self.fetch_timestamp().await.map(Response::Timestamp) }.boxed()
+            }
+            Request::Placement(request) if *request == PlacementRequest::GetTopology => {
+                self.shared.topology_relay.fetch_topology(router).boxed()
             }
             Request::Placement(request) => router
                 .call_placement(*request, FORWARD_TIMEOUT)

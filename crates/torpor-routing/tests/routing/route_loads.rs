@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use torpor_proto::inspection::Inspection;
+use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::Request;
 use torpor_proto::{Error, NodeId};
 use torpor_routing::{Network, ReadOptions, Router};
@@ -57,6 +58,21 @@ fn work_of_the_members_does_not_grow_with_the_cold_clients() {
             assert_eq!((from_clients, count_calls(&cluster, is_search)), (0, [0, 0]));
         });
     }
+}
+
+#[test]
+fn connecting_clients_share_the_requests_for_the_topology() {
+    run_test(0, 1, async |cluster| {
+        let gateway = cluster.get_gateway(NodeId(1));
+        let connect_after = async |index| {
+            cluster.sleep(Duration::from_micros(100 * index)).await;
+            let request = Request::Placement(PlacementRequest::GetTopology.into());
+            gateway.handle_client_request(request).await.unwrap();
+        };
+        join_all((0..3000).map(connect_after)).await;
+        let [_, request_count] = count_calls(&cluster, is_member_call);
+        assert!(request_count <= 20, "{request_count} requests");
+    });
 }
 
 #[test]
