@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -34,6 +35,8 @@ use crate::store::{Cluster, Scan, Store};
 use crate::value::{ValueEncoder, WriteId};
 
 const PRELOAD_PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// For each load thread. More would make the thread slow enough to look like a silent endpoint.
+const MAX_CONNECTING_CLIENTS: usize = 16;
 
 /// What a session is doing, for display.
 pub enum Progress<'a> {
@@ -419,7 +422,8 @@ async fn connect_clients<S: Store>(
     zone_indexes: Vec<usize>,
 ) -> Result<Rc<[S]>> {
     let zones = zone_indexes.into_iter().map(|index| &cluster.zones[index]);
-    Ok(try_join_all(zones.map(|zone| S::connect(&cluster.client_config, zone))).await?.into())
+    let connections = stream::iter(zones).map(|zone| S::connect(&cluster.client_config, zone));
+    Ok(connections.buffered(MAX_CONNECTING_CLIENTS).try_collect::<Vec<_>>().await?.into())
 }
 
 fn get_process_cpu() -> Duration {

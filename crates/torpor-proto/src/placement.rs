@@ -350,6 +350,8 @@ pub enum PlacementResponse {
     Routes(RoutePage),
     /// Ascending keys that divide the regions into a bounded number of similar parts.
     RouteIndex(Arc<[Key]>),
+    /// This store has waited for the directory in vain.
+    RoutesPending(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]

@@ -43,7 +43,7 @@ pub enum Request {
     Ping,
     /// Tells the coordinator of a large transaction that its caller still waits. Gives `Response::Done`.
     KeepAlive(TxnId),
-    /// For a store. Gives `PlacementResponse::Routes` or `PlacementResponse::RouteIndex`.
+    /// For a store. Gives `PlacementResponse::Routes`, `RouteIndex` or `RoutesPending`.
     GetRoutes(Box<RouteRequest>),
 }
 

@@ -137,7 +137,7 @@ async fn fetch_topology(address: &str, config: &ClientConfig) -> Result<Discover
         address: address.to_owned(),
         expected,
         is_feed: false,
- accept_time: Arc::default(),
+        accept_time: Arc::default(),
         slow_transfer_time: Arc::default(),
         credentials,
         clock: Arc::default(),

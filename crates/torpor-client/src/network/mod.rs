@@ -104,7 +104,7 @@ impl DirectNetwork {
             address: address.to_owned(),
             expected,
             is_feed: false,
- accept_time: Arc::default(),
+            accept_time: Arc::default(),
             credentials: self.credentials.clone(),
             clock: self.clock.clone(),
             slow_transfer_time: match &state {

@@ -202,8 +202,12 @@ async fn node_that_accepts_connections_but_is_slow_gets_few_dials() {
     topology.nodes[0].addresses.client = store.local_addr().unwrap().to_string();
     network.learn_topology(&topology);
     let config = ClientConfig::new([endpoint.local_addr().unwrap().to_string()]);
-    let (config, start_time) = (ClientConfig { timeout: 5 * SILENCE_TIMEOUT, ..config }, Instant::now());
-    _ = tokio::join!(call_node(&network, Request::Ping, TEST_TIMEOUT), DirectNetwork::connect(&config));
+    let (config, start_time) =
+        (ClientConfig { timeout: 5 * SILENCE_TIMEOUT, ..config }, Instant::now());
+    _ = tokio::join!(
+        call_node(&network, Request::Ping, TEST_TIMEOUT),
+        DirectNetwork::connect(&config)
+    );
 
     for listener in [store, endpoint] {
         listener.set_nonblocking(true).unwrap();

@@ -59,7 +59,7 @@ impl ObservedConnection {
     pub async fn dial(target: Target, progress: Arc<TransferProgress>) -> io::Result<Self> {
         let Target { address, credentials, clock, slow_transfer_time, accept_time, .. } = target;
         let socket = torpor_tls::connect_socket(&address).await?;
- *accept_time.lock() = Some(Instant::now());
+        *accept_time.lock() = Some(Instant::now());
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
         let connection =

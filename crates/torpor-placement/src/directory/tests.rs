@@ -148,7 +148,10 @@ fn check_excerpts(table: &RegionTable) {
             deferred_count += 1;
         }
     }
-    assert_eq!(deferred_count > 0, table.list_regions_from(&[]).filter(|it| !it.record.is_fragment).count() > 256);
+    assert_eq!(
+        deferred_count > 0,
+        table.list_regions_from(&[]).filter(|it| !it.record.is_fragment).count() > 256
+    );
 }
 
 #[test]

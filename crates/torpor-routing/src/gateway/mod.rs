@@ -88,7 +88,7 @@ pub struct Gateway<H> {
 struct Shared<H> {
     router: Router<GatewayNetwork<H>>,
     route_server: RouteServer,
- topology_relay: TopologyRelay,
+    topology_relay: TopologyRelay,
     registry: Mutex<Registry>,
     coordination_window: AsyncWindow,
     bulk_coordination_window: AsyncWindow,
@@ -115,8 +115,8 @@ impl<H: Host> Gateway<H> {
             let network = GatewayNetwork { host, store, gateway: gateway.clone() };
             Shared {
                 router: Router::with_location(network, location, topology),
-                route_server: RouteServer::default(),
- topology_relay: TopologyRelay::default(),
+                route_server: RouteServer::new(store),
+                topology_relay: TopologyRelay::default(),
                 registry: Mutex::default(),
                 coordination_window: AsyncWindow::new(window_size, WorkClass::Write),
                 bulk_coordination_window: AsyncWindow::new(window_size, WorkClass::BulkWrite),

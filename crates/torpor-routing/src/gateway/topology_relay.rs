@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use futures::lock::Mutex;
+use torpor_proto::MonotonicTime;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::{Reply, Response};
-use torpor_proto::MonotonicTime;
 
 use super::FORWARD_TIMEOUT;
 use crate::{Network, Router};

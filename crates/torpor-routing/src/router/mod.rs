@@ -63,6 +63,7 @@ pub(crate) use self::reserve::MAX_RESERVED_KEYS;
 pub use self::reserved_writer::{Reservation, ReservedWriter};
 pub(crate) use self::retry::Retry;
 use self::route_index::RouteIndex;
+use self::route_load::DirectoryOutage;
 pub(crate) use self::route_server::RouteServer;
 pub use self::scan::{Scan, ScanPage, ScanRow};
 pub(crate) use self::slow_links::MAX_TRANSFER_DURATION;
@@ -84,6 +85,7 @@ struct Shared<N> {
     nodes: NodeTable,
     routes: RwLock<RouteCache>,
     route_index: RouteIndex,
+    directory_outage: DirectoryOutage,
     contended_keys: ContendedKeys,
     /// Requests that miss in the same gap of the cache take the same lock, so one of them loads it.
     route_load_locks: [futures::lock::Mutex<()>; MAX_ROUTE_LOADS],
@@ -123,6 +125,7 @@ impl<N: Network> Router<N> {
             nodes: NodeTable::new(topology, location),
             routes: RwLock::default(),
             route_index: RouteIndex::default(),
+            directory_outage: DirectoryOutage::default(),
             contended_keys: ContendedKeys::default(),
             route_load_locks: Default::default(),
             address_refresh_time: AtomicU64::new(network.now().0),

@@ -1,5 +1,7 @@
 //! Fetches the routes around one cache miss from the stores that cache them.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse};
@@ -18,6 +20,24 @@ use crate::route_page::RoutePage;
 pub(super) const OVERDUE_DELAY: Duration = Duration::from_millis(600);
 /// By then the stores have also searched for the route, so a client tries its own paths.
 pub(super) const LAST_RESORT_DELAY: Duration = Duration::from_millis(1500);
+const OUTAGE_REPORT_LIFETIME: Duration = Duration::from_secs(2);
+
+/// Whether a store has recently reported that the directory does not answer. A long wait alone is no
+/// such evidence: the router or the stores can be slow, and a fallback would add to their load.
+#[derive(Default)]
+pub(super) struct DirectoryOutage {
+    expiry_time: AtomicU64,
+}
+
+impl DirectoryOutage {
+    pub fn is_reported(&self, now: MonotonicTime) -> bool {
+        now.0 < self.expiry_time.load(Relaxed)
+    }
+
+    fn record_report(&self, now: MonotonicTime) {
+        self.expiry_time.store((now + OUTAGE_REPORT_LIFETIME).0, Relaxed);
+    }
+}
 
 pub(super) struct RouteLoad<'a, N> {
     pub router: &'a Router<N>,
@@ -60,6 +80,13 @@ impl<N: Network> RouteLoad<'_, N> {
                 PlacementResponse::RouteIndex(keys) => {
                     self.router.shared.route_index.set_keys(keys, self.router.get_network().now())
                 }
+                PlacementResponse::RoutesPending(store) => {
+                    let now = self.router.get_network().now();
+                    self.router.shared.directory_outage.record_report(now);
+                    let message = "the placement service did not answer; check `torpor status`";
+                    retry.record_error(Some(store), Error::Unavailable(message.into()));
+                    retry.exclude_node(store);
+                }
                 response => return expect_response!(response, PlacementResponse::Routes).map(Some),
             }
         }
@@ -69,7 +96,7 @@ impl<N: Network> RouteLoad<'_, N> {
     /// from the members.
     async fn query_member(&self, deadline: MonotonicTime) -> Option<RoutePage> {
         let router = self.router;
-        let is_needed = router.get_network().now() - self.miss_time >= LAST_RESORT_DELAY
+        let is_needed = self.has_waited_for_directory(LAST_RESORT_DELAY)
             || self.list_candidates().into_iter().all(|store| router.is_suspected(store));
         let interval = router.get_fallback_interval();
         if !is_needed || !router.claim_refresh(&router.shared.member_query_time, interval) {
@@ -78,6 +105,11 @@ impl<N: Network> RouteLoad<'_, N> {
         let request = PlacementRequest::GetRoutesAround(self.query.clone());
         let response = router.try_placement(request, deadline).await?;
         expect_response!(response, PlacementResponse::Routes).ok()
+    }
+
+    fn has_waited_for_directory(&self, duration: Duration) -> bool {
+        let now = self.router.get_network().now();
+        now - self.miss_time >= duration && self.router.shared.directory_outage.is_reported(now)
     }
 
     fn list_candidates(&self) -> Vec<NodeId> {
@@ -107,7 +139,8 @@ impl<N: Network> RouteLoad<'_, N> {
             query: self.query.clone(),
             needs_index: self.router.shared.route_index.needs_load(now),
             stale_route,
-            is_overdue: now - self.miss_time + stale_duration.unwrap_or_default() >= OVERDUE_DELAY,
+            is_overdue: self.has_waited_for_directory(OVERDUE_DELAY)
+                || stale_duration >= Some(OVERDUE_DELAY),
         }))
     }
 }

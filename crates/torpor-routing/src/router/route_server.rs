@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use futures::lock::Mutex;
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::route_request::{RouteQuery, RouteRequest};
-use torpor_proto::{Error, KeyRange, MonotonicTime};
+use torpor_proto::{Error, KeyRange, MonotonicTime, NodeId};
 
 use super::locate::{MAX_ROUTE_LOADS, get_lock_index};
 use super::route_index::is_directory_divided;
@@ -34,13 +34,17 @@ const ROUTE_LIFETIME_US_PER_REGION: u64 = 20;
 type LoadLock = Arc<Mutex<MonotonicTime>>;
 
 /// Its locks are not the router's, which are held during requests to the servers of other stores.
-#[derive(Default)]
 pub(crate) struct RouteServer {
+    store: NodeId,
     index_lock: LoadLock,
     page_locks: [LoadLock; MAX_ROUTE_LOADS],
 }
 
 impl RouteServer {
+    pub fn new(store: NodeId) -> Self {
+        Self { store, index_lock: LoadLock::default(), page_locks: Default::default() }
+    }
+
     pub async fn serve_request<N: Network>(
         &self,
         router: &Router<N>,
@@ -69,11 +73,7 @@ impl RouteServer {
         if request.is_overdue {
             lookup.search_stores().await;
         }
-        lookup.build_response().ok_or_else(|| {
-            let message =
-                "the placement service has not delivered the route; check `torpor status`";
-            Error::Unavailable(message.into())
-        })
+        Ok(lookup.build_response().unwrap_or(PlacementResponse::RoutesPending(self.store)))
     }
 }
 

@@ -41,7 +41,10 @@ impl<N: Network> Router<N> {
     /// Returns once the route of `key` is cached, which may be never.
     pub(super) async fn load_route_from_stores(&self, key: &[u8]) {
         while self.find_cached(Position::At(key), |_, _| ()).is_none() {
-            if !self.search_route(key, None).await {
+            let now = self.get_network().now();
+            if !self.shared.nodes.is_in_store() && !self.shared.directory_outage.is_reported(now) {
+                self.get_network().sleep_until(now + FALLBACK_DELAY).await;
+            } else if !self.search_route(key, None).await {
                 self.get_network().sleep_until(self.compute_deadline(MAX_SEARCH_DELAY)).await;
             }
         }

@@ -64,7 +64,7 @@ fn work_of_the_members_does_not_grow_with_the_cold_clients() {
 fn connecting_clients_share_the_requests_for_the_topology() {
     run_test(0, 1, async |cluster| {
         let gateway = cluster.get_gateway(NodeId(1));
-        let connect_after = async |index| {
+        let connect_after = async |index: u64| {
             cluster.sleep(Duration::from_micros(100 * index)).await;
             let request = Request::Placement(PlacementRequest::GetTopology.into());
             gateway.handle_client_request(request).await.unwrap();
@@ -107,7 +107,7 @@ fn slow_members_get_no_request_from_clients_and_cause_few_searches() {
 #[test]
 fn slow_stores_get_each_request_for_routes_once() {
     run_test(0, 10, async |cluster| {
-        let delays = (1..=STORE_COUNT as u32).map(|it| (NodeId(it), Duration::from_secs(1)));
+        let delays = (1..=STORE_COUNT as u32).map(|it| (NodeId(it), Duration::from_secs(3)));
         cluster.lock().faults.queue_delays.extend(delays);
         get_key(&cluster.create_router("a"), 0).await.unwrap();
         let is_load = |_, request: &Request| !matches!(request, Request::Ping | Request::Region(_));
