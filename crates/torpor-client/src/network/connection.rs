@@ -3,7 +3,7 @@
 //! A caller encodes its request into the outbox, and the HTTP/2 task takes all that has accumulated
 //! whenever it runs. So a lone request leaves at once, and a [`Coalescer`] makes a busy stream's
 //! batches larger. A call has no
-//! timer: one periodic sweep expires them all, and stops while the connection is idle.
+//! timer: one sweep expires them all, and runs only when a deadline or a check for silence is due.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::MissedTickBehavior;
+use tokio::time::timeout_at;
 use torpor_api::direct::{
     Coalescer, Envelope, Handshake, TARGET_BATCH_BYTES, append_entry, decode_batch,
 };
@@ -30,11 +30,9 @@ use super::clock::Clock;
 use super::dial::{DialError, OpenStream, Target, open_stream};
 use super::transfer::TransferProgress;
 
-const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
-/// Silence is counted in sweeps, so that a pause of this process is not blamed on the node.
-const SILENCE_SWEEP_COUNT: u32 = (SILENCE_TIMEOUT.as_millis() / SWEEP_INTERVAL.as_millis()) as u32;
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(25);
 /// A ping tells a slow request from a silent node. It leaves half of the timeout for its answer.
-const PING_SWEEP_COUNT: u32 = SILENCE_SWEEP_COUNT / 2;
+const PING_DELAY: Duration = SILENCE_TIMEOUT.checked_div(2).unwrap();
 const MAX_PENDING_CALLS: usize = 1 << 16;
 const MAX_OUTBOX_BYTES: usize = 32 << 20;
 
@@ -57,7 +55,7 @@ pub struct Connection {
 
 struct Shared {
     state: Mutex<State>,
-    /// Wakes the sweep of an idle connection.
+    /// Makes the sweep choose its next time again.
     activity: Notify,
     health: watch::Sender<Health>,
     clock: Arc<Clock>,
@@ -69,10 +67,12 @@ struct State {
     outbox: Outbox,
     pending_calls: FxHashMap<u64, PendingCall>,
     next_id: u64,
-    /// The sweeps since bytes last moved to or from the node.
-    silent_sweep_count: u32,
+    /// Since bytes last moved to or from the node. It omits the time by which sweeps were late, so that
+    /// a pause of this process is not blamed on the node.
+    silence: Duration,
     swept_transfer_time: MonotonicTime,
-    is_sweeping: bool,
+    /// `None` while the connection is idle.
+    next_sweep_time: Option<Instant>,
     is_retired: bool,
     is_closed: bool,
 }
@@ -173,7 +173,7 @@ impl Connection {
         let (reply_sender, reply_receiver) = oneshot::channel();
         let mut state = self.shared.state.lock();
         if state.is_closed
-            || state.silent_sweep_count >= SILENCE_SWEEP_COUNT
+            || state.silence >= SILENCE_TIMEOUT
             || state.pending_calls.len() >= MAX_PENDING_CALLS
         {
             return Err(CallError::NotSent);
@@ -205,10 +205,12 @@ impl Connection {
         }
         let pending_count = state.pending_calls.len();
         let sender_waker = state.outbox.take_due_waker(pending_count);
-        let was_sweeping = std::mem::replace(&mut state.is_sweeping, true);
+        let needs_sweep = state
+            .next_sweep_time
+            .is_none_or(|time| time.saturating_duration_since(deadline) > MIN_SWEEP_INTERVAL);
         drop(state);
 
-        if !was_sweeping {
+        if needs_sweep {
             self.shared.activity.notify_one();
         }
         if let Some(waker) = sender_waker {
@@ -284,50 +286,71 @@ impl Shared {
 
     /// Returns once the connection is retired and has no pending call.
     async fn sweep_until_drained(&self) {
-        let mut sweeps = tokio::time::interval(SWEEP_INTERVAL);
-        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             self.activity.notified().await;
-            sweeps.reset();
             loop {
-                sweeps.tick().await;
+                let interval = self.wait_for_sweep().await;
                 let mut state = self.state.lock();
-                self.sweep_calls(&mut state);
+                self.sweep_calls(&mut state, interval);
                 if state.is_retired && state.pending_calls.is_empty() {
                     return;
                 }
-                if !state.is_sweeping {
+                if state.next_sweep_time.is_none() {
                     break;
                 }
             }
         }
     }
 
+    /// Returns the planned length of the wait.
+    async fn wait_for_sweep(&self) -> Duration {
+        let start_time = Instant::now();
+        loop {
+            let sweep_time = {
+                let mut state = self.state.lock();
+                let delay = if state.silence < PING_DELAY {
+                    PING_DELAY - state.silence
+                } else {
+                    PING_DELAY
+                };
+                let deadlines = state.pending_calls.values().map(|call| call.deadline);
+                let due_time = deadlines.fold(start_time + delay, Instant::min);
+                *state.next_sweep_time.insert(due_time.max(start_time + MIN_SWEEP_INTERVAL))
+            };
+            if timeout_at(sweep_time.into(), self.activity.notified()).await.is_err() {
+                return sweep_time - start_time;
+            }
+        }
+    }
+
     fn end_silence(&self, state: &mut State) {
-        if std::mem::take(&mut state.silent_sweep_count) >= SILENCE_SWEEP_COUNT {
+        if std::mem::take(&mut state.silence) >= SILENCE_TIMEOUT {
             self.health.send_replace(Health::Responsive);
         }
     }
 
-    fn sweep_calls(&self, state: &mut State) {
+    fn sweep_calls(&self, state: &mut State, mut interval: Duration) {
         let transfer_time = self.progress.get_time();
         if std::mem::replace(&mut state.swept_transfer_time, transfer_time) != transfer_time {
             self.end_silence(state);
+            interval = interval.min(self.clock.get_time() - transfer_time);
         }
         // Silence keeps counting after the calls have expired, until the node answers the ping.
-        state.is_sweeping = !state.pending_calls.is_empty() || state.silent_sweep_count > 0;
-        if !state.is_sweeping {
+        if state.pending_calls.is_empty() && state.silence.is_zero() {
+            state.next_sweep_time = None;
             return;
         }
         let now = Instant::now();
         state.pending_calls.retain(|_, call| call.deadline > now && !call.reply_sender.is_closed());
-        state.silent_sweep_count = state.silent_sweep_count.saturating_add(1);
-        if state.silent_sweep_count == PING_SWEEP_COUNT {
+        let previous_silence = state.silence;
+        state.silence += interval;
+        if previous_silence < PING_DELAY && state.silence >= PING_DELAY {
+            state.silence = PING_DELAY;
             state.outbox.full_batches.push_front(Bytes::new());
             if let Some(waker) = state.outbox.sender_waker.take() {
                 waker.wake();
             }
-        } else if state.silent_sweep_count == SILENCE_SWEEP_COUNT {
+        } else if previous_silence < SILENCE_TIMEOUT && state.silence >= SILENCE_TIMEOUT {
             self.health.send_replace(Health::Silent);
         }
     }
