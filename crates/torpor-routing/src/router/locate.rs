@@ -31,9 +31,9 @@ const MIN_ROUTE_REFRESH_OUTAGE: Duration = Duration::from_secs(2);
 /// By then a read of the directory has tried every path, and routes that may be stale are accepted.
 pub(super) const FALLBACK_DELAY: Duration = Duration::from_secs(1);
 
-/// Misses in the same gap of a cache take the same lock, so one of them loads it.
-pub(super) fn get_lock_index(gap_start: &[u8]) -> usize {
-    crc32fast::hash(gap_start) as usize % MAX_ROUTE_LOADS
+/// Misses with the same `lock_key` wait for each other, so that one load can serve them all.
+pub(super) fn get_lock_index(lock_key: &[u8]) -> usize {
+    crc32fast::hash(lock_key) as usize % MAX_ROUTE_LOADS
 }
 
 impl<N: Network> Router<N> {
@@ -234,18 +234,30 @@ impl<N: Network> Router<N> {
         deadline: MonotonicTime,
     ) -> Result<(), Error> {
         let miss_time = self.get_network().now();
-        let gap_start = self.shared.routes.read().find_gap(position).start;
-        let lock = self.shared.route_load_locks[get_lock_index(&gap_start)].lock();
-        let Some(_guard) = run_until(self.get_network(), deadline, lock).await else {
-            let message = "the timeout expired while loading routes from the placement service";
-            return Err(Error::Unavailable(message.into()));
-        };
-        let (gap, invalidation) = {
-            let routes = self.shared.routes.read();
-            if routes.find_region(position).is_some() {
-                return Ok(());
+        let mut held_lock = None;
+        let (gap, invalidation) = loop {
+            let (gap, invalidation) = {
+                let routes = self.shared.routes.read();
+                if routes.find_region(position).is_some() {
+                    return Ok(());
+                }
+                (routes.find_gap(position), routes.find_invalidation(position))
+            };
+            // One load fills the gap of a stale route, or much of a small directory. The gaps of a
+            // large one hold many pages, which load in parallel.
+            let is_wide = invalidation.is_none() && self.shared.route_index.get_keys().is_some();
+            let lock_index = get_lock_index(if is_wide { position.get_key() } else { &gap.start });
+            // The lock's previous holder can have divided the gap.
+            held_lock = held_lock.filter(|(index, _)| *index == lock_index);
+            if held_lock.is_some() {
+                break (gap, invalidation);
             }
-            (routes.find_gap(position), routes.find_invalidation(position))
+            let lock = self.shared.route_load_locks[lock_index].lock();
+            let Some(guard) = run_until(self.get_network(), deadline, lock).await else {
+                let message = "the timeout expired while loading routes from the placement service";
+                return Err(Error::Unavailable(message.into()));
+            };
+            held_lock = Some((lock_index, guard));
         };
         let is_sequential = [&gap.start, &gap.end].iter().any(|it| **it == position.get_key());
         let radius = if is_sequential { radius.max(SEQUENTIAL_RADIUS) } else { radius };

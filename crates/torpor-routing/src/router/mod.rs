@@ -87,7 +87,6 @@ struct Shared<N> {
     route_index: RouteIndex,
     directory_outage: DirectoryOutage,
     contended_keys: ContendedKeys,
-    /// Requests that miss in the same gap of the cache take the same lock, so one of them loads it.
     route_load_locks: [futures::lock::Mutex<()>; MAX_ROUTE_LOADS],
     address_refresh_time: AtomicU64,
     discovery_time: AtomicU64,

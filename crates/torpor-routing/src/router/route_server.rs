@@ -65,9 +65,17 @@ impl RouteServer {
             if let Some(keys) = index.get_keys() {
                 return Ok(PlacementResponse::RouteIndex(keys));
             }
-        } else if let Some((lock_index, _)) = lookup.plan_load() {
-            let plan = || lookup.plan_load().map(|(_, query)| load_page(router.clone(), query));
-            let load = run_load(network, &self.page_locks[lock_index], plan, spawn);
+        } else {
+            let load = async {
+                // The lock's previous holder can have loaded the route, or divided its gap.
+                while let Some((lock_index, _)) = lookup.plan_load() {
+                    let plan = || {
+                        let (index, query) = lookup.plan_load()?;
+                        (index == lock_index).then(|| load_page(router.clone(), query))
+                    };
+                    run_load(network, &self.page_locks[lock_index], plan, &spawn).await;
+                }
+            };
             run_until(network, deadline, load).await;
         }
         if request.is_overdue {

@@ -76,6 +76,16 @@ fn connecting_clients_share_the_requests_for_the_topology() {
 }
 
 #[test]
+fn backlog_of_a_cold_client_loads_its_routes_in_parallel() {
+    run_test(0, REGION_COUNT, async |cluster| {
+        let (client, round_trip) = (create_clients(&cluster, 1), Duration::from_millis(20));
+        cluster.lock().faults.extra_latency = round_trip;
+        let ((), duration) = cluster.measure(get_random_keys(&client, 100)).await;
+        assert!(duration < 25 * round_trip, "{duration:?}");
+    });
+}
+
+#[test]
 fn cold_gateways_share_the_loads_of_their_zone() {
     run_test(0, REGION_COUNT, async |cluster| {
         let gateways = (1..=STORE_COUNT as u32).map(|store| cluster.get_gateway(NodeId(store)));
