@@ -24,6 +24,7 @@ const RANGE_SEARCH_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 const KEY_SEARCH_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
 /// The routes that have been found wait no longer for the next search.
 pub(super) const MAX_SEARCH_DELAY: Duration = Duration::from_millis(50);
+const SEARCH_BATCH_DELAY: Duration = Duration::from_millis(5);
 const MAX_REGIONS_PER_RANGE: usize = 32;
 /// No further search of one range starts after this time. Until they end, the caller uses none of their
 /// routes, and does not ask the directory for that range.
@@ -40,6 +41,9 @@ impl<N: Network> Router<N> {
 
     /// Returns once the route of `key` is cached, which may be never.
     pub(super) async fn load_route_from_stores(&self, key: &[u8]) {
+        // The requests of a burst then share the first search.
+        self.queue_search(key);
+        self.get_network().sleep_until(self.compute_deadline(SEARCH_BATCH_DELAY)).await;
         while self.find_cached(Position::At(key), |_, _| ()).is_none() {
             let now = self.get_network().now();
             if !self.shared.nodes.is_in_store() && !self.shared.directory_outage.is_reported(now) {
