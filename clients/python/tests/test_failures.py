@@ -83,6 +83,8 @@ class LossyProxy(torpor_pb2_grpc.TorporServicer):
         self.stub = stub
         self.commit_faults = []
         self.txn_ids = []
+        self.attempts = []
+        self.time_errors_ms = []
         self.reserved_ids = []
         self.reserved_first_try_ms = []
         self.reservation_refusal_count = 0
@@ -99,10 +101,13 @@ class LossyProxy(torpor_pb2_grpc.TorporServicer):
         return self.stub.MultiGet(request, timeout=TIMEOUT_S)
 
     def GetTimestamp(self, request, context):
-        return self.stub.GetTimestamp(request, timeout=TIMEOUT_S)
+        response = self.stub.GetTimestamp(request, timeout=TIMEOUT_S)
+        response.time_ms += self.time_errors_ms.pop(0) if self.time_errors_ms else 0
+        return response
 
     def Commit(self, request, context):
         self.txn_ids.append(request.identity.id)
+        self.attempts.append(request.identity.attempt)
         fault = self.commit_faults.pop(0) if self.commit_faults else None
         if fault == "waiting":
             time.sleep(2.2)
@@ -237,6 +242,30 @@ def test_refused_reservation_keeps_its_age_until_one_is_granted(client, proxy, p
     first_try_ms = proxy.reserved_first_try_ms
     assert first_try_ms[0] == first_try_ms[1] == first_try_ms[2] < first_try_ms[-1]
     assert client.get(prefix) == b"12"
+
+
+def test_attempt_number_rises_only_after_an_unknown_outcome(proxy, prefix):
+    proxy.commit_faults = ["overloaded", "lost", "overloaded"]
+    proxy.client.put(prefix, "value")
+    assert proxy.attempts == [1, 1, 2, 2]
+
+
+def test_commit_with_an_outdated_time_starts_again(client, proxy, prefix):
+    proxy.time_errors_ms = [-3_600_000]
+    proxy.client.put(prefix, "value")
+    assert proxy.attempts == [1, 1]
+    assert client.get(prefix) == b"value"
+
+
+def test_late_resend_neither_starts_again_nor_accepts_other_keys(client, proxy, prefix):
+    proxy.time_errors_ms, proxy.commit_faults = [-3_600_000], ["outcome_unknown"]
+    with pytest.raises(torpor.OutcomeUnknownError, match="retry window") as raised:
+        proxy.client.put(prefix, "value")
+    assert proxy.attempts == [1, 2]
+    assert client.get(prefix) is None
+    raised.value.request.mutations[0].put.key += b"other"
+    with pytest.raises(torpor.InvalidArgumentError, match="record_key"):
+        client.resend_commit(raised.value.request)
 
 
 def test_events_after_the_last_checkpoint_are_delivered_once(client, proxy, prefix):

@@ -1,12 +1,12 @@
 //! Conversions of writes and their outcomes.
 
 use torpor_proto::limits::check_key;
-use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, ReadSet, TxnIdentity};
+use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, ReadSet, TryKind, TxnIdentity};
 use torpor_proto::{Error, KeyRange, Timestamp, TxnId};
 use torpor_routing::CommitRequest;
 
 use crate::error::invalid_argument;
-use crate::v1::{self, condition, mutation};
+use crate::v1::{self, condition, mutation, operation};
 
 impl From<v1::PutRequest> for v1::CommitRequest {
     fn from(
@@ -40,6 +40,8 @@ impl TryFrom<v1::CommitRequest> for CommitRequest {
     type Error = Error;
 
     fn try_from(request: v1::CommitRequest) -> Result<Self, Error> {
+        let v1::TxnIdentity { record_key, attempt, .. } =
+            request.identity.clone().unwrap_or_default();
         let identity = request.identity.map(parse_identity).transpose()?;
         let mutations = request.mutations.into_iter().enumerate().map(parse_mutation);
         let conditions = request.conditions.into_iter().enumerate().map(parse_condition);
@@ -49,8 +51,25 @@ impl TryFrom<v1::CommitRequest> for CommitRequest {
             read_set: parse_read_set(request.read_set.unwrap_or_default())?,
             id: identity.map(|it| it.id),
             first_try_ms: identity.map(|it| it.first_try_ms),
+            attempt,
+            record_key: Some(record_key).filter(|key| !key.is_empty()),
             origin: request.origin,
             partition_key: Some(request.partition_key).filter(|key| !key.is_empty()),
+        })
+    }
+}
+
+pub fn get_try_kind(identity: Option<&v1::TxnIdentity>) -> TryKind {
+    TryKind::from_attempt(identity.map(|identity| identity.attempt))
+}
+
+impl v1::Operation {
+    pub fn get_try_kind(&self) -> TryKind {
+        get_try_kind(match &self.request {
+            Some(operation::Request::Put(request)) => request.identity.as_ref(),
+            Some(operation::Request::Delete(request)) => request.identity.as_ref(),
+            Some(operation::Request::Commit(request)) => request.identity.as_ref(),
+            _ => None,
         })
     }
 }

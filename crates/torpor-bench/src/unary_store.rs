@@ -62,6 +62,7 @@ fn create_identity(first_try_ms: u64) -> v1::TxnIdentity {
     v1::TxnIdentity {
         id: rand::random::<[u8; 16]>().to_vec().into(),
         first_try_ms,
+        attempt: 1,
         ..Default::default()
     }
 }
@@ -80,6 +81,10 @@ impl UnaryStore {
         mutations: Vec<Mutation>,
         mut request: v1::CommitRequest,
     ) -> Result<Timestamp, Error> {
+        if let Some(identity) = &mut request.identity {
+            identity.record_key =
+                mutations.iter().map(Mutation::key).min().cloned().unwrap_or_default();
+        }
         request.mutations = mutations.into_iter().map(convert_mutation).collect();
         let response = self.stub.clone().commit(request).await.map_err(convert_status)?;
         Ok(Timestamp(response.into_inner().commit_ts))

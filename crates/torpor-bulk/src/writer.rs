@@ -177,7 +177,7 @@ pub(crate) async fn try_commit(
     client: &Client,
     request: CommitRequest,
 ) -> Result<Option<Timestamp>, Error> {
-    match client.commit_txn(&client.prepare_txn(request)?).await? {
+    match client.commit_request(request).await? {
         Outcome::Committed(commit_ts) => Ok(Some(commit_ts)),
         Outcome::ConditionFailed { .. } | Outcome::Conflict => Ok(None),
     }

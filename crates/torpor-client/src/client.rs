@@ -6,12 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use torpor_proto::limits::MAX_READ_KEYS;
+use torpor_proto::txn::TryKind;
 use torpor_routing::{DeletePrefixOptions, DeletionCounts, Router};
 
 use crate::{
     ClientConfig, ClusterStatus, CommitRequest, Condition, DirectNetwork, Error, Feed, FeedOptions,
     Freshness, GetResult, Key, KeyRange, MultiGetResult, Mutation, Outcome, ReadOptions,
-    RegionInfo, Row, Scan, ScanPage, Timestamp, Topology, Txn, Value,
+    RegionInfo, Row, Scan, ScanPage, Timestamp, Topology, Txn, Value, unsent_txns,
 };
 
 /// Reads at one snapshot, and buffers its writes until it commits.
@@ -169,21 +170,45 @@ impl Client {
         mutations: Vec<Mutation>,
     ) -> Result<Outcome, Error> {
         let request = CommitRequest { conditions, mutations, ..CommitRequest::default() };
-        self.router.commit_txn(&self.prepare_txn(request)?, self.timeout).await
+        self.commit_request(request).await
     }
 
-    /// Checks `request` against the limits, and gives it an ID for [`commit_txn`](Self::commit_txn).
-    pub fn prepare_txn(&self, mut request: CommitRequest) -> Result<Txn, Error> {
+    /// Is [`commit`](Self::commit) with every option. Unless `request` has `first_try_ms`, it
+    /// starts again with the cluster's time after [`Error::Expired`].
+    pub async fn commit_request(&self, request: CommitRequest) -> Result<Outcome, Error> {
+        match request.first_try_ms {
+            None => self.router.commit(self.add_origin(request), self.timeout).await,
+            Some(_) => Box::pin(self.commit_txn(&self.prepare_txn(request)?)).await,
+        }
+    }
+
+    fn add_origin(&self, mut request: CommitRequest) -> CommitRequest {
         if request.origin.is_empty() {
             request.origin = self.origin.clone();
         }
-        self.router.prepare_txn(request)
+        request
+    }
+
+    /// Checks `request` against the limits, and gives it an ID for [`commit_txn`](Self::commit_txn).
+    pub fn prepare_txn(&self, request: CommitRequest) -> Result<Txn, Error> {
+        let try_kind = request.get_try_kind();
+        let txn = self.router.prepare_txn(self.add_origin(request))?;
+        if try_kind == TryKind::First {
+            unsent_txns::insert_txn(&txn);
+        }
+        Ok(txn)
     }
 
     /// Commits `txn`. After an error, call this again with the same `txn`: for 10 minutes, every
-    /// call returns the outcome of the first.
+    /// call returns the outcome of the first. A later call that is refused before there is an
+    /// outcome gives [`Error::OutcomeUnknown`]. After [`Error::Expired`], prepare a new transaction.
+    ///
+    /// If the process that has prepared `txn` sends it at all, it must be the first to do so.
     pub async fn commit_txn(&self, txn: &Txn) -> Result<Outcome, Error> {
-        self.router.resend_txn(txn, self.timeout).await
+        if !unsent_txns::remove_txn(txn) {
+            return self.router.resend_txn(txn, self.timeout).await;
+        }
+        self.router.commit_txn(txn, self.timeout).await
     }
 
     /// Runs `body` in a strictly serializable transaction, again after each conflict, and returns

@@ -25,6 +25,7 @@ mod feed;
 mod named_feeds;
 mod network;
 mod operate;
+mod unsent_txns;
 
 pub use client::{Client, ScanOptions, Transaction};
 pub use config::ClientConfig;

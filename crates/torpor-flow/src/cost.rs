@@ -104,7 +104,7 @@ pub fn classify_operation(operation: &RegionOperation) -> Option<(WorkClass, Cos
         RegionOperation::Lock(lock) => (WorkClass::Lock, estimate_txn_cost(&lock.part)),
         RegionOperation::Resolve { .. }
         | RegionOperation::RecordOutcome(_)
-        | RegionOperation::FindOutcome(_)
+        | RegionOperation::FindOutcome { .. }
         | RegionOperation::Release(_) => return None,
     };
     let class = match class {

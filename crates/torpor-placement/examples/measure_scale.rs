@@ -53,7 +53,10 @@ fn run_decisions(cluster: &mut Cluster, duration_ms: usize) {
         let attempts: Vec<_> =
             (0..500).map(|_| AttemptId { begin_ts, nonce: cluster.rng.random() }).collect();
         let requests = (attempts.iter())
-            .map(|&attempt| DecisionRequest { attempt, intent: DecisionIntent::Commit })
+            .map(|&attempt| DecisionRequest {
+                attempt,
+                intent: DecisionIntent::Commit { first_try_ms: u64::MAX },
+            })
             .collect();
         unfinalized.push_back(attempts);
         let finalized = unfinalized.pop_front().unwrap();

@@ -358,8 +358,8 @@ impl Batcher {
 impl BatchResult {
     fn get_part(&self, part: std::ops::Range<usize>) -> Self {
         match self {
-            Self::Timestamps { first } => {
-                Self::Timestamps { first: Timestamp(first.0 + part.start as u64) }
+            &Self::Timestamps { first, retry_window } => {
+                Self::Timestamps { first: Timestamp(first.0 + part.start as u64), retry_window }
             }
             Self::Decisions(decisions) => Self::Decisions(decisions[part].to_vec()),
             Self::Regions { is_removed } => Self::Regions { is_removed: is_removed[part].to_vec() },
@@ -380,16 +380,17 @@ fn make_answer(requester: Requester, result: BatchResult) -> Action {
         Action::Send { to, lane: Lane::Interactive, message: NodeMessage::FromPlacement(message) }
     };
     match (requester, result) {
-        (Requester::Store { store, id, relay }, BatchResult::Timestamps { first }) => {
-            send(store, relay, FromPlacement::Timestamps { id, first })
-        }
+        (
+            Requester::Store { store, id, relay },
+            BatchResult::Timestamps { first, retry_window },
+        ) => send(store, relay, FromPlacement::Timestamps { id, first, retry_window }),
         (Requester::Store { store, id, relay }, BatchResult::Decisions(decisions)) => {
             send(store, relay, FromPlacement::Decisions { id, decisions })
         }
         (Requester::Store { store, id, relay }, BatchResult::Regions { is_removed }) => {
             send(store, relay, FromPlacement::Regions { id, is_removed })
         }
-        (Requester::Local(token), BatchResult::Timestamps { first }) => {
+        (Requester::Local(token), BatchResult::Timestamps { first, .. }) => {
             Action::Reply { token, reply: Ok(Response::Timestamp(first)) }
         }
         (Requester::Store { store, id, relay }, BatchResult::Stamps(result)) => {

@@ -177,7 +177,7 @@ pub(crate) struct DecisionBatch {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum BatchResult {
-    Timestamps { first: Timestamp },
+    Timestamps { first: Timestamp, retry_window: Duration },
     Decisions(Vec<Decision>),
     Stamps(CertificationResult),
     Directory(Result<PlacementResponse, Error>),

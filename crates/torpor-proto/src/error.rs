@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::escape_bytes;
 use crate::placement::describe_holding_feed;
+use crate::txn::TryKind;
 use crate::{Key, NodeId, RegionId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -59,6 +60,13 @@ pub enum Error {
     /// The request would undo a change that followed it. A new request can succeed.
     #[error("{0}")]
     Superseded(String),
+    /// The transaction's retry window has ended. No try of it has committed, and none will.
+    #[error("{0}")]
+    Expired(String),
+    /// A store's refusal of one try after the retry window, without a recorded outcome. A client
+    /// reports it as `Expired` if there was no other try, and otherwise as `OutcomeUnknown`.
+    #[error("{0}")]
+    LateTry(String),
 }
 
 /// A gRPC status travels in trailers, which clients limit to 8 KiB.
@@ -84,6 +92,7 @@ pub enum ErrorCode {
     DiskFull,
     Fenced,
     PermissionDenied,
+    Expired,
 }
 
 impl Error {
@@ -98,11 +107,36 @@ impl Error {
             Self::DiskFull { .. } => ErrorCode::DiskFull,
             Self::Fenced(_) => ErrorCode::Fenced,
             Self::PermissionDenied(_) => ErrorCode::PermissionDenied,
+            Self::Expired(_) | Self::LateTry(_) => ErrorCode::Expired,
             Self::TooOld(_) => ErrorCode::TooOld,
             Self::Gap(_) => ErrorCode::Gap,
             Self::TooLarge(_) => ErrorCode::TooLarge,
             Self::InvalidArgument(_) => ErrorCode::InvalidArgument,
         }
+    }
+
+    /// Returns the `OutcomeUnknown` that replaces this error of a commit, if the error says nothing
+    /// about an earlier try. Such a try can still be in transit, so no store can rule it out.
+    pub fn find_unknown_outcome(&self, try_kind: TryKind) -> Option<Self> {
+        let is_unknown = match self.get_code() {
+            _ if matches!(self, Self::Expired(_)) => false,
+            ErrorCode::Overloaded
+            | ErrorCode::DiskFull
+            | ErrorCode::TooLarge
+            | ErrorCode::Expired => try_kind != TryKind::First,
+            ErrorCode::Unavailable | ErrorCode::PermissionDenied => try_kind == TryKind::Resend,
+            _ => false,
+        };
+        let remedy = match try_kind {
+            TryKind::Unstated => "; for a definite error, set identity.attempt to 1 in a first try",
+            TryKind::First | TryKind::Resend => "",
+        };
+        is_unknown.then(|| {
+            Self::OutcomeUnknown(format!(
+                "an earlier try may have committed, and this one was refused with {}: {self}{remedy}",
+                self.get_code()
+            ))
+        })
     }
 
     /// Returns whether the same request can succeed later or at another store.

@@ -125,19 +125,15 @@ pub enum FromPlacement {
     Timestamps {
         id: BatchId,
         first: Timestamp,
+        /// The setting when they were issued, so that no commit is checked against an outdated one.
+        retry_window: Duration,
     },
     /// One decision for each request, in order.
-    Decisions {
-        id: BatchId,
-        decisions: Vec<Decision>,
-    },
+    Decisions { id: BatchId, decisions: Vec<Decision> },
     /// Sent once the directory durably holds every reported descriptor, or a newer one for its keys.
     /// One flag for each report: whether the directory's region at its start key has a higher epoch,
     /// and is another region or lacks the reporting replica, which is not the last copy of its keys.
-    Regions {
-        id: BatchId,
-        is_removed: Vec<bool>,
-    },
+    Regions { id: BatchId, is_removed: Vec<bool> },
     /// Sent to every voter's store, since the service does not know which leads. A store that has a
     /// later timestamp ignores them, since an operator may have asked for the opposite by then.
     Commands(Vec<RegionCommand>, Timestamp),
@@ -148,10 +144,7 @@ pub enum FromPlacement {
     /// Follows every collection point: the named feed that holds it back, if any.
     HoldingFeed(Option<Box<str>>),
     /// An encoded message to pass on to `origin`, such as the answer to a [`ToPlacement::Relayed`].
-    Relayed {
-        origin: NodeId,
-        payload: Vec<u8>,
-    },
+    Relayed { origin: NodeId, payload: Vec<u8> },
     /// Its cost follows the store's replica count.
     AuditRequest,
     /// Refuses a request for timestamps. The sender was paused, has a leader, and serves within a second.
@@ -188,7 +181,10 @@ pub struct DecisionRequest {
 /// The first `Commit` or `Abort` of an attempt wins, and every request returns the winner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DecisionIntent {
-    Commit,
+    /// Aborts the attempt if its commit timestamp would follow the transaction's retry window.
+    Commit {
+        first_try_ms: u64,
+    },
     /// Counts as a query while the attempt has a lease.
     Abort,
     Query,

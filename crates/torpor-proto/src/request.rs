@@ -165,7 +165,8 @@ pub enum RegionOperation {
     Checksum(Box<ChecksumRequest>),
     /// At the leader of the anchor key. Gives `Response::Outcome` if the transaction has one, `Busy`
     /// while a try of it is in progress there, and otherwise `Response::Done`. It executes nothing.
-    FindOutcome(Box<(RetryKey, ContentHash)>),
+    /// `Done` costs a log entry if `confirms_absence` is set, and can otherwise be out of date.
+    FindOutcome { query: Box<(RetryKey, ContentHash)>, confirms_absence: bool },
 }
 
 impl RegionOperation {

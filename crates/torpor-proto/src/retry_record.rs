@@ -1,9 +1,37 @@
 //! The hidden records that make a retry return the first outcome.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::txn::Outcome;
 use crate::{Error, Key, Timestamp, TxnId, Value};
+
+/// Returns whether a transaction that was first tried at `first_try_ms` may not commit at `commit_ts`.
+pub fn is_after_retry_window(commit_ts: Timestamp, first_try_ms: u64, window: Duration) -> bool {
+    Duration::from_millis(commit_ts.physical_ms().saturating_sub(first_try_ms)) > window
+}
+
+/// What a caller has said about the earlier tries of its transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TryKind {
+    /// No earlier try can commit.
+    First,
+    Resend,
+    /// The request has an identity, but no attempt number.
+    Unstated,
+}
+
+impl TryKind {
+    /// `attempt` is `None` for a request without an identity.
+    pub fn from_attempt(attempt: Option<u32>) -> Self {
+        match attempt {
+            None | Some(1) => Self::First,
+            Some(0) => Self::Unstated,
+            Some(_) => Self::Resend,
+        }
+    }
+}
 
 /// Tells a retry from another transaction that reuses its identity.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,14 +56,15 @@ pub struct RetryRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredOutcome", into = "StoredOutcome")]
 pub struct RecordedOutcome {
-    outcome: Outcome,
+    /// `None` if the transaction has expired.
+    outcome: Option<Outcome>,
     /// `None` in the records of release 0.1.0.
     content_hash: Option<ContentHash>,
 }
 
 impl RecordedOutcome {
-    pub fn new(outcome: Outcome, content_hash: Option<ContentHash>) -> Self {
-        Self { outcome, content_hash }
+    pub fn new(outcome: impl Into<Option<Outcome>>, content_hash: Option<ContentHash>) -> Self {
+        Self { outcome: outcome.into(), content_hash }
     }
 
     /// Returns the answer to a request that has this record's identity.
@@ -45,7 +74,11 @@ impl RecordedOutcome {
                            this one was not executed; use a new identity for each transaction";
             return Err(Error::InvalidArgument(message.into()));
         }
-        Ok(self.outcome)
+        self.outcome.ok_or_else(|| {
+            let message = "the retry window that began at first_try_ms has ended, and nothing was \
+                           written; send a new transaction, with first_try_ms from GetTimestamp";
+            Error::Expired(message.into())
+        })
     }
 }
 
@@ -56,11 +89,15 @@ enum StoredOutcome {
     ConditionFailed { condition_index: u32, actual: Option<(Value, Timestamp)> },
     Conflict,
     Hashed(Outcome, Option<ContentHash>),
+    Expired(Option<ContentHash>),
 }
 
 impl From<RecordedOutcome> for StoredOutcome {
     fn from(recorded: RecordedOutcome) -> Self {
-        Self::Hashed(recorded.outcome, recorded.content_hash)
+        match recorded.outcome {
+            Some(outcome) => Self::Hashed(outcome, recorded.content_hash),
+            None => Self::Expired(recorded.content_hash),
+        }
     }
 }
 
@@ -73,6 +110,7 @@ impl From<StoredOutcome> for RecordedOutcome {
             }
             StoredOutcome::Conflict => Self::new(Outcome::Conflict, None),
             StoredOutcome::Hashed(outcome, content_hash) => Self::new(outcome, content_hash),
+            StoredOutcome::Expired(content_hash) => Self::new(None, content_hash),
         }
     }
 }

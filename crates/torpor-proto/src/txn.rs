@@ -11,7 +11,9 @@ use crate::limits::{
     check_range,
 };
 use crate::request::ClientId;
-pub use crate::retry_record::{Anchor, ContentHash, RecordedOutcome, RetryKey, RetryRecord};
+pub use crate::retry_record::{
+    Anchor, ContentHash, RecordedOutcome, RetryKey, RetryRecord, TryKind, is_after_retry_window,
+};
 use crate::{Epoch, Error, Key, KeyRange, Timestamp, TxnId, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -324,5 +326,6 @@ pub enum LockResponse {
 pub struct OutcomeRequest {
     pub key: RetryKey,
     pub content_hash: ContentHash,
-    pub outcome: Outcome,
+    /// `None` if the retry window has ended.
+    pub outcome: Option<Outcome>,
 }

@@ -86,7 +86,7 @@ define_filter!(DECISION_REPLIES, NodeMessage::FromPlacement(FromPlacement::Decis
 define_filter!(
     COMMIT_DECISION_REQUESTS,
     NodeMessage::ToPlacement(ToPlacement::Decisions { requests, .. })
-        if requests.iter().any(|request| request.intent == DecisionIntent::Commit)
+        if requests.iter().any(|request| matches!(request.intent, DecisionIntent::Commit { .. }))
 );
 
 define_filter!(

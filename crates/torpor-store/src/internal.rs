@@ -48,6 +48,7 @@ pub(crate) enum WorkerEvent {
     Timestamps {
         first: Timestamp,
         count: u32,
+        retry_window: Duration,
     },
     Decisions(Vec<DecisionAnswer>),
     Command(Box<RegionCommand>),

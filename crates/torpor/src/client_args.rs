@@ -118,14 +118,13 @@ impl WriteArgs {
         let origin = self.origin.unwrap_or(request.origin);
         let partition_key = self.partition_key.or(request.partition_key);
         let partition_key = partition_key.filter(|key| !key.is_empty());
-        let request = CommitRequest { origin, partition_key, ..request };
-        let (txn, termination) = (client.prepare_txn(request)?, wait_for_termination());
+        let (id, termination) = (client.get_router().create_identity().id, wait_for_termination());
+        let request = CommitRequest { origin, partition_key, id: Some(id), ..request };
         tokio::select! {
             biased;
-            outcome = client.commit_txn(&txn) => outcome,
+            outcome = client.commit_request(request) => outcome,
             () = termination => Err(Error::OutcomeUnknown(format!(
-                "transaction {} may or may not have committed: interrupted by a signal",
-                txn.header.id
+                "transaction {id} may or may not have committed: interrupted by a signal"
             ))),
         }
     }

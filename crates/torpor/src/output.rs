@@ -73,6 +73,9 @@ fn get_remedy(code: ErrorCode) -> &'static str {
         ErrorCode::PermissionDenied => {
             "pass --tls-dir with credentials from this cluster's authority that allow the request; `torpor cert client` creates them"
         }
+        ErrorCode::Expired => {
+            "this request wrote nothing; `torpor settings` shows the retry window"
+        }
         ErrorCode::Gap => "a feed continues with --accept-gap",
         ErrorCode::TooOld => "use a later timestamp; `torpor settings` shows the history retention",
         ErrorCode::Fenced => {

@@ -147,11 +147,11 @@ class Client:
     def resend_commit(self, request: torpor_pb2.CommitRequest) -> CommitResult:
         """Returns the outcome of `OutcomeUnknownError.request`, within 10 minutes of its first try.
 
-        The request executes now if it has not before. `ConflictError`, `TooLargeError` and
-        `InvalidArgumentError` mean that it never will.
+        The request executes now if it has not before. `ConflictError`, `ExpiredError`,
+        `TooLargeError` and `InvalidArgumentError` mean that it never will.
         """
         try:
-            return decode_commit_response(self._connection.send_commit(request))
+            return decode_commit_response(self._connection.send_attempts(request, first_attempt=2))
         except BaseException as error:
             if isinstance(error, OutcomeUnknownError) or is_final_refusal(error):
                 raise

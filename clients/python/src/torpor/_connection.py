@@ -21,7 +21,7 @@ from torpor._discovery import (
 from torpor._errors import (
     RETRYABLE_ERRORS,
     ConflictError,
-    ContendedError,
+    ExpiredError,
     OutcomeUnknownError,
     OverloadedError,
     PermissionDeniedError,
@@ -31,7 +31,9 @@ from torpor._errors import (
     UnavailableError,
     convert_rpc_error,
     is_final_refusal,
+    should_resend,
 )
+from torpor._messages import get_record_key
 from torpor._tls import read_tls_files
 from torpor.v1 import torpor_pb2
 from torpor.v1.torpor_pb2_grpc import TorporStub
@@ -182,22 +184,39 @@ class Connection:
                 error = discovery_error
             if errors is not None:
                 errors.append(error)
-            if isinstance(error, ContendedError) or not isinstance(error, RETRYABLE_ERRORS):
+            if not should_resend(error):
                 raise error
             if not backoff.wait_for_retry():
                 raise error
             attempt_timeout = min(attempt_timeout * 2, self.timeout)
 
     def send_commit(self, request: torpor_pb2.CommitRequest) -> torpor_pb2.CommitResponse:
+        """Completes the identity of a new transaction, and dates it again whenever it expires."""
+        backoff = Backoff(self.timeout)
+        request.identity.record_key = get_record_key(request)
+        request.identity.first_try_ms = self.fetch_cluster_time_ms()
+        while True:
+            try:
+                return self.send_attempts(request, first_attempt=1)
+            except ExpiredError:
+                if not backoff.wait_for_retry():
+                    raise
+            request.identity.first_try_ms = self.fetch_timestamp().time_ms
+
+    def send_attempts(
+        self, request: torpor_pb2.CommitRequest, first_attempt: int
+    ) -> torpor_pb2.CommitResponse:
         """Every attempt has the identity of `request`, so at most one of them takes effect."""
-        if not request.identity.first_try_ms:
-            request.identity.first_try_ms = self.fetch_cluster_time_ms()
         errors: list[TorporError] = []
         is_sent = False
+
+        def count_ambiguous_attempts() -> int:
+            return sum(isinstance(it, TransportError | OutcomeUnknownError) for it in errors)
 
         def call_commit(stub: TorporStub, timeout: float) -> torpor_pb2.CommitResponse:
             nonlocal is_sent
             is_sent = True
+            request.identity.attempt = first_attempt + count_ambiguous_attempts()
             return stub.Commit(request, timeout=timeout)
 
         try:
@@ -205,10 +224,7 @@ class Connection:
         except BaseException as error:
             # An exception of `close` or of a signal handler says nothing about the attempt.
             is_interrupted = is_sent and error not in errors
-            is_ambiguous = any(
-                isinstance(it, TransportError | OutcomeUnknownError) for it in errors
-            )
-            if (is_interrupted or is_ambiguous) and not is_final_refusal(error):
+            if (is_interrupted or count_ambiguous_attempts()) and not is_final_refusal(error):
                 raise_outcome_unknown(request, error)
             raise
 
@@ -326,6 +342,8 @@ def raise_outcome_unknown(request: torpor_pb2.CommitRequest, cause: BaseExceptio
         f"outcome_unknown: transaction {request.identity.id.hex()} may have committed; "
         f"the last attempt failed with {cause if isinstance(cause, TorporError) else repr(cause)}"
     )
+    # The program can also resend it through a stub of its own.
+    request.identity.attempt = max(request.identity.attempt, 2)
     error.request = request
     if isinstance(cause, Exception):
         raise error from cause

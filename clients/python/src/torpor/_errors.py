@@ -14,6 +14,8 @@ class TorporError(Exception):
     code = "unknown"
     # The request's own contents caused the error, so every store refuses it at any time.
     _is_request_invalid = False
+    # With an unknown outcome: the store's refusal of this attempt.
+    _refusal: "TorporError | None" = None
 
 
 class ConflictError(TorporError):
@@ -27,6 +29,12 @@ class OutcomeUnknownError(TorporError):
 
     code = "outcome_unknown"
     request: torpor_pb2.CommitRequest
+
+
+class ExpiredError(TorporError):
+    """The commit's retry window has ended. No attempt has committed, and none will."""
+
+    code = "expired"
 
 
 class UnavailableError(TorporError):
@@ -121,16 +129,29 @@ def convert_rpc_error(rpc_error: grpc.RpcError, address: str) -> TorporError:
         error = error_class(f"{error_class.code}: {message}")
         error._is_request_invalid = error_class is TooLargeError
         return error
-    if "torpor-contended" in trailers:
-        return ContendedError(message)
-    error = _CLASSES_BY_CODE.get(code, TorporError)(message)
-    error.code = code
+
+    def build_error(code: str) -> TorporError:
+        is_contended = code == ContendedError.code and "torpor-contended" in trailers
+        error_class = ContendedError if is_contended else _CLASSES_BY_CODE.get(code, TorporError)
+        error = error_class(message)
+        error.code = code
+        return error
+
+    error = build_error(code)
     error._is_request_invalid = "torpor-invalid-commit" in trailers
+    if (cause := trailers.get("torpor-cause")) is not None:
+        error._refusal = build_error(cause)
     return error
+
+
+def should_resend(error: TorporError) -> bool:
+    """Returns whether another attempt can succeed soon, and would not add to a key's queue."""
+    cause = error._refusal or error
+    return isinstance(cause, RETRYABLE_ERRORS) and not isinstance(cause, ContendedError)
 
 
 def is_final_refusal(error: BaseException) -> bool:
     """Returns whether `error` holds for every attempt of a commit, and not only for its own."""
-    return isinstance(error, ConflictError) or (
+    return isinstance(error, ConflictError | ExpiredError) or (
         isinstance(error, TorporError) and error._is_request_invalid
     )

@@ -106,6 +106,12 @@ def build_commit_request(
     return request
 
 
+def get_record_key(request: torpor_pb2.CommitRequest) -> bytes:
+    """Returns the smallest written key or, without mutations, the key of the first condition."""
+    keys = [it.put.key or it.delete.key for it in request.mutations]
+    return min(keys or [it.key for it in request.conditions[:1]], default=b"")
+
+
 def decode_value(message: torpor_pb2.Row | torpor_pb2.Change) -> bytes | None:
     return message.value if message.HasField("value") else None
 

@@ -40,8 +40,8 @@ impl GrpcCall<'_> {
         await_reply(timeout, async { self.read_rows(read).await.map(Reply::Read) }).await
     }
 
-    pub async fn send_commit(mut self, commit: &Commit) -> Reply {
-        await_reply(self.timeout, self.commit(commit)).await
+    pub async fn send_commit(mut self, commit: &Commit, attempt: u32) -> Reply {
+        await_reply(self.timeout, self.commit(commit, attempt)).await
     }
 
     fn build_request<T>(&self, message: T) -> tonic::Request<T> {
@@ -106,8 +106,8 @@ impl GrpcCall<'_> {
         result.rows.extend(present_rows.filter(|row| self.key_space.is_own_key(&row.key)));
     }
 
-    async fn commit(&mut self, commit: &Commit) -> Result<Reply, Status> {
-        let request = self.build_commit_request(commit);
+    async fn commit(&mut self, commit: &Commit, attempt: u32) -> Result<Reply, Status> {
+        let request = self.build_commit_request(commit, attempt);
         let is_blind = request.conditions.is_empty() && request.read_set.is_none();
         if let ([v1::Mutation { kind: Some(kind) }], true) = (&request.mutations[..], is_blind) {
             let identity = request.identity;
@@ -143,7 +143,7 @@ impl GrpcCall<'_> {
         Ok(super::build_failed_condition(commit, failure.index, actual))
     }
 
-    fn build_commit_request(&self, commit: &Commit) -> v1::CommitRequest {
+    fn build_commit_request(&self, commit: &Commit, attempt: u32) -> v1::CommitRequest {
         let mutations = commit.writes.iter().map(|(key, value)| {
             let key = encode_text(key);
             let kind = match value.as_deref().map(encode_text) {
@@ -172,7 +172,13 @@ impl GrpcCall<'_> {
             identity: commit.first_try_ms.map(|first_try_ms| v1::TxnIdentity {
                 id,
                 first_try_ms,
-                ..Default::default()
+                record_key: commit
+                    .writes
+                    .keys()
+                    .next()
+                    .map(|key| encode_text(key))
+                    .unwrap_or_default(),
+                attempt,
             }),
             ..v1::CommitRequest::default()
         }

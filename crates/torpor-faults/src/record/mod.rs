@@ -297,6 +297,7 @@ impl Recording {
         &self,
         transport: Transport,
         commit: &Commit,
+        attempt: u32,
         timeout: Duration,
     ) -> Reply {
         let key_space = &self.key_space;
@@ -304,11 +305,11 @@ impl Recording {
             match transport {
                 Transport::Rust(index) => {
                     let client = self.clients[index].with_timeout(timeout);
-                    rust_client::send_commit(&client, key_space, commit).await
+                    rust_client::send_commit(&client, key_space, commit, attempt).await
                 }
                 Transport::Grpc(index) => {
                     let stub = self.stubs[index].clone();
-                    GrpcCall { stub, key_space, timeout }.send_commit(commit).await
+                    GrpcCall { stub, key_space, timeout }.send_commit(commit, attempt).await
                 }
             }
         };

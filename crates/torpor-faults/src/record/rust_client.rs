@@ -59,7 +59,12 @@ async fn read_rows(
     Ok(result)
 }
 
-pub async fn send_commit(client: &Client, key_space: &KeySpace, commit: &Commit) -> Reply {
+pub async fn send_commit(
+    client: &Client,
+    key_space: &KeySpace,
+    commit: &Commit,
+    attempt: u32,
+) -> Reply {
     let mutations = commit.writes.iter().map(|(key, value)| match value {
         Some(value) => api::Mutation::Put { key: encode_text(key), value: encode_text(value) },
         None => api::Mutation::Delete { key: encode_text(key) },
@@ -82,6 +87,8 @@ pub async fn send_commit(client: &Client, key_space: &KeySpace, commit: &Commit)
         read_set: read_set.unwrap_or_default(),
         id: commit.first_try_ms.map(|_| TxnId(key_space.encode_txn_id(commit.txn))),
         first_try_ms: commit.first_try_ms,
+        attempt,
+        record_key: commit.writes.keys().next().map(|key| encode_text(key)),
         ..api::CommitRequest::default()
     };
     let outcome = async { client.commit_txn(&client.prepare_txn(request)?).await };

@@ -184,7 +184,7 @@ impl WorkloadClient {
     /// Resends an earlier commit whatever its outcome was, often after a fault has intervened.
     async fn resend_commit(&mut self) {
         if let Some((commit, _)) = self.choose_sent_commit() {
-            self.send_commit_once(&commit).await;
+            self.send_commit_once(&commit, 2).await;
         }
     }
 
@@ -194,13 +194,13 @@ impl WorkloadClient {
     }
 
     async fn send_commit(&mut self, commit: Commit) {
-        let mut reply = self.send_commit_once(&commit).await;
+        let mut reply = self.send_commit_once(&commit, 1).await;
         if commit.first_try_ms.is_none() {
             return;
         }
         // The other unknown outcomes stay unknown, so their locks are abandoned.
         if reply.is_error() && self.rng.random_bool(0.7) {
-            reply = self.send_commit_once(&commit).await;
+            reply = self.send_commit_once(&commit, 2).await;
         }
         if self.sent_commits.len() == REMEMBERED_COMMIT_COUNT {
             self.sent_commits.pop_front();
@@ -209,12 +209,14 @@ impl WorkloadClient {
         self.sent_commits.push_back((commit, commit_ts));
     }
 
-    async fn send_commit_once(&mut self, commit: &Commit) -> Reply {
+    async fn send_commit_once(&mut self, commit: &Commit, attempt: u32) -> Reply {
         // A very short timeout makes the resent request race with the first one.
         let max_timeout_ms = if self.rng.random_bool(0.05) { 5 } else { MAX_COMMIT_TIMEOUT_MS };
         let timeout_ms = self.rng.random_range(max_timeout_ms / 5..=max_timeout_ms);
         let transport = self.recording.choose_transport(&mut self.rng);
-        self.recording.send_commit(transport, commit, Duration::from_millis(timeout_ms)).await
+        self.recording
+            .send_commit(transport, commit, attempt, Duration::from_millis(timeout_ms))
+            .await
     }
 
     fn choose_sent_commit(&mut self) -> Option<(Commit, Option<Timestamp>)> {

@@ -230,7 +230,7 @@ impl Testbed {
     /// Tries once to write `keys` in one transaction.
     pub async fn send_puts(&self, keys: Vec<String>) -> Result<()> {
         let commit = self.recording.build_puts(keys);
-        let reply = self.recording.send_commit(Transport::Rust(0), &commit, PROBE_TIMEOUT).await;
+        let reply = self.recording.send_commit(Transport::Rust(0), &commit, 1, PROBE_TIMEOUT).await;
         ensure!(matches!(reply, Reply::Committed(_)), "{commit:?} was answered with {reply:?}");
         Ok(())
     }

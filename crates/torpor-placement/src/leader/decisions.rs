@@ -1,10 +1,11 @@
 //! Turns decision requests into log entries, and answers them once those are applied.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::placement::{Decision, DecisionIntent, DecisionRequest};
-use torpor_proto::txn::AttemptId;
+use torpor_proto::txn::{AttemptId, is_after_retry_window};
 use torpor_proto::{LogIndex, Timestamp};
 use torpor_raft::RaftGroup;
 
@@ -47,6 +48,7 @@ impl DecisionPipeline {
         raft: &mut RaftGroup,
         table: &DecisionTable,
         allocator: &mut TimestampAllocator,
+        retry_window: Duration,
         counters: &mut Counters,
     ) {
         self.forget_applied_entries(raft.get_applied().index);
@@ -70,7 +72,7 @@ impl DecisionPipeline {
                     required_index = required_index.max(*index);
                 } else if table.get_decision(request.attempt).is_none()
                     && let Some((record, counter)) =
-                        make_record(request, commit_ts, &mut self.leases)
+                        make_record(request, commit_ts, retry_window, &mut self.leases)
                 {
                     records.push(record);
                     counters.add(counter, 1);
@@ -117,14 +119,17 @@ impl DecisionPipeline {
 fn make_record(
     request: &DecisionRequest,
     commit_ts: Timestamp,
+    retry_window: Duration,
     leases: &mut AttemptLeases,
 ) -> Option<(DecisionRecord, Counter)> {
     match request.intent {
-        DecisionIntent::Commit => {
+        DecisionIntent::Commit { first_try_ms }
+            if !is_after_retry_window(commit_ts, first_try_ms, retry_window) =>
+        {
             Some((DecisionRecord::new_commit(request.attempt, commit_ts), Counter::CommitDecisions))
         }
         DecisionIntent::Abort if leases.has_lease(request.attempt, commit_ts) => None,
-        DecisionIntent::Abort => {
+        DecisionIntent::Abort | DecisionIntent::Commit { .. } => {
             Some((DecisionRecord::new_abort(request.attempt), Counter::AbortDecisions))
         }
         DecisionIntent::Query => None,

@@ -189,11 +189,12 @@ impl Leadership {
             return;
         }
         allocator.update(reading, bound);
+        let retry_window = state.directory.settings.retry_window;
         while let Some(&(origin, count)) = self.timestamp_queue.0.front()
             && let Some(first) = allocator.allocate_timestamps(count.into())
         {
             self.timestamp_queue.0.pop_front();
-            self.safe_answers.push((origin, BatchResult::Timestamps { first }));
+            self.safe_answers.push((origin, BatchResult::Timestamps { first, retry_window }));
             counters.add(Counter::TimestampsIssued, count.into());
         }
         let can_propose = raft.get_last_index().0 - applied_index.0 < MAX_UNAPPLIED_ENTRIES;
@@ -208,7 +209,7 @@ impl Leadership {
         }
         // Answering first makes space for further batches, and answering again serves their queries.
         self.decisions.answer_batches(applied_index, &state.decisions, &mut self.answers);
-        self.decisions.propose_decisions(raft, &state.decisions, allocator, counters);
+        self.decisions.propose_decisions(raft, &state.decisions, allocator, retry_window, counters);
         self.decisions.answer_batches(applied_index, &state.decisions, &mut self.answers);
         self.stamps.run_batches(raft, state, &mut self.answers);
         let last_issued = allocator.get_last_issued();

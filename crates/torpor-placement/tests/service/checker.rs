@@ -63,7 +63,9 @@ impl Checker {
         let mut decided = Vec::new();
         for request in &requests {
             let history = self.attempts.entry(request.attempt).or_default();
-            if request.intent == DecisionIntent::Commit && !history.is_commit_requested {
+            if matches!(request.intent, DecisionIntent::Commit { .. })
+                && !history.is_commit_requested
+            {
                 history.is_commit_requested = true;
                 history.commit_floor = history.commit_floor.max(self.max_timestamp);
             }

@@ -45,7 +45,7 @@ fn appended_decision_delays_its_query_but_no_timestamp_or_other_query() {
     MEMBER_IDS
         .into_iter()
         .for_each(|id| cluster.get_node(id).sync_latency = Duration::from_millis(50));
-    let commit = send_intent(&mut cluster, leader, attempt, Commit);
+    let commit = send_intent(&mut cluster, leader, attempt, Commit { first_try_ms: u64::MAX });
     let query = send_intent(&mut cluster, follower, attempt, Query);
 
     let started_at = cluster.now;
@@ -67,13 +67,13 @@ fn appended_decision_delays_its_query_but_no_timestamp_or_other_query() {
 fn only_unfinalized_commits_outlive_the_collection_point() {
     let mut cluster = Cluster::start(1, Tuning { checkpoint_log_bytes: 1024, ..Tuning::default() });
     let [unfinalized, undecided] = [(); 2].map(|()| begin_attempt(&mut cluster));
-    let commit = decide_attempt(&mut cluster, unfinalized, Commit);
+    let commit = decide_attempt(&mut cluster, unfinalized, Commit { first_try_ms: u64::MAX });
     let attempts: Vec<_> =
         (0..2000).map(|nonce| AttemptId { nonce, begin_ts: undecided.begin_ts.next() }).collect();
     let requests = (attempts.iter())
         .map(|&attempt| DecisionRequest {
             attempt,
-            intent: [Commit, Abort][attempt.nonce as usize % 2],
+            intent: [Commit { first_try_ms: u64::MAX }, Abort][attempt.nonce as usize % 2],
         })
         .collect();
     for (requests, finalized) in [(requests, Vec::new()), (Vec::new(), attempts.clone())] {
@@ -86,7 +86,10 @@ fn only_unfinalized_commits_outlive_the_collection_point() {
     }
     cluster.run_for_ms(9000);
     assert!(matches!(decide_attempt(&mut cluster, attempts[0], Query), Decision::Committed(_)));
-    assert_eq!(decide_attempt(&mut cluster, attempts[1], Commit), Decision::Aborted);
+    assert_eq!(
+        decide_attempt(&mut cluster, attempts[1], Commit { first_try_ms: u64::MAX }),
+        Decision::Aborted
+    );
 
     for _ in 0..200 {
         cluster.run_for_ms(10);
@@ -95,7 +98,10 @@ fn only_unfinalized_commits_outlive_the_collection_point() {
     assert!(cluster.sum_counter(Counter::Checkpoints) > 0);
     MEMBER_IDS.into_iter().for_each(|member| cluster.restart_member(member));
     for attempt in [undecided, attempts[0], attempts[1]] {
-        assert_eq!(decide_attempt(&mut cluster, attempt, Commit), Decision::Expired);
+        assert_eq!(
+            decide_attempt(&mut cluster, attempt, Commit { first_try_ms: u64::MAX }),
+            Decision::Expired
+        );
     }
     assert_eq!(decide_attempt(&mut cluster, unfinalized, Query), commit);
 }

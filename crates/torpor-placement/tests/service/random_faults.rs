@@ -78,7 +78,11 @@ pub fn send_random_batch(
         return checker.request_timestamps(cluster, to, count);
     }
     attempts.push(AttemptId { begin_ts: checker.max_timestamp, nonce: cluster.rng.random() });
-    let intents = [DecisionIntent::Commit, DecisionIntent::Abort, DecisionIntent::Query];
+    let intents = [
+        DecisionIntent::Commit { first_try_ms: u64::MAX },
+        DecisionIntent::Abort,
+        DecisionIntent::Query,
+    ];
     let requests = (0..cluster.rng.random_range(0..5))
         .map(|_| DecisionRequest {
             attempt: choose_attempt(cluster, attempts),

@@ -142,6 +142,8 @@ enum Verdict {
     Finished(Outcome),
     /// Not final until the anchor key's region has recorded it.
     Refused(Outcome),
+    /// Is `Refused`, because the retry window has ended.
+    Expired,
     /// The attempt cannot commit any more. A new one starts if the error is retryable.
     Abandoned(Error),
     /// Is `Abandoned`, because this region is unavailable.
@@ -260,6 +262,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
             self.gateway.record_stall(region);
         }
         let resolve = |commit_ts| self.resolve_parts(attempt, commit_ts, &parts, permit);
+        let record = |outcome| self.record_outcome(outcome).map(|it| self.publish_result(it));
         match verdict {
             Verdict::Committed(commit_ts) => {
                 self.publish_result(Ok(Outcome::Committed(commit_ts)));
@@ -271,11 +274,9 @@ impl<'a, H: Host> Coordinator<'a, H> {
                 self.publish_result(Ok(outcome));
                 resolve(None).await;
             }
-            Verdict::Refused(outcome) => {
-                // The anchor's leader holds the record back until the release has arrived there.
-                let record = self.record_outcome(outcome);
-                join(resolve(None), record.map(|result| self.publish_result(result))).await;
-            }
+            // The anchor's leader holds the record back until the release has arrived there.
+            Verdict::Refused(outcome) => _ = join(resolve(None), record(Some(outcome))).await,
+            Verdict::Expired => _ = join(resolve(None), record(None)).await,
             Verdict::Abandoned(error) | Verdict::Stalled(_, error) => {
                 resolve(None).await;
                 return Err(error);
@@ -377,6 +378,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
                     unlocked_indexes.insert(index);
                     verdict = Some(Verdict::Finished(outcome));
                 }
+                Err(Error::LateTry(_) | Error::Expired(_)) => verdict = Some(Verdict::Expired),
                 Err(error @ Error::Unavailable(_)) => {
                     verdict = Some(Verdict::Stalled(parts[index].route.region, error));
                 }
@@ -458,11 +460,9 @@ impl<'a, H: Host> Coordinator<'a, H> {
     async fn decide_commit(&mut self, attempt: AttemptId) -> Verdict {
         let host = self.gateway.get_host();
         let mut retry = Retry::new(host.now() + COMPLETION_TIMEOUT);
+        let intent = DecisionIntent::Commit { first_try_ms: self.key.first_try_ms };
         loop {
-            let reason = match host
-                .decide(DecisionRequest { attempt, intent: DecisionIntent::Commit })
-                .await
-            {
+            let reason = match host.decide(DecisionRequest { attempt, intent }).await {
                 Some(Decision::Committed(commit_ts)) => {
                     if !retry.may_have_effect {
                         self.gateway.set_recent_timestamp(commit_ts);
@@ -553,7 +553,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
     }
 
     /// Makes a refusal final, and returns the outcome that the anchor key's region has recorded.
-    async fn record_outcome(&self, outcome: Outcome) -> Result<Outcome, Error> {
+    async fn record_outcome(&self, outcome: Option<Outcome>) -> Result<Outcome, Error> {
         let router = self.gateway.get_router();
         let anchor_key = &self.key.anchor_key;
         let mut retry = Retry::new(self.gateway.get_host().now() + COORDINATION_TIMEOUT);
@@ -587,6 +587,8 @@ impl<'a, H: Host> Coordinator<'a, H> {
         let result = result.map_err(|error| match error {
             // These two promise nothing about the transaction's effect.
             Error::Unavailable(_) | Error::OutcomeUnknown(_) => error,
+            // It is the recorded outcome.
+            Error::Expired(_) => error,
             Error::Busy(_) | Error::Contended(_) | Error::Overloaded(_)
                 if !self.may_have_committed =>
             {

@@ -98,11 +98,12 @@ impl<N: Network> ReservedWriter<N> {
         let request = CommitRequest { id: Some(reservation.owner), ..request };
         let txn = router.prepare_dated_txn(request, timeout).await?;
         let outcome = match router.commit_txn(&txn, timeout).await {
-            Err(Error::Conflict) => None,
+            Err(Error::Conflict | Error::Expired(_)) => None,
             // A resend after a lost reply finds no reservation either.
-            Err(error @ Error::OutcomeUnknown(_)) => {
-                router.find_outcome(&txn, router.compute_deadline(timeout)).await.or(Err(error))?
-            }
+            Err(error @ Error::OutcomeUnknown(_)) => router
+                .find_outcome(&txn, true, router.compute_deadline(timeout))
+                .await
+                .or(Err(error))?,
             result => Some(result?),
         };
         match outcome {

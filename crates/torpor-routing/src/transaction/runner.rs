@@ -117,7 +117,11 @@ impl<N: Network> Transaction<N> {
             return Err(Error::Contended(key.clone()));
         }
         let owner = reservation.owner.filter(|(_, time)| now - *time <= MAX_IDENTITY_AGE);
-        let result = self.send_commit(owner.map(|(identity, _)| identity)).await;
+        let mut result = self.send_commit(owner.map(|(identity, _)| identity)).await;
+        if let (Err(Error::Expired(_)), Some(_)) = (&result, owner) {
+            self.release_keys(|_| true).await;
+            result = Box::pin(self.send_commit(None)).await;
+        }
         // Readers of a key should not take turns, so they make the router forget it.
         let unwritten_keys = reservation.keys.iter().filter(|key| !self.writes.contains_key(*key));
         unwritten_keys.for_each(|key| contended_keys.remove(key));

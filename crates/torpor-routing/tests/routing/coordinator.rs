@@ -158,7 +158,7 @@ fn client_cannot_send_an_internal_operation_or_a_nested_forward() {
 }
 
 #[test]
-fn resend_to_an_overloaded_store_returns_the_first_outcome_and_a_new_transaction_is_refused() {
+fn resend_to_an_overloaded_store_returns_the_first_outcome_or_an_unknown_one() {
     run_test(0, 4, async |cluster| {
         let router = cluster.create_router("a");
         for key_indexes in [&KEY_INDEXES[..1], &KEY_INDEXES] {
@@ -169,8 +169,10 @@ fn resend_to_an_overloaded_store_returns_the_first_outcome_and_a_new_transaction
             let outcome = router.commit_txn(&sent, TIMEOUT).await.unwrap();
             cluster.lock().model.overloaded_store = Some(NodeId(1));
             assert_eq!(router.resend_txn(&sent, TIMEOUT).await, Ok(outcome));
-            let result = router.resend_txn(&new, TIMEOUT).await;
+            let result = router.commit_txn(&new, TIMEOUT).await;
             assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
+            let result = router.resend_txn(&new, TIMEOUT).await;
+            assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{result:?}");
         }
     });
 }

@@ -82,7 +82,9 @@ impl Caller {
             RegionOperation::Reserve(request) => {
                 request.keys.iter().try_for_each(|key| self.check_key(Role::ReadWrite, key))
             }
-            RegionOperation::FindOutcome(it) => self.check_key(Role::ReadOnly, &it.0.anchor_key),
+            RegionOperation::FindOutcome { query, .. } => {
+                self.check_key(Role::ReadOnly, &query.0.anchor_key)
+            }
             // Only the owner knows the transaction's random ID.
             RegionOperation::Release(_) => self.check_role(Role::ReadWrite),
             RegionOperation::GetReplicaStatus => self.check_role(Role::ReadOnly),

@@ -12,6 +12,7 @@ use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 use tonic::Status;
+use torpor_api::error::WriteError;
 use torpor_api::v1;
 use torpor_api::v1::operation::Request;
 use torpor_api::v1::operation_result::Response;
@@ -89,7 +90,8 @@ async fn run_operation<N: Network>(
     let mut admitted = match admission {
         Ok(admitted) => admitted,
         Err(error) => {
-            let response = Some(Response::Error(error.into()));
+            let response =
+                Some(Response::Error(WriteError::Refused(error, operation.get_try_kind()).into()));
             return (v1::OperationResult { id: operation.id, response }, None);
         }
     };

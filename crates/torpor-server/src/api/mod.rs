@@ -15,10 +15,11 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream};
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
-use torpor_api::error::{to_status, to_validation_status};
+use torpor_api::error::{WriteError, to_status};
 use torpor_api::named_feed::{parse_seek_target, parse_start_checkpoint};
 use torpor_api::v1::admin_server::AdminServer;
 use torpor_api::v1::torpor_server::{Torpor, TorporServer};
+use torpor_api::write::get_try_kind;
 use torpor_api::{MAX_MESSAGE_BYTES, parse_request_ts, v1};
 use torpor_flow::MemoryCharge;
 use torpor_proto::Error;
@@ -71,9 +72,9 @@ fn get_call_charge<T>(request: &Request<T>) -> &MemoryCharge {
     request.extensions().get::<Arc<MemoryCharge>>().expect("every call but Batch has one")
 }
 
-fn charge_decoded_bytes(request: &Request<impl DecodedSize>) -> Result<(), Status> {
+fn charge_decoded_bytes(request: &Request<impl DecodedSize>) -> Result<(), Error> {
     let bytes = request.get_ref().estimate_decoded_bytes();
-    get_call_charge(request).try_add_bytes(bytes).map_err(to_status)
+    get_call_charge(request).try_add_bytes(bytes)
 }
 
 /// Parses the `grpc-timeout` header: a number, then a unit.
@@ -108,7 +109,7 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::MultiGetRequest>,
     ) -> GrpcResult<v1::MultiGetResponse> {
-        charge_decoded_bytes(&request)?;
+        charge_decoded_bytes(&request).map_err(to_status)?;
         let (operations, request) = self.begin_read(request);
         let permit = request.reserve_for.as_ref().map(|_| operations.client.admit_reservation());
         let _permit = permit.transpose().map_err(to_status)?;
@@ -122,12 +123,12 @@ impl<N: Network> Torpor for PublicService<N> {
 
     async fn put(&self, request: Request<v1::PutRequest>) -> GrpcResult<v1::WriteResponse> {
         let (operations, request) = self.begin_call(request);
-        build_response(operations.write(request.into()).await)
+        Ok(Response::new(operations.write(request.into()).await?))
     }
 
     async fn delete(&self, request: Request<v1::DeleteRequest>) -> GrpcResult<v1::WriteResponse> {
         let (operations, request) = self.begin_call(request);
-        build_response(operations.write(request.into()).await)
+        Ok(Response::new(operations.write(request.into()).await?))
     }
 
     type DeletePrefixStream = BoxStream<'static, Result<v1::DeletePrefixResponse, Status>>;
@@ -141,12 +142,12 @@ impl<N: Network> Torpor for PublicService<N> {
     }
 
     async fn commit(&self, request: Request<v1::CommitRequest>) -> GrpcResult<v1::CommitResponse> {
-        charge_decoded_bytes(&request)?;
+        let try_kind = get_try_kind(request.get_ref().identity.as_ref());
+        charge_decoded_bytes(&request).map_err(|error| WriteError::Refused(error, try_kind))?;
         let (mut operations, request) = self.begin_call(request);
         let client = operations.client.clone();
         operations.router.set_liveness_check(Arc::new(move || client.pinger.check_liveness()));
-        let prepared = operations.prepare_commit(request).await.map_err(to_validation_status)?;
-        build_response(operations.send_commit(&prepared).await)
+        Ok(Response::new(operations.commit(request).await?))
     }
 
     /// The messages of both directions are in a [`StreamExtension`].

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_api::error::WriteError;
 use torpor_api::read::{build_scan_response, parse_scan_request};
 use torpor_api::v1;
 use torpor_api::v1::operation::Request;
 use torpor_api::v1::operation_result::Response;
-use torpor_api::write::parse_identity;
+use torpor_api::write::{get_try_kind, parse_identity};
 use torpor_flow::{MemoryCharge, estimate_coordination_cost};
 use torpor_proto::limits::{MAX_READ_KEYS, MAX_TXN_KEYS};
-use torpor_proto::txn::{Outcome, Txn};
-use torpor_proto::{Error, MonotonicTime};
+use torpor_proto::txn::{Outcome, TryKind, Txn};
+use torpor_proto::{Error, ErrorCode, MonotonicTime};
 use torpor_routing::{CommitRequest, Network, ReadOptions, Router};
 
 use crate::access::{Caller, Role};
@@ -19,12 +20,6 @@ use crate::grpc::ClientConnection;
 
 /// The handles of one key in a decoded request, in its copies for retries, and in its result.
 const ENTRY_BYTES: usize = 256;
-
-pub struct PreparedCommit {
-    txn: Txn,
-    may_be_resent: bool,
-    deadline: MonotonicTime,
-}
 
 pub trait DecodedSize {
     /// Returns the memory of the running request, apart from its keys and values. One with more entries
@@ -54,6 +49,13 @@ impl DecodedSize for v1::Operation {
             _ => 0,
         }
     }
+}
+
+fn build_result<T>(
+    result: Result<T, impl Into<v1::OperationError>>,
+    build_response: fn(T) -> Response,
+) -> Response {
+    result.map_or_else(|error| Response::Error(error.into()), build_response)
 }
 
 pub struct Operations<N: Network> {
@@ -118,35 +120,47 @@ impl<N: Network> Operations<N> {
         Ok(build_scan_response(self.router.scan(scan, options, self.timeout).await?, is_reverse))
     }
 
-    pub async fn commit(&self, request: v1::CommitRequest) -> Result<v1::CommitResponse, Error> {
-        self.send_commit(&self.prepare_commit(request).await?).await
+    pub async fn commit(
+        &self,
+        request: v1::CommitRequest,
+    ) -> Result<v1::CommitResponse, WriteError> {
+        let (try_kind, has_identity) =
+            (get_try_kind(request.identity.as_ref()), request.identity.is_some());
+        let deadline = self.router.get_network().now() + self.timeout;
+        let txn = self.prepare_commit(request).await;
+        let mut txn = txn.map_err(|error| WriteError::from_validation(error, try_kind))?;
+        let commit = async {
+            loop {
+                match self.send_commit(&txn, try_kind, deadline).await {
+                    Err(error) if error.get_code() == ErrorCode::Expired && !has_identity => {
+                        self.router.restart_txn(&mut txn, deadline).await?;
+                    }
+                    outcome => return outcome?.try_into(),
+                }
+            }
+        };
+        commit.await.map_err(|error| WriteError::Refused(error, try_kind))
     }
 
     /// Its `TooLarge` and `InvalidArgument` must depend only on `request`: clients take them as final.
-    pub async fn prepare_commit(
-        &self,
-        request: v1::CommitRequest,
-    ) -> Result<PreparedCommit, Error> {
+    async fn prepare_commit(&self, request: v1::CommitRequest) -> Result<Txn, Error> {
         let request = CommitRequest::try_from(request)?;
         self.caller.check_commit(&request.mutations, &request.conditions, &request.read_set)?;
-        let may_be_resent = request.id.is_some();
-        let deadline = self.router.get_network().now() + self.timeout;
-        let txn = self.router.prepare_dated_txn(request, self.timeout).await?;
-        Ok(PreparedCommit { txn, may_be_resent, deadline })
+        self.router.prepare_dated_txn(request, self.timeout).await
     }
 
-    pub async fn send_commit(
+    async fn send_commit(
         &self,
-        prepared: &PreparedCommit,
-    ) -> Result<v1::CommitResponse, Error> {
-        let PreparedCommit { txn, may_be_resent, deadline } = prepared;
-        let timeout = *deadline - self.router.get_network().now();
+        txn: &Txn,
+        try_kind: TryKind,
+        deadline: MonotonicTime,
+    ) -> Result<Outcome, Error> {
+        let timeout = deadline - self.router.get_network().now();
         let commit = self.admit_and_commit(txn, timeout);
-        let outcome = match may_be_resent {
-            true => self.router.confirm_refusal(txn, timeout, commit).await,
-            false => commit.await,
-        };
-        outcome?.try_into()
+        match try_kind {
+            TryKind::First => commit.await,
+            _ => self.router.prefer_recorded_outcome(txn, timeout, commit).await,
+        }
     }
 
     async fn admit_and_commit(&self, txn: &Txn, mut timeout: Duration) -> Result<Outcome, Error> {
@@ -176,30 +190,35 @@ impl<N: Network> Operations<N> {
     }
 
     /// Commits a request without conditions.
-    pub async fn write(&self, request: v1::CommitRequest) -> Result<v1::WriteResponse, Error> {
+    pub async fn write(&self, request: v1::CommitRequest) -> Result<v1::WriteResponse, WriteError> {
         let response = self.commit(request).await?;
         if !response.committed {
             let message = "identity belongs to an earlier transaction with other contents";
-            return Err(Error::InvalidArgument(message.into()));
+            return Err(WriteError::Refused(
+                Error::InvalidArgument(message.into()),
+                TryKind::First,
+            ));
         }
         Ok(v1::WriteResponse { commit_ts: response.commit_ts })
     }
 
     pub async fn run_operation(&self, operation: v1::Operation) -> v1::OperationResult {
-        let result = match operation.request {
-            Some(Request::Get(request)) => self.get(request).await.map(Response::Get),
-            Some(Request::MultiGet(request)) => {
-                self.get_many(request).await.map(Response::MultiGet)
+        let response = match operation.request {
+            Some(Request::Get(it)) => build_result(self.get(it).await, Response::Get),
+            Some(Request::MultiGet(it)) => {
+                build_result(self.get_many(it).await, Response::MultiGet)
             }
-            Some(Request::Scan(request)) => self.scan(request).await.map(Response::Scan),
-            Some(Request::Put(request)) => self.write(request.into()).await.map(Response::Put),
-            Some(Request::Delete(request)) => {
-                self.write(request.into()).await.map(Response::Delete)
+            Some(Request::Scan(it)) => build_result(self.scan(it).await, Response::Scan),
+            Some(Request::Put(it)) => build_result(self.write(it.into()).await, Response::Put),
+            Some(Request::Delete(it)) => {
+                build_result(self.write(it.into()).await, Response::Delete)
             }
-            Some(Request::Commit(request)) => self.commit(request).await.map(Response::Commit),
-            None => Err(Error::InvalidArgument("the operation has an unknown kind".into())),
+            Some(Request::Commit(it)) => build_result(self.commit(it).await, Response::Commit),
+            None => {
+                let error = Error::InvalidArgument("the operation has an unknown kind".into());
+                Response::Error(error.into())
+            }
         };
-        let response = result.unwrap_or_else(|error| Response::Error(error.into()));
         v1::OperationResult { id: operation.id, response: Some(response) }
     }
 }

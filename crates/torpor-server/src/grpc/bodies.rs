@@ -1,21 +1,23 @@
 //! Receives the bodies of requests, within their connection's memory.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::body::Body;
 use bytes::Bytes;
-use futures::{TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use h2::RecvStream;
 use tonic::Status;
 use torpor_api::MAX_MESSAGE_BYTES;
-use torpor_api::error::to_status;
+use torpor_api::error::WriteError;
 use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::Error;
 use torpor_proto::limits::check_limit;
 
+use super::attempt_scanner::AttemptScanner;
+
 /// The task, the headers and the codec's buffers of one call.
 const CALL_BYTES: usize = 16 << 10;
+const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES + CALL_BYTES;
 /// A gRPC message begins with a compression flag and its length.
 pub const PREFIX_BYTES: usize = 5;
 
@@ -40,29 +42,53 @@ pub fn open_request_body(mut stream: RecvStream) -> Body {
     }))
 }
 
-/// Receives the single message of a call. A refused one is still read to its end and discarded,
-/// since many streams that are reset in mid-transfer can end their connection.
+/// Receives the single message of a call to `path`.
 pub async fn receive_body(
+    path: &str,
     body: Body,
     memory: &Arc<MemoryAccount>,
 ) -> Result<(Body, MemoryCharge), Status> {
-    let mut received = Ok((Vec::new(), memory.create_charge(0)));
-    let (mut body, mut byte_count, mut prefix) = (body.into_data_stream(), 0, [0; PREFIX_BYTES]);
-    while byte_count <= MAX_MESSAGE_BYTES + CALL_BYTES
+    let (mut chunks, charge) = (Vec::new(), memory.create_charge(0));
+    let mut body = body.into_data_stream().inspect(|_| memory.record_progress()).fuse();
+    let (mut byte_count, mut prefix) = (0, [0; PREFIX_BYTES]);
+    let mut admission = Ok(());
+    while admission.is_ok()
+        && byte_count <= MAX_BODY_BYTES
         && let Some(chunk) = body.try_next().await.map_err(|it| Status::from_error(it.into()))?
     {
         prefix.iter_mut().skip(byte_count).zip(&chunk).for_each(|(target, byte)| *target = *byte);
         byte_count += chunk.len();
-        memory.record_progress();
-        received = parse_prefix(prefix).and(received).and_then(|(mut chunks, charge)| {
-            charge.try_add_bytes(size_of::<Bytes>() + chunk.len())?;
-            chunks.push(Ok::<_, Infallible>(chunk));
-            Ok((chunks, charge))
-        });
+        admission = parse_prefix(prefix)
+            .and_then(|_| charge.try_add_bytes(size_of::<Bytes>() + chunk.len()));
+        chunks.push(Ok(chunk));
     }
-    let (chunks, charge) = received.map_err(to_status)?;
-    charge.try_add_bytes(CALL_BYTES).map_err(to_status)?;
-    Ok((Body::from_stream(stream::iter(chunks)), charge))
+    let chunks = stream::iter(chunks);
+    if let Err(error) = admission.and_then(|()| charge.try_add_bytes(CALL_BYTES)) {
+        drop(charge);
+        return Err(refuse_call(path, chunks.chain(body), error).await);
+    }
+    Ok((Body::from_stream(chunks), charge))
+}
+
+/// Reads `body` to its end and discards it, since many streams that are reset in mid-transfer can end
+/// their connection, and since the status of a write depends on its attempt number.
+pub async fn refuse_call(
+    path: &str,
+    mut body: impl Stream<Item = Result<Bytes, axum::Error>> + Unpin,
+    error: Error,
+) -> Status {
+    let (mut scanner, mut byte_count) = (AttemptScanner::new(path), 0);
+    while byte_count <= MAX_BODY_BYTES {
+        match body.next().await {
+            Some(Ok(chunk)) => {
+                byte_count += chunk.len();
+                scanner.scan_chunk(&chunk);
+            }
+            Some(Err(error)) => return Status::from_error(error.into()),
+            None => break,
+        }
+    }
+    WriteError::from_validation(error, scanner.get_try_kind()).into()
 }
 
 /// Returns `chunk`, whose last slice releases `charge`.
@@ -94,10 +120,10 @@ mod tests {
         let create_body = || Body::from(vec![0; 1 << 20]);
         let unsent_slice =
             attach_charge(vec![0; 1 << 20].into(), memory.create_charge(1 << 20)).slice(..1);
-        let status = receive_body(create_body(), &memory).await.err().unwrap();
+        let status = receive_body("", create_body(), &memory).await.err().unwrap();
         assert_eq!(status.code(), tonic::Code::ResourceExhausted);
         drop(unsent_slice);
-        let (body, _) = receive_body(create_body(), &memory).await.unwrap();
+        let (body, _) = receive_body("", create_body(), &memory).await.unwrap();
         assert_eq!(body.collect().await.unwrap().to_bytes().len(), 1 << 20);
     }
 }

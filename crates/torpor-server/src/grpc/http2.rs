@@ -19,6 +19,7 @@ use torpor_api::direct::FEED_HEADER;
 use torpor_tls::SocketLabel;
 use tower::ServiceExt;
 
+use super::attempt_scanner::find_identity_tag;
 use super::batch_body::open_batch_body;
 use super::bodies::open_request_body;
 use super::clients::MAX_RESERVING_CALLS;
@@ -36,8 +37,6 @@ const MAX_STREAMS: usize = MAX_RESERVING_CALLS + 256;
 /// h2 keeps a stream until its reset is written, so a client that reads nothing could queue any number.
 const MAX_RETAINED_STREAMS: usize = 16 * MAX_STREAMS;
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-const UNARY_WRITE_PATHS: [&str; 3] =
-    ["/torpor.v1.Torpor/Put", "/torpor.v1.Torpor/Delete", "/torpor.v1.Torpor/Commit"];
 
 pub fn serve_connection(
     mut socket: AcceptedConnection,
@@ -119,7 +118,7 @@ async fn serve_call(
     client: Arc<ClientConnection>,
 ) -> Result<(), h2::Error> {
     let (mut head, stream) = request.into_parts();
-    let is_unary_write = UNARY_WRITE_PATHS.contains(&head.uri.path());
+    let is_unary_write = find_identity_tag(head.uri.path()).is_some();
     let body = if head.uri.path() == BATCH_PATH {
         head.extensions.insert(open_batch_body(stream, client.clone()));
         Body::empty()

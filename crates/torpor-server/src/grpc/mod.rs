@@ -1,5 +1,6 @@
 //! The gRPC server: the `Direct` service, health, reflection and a store's public services.
 
+mod attempt_scanner;
 mod batch_body;
 mod bodies;
 mod clients;
@@ -84,13 +85,18 @@ pub async fn serve_grpc(
 
 /// Tells the clients above the connection limit why they are not served.
 fn create_refusal_router(process: Arc<Process>) -> Router {
-    Router::new().fallback(async move || -> Response {
+    Router::new().fallback(async move |request: Request| -> Response {
         let message = format!(
             "the node has reached its limit of {} client connections; close idle clients, or raise \
              the node's limit on open files",
             process.get_client_limit()
         );
-        to_status(Error::Overloaded(message)).into_http()
+        let ((head, body), error) = (request.into_parts(), Error::Overloaded(message));
+        let status = match attempt_scanner::find_identity_tag(head.uri.path()) {
+            Some(_) => bodies::refuse_call(head.uri.path(), body.into_data_stream(), error).await,
+            None => to_status(error),
+        };
+        status.into_http()
     })
 }
 
@@ -106,7 +112,7 @@ async fn admit_public_call(routes: Routes, request: Request) -> Response {
         ACKNOWLEDGE_PATH => &client.acknowledgement_memory,
         _ => &client.memory,
     };
-    let (body, charge) = match bodies::receive_body(body, memory).await {
+    let (body, charge) = match bodies::receive_body(parts.uri.path(), body, memory).await {
         Ok((body, charge)) => (body, Arc::new(charge)),
         Err(status) => return status.into_http(),
     };

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use torpor_proto::operator::{OperatorRequest, Setting};
 use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, ReadSet};
-use torpor_proto::{Error, Key, KeyRange, RegionId};
-use torpor_sim::{Fault, Pending, TxnDraft, filters, get_key};
+use torpor_proto::{Error, Key, KeyRange, RegionId, TxnId};
+use torpor_routing::CommitRequest;
+use torpor_sim::{Fault, NodeSet, Pending, TxnDraft, filters, get_key};
 
 use crate::fixture::*;
 
@@ -98,6 +100,117 @@ fn resend_to_a_full_disk_waits_for_a_first_try_that_waits_for_a_lock() {
         let results = script.wait_for_task(tries).unwrap();
         assert!(matches!(results[0], Ok(Outcome::Committed(_))));
         assert_eq!(results[1], results[0]);
+    });
+}
+
+#[test]
+fn refused_resend_has_an_unknown_outcome_and_costs_no_log_entry() {
+    run_script(|script| {
+        let (late_client, client) = (script.get_clients()[1], script.get_clients()[0]);
+        let draft = create_dated_draft(script, &[get_key(REGION, 5)]);
+        let requests = script.hold_messages(late_client, NodeSet::ALL, filters::REQUESTS);
+        let first_try = start_draft(script, draft.clone());
+        let follower = script.followers[0];
+        let full_disk = script.inject(Fault::FillDisk(follower));
+        script.advance(SECOND);
+        let entry_count = script.get_count("entries_applied");
+        let results = script.execute(client, async |session| {
+            session.commit_repeatedly(draft, &[MILLISECOND]).await
+        });
+        assert!(matches!(results[0], Err(Error::OutcomeUnknown(_))), "{results:?}");
+        assert_eq!(script.get_count("entries_applied"), entry_count);
+        script.repair(full_disk);
+        script.advance(SECOND);
+        script.repair(requests);
+        script.wait_for_commit(first_try);
+    });
+}
+
+/// Its first try is now.
+fn create_dated_draft(script: &mut Script, keys: &[Key]) -> TxnDraft {
+    let now_ts = script.fetch_timestamp();
+    let id = TxnId(u128::from(now_ts.0).to_be_bytes());
+    TxnDraft { identity: Some((id, now_ts.physical_ms())), ..create_draft(keys, "dated") }
+}
+
+/// Runs `test` with a retry window of 5 s, for the keys of one region and for those of two.
+fn run_expiry_script(test: impl Fn(&mut Script, &[Key])) {
+    let keys = [get_key(REGION, 5), get_key(NEXT_REGION, 5)];
+    for key_count in [1, 2] {
+        run_script_with_config(create_collection_config(), |script| {
+            test(script, &keys[..key_count])
+        });
+    }
+}
+
+/// Ends every retry window, but not the time for which the retry records are kept.
+fn step_member_clocks(script: &mut Script) {
+    for node in NodeSet::MEMBERS.iter() {
+        script.inject(Fault::StepClock { node, offset_ms: 10_000 });
+    }
+    script.advance(200 * MILLISECOND);
+}
+
+fn resend_draft(script: &mut Script, draft: &TxnDraft) -> WriteResult {
+    let (client, draft) = (script.consumer, draft.clone());
+    script.execute(client, async |it| it.commit_repeatedly(draft, &[MILLISECOND]).await).remove(0)
+}
+
+#[test]
+fn commit_expires_after_a_clock_step_unless_it_has_an_outcome() {
+    run_expiry_script(|script, keys| {
+        let [sent, late] = [(); 2].map(|()| create_dated_draft(script, keys));
+        let outcome = resend_draft(script, &sent).unwrap();
+        step_member_clocks(script);
+        assert_eq!(resend_draft(script, &sent), Ok(outcome));
+        let expiry = resend_draft(script, &late);
+        assert!(matches!(expiry, Err(Error::Expired(_))), "{expiry:?}");
+
+        let settings = vec![Setting::RetryWindow(600 * SECOND)];
+        script.operate(OperatorRequest::UpdateSettings(settings)).unwrap();
+        assert_eq!(resend_draft(script, &late), expiry);
+    });
+}
+
+#[test]
+fn attempt_that_is_locked_within_the_retry_window_does_not_commit_after_it() {
+    run_script_with_config(create_collection_config(), |script| {
+        let draft = create_dated_draft(script, &[get_key(REGION, 5), get_key(NEXT_REGION, 5)]);
+        let decisions = script.hold_all_messages(filters::COMMIT_DECISION_REQUESTS);
+        script.advance(4500 * MILLISECOND);
+        let commit = start_draft(script, draft);
+        script.expect_message(filters::COMMIT_DECISION_REQUESTS);
+        script.advance(700 * MILLISECOND);
+        script.repair(decisions);
+        let result = script.wait_for_task(commit);
+        assert!(matches!(result, Some(Err(Error::Expired(_)))), "{result:?}");
+    });
+}
+
+#[test]
+fn try_below_the_collection_point_expires_only_if_it_is_the_first() {
+    run_expiry_script(|script, keys| {
+        let draft = create_dated_draft(script, keys);
+        script.advance(10 * SECOND);
+        let commit = start_draft(script, draft.clone());
+        assert!(matches!(script.wait_for_task(commit), Some(Err(Error::Expired(_)))));
+        assert!(matches!(resend_draft(script, &draft), Err(Error::OutcomeUnknown(_))));
+    });
+}
+
+#[test]
+fn client_whose_time_is_behind_starts_again_with_the_time_of_the_cluster() {
+    run_expiry_script(|script, keys| {
+        let conditions = create_claim(script, &keys[0], keys).conditions;
+        let (client, request) =
+            (script.consumer, CommitRequest { conditions, ..Default::default() });
+        let requests = script.hold_messages(client, NodeSet::ALL, filters::REQUESTS);
+        let commit =
+            script.spawn(client, async |it| it.get_router().commit(request, MAX_LAG).await);
+        step_member_clocks(script);
+        script.repair(requests);
+        let result = script.wait_for_task(commit);
+        assert!(matches!(result, Some(Ok(Outcome::Committed(_)))), "{result:?}");
     });
 }
 

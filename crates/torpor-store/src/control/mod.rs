@@ -420,9 +420,15 @@ impl Control {
             FromPlacement::AuditRequest => _ = self.audit_requesters.insert(from),
             FromPlacement::HoldingFeed(name) => self.detector.holding_feed = name,
             FromPlacement::SpanPoints(points) => self.new_span_points = Some(points),
-            FromPlacement::Timestamps { id, first } => {
-                let served =
-                    self.placement.handle_timestamps(now, from, id, first, &mut self.output);
+            FromPlacement::Timestamps { id, first, retry_window } => {
+                let served = self.placement.handle_timestamps(
+                    now,
+                    from,
+                    id,
+                    first,
+                    retry_window,
+                    &mut self.output,
+                );
                 let Some((waiters, latency)) = served else { return };
                 self.detector.handle_timestamp(latency);
                 self.detector.check_physical_time(first);

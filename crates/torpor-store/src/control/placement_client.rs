@@ -356,6 +356,7 @@ impl PlacementClient {
         from: NodeId,
         id: BatchId,
         mut first: Timestamp,
+        retry_window: Duration,
         output: &mut Output,
     ) -> Option<(Vec<TimestampWaiter>, Duration)> {
         let batch = self.timestamp_batch.take_if(|batch| batch.id == id);
@@ -365,7 +366,8 @@ impl PlacementClient {
         for &waiter in &waiters {
             match waiter {
                 TimestampWaiter::Worker { worker_index, count } => {
-                    output.send_to_worker(worker_index, WorkerEvent::Timestamps { first, count });
+                    let event = WorkerEvent::Timestamps { first, count, retry_window };
+                    output.send_to_worker(worker_index, event);
                 }
                 TimestampWaiter::Driver(Some(token)) => {
                     output.actions.push(ControlAction::Timestamp { token, timestamp: Some(first) });

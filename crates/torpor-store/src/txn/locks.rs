@@ -127,6 +127,11 @@ impl Proposer<'_> {
             ) {
                 return false;
             }
+            // The decision would be an abort. The coordinator now records the expiry.
+            if self.is_expired(&key, self.context.env.newest_ts) {
+                self.refuse_late_try(token, &key, self.context.env.newest_ts);
+                return false;
+            }
         }
         match self.validate(&request.part, Some(request.attempt)) {
             Ok(None) => return true,

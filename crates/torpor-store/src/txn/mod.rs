@@ -210,10 +210,13 @@ impl Replica {
         token: Token,
         key: &RetryKey,
         content_hash: ContentHash,
+        confirms_absence: bool,
         context: &mut Context,
     ) {
         match self.check_admission(self.state.descriptor.range.contains(&key.anchor_key), context) {
-            Ok(()) => self.with_proposer(context, |it| it.report_outcome(token, key, content_hash)),
+            Ok(()) => self.with_proposer(context, |it| {
+                it.report_outcome(token, key, content_hash, confirms_absence)
+            }),
             Err(error) => context.output.reply(token, Err(error)),
         }
     }

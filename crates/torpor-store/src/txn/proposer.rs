@@ -11,7 +11,7 @@ use torpor_proto::region::RegionDescriptor;
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::txn::{
     CommittedWrite, ContentHash, Outcome, OutcomeRequest, RecordedOutcome, RetryKey, RetryRecord,
-    Txn,
+    Txn, is_after_retry_window,
 };
 use torpor_proto::{Error, Key, LogIndex, Timestamp, codec};
 use torpor_raft::RaftGroup;
@@ -126,31 +126,46 @@ impl Proposer<'_> {
             self.append_empty_entry(token, recorded.answer_retry(content_hash).map(make_response));
             return false;
         }
-        let (first_try_ms, current_ms) = (key.first_try_ms, current_ts.physical_ms());
         // An earlier try's record may have been collected, so its absence proves nothing.
         let is_collected =
-            first_try_ms < self.context.env.engine.get_collection_point().first_try_ms;
+            key.first_try_ms < self.context.env.engine.get_collection_point().first_try_ms;
         if !is_collected {
             return true;
         }
-        let message = format!(
-            "first_try_ms {first_try_ms} is outside the retry window at the cluster's time \
-             {current_ms}, so this try was not executed; read the keys to learn the outcome of any \
-             earlier try, and take a new transaction's first_try_ms from GetTimestamp"
-        );
-        self.context.output.reply(token, Err(Error::OutcomeUnknown(message)));
+        self.refuse_late_try(token, key, current_ts);
         false
     }
 
+    pub fn is_expired(&self, key: &RetryKey, commit_ts: Timestamp) -> bool {
+        is_after_retry_window(commit_ts, key.first_try_ms, self.context.env.retry_window)
+    }
+
+    pub fn refuse_late_try(&mut self, token: Token, key: &RetryKey, current_ts: Timestamp) {
+        let (first_try_ms, current_ms) = (key.first_try_ms, current_ts.physical_ms());
+        let message = format!(
+            "first_try_ms {first_try_ms} is outside the retry window at the cluster's time \
+             {current_ms}, so this try was not executed; take a new transaction's first_try_ms from \
+             GetTimestamp"
+        );
+        self.context.output.reply(token, Err(Error::LateTry(message)));
+    }
+
     /// Serves [`RegionOperation::FindOutcome`](torpor_proto::request::RegionOperation::FindOutcome).
-    pub fn report_outcome(&mut self, token: Token, key: &RetryKey, content_hash: ContentHash) {
+    pub fn report_outcome(
+        &mut self,
+        token: Token,
+        key: &RetryKey,
+        content_hash: ContentHash,
+        confirms_absence: bool,
+    ) {
         let current_ts = self.context.env.newest_ts;
         if !self.admit_first_try(token, key, content_hash, current_ts, Response::Outcome) {
             return;
         }
         match self.pipeline.has_try_in_progress(key.id) {
             true => self.context.output.reply(token, Err(Error::Busy(self.descriptor.id))),
-            false => self.append_empty_entry(token, Ok(Response::Done)),
+            false if confirms_absence => self.append_empty_entry(token, Ok(Response::Done)),
+            false => self.context.output.reply(token, Ok(Response::Done)),
         }
     }
 
@@ -163,26 +178,25 @@ impl Proposer<'_> {
         if !self.admit_first_try(token, &key, content_hash, commit_ts, Response::Outcome) {
             return;
         }
+        // The expiry is recorded, because a longer retry window would let a delayed try commit.
+        if self.is_expired(&key, commit_ts) {
+            let request = OutcomeRequest { key, content_hash, outcome: None };
+            return self.append_record(token, request, commit_ts);
+        }
         // A failure is recorded too: otherwise a delayed copy of this try could still commit.
         let failure = match self.validate(&txn, None) {
             Ok(failure) => failure,
             Err(error) => return self.context.output.reply(token, Err(error)),
         };
-        if let Some(outcome) = failure {
-            return self.append_record(
-                token,
-                OutcomeRequest { key, content_hash, outcome },
-                commit_ts,
-            );
+        if failure.is_some() {
+            let request = OutcomeRequest { key, content_hash, outcome: failure };
+            return self.append_record(token, request, commit_ts);
         }
         self.context.output.counters.increment(Counter::Commits);
         let outcome = Outcome::Committed(commit_ts);
         if txn.mutations.is_empty() {
-            return self.append_record(
-                token,
-                OutcomeRequest { key, content_hash, outcome },
-                commit_ts,
-            );
+            let request = OutcomeRequest { key, content_hash, outcome: Some(outcome) };
+            return self.append_record(token, request, commit_ts);
         }
         let Txn { header, first_try_ms, mutations, .. } = txn;
         let write = Arc::new(CommittedWrite::new(commit_ts, header, mutations));
@@ -196,7 +210,7 @@ impl Proposer<'_> {
         let OutcomeRequest { key, content_hash, outcome } = request;
         // The record keeps the value that failed a condition, so a small request can add much data.
         let max_state = match &outcome {
-            Outcome::ConditionFailed { actual: Some((value, _)), .. }
+            Some(Outcome::ConditionFailed { actual: Some((value, _)), .. })
                 if value.len() > MAX_FULL_DISK_VALUE_BYTES =>
             {
                 DiskState::Normal
@@ -206,8 +220,8 @@ impl Proposer<'_> {
         if let Err(error) = self.context.env.liveness.check_disks(self.descriptor, max_state) {
             return self.context.output.reply(token, Err(error));
         }
-        let reply = Ok(Response::Outcome(outcome.clone()));
         let outcome = RecordedOutcome::new(outcome, Some(content_hash));
+        let reply = outcome.clone().answer_retry(content_hash).map(Response::Outcome);
         let record = RetryRecord { key, recorded_ts, outcome };
         let index = self.append(&Command::Record(record.clone()));
         self.add_effects(index, Effects::for_commit(recorded_ts, None, Some(record)));

@@ -72,7 +72,9 @@ impl Worker {
             RegionOperation::Reserve(request) => {
                 replica.submit(create_submission(Proposal::Reserve(request)), context)
             }
-            RegionOperation::FindOutcome(it) => replica.find_outcome(token, &it.0, it.1, context),
+            RegionOperation::FindOutcome { query, confirms_absence } => {
+                replica.find_outcome(token, &query.0, query.1, confirms_absence, context)
+            }
             RegionOperation::Release(owner) => replica.release_reservation(token, owner, context),
             RegionOperation::Resolve { txn, attempt, epoch, commit_ts } => {
                 replica.resolve_lock(token, txn, attempt, epoch, commit_ts, context);
@@ -150,7 +152,10 @@ impl Worker {
             WorkerEvent::Elections { from, list } => {
                 self.receive_message(from, PeerMessage::Elections(list))
             }
-            WorkerEvent::Timestamps { first, count } => self.handle_timestamps(first, count),
+            WorkerEvent::Timestamps { first, count, retry_window } => {
+                self.context.env.retry_window = retry_window;
+                self.handle_timestamps(first, count);
+            }
             WorkerEvent::Decisions(answers) => self.handle_decisions(answers),
             WorkerEvent::Command(command) => match command.action {
                 RegionAction::Recover { descriptor, gap_ts } => {

@@ -23,6 +23,8 @@ pub(crate) struct Environment {
     pub round_ts: Timestamp,
     /// The newest timestamp known to have been issued.
     pub newest_ts: Timestamp,
+    /// Arrives with the timestamps of proposals, so it is set before the first of them is appended.
+    pub retry_window: Duration,
     pub placement_contact: PlacementContact,
     /// The unapplied entries of the log-only replicas, as of the latest round.
     pub log_only_bytes: usize,
@@ -47,6 +49,7 @@ impl Environment {
             running_time: Duration::ZERO,
             round_ts: Timestamp::ZERO,
             newest_ts: Timestamp::ZERO,
+            retry_window: Duration::MAX,
             placement_contact: PlacementContact::default(),
             log_only_bytes: 0,
             is_retry_round: false,

@@ -278,13 +278,13 @@ impl Model {
                 self.resolve_locks(attempt, commit_ts, Some(region));
                 Ok(Response::Done)
             }
-            RegionOperation::FindOutcome(it) => Ok(self
+            RegionOperation::FindOutcome { query, .. } => Ok(self
                 .retry_records
-                .get(&it.0.id)
+                .get(&query.0.id)
                 .cloned()
                 .map_or(Response::Done, Response::Outcome)),
             RegionOperation::RecordOutcome(it) => Ok(Response::Outcome(
-                self.retry_records.entry(it.key.id).or_insert(it.outcome).clone(),
+                self.retry_records.entry(it.key.id).or_insert(it.outcome.unwrap()).clone(),
             )),
         }
     }
