@@ -156,7 +156,7 @@ pub enum Reply {
         actual: Option<Row>,
     },
     Conflict,
-    /// An error after which this try has had no effect.
+    /// An error after which neither this try nor an earlier one has an effect.
     Refused(String),
     /// An error after which this try may still take effect.
     Unknown(String),

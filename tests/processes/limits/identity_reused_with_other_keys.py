@@ -8,7 +8,7 @@ from support import Cluster, finish, get_error_code, pb
 with Cluster() as cluster:
     stub = cluster.create_stub()
     time_ms = stub.GetTimestamp(pb.GetTimestampRequest()).time_ms
-    identity = pb.TxnIdentity(id=os.urandom(16), first_try_ms=time_ms)
+    identity = pb.TxnIdentity(id=os.urandom(16), first_try_ms=time_ms, record_key=b"a")
     stub.Put(pb.PutRequest(key=b"a", value=b"1", identity=identity))
     try:
         stub.Put(pb.PutRequest(key=b"b", value=b"1", identity=identity))

@@ -122,7 +122,7 @@ impl<'a> Ledger<'a> {
         let txn = self.txns.get_mut(&number).expect("an identified transaction exists");
         if txn.commit_ts.is_none() {
             ensure!(txn.outcome.is_none(), "its client was told {:?}", txn.outcome);
-            ensure!(txn.effective_try_count > 0, "every try was refused as having no effect");
+            ensure!(txn.effective_try_count > 0, "its last try got a definite refusal");
             report.add_count("transactions committed without an acknowledgement");
         }
         let expected_ts = *txn.commit_ts.get_or_insert(*commit_ts);
@@ -184,7 +184,7 @@ impl<'a> Ledger<'a> {
 impl<'a> TxnOperation<'a> {
     fn add_reply(&mut self, time_us: u64, reply: &'a Reply, report: &mut Report) {
         match (self.outcome, reply) {
-            (_, Reply::Refused(_)) => self.effective_try_count -= 1,
+            (_, Reply::Refused(_)) => self.effective_try_count = 0,
             (_, Reply::Unknown(_)) => report.add_count("commit tries with an unknown outcome"),
             (Some(first), _) if first == reply => {
                 report.add_count("retries with the first outcome")

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use tonic::Status;
 use tonic::transport::{Channel, Endpoint};
-use tonic::{Code, Status};
+use torpor_api::error::ERROR_CODE_TRAILER;
 use torpor_api::v1::read_options::Consistency;
 use torpor_api::v1::torpor_client::TorporClient;
 use torpor_api::v1::{self, condition, mutation};
+use torpor_client::ErrorCode;
 
 use super::keys::{KeySpace, decode_text, encode_span, encode_text};
 use crate::history::{
@@ -185,17 +187,25 @@ impl GrpcCall<'_> {
     }
 }
 
-/// Of the gRPC errors, only a conflict promises that nothing was written.
+fn convert_status(status: &Status) -> Reply {
+    let message = format!("gRPC {:?}: {}", status.code(), status.message());
+    let code = status.metadata().get(ERROR_CODE_TRAILER);
+    match code.and_then(|code| code.to_str().ok()?.parse().ok()) {
+        Some(ErrorCode::Conflict) => Reply::Conflict,
+        Some(ErrorCode::Overloaded | ErrorCode::DiskFull | ErrorCode::Expired) => {
+            Reply::Refused(message)
+        }
+        _ => Reply::Unknown(message),
+    }
+}
+
 async fn await_reply(
     timeout: Duration,
     call: impl Future<Output = Result<Reply, Status>>,
 ) -> Reply {
     match tokio::time::timeout(timeout, call).await {
         Ok(Ok(reply)) => reply,
-        Ok(Err(status)) if status.code() == Code::Aborted => Reply::Conflict,
-        Ok(Err(status)) => {
-            Reply::Unknown(format!("gRPC {:?}: {}", status.code(), status.message()))
-        }
+        Ok(Err(status)) => convert_status(&status),
         Err(_) => Reply::Unknown(format!("no gRPC response within {timeout:?}")),
     }
 }

@@ -97,6 +97,7 @@ impl Checker<'_> {
         let refusals =
             txn.results.iter().filter(|(_, result)| result.as_ref().is_err_and(is_refusal));
         let is_reported_failed = refusals.count() == txn.try_count
+            || txn.results.iter().any(|(_, result)| matches!(result, Err(Error::Expired(_))))
             || matches!(outcome, Some(Outcome::Conflict | Outcome::ConditionFailed { .. }));
         match (commit_ts, outcome) {
             (Some(commit_ts), _) if is_reported_failed => {

@@ -96,7 +96,7 @@ impl Contention {
         let is_committed = |(result, _): &TimedResult| matches!(result, Ok(Outcome::Committed(_)));
         assert!(results.iter().any(is_committed), "nothing committed in a burst: {results:?}");
         results.retain(|timed| match timed {
-            (Err(Error::OutcomeUnknown(message)), latency) => {
+            (Err(Error::OutcomeUnknown(message) | Error::Expired(message)), latency) => {
                 !message.contains("retry window") || *latency < retry_window
             }
             _ => !is_committed(timed),
