@@ -19,7 +19,6 @@ mod log;
 mod lost_position;
 mod member;
 mod message;
-mod point_age;
 mod rebuild;
 mod recovery;
 mod scheduler;

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use torpor_proto::elapsed_time::TimestampAge;
 use torpor_proto::message::Lane;
 use torpor_proto::named_feed::FeedRequest;
 use torpor_proto::placement::{
     BatchId, Decision, DecisionRequest, FromPlacement, PlacementRequest, PlacementResponse,
-    PointAge, RegionReport, ToPlacement,
+    RegionReport, ToPlacement,
 };
 use torpor_proto::raft::{LogPosition, RaftMessage};
 use torpor_proto::stamp::{CertificationResult, Observation};
@@ -37,8 +38,7 @@ pub(crate) struct Envelope {
     pub third_clock: Option<(NodeId, u64)>,
     pub sync_latency: Duration,
     pub link: LinkReport,
-    /// Only while the stored point is late.
-    pub point_age: Option<PointAge>,
+    pub outage: Option<TimestampAge>,
     /// The stores that have reported to a follower since its previous message to the leader.
     pub heard_stores: BTreeSet<NodeId>,
     pub forwarded_messages: Vec<ForwardedMessage>,

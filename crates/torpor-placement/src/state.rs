@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_proto::disaster::Gap;
+use torpor_proto::elapsed_time::{ElapsedTime, Tick};
 use torpor_proto::named_feed::{FeedUpdate, NamedFeed};
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
@@ -24,8 +25,8 @@ use crate::feeds::{FeedTable, FeedUsage, History, LazySpanPoints};
 use crate::timelines::Timelines;
 use crate::witnesses::WitnessChange;
 
-/// Collection follows a step of the timestamps at once by at most this much.
-pub(crate) const MAX_COLLECTION_STEP: Duration = Duration::from_secs(60);
+/// See [`Command::CollectSpans`].
+const MAX_COLLECTION_STEP: Duration = Duration::from_secs(60);
 
 /// The content of a log entry.
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,11 +59,15 @@ pub(crate) enum Command {
     },
     /// Replaces `StartTimeline`, which only format 3 holds. See [`Timelines::first_strict_id`].
     StartStrictTimeline(Timeline),
-    /// Each named feed lowers the point of its own keys.
+    /// Only in logs of earlier formats, which have no elapsed time.
     CollectHistory(CollectionPoint),
     /// Also registers the new incarnations among them, so the log's order decides every race of the two.
     CertifyStamps(Vec<Observation>),
     ChangeWitnesses(WitnessChange),
+    Tick(Tick),
+    /// Releases the history that is old enough at this timestamp. Each named feed lowers the point of
+    /// its own keys.
+    Collect(Timestamp),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +93,8 @@ impl Command {
             | Self::UpdateFeed { .. }
             | Self::CollectSpans(_)
             | Self::CollectHistory(_)
+            | Self::Tick(_)
+            | Self::Collect(_)
             | Self::UpdateFeedInOrder { .. } => None,
         }
     }
@@ -118,6 +125,7 @@ pub(crate) enum Chunk {
     OperatorRequest(RequestRecord),
     Stamps(Vec<Observation>),
     Witnesses(WitnessChange),
+    ElapsedTime(Arc<ElapsedTime>),
 }
 
 pub(crate) struct State {
@@ -132,6 +140,8 @@ pub(crate) struct State {
     pub witnesses: WitnessChange,
     pub feeds: FeedTable,
     pub timelines: Timelines,
+    /// `None` until the first tick, so that the entries of earlier formats keep their effect.
+    pub elapsed_time: Option<Arc<ElapsedTime>>,
 }
 
 impl Default for State {
@@ -146,6 +156,7 @@ impl Default for State {
             witnesses: WitnessChange::default(),
             feeds: FeedTable::default(),
             timelines: Timelines::default(),
+            elapsed_time: None,
         }
     }
 }
@@ -169,8 +180,14 @@ impl State {
             Command::CertifyStamps(stamps) => self.stamps.record_observations(stamps),
             Command::ChangeWitnesses(change) => self.witnesses = change,
             Command::Directory(command) => self.directory.apply_command(command),
-            Command::CollectSpans(point) => self.raise_store_point(point, MAX_COLLECTION_STEP),
-            Command::CollectHistory(point) => self.raise_store_point(point, Duration::ZERO),
+            Command::CollectSpans(point) => self.replay_collection(point, MAX_COLLECTION_STEP),
+            Command::CollectHistory(point) => self.replay_collection(point, Duration::ZERO),
+            Command::Collect(current_ts) => {
+                self.raise_store_point(self.compute_collection_point(current_ts), current_ts);
+            }
+            Command::Tick(tick) => {
+                Arc::make_mut(self.elapsed_time.get_or_insert_default()).apply_tick(tick)
+            }
             Command::UpdateFeedInOrder { name, update, received_ts } => {
                 self.feeds.apply_ordered_update(name, &update, received_ts, &self.get_history());
             }
@@ -186,11 +203,26 @@ impl State {
         self.timelines.add_timeline(timeline, self.store_collection_point.history_ts);
     }
 
-    fn raise_store_point(&mut self, point: CollectionPoint, clock_lead: Duration) {
+    /// Returns the point without the holds of named feeds.
+    pub fn compute_collection_point(&self, current_ts: Timestamp) -> CollectionPoint {
+        let (history, settings) =
+            (History { current_ts, ..self.get_history() }, self.directory.settings);
+        CollectionPoint {
+            history_ts: history.get_cutoff_ts(settings.history_retention),
+            first_try_ms: history.get_cutoff_ts(settings.retry_window).physical_ms(),
+        }
+    }
+
+    fn replay_collection(&mut self, point: CollectionPoint, clock_lead: Duration) {
         // `point` excludes an unconfirmed step of the timestamps, which must not fail a feed either.
         let max_age = self.directory.settings.history_retention + clock_lead;
         let current_ts = self.timestamp_bound.min(point.history_ts.saturating_add(max_age));
-        let held_point = self.feeds.limit_collection(point, current_ts);
+        self.raise_store_point(point, current_ts);
+    }
+
+    fn raise_store_point(&mut self, point: CollectionPoint, current_ts: Timestamp) {
+        let held_point =
+            self.feeds.limit_collection(point, &History { current_ts, ..self.get_history() });
         self.store_collection_point = self.store_collection_point.merge(held_point);
         self.span_points.apply_collection(self.feeds.limit_span_points(point.history_ts));
     }
@@ -200,6 +232,7 @@ impl State {
             collection_point: self.store_collection_point,
             span_points: self.span_points.clone(),
             current_ts: self.timestamp_bound,
+            elapsed_time: self.elapsed_time.clone(),
         }
     }
 
@@ -234,6 +267,7 @@ impl State {
         chunks.push_back(Chunk::SpanPoints(SpanPoints::clone(&self.span_points)));
         chunks.push_back(Chunk::Timelines(self.timelines.clone()));
         chunks.extend(self.timelines.first_strict_id.map(Chunk::FirstStrictTimeline));
+        chunks.extend(self.elapsed_time.clone().map(Chunk::ElapsedTime));
         let (feed_table, feeds) = self.feeds.split_table();
         chunks.push_back(Chunk::Feeds(feed_table));
         chunks.extend(feeds.map(|(feed, usage)| Chunk::Feed(feed, usage)));
@@ -264,6 +298,7 @@ impl State {
             Chunk::SpanPoints(points) => self.span_points = points.into(),
             Chunk::Timelines(timelines) => self.timelines = timelines,
             Chunk::FirstStrictTimeline(id) => self.timelines.first_strict_id = Some(id),
+            Chunk::ElapsedTime(elapsed_time) => self.elapsed_time = Some(elapsed_time),
             Chunk::Feeds(feeds) => self.feeds = feeds,
             Chunk::Feed(feed, usage) => self.feeds.load_feed(feed, usage),
             Chunk::Stamps(stamps) => self.stamps.record_observations(stamps),

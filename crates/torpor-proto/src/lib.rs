@@ -8,6 +8,7 @@ pub mod cluster_vote;
 pub mod codec;
 pub mod cpu_cache;
 pub mod disaster;
+pub mod elapsed_time;
 pub mod election;
 pub mod error;
 pub mod feed;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::ReplicaAudit;
 use crate::check::Health;
+use crate::elapsed_time::TimestampAge;
 use crate::inspection::{RegionSpan, SlowestReplica};
 use crate::named_feed::{FeedRequest, FeedResponse};
 use crate::operator::{OperatorRequest, OperatorResponse, RequestTime};
@@ -113,13 +114,6 @@ impl CollectionPoint {
     }
 }
 
-/// A node's newest collection point, and the time on its monotonic clock since it learned of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PointAge {
-    pub point: CollectionPoint,
-    pub age: Duration,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromPlacement {
     Timestamps {
@@ -129,11 +123,17 @@ pub enum FromPlacement {
         retry_window: Duration,
     },
     /// One decision for each request, in order.
-    Decisions { id: BatchId, decisions: Vec<Decision> },
+    Decisions {
+        id: BatchId,
+        decisions: Vec<Decision>,
+    },
     /// Sent once the directory durably holds every reported descriptor, or a newer one for its keys.
     /// One flag for each report: whether the directory's region at its start key has a higher epoch,
     /// and is another region or lacks the reporting replica, which is not the last copy of its keys.
-    Regions { id: BatchId, is_removed: Vec<bool> },
+    Regions {
+        id: BatchId,
+        is_removed: Vec<bool>,
+    },
     /// Sent to every voter's store, since the service does not know which leads. A store that has a
     /// later timestamp ignores them, since an operator may have asked for the opposite by then.
     Commands(Vec<RegionCommand>, Timestamp),
@@ -144,7 +144,10 @@ pub enum FromPlacement {
     /// Follows every collection point: the named feed that holds it back, if any.
     HoldingFeed(Option<Box<str>>),
     /// An encoded message to pass on to `origin`, such as the answer to a [`ToPlacement::Relayed`].
-    Relayed { origin: NodeId, payload: Vec<u8> },
+    Relayed {
+        origin: NodeId,
+        payload: Vec<u8>,
+    },
     /// Its cost follows the store's replica count.
     AuditRequest,
     /// Refuses a request for timestamps. The sender was paused, has a leader, and serves within a second.
@@ -233,7 +236,7 @@ pub struct StoreReport {
     pub snapshot_chunk_count: u64,
     /// Neighbors that do not answer. A member shows only those that have been running.
     pub silent_neighbors: [Option<NodeId>; 16],
-    pub point_age: Option<PointAge>,
+    pub outage: Option<TimestampAge>,
 }
 
 /// A request that any member answers, by itself or through the leader.

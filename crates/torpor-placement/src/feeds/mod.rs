@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use torpor_proto::elapsed_time::ElapsedTime;
 use torpor_proto::feed::Shard;
 use torpor_proto::keys::merge_ranges;
 use torpor_proto::limits::check_limit;
@@ -41,6 +42,7 @@ pub(crate) struct History {
     pub span_points: LazySpanPoints,
     /// At least every issued timestamp, and replicated.
     pub current_ts: Timestamp,
+    pub elapsed_time: Option<Arc<ElapsedTime>>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -208,15 +210,15 @@ impl FeedTable {
     pub fn limit_collection(
         &mut self,
         mut point: CollectionPoint,
-        current_ts: Timestamp,
+        history: &History,
     ) -> CollectionPoint {
-        let oldest_drop_ts = current_ts.saturating_sub(DROP_RECORD_RETENTION);
+        let oldest_drop_ts = history.get_cutoff_ts(DROP_RECORD_RETENTION);
         self.drops.retain(|_, request_ts| *request_ts >= oldest_drop_ts);
         for feed in self.feeds.values_mut() {
             let NamedFeed { definition, shards, .. } = Arc::make_mut(feed);
             for shard in shards.iter_mut().filter(|shard| shard.failed_ts.is_none()) {
-                if shard.retained_ts < get_hold_limit(definition, current_ts) {
-                    shard.failed_ts = Some(current_ts);
+                if shard.retained_ts < history.get_hold_limit(definition) {
+                    shard.failed_ts = Some(history.current_ts);
                 } else {
                     point.history_ts = point.history_ts.min(shard.retained_ts);
                 }
@@ -290,6 +292,20 @@ impl FeedTable {
 }
 
 impl History {
+    /// Returns the highest timestamp that is `age` old.
+    pub fn get_cutoff_ts(&self, age: Duration) -> Timestamp {
+        match &self.elapsed_time {
+            Some(elapsed_time) => elapsed_time.get_cutoff_ts(self.current_ts, age),
+            None => self.current_ts.saturating_sub(age),
+        }
+    }
+
+    /// Returns the lowest timestamp that a shard may hold.
+    fn get_hold_limit(&self, definition: &FeedDefinition) -> Timestamp {
+        let get_limit = |max_hold| self.get_cutoff_ts(definition.retain + max_hold);
+        definition.max_hold.map_or(Timestamp::ZERO, get_limit)
+    }
+
     fn check_issued(&self, timestamp: Timestamp) -> Result<(), Error> {
         if timestamp > self.current_ts {
             return Err(Error::InvalidArgument(format!(
@@ -307,7 +323,7 @@ impl History {
         for range in list_held_ranges(definition) {
             self.span_points.check_history(&range, start_ts)?;
         }
-        let limit_ts = get_hold_limit(definition, self.current_ts);
+        let limit_ts = self.get_hold_limit(definition);
         if start_ts < limit_ts {
             return Err(Error::TooOld(format!(
                 "timestamp {start_ts} is older than the feed's retain and max_hold allow, which \
@@ -324,12 +340,6 @@ fn list_held_ranges(definition: &FeedDefinition) -> Vec<KeyRange> {
         true => vec![KeyRange::default()],
         false => merge_ranges(definition.ranges.clone()),
     }
-}
-
-/// Returns the lowest timestamp that a shard may hold.
-fn get_hold_limit(definition: &FeedDefinition, current_ts: Timestamp) -> Timestamp {
-    let limit = |max_hold| current_ts.saturating_sub(definition.retain + max_hold);
-    definition.max_hold.map_or(Timestamp::ZERO, limit)
 }
 
 fn new_feed(

@@ -17,12 +17,12 @@ mod timestamps;
 
 use std::collections::VecDeque;
 
-use torpor_proto::placement::{BatchId, CollectionPoint, PlacementResponse};
+use torpor_proto::placement::{BatchId, PlacementResponse};
 use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::{LogIndex, NodeId, Timestamp, codec};
 use torpor_raft::RaftGroup;
 
-use self::collection::CollectionClock;
+use self::collection::Collector;
 use self::decisions::DecisionPipeline;
 use self::feeds::FeedPipeline;
 use self::followers::Followers;
@@ -94,8 +94,7 @@ pub(crate) struct Leadership {
     stamps: StampPipeline,
     reports: ReportPipeline,
     feeds: FeedPipeline,
-    collection_clock: CollectionClock,
-    proposed_collection_point: CollectionPoint,
+    pub collector: Collector,
     /// Each request with the number of its split keys that are known to be staged.
     directory_queue: JobQueue<(DirectoryRequest, usize)>,
     /// The latest directory entry. One is in flight at a time, so each applies to the state that it
@@ -127,8 +126,7 @@ impl Leadership {
             stamps: StampPipeline::default(),
             reports: ReportPipeline::default(),
             feeds: FeedPipeline::default(),
-            collection_clock: CollectionClock::default(),
-            proposed_collection_point: CollectionPoint::default(),
+            collector: Collector::default(),
             directory_queue: JobQueue::default(),
             directory_index: LogIndex::default(),
             phase_confirmation: None,
@@ -183,6 +181,8 @@ impl Leadership {
             let mut allocator = TimestampAllocator::new(inherited_bound, reading);
             allocator.update(reading, bound);
             propose_first_bound(raft, &mut allocator, config.seed);
+            let is_cluster_start = inherited_bound == Timestamp::ZERO;
+            self.collector.propose_tick(reading.monotonic, raft, &allocator, is_cluster_start);
             allocator
         });
         if applied_index < self.first_index {
@@ -201,11 +201,23 @@ impl Leadership {
         if can_propose && let Some(timeline) = allocator.take_timeline(config.seed) {
             raft.propose(Command::StartStrictTimeline(timeline).encode());
         }
-        if can_propose && let Some(timestamp_bound) = allocator.take_renewal() {
+        let renewal = can_propose.then(|| allocator.take_renewal()).flatten();
+        if let Some(timestamp_bound) = renewal {
             let current_ts = allocator.get_current_ts();
             let point = current_ts.saturating_sub(config.tuning.decision_retention);
             let collection_point = self.decisions.leases.limit_collection_point(point, current_ts);
             raft.propose(Command::Advance { timestamp_bound, collection_point }.encode());
+        }
+        if can_propose {
+            let (now, interval) = (reading.monotonic, config.tuning.collection_interval);
+            self.collector.propose_due_entries(
+                now,
+                raft,
+                state,
+                allocator,
+                renewal.is_some(),
+                interval,
+            );
         }
         // Answering first makes space for further batches, and answering again serves their queries.
         self.decisions.answer_batches(applied_index, &state.decisions, &mut self.answers);
@@ -224,8 +236,6 @@ impl Leadership {
                 self.answers.push((origin, BatchResult::Directory(result)));
             }
         }
-        let elapsed_ts = allocator.get_elapsed_ts();
-        self.advance_collection_point(raft, state, elapsed_ts, reading, &config.tuning);
     }
 
     /// Returns the cluster's time, or zero before the first call of [`Self::run_batches`].

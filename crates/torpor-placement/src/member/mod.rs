@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 use std::collections::{BTreeMap, VecDeque};
 
 use torpor_flow::SlownessDetector;
+use torpor_proto::elapsed_time::{OutageObserver, TimestampAge};
 use torpor_proto::placement::{CollectionPoint, FromPlacement};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, Timestamp};
@@ -33,7 +34,6 @@ use crate::leader::{BOUND_LEAD, Leadership, LogSyncs};
 use crate::links::Links;
 use crate::log::{LogWriter, Record};
 use crate::message::{Body, ForwardedMessage, Outbox};
-use crate::point_age::PointObservations;
 use crate::recovery::RecoveredState;
 use crate::scheduler::{COMMAND_LIFETIME, CommandPath, Context};
 use crate::state::State;
@@ -66,7 +66,7 @@ pub struct Member {
     reads: Reads,
     safe_points: SafePoints,
     peer_samples: PeerSamples,
-    point_observations: PointObservations,
+    outage_observer: OutageObserver,
     links: Links,
     /// Of the latest term that this member has led.
     log_syncs: LogSyncs,
@@ -123,7 +123,7 @@ impl Member {
             reads: Reads::default(),
             safe_points: SafePoints::default(),
             peer_samples: PeerSamples::default(),
-            point_observations: PointObservations::default(),
+            outage_observer: OutageObserver::default(),
             links: Links::default(),
             log_syncs: LogSyncs::default(),
             disk_slowness: SlownessDetector::default(),
@@ -176,8 +176,9 @@ impl Member {
         self.check_leadership();
         self.write_raft_log();
         let has_unapplied_entries = self.apply_committed_entries();
-        self.point_observations
-            .record_stored_point(self.clock.monotonic, self.state.store_collection_point);
+        let reached_ts = self.state.timestamp_bound.saturating_sub(BOUND_LEAD);
+        self.outage_observer.observe_timestamp(self.clock.monotonic, reached_ts);
+        self.handle_outage(self.outage_observer.find_outage(self.clock.monotonic));
         self.store_reports
             .observe_nodes(self.clock.running, self.state.directory.get_last_node_id());
         self.batcher.expire_batches(self.clock.running, &mut self.actions, &mut self.counters);
@@ -286,12 +287,17 @@ impl Member {
         }
     }
 
+    fn handle_outage(&mut self, outage: Option<TimestampAge>) {
+        if let Some((leadership, outage)) = self.leadership.as_mut().zip(outage) {
+            leadership.collector.record_outage(self.clock.monotonic, outage, &self.state);
+        }
+    }
+
     fn run_leader(&mut self) {
         let Some(leadership) = &mut self.leadership else { return };
         let (now, raft) = (self.clock.running, &mut self.raft);
         let median_ms = self.peer_samples.get_median_unix_ms(&self.clock);
         let reading = ClockReading { monotonic: self.clock.monotonic, median_ms };
-        leadership.set_point_observations(self.point_observations);
         leadership.held_outputs.advance_safe_index(now, raft, &self.state);
         leadership.update_gate(&self.state);
         let applied_index = raft.get_applied().index;

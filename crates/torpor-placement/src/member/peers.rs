@@ -37,7 +37,7 @@ impl Member {
             third_clock,
             sync_latency,
             link,
-            point_age,
+            outage,
             heard_stores,
             forwarded_messages,
             needs_certification,
@@ -54,7 +54,7 @@ impl Member {
         if let Some((voter, unix_ms)) = third_clock {
             self.peer_samples.record_relayed(voter, PeerSample { unix_ms, ..sample });
         }
-        self.point_observations.record_report(self.clock.monotonic, point_age);
+        self.handle_outage(outage);
         self.links.handle_report(self.clock.running, from, link);
         if !self.is_leader() && self.is_leader_answering() {
             self.heard_stores.extend(&heard_stores);
@@ -315,8 +315,7 @@ impl Member {
         }
         let (term, unix_ms) = (self.get_term(), self.clock.unix_ms);
         let sync_latency = self.log.get_sync_latency(now);
-        let point_age = (self.point_observations.find_own_age(self.clock.monotonic))
-            .filter(|it| it.age > 2 * self.config.tuning.collection_interval);
+        let outage = self.outage_observer.find_outage(self.clock.monotonic);
         self.counters.add(Counter::MemberMessagesSent, self.outbox.len() as u64);
         let next_peer = self.find_peer_toward_leader().or(self.get_leader());
         if next_peer.is_none() {
@@ -346,7 +345,7 @@ impl Member {
                 third_clock,
                 sync_latency,
                 link,
-                point_age,
+                outage,
                 heard_stores,
                 forwarded_messages,
                 needs_certification,

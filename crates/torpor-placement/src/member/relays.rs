@@ -83,7 +83,9 @@ impl Member {
                 _ if directory.is_store_fenced(store) => {}
                 ToPlacement::Report(report) => {
                     self.store_reports.record_contact(store, member, received_at);
-                    self.point_observations.record_report(now, report.point_age);
+                    if let Some(outage) = report.outage {
+                        leadership.collector.record_outage(now, outage, &self.state);
+                    }
                     // Otherwise this is a copy of a report that has arrived on another path.
                     if !self.store_reports.has_report_within(now, store, MAX_FORWARDING_DELAY) {
                         self.store_reports.record(&self.clock, store, *report, directory);

@@ -103,7 +103,7 @@ impl Member {
         }
         self.forward_to_leader(store, ToPlacement::Report(report.into()));
         self.store_reports.record_contact(store, self.config.id, self.clock.running);
-        self.point_observations.record_report(self.clock.monotonic, report.point_age);
+        self.handle_outage(report.outage);
         let point = self.safe_points.get_collection_point();
         let reported = self.store_reports.record(&self.clock, store, report, &self.state.directory);
         let sent_point = std::mem::replace(&mut reported.sent_collection_point, point);

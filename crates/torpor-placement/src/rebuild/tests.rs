@@ -199,7 +199,7 @@ fn consumers_are_fenced_and_history_is_held_for_the_feeds_that_were_lost() {
     assert!(matches!(result, Err(Error::InvalidArgument(it)) if it.contains(RECOVERY_FEED_NAME)));
     assert!(state.feeds.plan_update("lost", &create_feed(now, Timestamp(30)), history).is_ok());
     let point = CollectionPoint { history_ts: now, first_try_ms: 0 };
-    assert_eq!(state.feeds.limit_collection(point, now).history_ts, Timestamp(30));
+    assert_eq!(state.feeds.limit_collection(point, history).history_ts, Timestamp(30));
 }
 
 #[test]

@@ -82,11 +82,31 @@ fn shard_fails_at_its_max_hold_while_a_clock_step_is_ignored() {
     assert_shard_fails_at_its_max_hold(7_200_000);
 }
 
-/// A step of at most `MAX_COLLECTION_STEP` counts as elapsed time.
 #[test]
-#[should_panic(expected = "the shard has failed before its max_hold")]
 fn shard_fails_at_its_max_hold_after_a_clock_step_below_a_minute() {
     assert_shard_fails_at_its_max_hold(30_000);
+}
+
+#[test]
+fn history_within_the_retention_and_max_hold_outlasts_clock_steps_of_any_size() {
+    for step_ms in [5_000, 59_000, 7_200_000] {
+        let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+        let changes = vec![Setting::HistoryRetention(Duration::from_secs(40))];
+        mock.send_operator_request(OperatorRequest::UpdateSettings(changes)).unwrap();
+        let start_ts = get_timestamp(&mut mock.cluster, MEMBER_IDS[0]);
+        for _ in 0..4 {
+            for member in MEMBER_IDS {
+                mock.cluster.get_node(member).clock_offset_ms += step_ms;
+                mock.cluster.restart_member(member);
+            }
+            for _ in 0..8 {
+                mock.run_for_seconds(1);
+                get_timestamp(&mut mock.cluster, MEMBER_IDS[0]);
+            }
+        }
+        let result = create_feed(&mut mock, start_ts);
+        assert!(result.is_ok(), "after steps of {step_ms} ms: {result:?}");
+    }
 }
 
 /// A new leader's timestamps start at its predecessor's bound, which is ahead of the clocks.

@@ -160,9 +160,14 @@ fn resend_draft(script: &mut Script, draft: &TxnDraft) -> WriteResult {
 fn commit_expires_after_a_clock_step_unless_it_has_an_outcome() {
     run_expiry_script(|script, keys| {
         let [sent, late] = [(); 2].map(|()| create_dated_draft(script, keys));
-        let outcome = resend_draft(script, &sent).unwrap();
+        let client = script.consumer;
+        let tries = script.spawn(client, async |session| {
+            session.commit_repeatedly(sent, &[Duration::ZERO, SECOND]).await
+        });
+        script.advance(SECOND / 2);
         step_member_clocks(script);
-        assert_eq!(resend_draft(script, &sent), Ok(outcome));
+        let results = script.wait_for_task(tries).unwrap();
+        assert!(results[0].is_ok() && results[0] == results[1], "{results:?}");
         let expiry = resend_draft(script, &late);
         assert!(matches!(expiry, Err(Error::Expired(_))), "{expiry:?}");
 

@@ -19,10 +19,11 @@ use std::time::Duration;
 
 use torpor_proto::audit::ReplicaAudit;
 use torpor_proto::check::{CheckMessage, Congestion, Health, Probation, SessionNonce};
+use torpor_proto::elapsed_time::OutageObserver;
 use torpor_proto::election::{ElectionList, ElectionStep};
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::NodeMessage;
-use torpor_proto::placement::{CollectionPoint, FromPlacement, PointAge, StoreReport, ToPlacement};
+use torpor_proto::placement::{CollectionPoint, FromPlacement, StoreReport, ToPlacement};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp, codec};
@@ -95,8 +96,7 @@ pub struct Control {
     placement_contact: PlacementContact,
     reporter: Reporter,
     new_collection_point: Option<CollectionPoint>,
-    /// The newest collection point, and when it arrived.
-    point_arrival: Option<(CollectionPoint, MonotonicTime)>,
+    outage_observer: OutageObserver,
     new_span_points: Option<SpanPoints>,
     vacancy_request: VacancyRequest,
     /// The members that get an audit from the next round.
@@ -153,7 +153,7 @@ impl Control {
             closed_sessions: Vec::new(),
             reporter: Reporter::default(),
             new_collection_point: None,
-            point_arrival: None,
+            outage_observer: OutageObserver::default(),
             new_span_points: None,
             vacancy_request: VacancyRequest::default(),
             audit_requesters: BTreeSet::new(),
@@ -205,7 +205,7 @@ impl Control {
         StoreReport {
             health: self.summary.status.health,
             silent_neighbors: std::array::from_fn(|_| silent_neighbors.next()),
-            point_age: self.point_arrival.map(|(point, time)| PointAge { point, age: now - time }),
+            outage: self.outage_observer.find_outage(now),
             ..self.latest_report.get_report(now)
         }
     }
@@ -410,12 +410,7 @@ impl Control {
                     self.output.send(origin, NodeMessage::FromPlacement(message));
                 }
             }
-            FromPlacement::CollectionPoint(point) => {
-                self.new_collection_point = Some(point);
-                if self.point_arrival.is_none_or(|(newest, _)| newest.merge(point) != newest) {
-                    self.point_arrival = Some((point, now));
-                }
-            }
+            FromPlacement::CollectionPoint(point) => self.new_collection_point = Some(point),
             FromPlacement::Resuming => self.detector.record_resuming_member(),
             FromPlacement::AuditRequest => _ = self.audit_requesters.insert(from),
             FromPlacement::HoldingFeed(name) => self.detector.holding_feed = name,
@@ -432,6 +427,7 @@ impl Control {
                 let Some((waiters, latency)) = served else { return };
                 self.detector.handle_timestamp(latency);
                 self.detector.check_physical_time(first);
+                self.outage_observer.observe_timestamp(now, first);
                 self.placement_contact.record_timestamp(now, latency);
                 if waiters.iter().any(|waiter| matches!(waiter, TimestampWaiter::Round)) {
                     self.is_round_timestamp_requested = false;
