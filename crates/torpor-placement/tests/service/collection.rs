@@ -133,55 +133,22 @@ fn election_collects_no_history_within_the_retention() {
     assert!(result.is_ok(), "history within the retention is collected: {result:?}");
 }
 
-/// Asserts that a `first_try_ms` from a correct clock is accepted after a corrected step of 2 hours.
-fn assert_corrected_step_refuses_no_write(step_duration_s: u64) {
-    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
-    let changes = vec![
-        Setting::RetryWindow(Duration::from_secs(5)),
-        Setting::HistoryRetention(Duration::from_secs(30)),
-    ];
-    mock.send_operator_request(OperatorRequest::UpdateSettings(changes)).unwrap();
-    // The timestamps follow the step after 120 s.
-    for (offset_ms, duration_s) in [(0, 5), (7_200_000, 120 + step_duration_s), (0, 60)] {
-        MEMBER_IDS.into_iter().for_each(|id| mock.cluster.get_node(id).clock_offset_ms = offset_ms);
-        for _ in 0..duration_s {
-            get_timestamp(&mut mock.cluster, MEMBER_IDS[0]);
-            mock.run_for_seconds(1);
-        }
-    }
-    let now_ms = mock.cluster.get_true_unix_ms();
-    assert!(get_timestamp(&mut mock.cluster, MEMBER_IDS[0]).physical_ms() > now_ms + 7_000_000);
-    let point_ms = mock.get_store(4).collection_point.first_try_ms;
-    assert!(point_ms < now_ms, "the retry point is {} ms ahead of the clocks", point_ms - now_ms);
-    assert!(point_ms > now_ms - 15_000, "retry records are no longer collected");
-}
-
 #[test]
-fn step_that_outlasts_the_retry_window_refuses_no_write_after_its_correction() {
-    assert_corrected_step_refuses_no_write(20);
-}
-
-/// Such a step looks like the correction of clocks that were behind.
-#[test]
-#[should_panic(expected = "ahead of the clocks")]
-fn step_that_outlasts_the_history_retention_refuses_no_write_after_its_correction() {
-    assert_corrected_step_refuses_no_write(40);
-}
-
-#[test]
-#[should_panic(expected = "after a step of 7200000 ms")]
-fn retry_window_ends_on_time_after_a_clock_step() {
+fn retry_records_last_for_the_retry_window_across_a_clock_step_and_its_correction() {
     let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
     let changes = vec![Setting::RetryWindow(Duration::from_secs(5))];
     mock.send_operator_request(OperatorRequest::UpdateSettings(changes)).unwrap();
-    for (offset_ms, duration_s) in [(0, 20), (7_200_000, 150)] {
+    let mut first_tries_ms = Vec::new();
+    // The timestamps follow the step after 120 s.
+    for (offset_ms, duration_s) in [(0, 20), (7_200_000, 160), (0, 60)] {
         MEMBER_IDS.into_iter().for_each(|id| mock.cluster.get_node(id).clock_offset_ms = offset_ms);
         for _ in 0..duration_s {
-            get_timestamp(&mut mock.cluster, MEMBER_IDS[0]);
+            first_tries_ms.push(get_timestamp(&mut mock.cluster, MEMBER_IDS[0]).physical_ms());
             mock.run_for_seconds(1);
+            let point_ms = mock.get_store(4).collection_point.first_try_ms;
+            let kept_count = first_tries_ms.iter().filter(|it| **it >= point_ms).count();
+            let min_count = first_tries_ms.len().min(4);
+            assert!((min_count..15).contains(&kept_count), "{kept_count} s at {offset_ms} ms");
         }
-        let now_ms = get_timestamp(&mut mock.cluster, MEMBER_IDS[0]).physical_ms();
-        let age_ms = now_ms - mock.get_store(4).collection_point.first_try_ms;
-        assert!(age_ms < 20_000, "the window is {age_ms} ms after a step of {offset_ms} ms");
     }
 }
