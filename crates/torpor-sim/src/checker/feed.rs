@@ -11,8 +11,8 @@ use crate::config::ClusterConfig;
 use crate::history::{FeedRecord, History, SubscriptionRecord, decode_origin};
 use crate::time::VirtualTime;
 
-/// Wrong clocks on two members put timestamps ahead of real time, by less than this.
-const MAX_CLOCK_LEAD: Duration = Duration::from_secs(600);
+/// A timestamp can be this far behind the cluster's time when it is issued.
+const MAX_TIMESTAMP_LAG: Duration = Duration::from_secs(1);
 
 pub(super) fn check_feeds(config: &ClusterConfig, history: &History, model: &Model) -> CheckResult {
     for subscription in &history.subscriptions {
@@ -61,17 +61,22 @@ fn check_subscription(
     Ok(())
 }
 
-/// Returns whether the history of `time` can have passed the retention at `end_time`.
+/// Returns whether the history of `timestamp` can have passed the retention at `end_time`.
 pub(super) fn may_be_collected(
     config: &ClusterConfig,
     history: &History,
-    time: VirtualTime,
+    timestamp: Timestamp,
     end_time: VirtualTime,
 ) -> bool {
     let connectivity = history.timeline.get_throughout(VirtualTime(0), end_time);
-    end_time - time >= config.settings.history_retention
-        || (config.settings.history_retention < MAX_CLOCK_LEAD
-            && (connectivity.members.get_nodes() - connectivity.correct_clocks).count_nodes() > 1)
+    let retention = config.settings.history_retention;
+    if (connectivity.members.get_nodes() - connectivity.correct_clocks).count_nodes() <= 1 {
+        return end_time - VirtualTime::from_timestamp(timestamp) >= retention;
+    }
+    // `timestamp` does not show when it was issued, but it followed the start of each earlier commit.
+    let mut earlier_txns = (history.txns.iter())
+        .filter(|txn| txn.get_acknowledgement().is_some_and(|(_, ts)| ts <= timestamp));
+    earlier_txns.all(|txn| end_time - txn.invoked.time + MAX_TIMESTAMP_LAG >= retention)
 }
 
 /// Only an unnamed feed may fail, and only by falling behind the retention.
@@ -87,8 +92,9 @@ fn check_ending(
         FeedRecord::Resolved(ts) => Some(*ts),
         _ => None,
     });
-    let resolved_time = VirtualTime::from_timestamp(last_minimum.unwrap_or(subscription.start_ts));
-    let may_be_collected = may_be_collected(config, history, resolved_time, end_time);
+    let resolved_ts = last_minimum.unwrap_or(subscription.start_ts);
+    let resolved_time = VirtualTime::from_timestamp(resolved_ts);
+    let may_be_collected = may_be_collected(config, history, resolved_ts, end_time);
     if matches!(error, Error::TooOld(_)) && may_be_collected && !subscription.is_named {
         return Ok(());
     }

@@ -15,7 +15,6 @@ use crate::config::ClusterConfig;
 use crate::history::{
     History, Moment, ObservedRow, ReadExpectation, ReadRecord, TxnRecord, decode_origin,
 };
-use crate::time::VirtualTime;
 
 pub(super) fn check_serializability(
     config: &ClusterConfig,
@@ -129,8 +128,7 @@ impl Checker<'_> {
         };
         txn.requested_spans.iter().any(is_scan)
             && txn.get_outcome().is_some_and(|(moment, _)| {
-                let read_time = VirtualTime::from_timestamp(txn.read_ts);
-                may_be_collected(self.config, self.history, read_time, moment.time)
+                may_be_collected(self.config, self.history, txn.read_ts, moment.time)
             })
     }
 
