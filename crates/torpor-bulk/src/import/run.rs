@@ -76,28 +76,35 @@ impl ImportRun {
             if request.mutations.is_empty() {
                 continue;
             }
-            let txn = self.client.prepare_txn(request)?;
-            match self.client.commit_txn(&txn).await {
+            match self.client.commit_request(request.clone()).await {
                 Ok(Outcome::Committed(commit_ts)) => {
                     self.state.lock().pauses.record_own_commit(commit_ts);
-                    written_count += txn.mutations.len();
+                    written_count += request.mutations.len();
                 }
                 // A key that has just been created conflicts too, and the next try examines it.
                 Ok(Outcome::Conflict)
-                    if follows_pause && self.are_absent(&txn.read_set).await? =>
+                    if follows_pause && self.are_absent(&request.read_set).await? =>
                 {
-                    return Err(create_pause_error(&get_key_range(&txn.mutations)));
+                    return Err(create_pause_error(&get_key_range(&request.mutations)));
                 }
                 // The first try's range can include keys between the prefixes of a certificate.
-                Ok(_) | Err(Error::PermissionDenied(_)) if !is_retry => parts.push(txn.mutations),
+                Ok(_) | Err(Error::PermissionDenied(_)) if !is_retry => {
+                    parts.push(request.mutations)
+                }
                 // Another key may have been deleted during the pause, and halving isolates it.
-                Ok(Outcome::Conflict) if follows_pause && txn.mutations.len() > 1 => parts
-                    .extend(txn.mutations.chunks(txn.mutations.len().div_ceil(2)).map(Vec::from)),
+                Ok(Outcome::Conflict) if follows_pause && request.mutations.len() > 1 => parts
+                    .extend(
+                        request
+                            .mutations
+                            .chunks(request.mutations.len().div_ceil(2))
+                            .map(Vec::from),
+                    ),
                 Ok(_) => {
-                    let put_count = self.put_with_reservations(&txn.mutations, resume_time).await?;
+                    let put_count =
+                        self.put_with_reservations(&request.mutations, resume_time).await?;
                     written_count += put_count;
                     parts.extend(
-                        Some(txn.mutations[put_count..].to_vec()).filter(|it| !it.is_empty()),
+                        Some(request.mutations[put_count..].to_vec()).filter(|it| !it.is_empty()),
                     );
                 }
                 Err(error) => return Err(error),
