@@ -133,6 +133,8 @@ fn merge_whose_record_was_dropped_removes_no_other_boundary() {
         error.to_string().contains(&format!("boundary \"{}\"", boundary.escape_ascii())),
         "{error}"
     );
+    // The stores have sent no report during those requests.
+    mock.run_for_seconds(1);
     merge_region(&mut mock, boundary);
     assert_eq!(mock.regions.len(), 8);
 }
