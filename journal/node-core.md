@@ -44,7 +44,8 @@ Drops are rare, so a script forces them. We expected the limits to expose bugs, 
 
 The fixed size, the least that a server uses, was a mistake. One script raises `max_queued_cost` 16-fold to lock 259 MiB at
 once, and its setup timed out. A server derives that cost from its queue size, so the combination cannot occur. The simulator now
-derives the size from the cost.
+derives the size from the cost. With that, seeds 2500..7000 passed at commit f81ab59f. At the earlier rate of 11 failures in 29,000,
+about two of all 6,000 would have failed, so these runs show no change in that rate.
 
 The simulator computes the utilization for `FlushPolicy` from the CPU time that it charges, with one core per worker.
 
