@@ -13,11 +13,12 @@ use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
 use prost::{DecodeError, Message};
 use tokio::time::Instant;
 use tonic::Status;
-use torpor_api::error::to_status;
+use torpor_api::error::{WriteError, to_status};
 use torpor_api::request_codec::decode_request;
 use torpor_api::v1;
 use torpor_flow::MemoryCharge;
 use torpor_proto::Error;
+use torpor_proto::txn::TryKind;
 
 use super::bodies::{PREFIX_BYTES, attach_charge, parse_prefix};
 use super::stream_buffer::StreamBuffer;
@@ -55,8 +56,10 @@ async fn receive_message(
     }
     let length =
         parse_prefix(prefix.try_into().map_err(|_| report_truncation())?).map_err(to_status)?;
+    // The unread message can hold a resend.
+    let refuse_message = |error| WriteError::Refused(error, TryKind::Resend);
     let charge = match length > SMALL_MESSAGE_BYTES {
-        true => Some(wait_for_memory(client, length).await.map_err(to_status)?),
+        true => Some(wait_for_memory(client, length).await.map_err(refuse_message)?),
         false => None,
     };
     let mut message = Vec::with_capacity(length);

@@ -110,9 +110,32 @@ impl AsRef<[u8]> for ChargedChunk {
 #[cfg(test)]
 mod tests {
     use http_body_util::BodyExt;
+    use torpor_api::v1;
     use torpor_flow::MemoryBudget;
 
     use super::*;
+
+    #[tokio::test]
+    async fn write_without_memory_gets_overloaded_only_in_its_first_try() {
+        use tonic::Code::{ResourceExhausted, Unknown};
+        let memory = MemoryBudget::new(2 << 20).open_account();
+        let _charge = memory.create_charge(2 << 20);
+        for (attempt, expected) in [
+            (None, ResourceExhausted),
+            (Some(1), ResourceExhausted),
+            (Some(0), Unknown),
+            (Some(2), Unknown),
+        ] {
+            let identity = attempt.map(|attempt| v1::TxnIdentity { attempt, ..Default::default() });
+            let put =
+                v1::PutRequest { value: vec![0; 1 << 20].into(), identity, ..Default::default() };
+            let mut message = crate::grpc::encode_message(&put);
+            let chunks = [message.split_to(1 << 20), message].map(Ok::<_, Status>);
+            let body = Body::from_stream(stream::iter(chunks));
+            let status = receive_body("/torpor.v1.Torpor/Put", body, &memory).await.err().unwrap();
+            assert_eq!(status.code(), expected, "attempt {attempt:?}");
+        }
+    }
 
     #[tokio::test]
     async fn unsent_response_keeps_a_large_request_out_until_it_is_dropped() {
