@@ -21,6 +21,10 @@ use super::dial::Target;
 
 /// Dials overlap, so a slow one can still succeed. This bounds their number.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A process that opens many connections at once can need longer, and would only start them all again.
+const FIRST_DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// If a timer fires this late, this process is too busy to blame an unfinished dial on the node.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(25);
 /// A busy node is often silent for a moment, and new connections from all its clients would add to its load.
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(500);
 /// A node that has completed the TCP handshake is probably only slow, so another dial waits this long.
@@ -174,8 +178,8 @@ impl Shared {
     }
 
     async fn dial_while_demanded(&self) -> Option<Connection> {
-        let start_dial = || timeout(DIAL_TIMEOUT, Connection::open(&self.target));
-        let mut dials = FuturesUnordered::from_iter([start_dial()]);
+        let start_dial = |dial_timeout| timeout(dial_timeout, Connection::open(&self.target));
+        let mut dials = FuturesUnordered::from_iter([start_dial(FIRST_DIAL_TIMEOUT)]);
         let mut redials = tokio::time::interval(SILENCE_TIMEOUT);
         redials.set_missed_tick_behavior(MissedTickBehavior::Delay);
         redials.reset();
@@ -190,7 +194,11 @@ impl Shared {
                     }
                     Ok(Err(_)) | Err(_) => *self.tls_refusal.lock() = None,
                 },
-                _ = redials.tick() => {
+                due_time = redials.tick() => {
+                    let is_process_busy = due_time.elapsed() > MAX_TIMER_DELAY;
+                    if is_process_busy && !dials.is_empty() && !self.target.is_feed {
+                        continue;
+                    }
                     if self.demand.notified().now_or_never().is_some() {
                         last_demand = Instant::now();
                     } else if last_demand.elapsed() > DEMAND_TIMEOUT {
@@ -201,7 +209,7 @@ impl Shared {
                         || self.target.is_feed
                         || accept_time.is_none_or(|time| time.elapsed() >= ACCEPTED_DIAL_INTERVAL)
                     {
-                        dials.push(start_dial());
+                        dials.push(start_dial(DIAL_TIMEOUT));
                     }
                 }
             }

@@ -217,6 +217,20 @@ async fn node_that_accepts_connections_but_is_slow_gets_few_dials() {
 }
 
 #[tokio::test]
+async fn dial_outlasts_a_pause_of_the_client() {
+    let (first_node, node) = (MockNode::start().await, MockNode::start().await);
+    let network = first_node.connect().await;
+    network.learn_topology(&node.get_topology());
+    let pause = async {
+        tokio::task::yield_now().await;
+        std::thread::sleep(2 * SILENCE_TIMEOUT);
+    };
+    let (result, ()) =
+        tokio::join!(call_node(&network, Request::GetTimestamp, TEST_TIMEOUT), pause);
+    assert!(matches!(result, Ok(Ok(_))), "{result:?}");
+}
+
+#[tokio::test]
 async fn endpoint_of_another_cluster_is_outvoted_or_reported() {
     let nodes = [ClusterId(9), CLUSTER, CLUSTER].map(MockNode::start_in_cluster);
     let addresses = nodes.each_ref().map(|node| &node.address);
