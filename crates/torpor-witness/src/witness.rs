@@ -260,7 +260,7 @@ impl Witness {
                 self.handle_log_registration(sender, observations)
             }
             Body::LogRegistrationResult(incarnation, result) if incarnation == current => {
-                self.handle_registration_result(now, *node, &result);
+                self.handle_registration_result(*node, &result);
             }
             Body::StorePosition(number, observations) => {
                 self.handle_store_position(sender, number, &observations);
@@ -299,6 +299,10 @@ impl Witness {
     /// `sender` remembers a stamp that this node lacks. Once this node has served without it, `sender` stops.
     fn handle_objection(&mut self, sender: &Sender, remembered: Stamp, reason: StaleReason) {
         let is_excluded = self.is_stamp_excluded(remembered);
+        if is_excluded && self.is_syncing_registration() {
+            self.peers.get_or_insert(sender.node).is_superseded = true;
+            return;
+        }
         if is_excluded || self.get_status() == Status::Serving {
             let observation =
                 self.create_own_observation(self.history.find_end(remembered.incarnation));
@@ -384,6 +388,10 @@ impl Witness {
             match answer {
                 Body::StorePositionLogged(_, number) if to == self.config.node => {
                     self.handle_logged_position(to, &route, number);
+                    continue;
+                }
+                Body::Registered(_) if to == self.config.node => {
+                    self.start_serving();
                     continue;
                 }
                 Body::MemberPositionLogged(end) => self.notify_placement_leader(end),

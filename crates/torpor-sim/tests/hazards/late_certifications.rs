@@ -61,3 +61,35 @@ fn late_certification_acknowledges_a_write_that_the_restarted_follower_has() {
         assert_eq!(certify_after_restart(seed, false), (true, true), "seed {seed}");
     }
 }
+
+/// If `follower` served before its registration was synced, it would supersede `leader`, and then stop at
+/// the objection of `leader`.
+#[test]
+fn power_loss_after_the_registration_of_an_old_disk_leaves_a_majority() {
+    (0..8).for_each(cut_power_after_registration);
+}
+
+fn cut_power_after_registration(seed: u64) {
+    let script = &mut Script::new(ClusterConfig { seed, ..ClusterConfig::default() });
+    let (leader, [follower, third]) = script.get_roles();
+    let others = script.get_members() | third;
+    let follower_cut = script.cut_links(follower, others);
+    script.cut_links(leader, others);
+    let old_disk = script.copy_disk(follower);
+    script.advance(2 * SECOND);
+
+    let peer_cut = script.cut_links(leader, follower);
+    script.replace_disk(follower, old_disk);
+    script.advance(10 * MILLISECOND);
+    let hang = script.inject(Fault::HangDisk(follower));
+    script.repair(follower_cut);
+    script.advance(2 * SECOND);
+    let power_loss = script.cut_power(follower);
+    [hang, peer_cut, power_loss].into_iter().for_each(|fault| script.repair(fault));
+    script.advance(SECOND);
+    script.repair_all();
+    script.advance(5 * SECOND);
+    let serving_stores = script.get_serving_nodes() & script.get_stores();
+    assert_eq!(serving_stores.count_nodes(), 2, "seed {seed}: stores {serving_stores:?} serve");
+    script.put_value("new");
+}

@@ -28,10 +28,10 @@ impl Witness {
 
     pub(super) fn advance_startup(&mut self, now: MonotonicTime) {
         let sets = self.find_current_sets().cloned();
-        let Some(startup) = &mut self.startup else { return };
-        if startup.is_registered(&self.config, sets.as_deref()) {
-            return self.finish_startup(now);
+        if self.startup.as_ref().is_some_and(|it| it.is_registered(&self.config, sets.as_deref())) {
+            self.finish_startup();
         }
+        let Some(startup) = &mut self.startup else { return };
         for (to, route, kind) in startup.poll_requests(now, &self.config, sets.as_deref()) {
             match kind {
                 RequestKind::Probe => self.send_probe(&route, to, Body::Empty),
@@ -45,10 +45,27 @@ impl Witness {
         }
     }
 
-    /// The first heartbeats go out at once, since a member's own zone certifies it only after hearing it serve.
-    fn finish_startup(&mut self, now: MonotonicTime) {
-        (self.startup, self.next_record_time) = (None, now);
+    /// Syncs the registration first. Otherwise this node could supersede a peer, crash, and stop at that peer's
+    /// objection. A first incarnation supersedes no peer.
+    fn finish_startup(&mut self) {
+        if self.is_syncing_registration() {
+            return;
+        }
         self.verdict.registered_counter = self.history.current.counter;
+        if self.history.get_recent_ends().is_empty() {
+            self.start_serving();
+        } else {
+            self.answer_after_sync(self.config.node, &[], Body::Registered(self.history.current));
+        }
+    }
+
+    pub(super) fn is_syncing_registration(&self) -> bool {
+        self.startup.is_some() && self.verdict.registered_counter == self.history.current.counter
+    }
+
+    /// The first heartbeats go out at once, since a member's own zone certifies it only after hearing it serve.
+    pub(super) fn start_serving(&mut self) {
+        (self.startup, self.next_record_time) = (None, MonotonicTime::default());
     }
 
     /// Returns whether this node remembers every stamp of `sender` that it can have certified, and whether
@@ -108,7 +125,6 @@ impl Witness {
 
     pub(super) fn handle_registration_result(
         &mut self,
-        now: MonotonicTime,
         member: NodeId,
         result: &CertificationResult,
     ) {
@@ -116,7 +132,7 @@ impl Witness {
         self.check_refusals(member, result);
         if self.get_status() == Status::Starting && result.find_refusal(node, stamp).is_none() {
             self.registration_epoch = result.witness_epoch;
-            self.finish_startup(now);
+            self.finish_startup();
         }
     }
 }
