@@ -17,11 +17,21 @@ use crate::worker::Environment;
 
 /// A follower whose log ends this far before the read index refuses the read at once.
 const MAX_MISSING_ENTRIES: u64 = 256;
+/// A new leader refuses further reads while this many wait for its first commit.
+const MAX_DEFERRED_READS: usize = 1024;
 
 #[derive(Clone, Copy)]
 pub(crate) enum IndexRequester {
     Local(ReadId),
     Follower(Peer, QueryId),
+}
+
+/// The arguments of a [`Reader::find_read_index`] that waits for a new leader's first commit. To the
+/// protocol, the wait equals a delay of the follower's message.
+pub(crate) struct DeferredRead {
+    requester: IndexRequester,
+    confirmation: (Peer, Term),
+    scope: ReadScope,
 }
 
 /// The hash in [`ReadScope::KeyHash`]. It is part of the protocol between stores.
@@ -144,6 +154,11 @@ impl Reader<'_> {
             Activity::Hibernated(Hibernated { applied, .. }) => Some(*applied),
             Activity::Awake(awake) => match &mut awake.pipeline {
                 // Without an entry of its own term, the commit index can be behind an earlier leader's.
+                None if awake.deferred_reads.len() < MAX_DEFERRED_READS => {
+                    let confirmation = (follower, follower_term);
+                    awake.deferred_reads.push(DeferredRead { requester, confirmation, scope });
+                    return;
+                }
                 None => None,
                 Some(pipeline) if pipeline.has_writes_in_flight(scope) => {
                     self.output.counters.increment(Counter::ReadBarriers);
@@ -155,6 +170,14 @@ impl Reader<'_> {
             },
         };
         self.send_read_index(replica, requester, commit);
+    }
+
+    /// Runs when a new leader has applied an entry of its term, or has stepped down.
+    pub fn resume_deferred_reads(&mut self, replica: &mut Replica) {
+        let Activity::Awake(awake) = &mut replica.activity else { return };
+        for read in std::mem::take(&mut awake.deferred_reads) {
+            self.find_read_index(replica, read.requester, read.confirmation, read.scope);
+        }
     }
 
     /// Answers with a position that this leader has applied, or refuses.

@@ -48,6 +48,7 @@ impl Replica {
 
             self.request_failover_round(context);
             self.query_inherited_locks(context);
+            context.borrow_reader().resume_deferred_reads(self);
         }
         self.release_applied_requests(context);
         self.send_commit_notice(context);

@@ -117,6 +117,7 @@ impl Replica {
             barriers,
             recent_writes: RecentWrites::new(self.state.summary.newest_commit_ts),
             apply_waiters: Vec::new(),
+            deferred_reads: ThinVec::new(),
             pipeline,
             unknown_peer: None,
             log_only: None,

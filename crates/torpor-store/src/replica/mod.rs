@@ -23,7 +23,7 @@ use crate::election::{ListPhase, UncommittedRounds};
 use crate::feed::RecentWrites;
 use crate::leader_check::Barriers;
 use crate::lifecycle::LogOnly;
-use crate::read::ReadId;
+use crate::read::{DeferredRead, ReadId};
 use crate::region::RegionState;
 use crate::txn::Pipeline;
 
@@ -169,6 +169,8 @@ pub(crate) struct Awake {
     pub recent_writes: RecentWrites,
     /// A follower's reads, each waiting until the leader's commit position is applied.
     pub apply_waiters: Vec<(LogPosition, ReadId)>,
+    /// Empty except on a leader without a `pipeline`.
+    pub deferred_reads: ThinVec<DeferredRead>,
     /// Present on a leader that has applied an entry of its term.
     pub pipeline: Option<Box<Pipeline>>,
     /// The latest sender that the descriptor does not name: a replica added beyond the applied index.

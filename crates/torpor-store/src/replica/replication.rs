@@ -153,6 +153,7 @@ impl Replica {
         self.withdraw_claims(context);
         self.role = Role::Follower { claim: None };
         self.close_pipeline(context);
+        context.borrow_reader().resume_deferred_reads(self);
         self.await_claim(context.env.config.tuning.election_duration, context);
     }
 
