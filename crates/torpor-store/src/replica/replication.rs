@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use torpor_proto::check::Probation;
+use torpor_proto::check::{Congestion, Probation};
 use torpor_proto::message::RegionBody;
 use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
 use torpor_proto::region::Peer;
@@ -19,6 +19,9 @@ use crate::worker::{Context, Environment};
 
 /// A leader sends again to a follower that has acknowledged nothing new for this many rounds.
 const RETRANSMIT_ROUNDS: u32 = 3;
+/// The further rounds for a congested follower. The append most likely waits in its queue, which
+/// each copy would lengthen.
+const CONGESTED_RETRANSMIT_ROUNDS: u32 = 6;
 /// Entries stay for absent followers up to this share of the budget, so that a busy region needs no
 /// snapshot after a short outage.
 const MAX_ABSENT_LOG_USE: f64 = 0.5;
@@ -333,8 +336,13 @@ impl Replica {
                 continue;
             }
 
+            let neighbor = context.env.liveness.find_answering(link.peer.store);
+            let backoff = match neighbor.is_some_and(|it| it.congestion >= Congestion::Storage) {
+                true if !is_first_probe => context.env.get_rounds(CONGESTED_RETRANSMIT_ROUNDS),
+                _ => Duration::ZERO,
+            };
             match link.retransmit_at {
-                Some(deadline) if !has_progress && context.env.now < deadline => continue,
+                Some(deadline) if !has_progress && context.env.now < deadline + backoff => continue,
                 Some(_) if !has_progress => {
                     // Before its first probe, a follower has had nothing to answer. One that lacks
                     // the split is reported after `RETRANSMIT_ROUNDS`, as for any other entry.
