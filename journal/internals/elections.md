@@ -55,7 +55,7 @@ until it answers, and dropped after that timeout.
    timestamps that advance. It also campaigns if no store claims it. So the loss of a follower or of the timestamp service wakes no region.
    A leader keeps its regions while a placement member that has resumed from a long pause is about to serve it.
 3. **Turns.** The voters take turns of `election_duration` plus a slow round trip, ordered by fitness, probation, the preferred leader and a hash.
-   A voter that refuses a candidate for its shorter log takes a turn too, above that candidate's term. If two pre-votes cross, one candidate yields. No
+   A voter that refuses a candidate for its shorter log takes a turn too, above that candidate's term. If two pre-votes cross, the higher store ID yields. No
    replica campaigns before its own vote is synced.
 4. **Trust.** A voter ignores candidates while its own link to the leader is good, unless their log ends in a later term.
 5. **Progress.** A leader that commits nothing for the stall timeout steps down. So does the winner of a listed election

@@ -12,7 +12,7 @@ use torpor_raft::HardState;
 
 use super::ListPhase;
 use super::timers::TimerKind;
-use super::view::{Step, Trigger, View};
+use super::view::{Fitness, Step, Trigger, View};
 use crate::Counter;
 use crate::replica::{Activity, Replica};
 use crate::worker::Context;
@@ -194,14 +194,14 @@ impl Replica {
     }
 
     /// Two pre-candidates that grant each other would split the vote, so one abandons its pre-vote.
+    /// Only the store IDs decide which: pre-votes mostly cross because the views of fitness differ.
     pub(super) fn yield_to_candidate(&mut self, candidate: Peer, context: &mut Context) {
         let region = self.get_region_id();
         let is_pre_candidate = match self.get_awake() {
             Some(awake) => awake.group.is_pre_candidate(),
             None => context.elections.timers.is_required(region),
         };
-        let get_order = |store| (self.get_view(context).get_fitness(store), store);
-        if !is_pre_candidate || get_order(context.env.config.store) < get_order(candidate.store) {
+        if !is_pre_candidate || context.env.config.store < candidate.store {
             return;
         }
         if self.get_awake().is_some() {
@@ -275,6 +275,16 @@ impl Replica {
             let is_fitter =
                 view.get_fitness(candidate.store) < view.get_fitness(context.env.config.store);
             let mut delay = self.get_rank_delay((!is_fitter).then_some(candidate.store), context);
+            // An unfit winner would be replaced in turn, and its entry would outdate the candidate's
+            // log again. So a candidate that the leader can catch up gets the time for its retry.
+            let liveness = &context.env.liveness;
+            let can_catch_up = self
+                .get_claimant()
+                .is_some_and(|leader| liveness.find_link(leader, candidate.store).is_some());
+            if is_fitter && can_catch_up && view.get_fitness(liveness.store) == Some(Fitness::Unfit)
+            {
+                delay = delay.max(2 * self.get_turn_duration(context));
+            }
             // `Fitness::Unfit` hides the probation of a store whose leader could not commit.
             let has_stalled =
                 |store| context.env.liveness.find_probation(store) == Some(Probation::AfterStall);

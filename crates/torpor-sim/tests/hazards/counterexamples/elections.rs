@@ -29,6 +29,30 @@ fn delayed_pre_vote_does_not_depose_a_leader_that_answers_again() {
     }
 }
 
+/// Only `second` knows that it has timestamps again, so each candidate ranks itself first by fitness and ID.
+#[test]
+fn crossing_pre_votes_split_no_vote_although_the_views_differ() {
+    run_script(|script| {
+        let (leader, mut followers) = script.get_roles();
+        followers.sort();
+        let [first, second] = followers;
+        let term = script.get_status(REGION, leader).term;
+        script.put_value("awake");
+        let pre_votes = script.hold_all_messages(filters::PRE_VOTE_REQUESTS);
+        script.cut_power(leader);
+        let [_, timestamps] =
+            followers.map(|it| script.hold_messages(it, NodeSet::MEMBERS, filters::ALL));
+        script.advance(FAILOVER_TIMEOUT);
+
+        script.hold_messages(second, first, filters::CHECKS);
+        script.repair(timestamps);
+        script.advance(150 * MILLISECOND);
+        script.repair(pre_votes);
+        script.wait_for_new_leader(50 * MILLISECOND);
+        assert_eq!(script.get_status(REGION, first).term.0, term.0 + 1);
+    });
+}
+
 /// Only the store with the shortest log has timestamps, so no other one campaigns by itself.
 #[test]
 fn voter_that_refuses_a_shorter_log_campaigns_without_timestamps() {
