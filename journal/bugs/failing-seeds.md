@@ -73,7 +73,7 @@ Five of 3,000 seeds failed because the simulated operator's drain began after th
 | 3003908 | [A parent with an uncommitted change keeps the range of its child](parent-with-uncommitted-change-blocks-child.md) | Fixed for an unchanged child. Expected failure |
 | 3304724 | During faults among the members, a leader is replaced that the checker counts as having timestamps | Not traced. It resembles 3405054 and 4006649 |
 | 3103761 | A removed replica in a joint configuration sends one round of pre-votes 6 s after its restart | Not traced further |
-| 9707484, 9719108, 9727477 | A consumer lags by over 3 s | Not traced. No script |
+| 9707484, 9719108 | A consumer lags by over 3 s | Not traced. No script |
 | 9701357, 9711179, 9729045 | A store sends over 160 checks to one neighbor in 4 s, despite the bound on extra rounds | Not traced. No script |
 | 9701665, 9708710, 9711592, 9716452, 9717660, 9721571 | A region sends a message without a budget | Not traced. No script |
 

@@ -2,8 +2,10 @@
 
 use futures::TryStreamExt;
 use torpor_proto::NodeId;
+use torpor_proto::election::ElectionStep;
+use torpor_proto::message::NodeMessage;
 use torpor_routing::{ClusterChange, Freshness};
-use torpor_sim::{Fault, FaultId, Links, NodeSet, filters};
+use torpor_sim::{ClusterConfig, Fault, FaultId, Links, MessageFilter, NodeSet, filters};
 
 use crate::fixture::*;
 
@@ -180,6 +182,39 @@ fn listed_winner_whose_appends_are_held_is_not_elected_again() {
         script.wait_until(SECOND, |script| script.find_leader(REGION).is_none());
         script.wait_until(FAILOVER_TIMEOUT, |script| script.find_leader(REGION).is_some());
         assert_ne!(script.find_leader(REGION), Some(winner));
+    });
+}
+
+#[test]
+fn listed_winner_keeps_an_election_whose_first_answer_was_a_refusal() {
+    const LISTED_VOTE_REQUESTS: MessageFilter = MessageFilter {
+        name: "LISTED_VOTE_REQUESTS",
+        matches: |message| matches!(message, NodeMessage::Elections(list) if matches!(list.step, ElectionStep::RequestVote { .. })),
+    };
+    let config = ClusterConfig { worker_counts: vec![1; 3], ..create_config(3, 1) };
+    run_script_with_config(config, |script| {
+        let (leader, followers) = script.get_roles();
+        let term = script.get_status(REGION, leader).term;
+        let requests = [NodeSet::from(leader), followers.into()]
+            .map(|voters| script.hold_messages(followers, voters, LISTED_VOTE_REQUESTS));
+        let timestamps = script.hold_messages(leader, NodeSet::MEMBERS, filters::ALL);
+        let candidate = script.expect_message(LISTED_VOTE_REQUESTS).from;
+        // `leader` trusts itself again and will refuse its vote, which the followers do not learn.
+        script.hold_messages(leader, followers, filters::CHECKS);
+        script.repair(timestamps);
+        script.advance(120 * MILLISECOND);
+
+        // `candidate` handles both answers before its timers.
+        let pause = script.inject(Fault::PauseWorker { store: candidate, worker_index: 0 });
+        for request in requests {
+            script.repair(request);
+            script.advance(10 * MILLISECOND);
+        }
+        script.repair(pause);
+        script.advance(100 * MILLISECOND);
+        assert_eq!(script.get_count("stalled_leaders"), 0);
+        assert_eq!(script.find_leader(REGION), Some(candidate));
+        assert_eq!(script.get_status(REGION, candidate).term.0, term.0 + 1);
     });
 }
 

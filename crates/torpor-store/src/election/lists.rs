@@ -288,6 +288,8 @@ impl Replica {
             ElectionStep::GrantVote if phase == Some(ListPhase::Candidate) => {
                 let hard_state = HardState { term, vote: Some(HardState::WINNER_VOTE) };
                 self.enter_list_phase(ListPhase::Elected, hard_state, context);
+                // The other voter's refusal may have made the timer due.
+                self.start_list_timer(context);
                 self.broadcast_election_item(ElectionStep::Append, context);
             }
             ElectionStep::Append
