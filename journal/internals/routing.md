@@ -19,7 +19,7 @@ wrong hint costs a try and never an answer.
 | [Health](../../crates/torpor-routing/src/router/health.rs) | A node that answers nothing for 250 ms is skipped, and one request a second probes it. A slow node's timeout is four times its average latency, up to 2 s |
 | [Paths](../../crates/torpor-routing/src/router/retry.rs) | Healthy direct paths, then forwarding through another store, then a suspected path for one request every 250 ms. Reads start at the nearest replica, commits at the leader |
 | [Slow nodes](../../crates/torpor-routing/src/router/preference.rs) | A store that has answered nothing within 90 ms for 2 s, not even a ping, is tried last while another replica answers within 45 ms. A busy store answers pings, and keeps its load. A slow placement member gets one request a second |
-| [Return](../../crates/torpor-routing/src/router/preference.rs) | After an outage of 500 ms or more, a store's share of reads and coordination grows for as long as the outage lasted, up to 4 s. Each read that it refuses, or delays by 250 ms, sets that back by 200 ms |
+| [Return](../../crates/torpor-routing/src/router/preference.rs) | After an outage of 500 ms or more, a store's share of reads and coordination grows for as long as the outage lasted, up to 3.5 s. Each read that it refuses, or delays by 250 ms, sets that back by 200 ms |
 | [Election](../../crates/torpor-routing/src/router/call.rs) | A write that waits at a suspected leader asks a follower every 75 ms, and leaves when there is a new leader |
 | [Slow links](../../crates/torpor-routing/src/router/slow_links.rs) | After a try has timed out while a message was moving, later tries wait for as long as bytes move, within the caller's timeout. If that happens at two nodes, a client's first tries wait too for a minute. A store never waits through a proxy or while it holds locks. A feed's polls, pages and route loads always wait |
 | [Backoff](../../crates/torpor-routing/src/router/call.rs) | 2 to 128 ms, and [longer](flow-control.md#retries) once the retry budget is spent |

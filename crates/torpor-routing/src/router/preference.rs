@@ -21,8 +21,9 @@ const PING_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_LATE_PING_COUNT: u32 = 4;
 /// After a shorter outage, a store has lost no leadership and needs no snapshot.
 const MIN_RAMP_OUTAGE: Duration = Duration::from_millis(500);
-/// A ramp lasts as long as the outage did, up to this long.
-const MAX_RAMP_DURATION: Duration = Duration::from_secs(4);
+/// A ramp lasts as long as the outage did, up to this long. With the two `PING_INTERVAL`s that detect
+/// the recovery of a slow store, that store has all its reads back within 4 s.
+const MAX_RAMP_DURATION: Duration = Duration::from_millis(3500);
 /// Each read that a returning store cannot serve promptly sets its ramp back by this much.
 const RAMP_SETBACK: Duration = Duration::from_millis(200);
 /// Setbacks lengthen a ramp at most by this factor, since one region can stay unavailable.
