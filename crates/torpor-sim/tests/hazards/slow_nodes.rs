@@ -125,14 +125,13 @@ fn requests_leave_a_slow_store_and_reads_return() {
 
             script.repair(delay);
             script.advance(4 * SECOND);
-            // The leadership returns in one of the intervals, which sends the read in flight elsewhere.
-            let mut remote_count = 0;
-            for _ in 0..3 {
+            // The leadership returns in the second interval, which sends the read in flight elsewhere.
+            for max_remote_count in [0, 1, 0] {
                 local_count.take();
                 measure_max_latency(script, &loops, SECOND);
-                remote_count += reader.success_count.get().abs_diff(local_count.get());
+                let remote_count = reader.success_count.get().abs_diff(local_count.get());
+                assert!(remote_count <= max_remote_count, "{remote_count} remote reads");
             }
-            assert!(remote_count <= 1, "{remote_count} remote reads");
         });
     }
 }
