@@ -1,4 +1,4 @@
-# Open: a fenced stream continues two hops from the placement service
+# A fenced stream continued two hops from the placement service
 
 **Found by** a model's independent test of the fix for a consumer's start at such a store. It is no regression.
 
@@ -6,6 +6,13 @@
 
 **Cause.** A stream learns of its fence from its progress report, which takes at most one proxy. The timeout of an automatic acknowledgement, 500 ms, precedes its first hedge.
 
-**Fix.** None was tried. Hedging a report after a timeout, at a limited rate, may do.
+**Fix.** A consumer delivers events only while a report that it sent in the last 5 s has succeeded. That holds at any number of hops. At a store, a
+report that then fails ends the call with `unavailable`, so that its client moves on. A Rust feed waits. Reports are also hedged, so two hops still
+give `fenced`, and automatic acknowledgements run beside the stream with a timeout of 3 s.
 
-**Test.** `core/fenced_stream_two_hops_from_placement` is expected to fail.
+**Other options.** Hedging alone moves the bug to three hops. Ending the stream at the first failed report would end every stream in each outage of the
+placement service. A limit on the delivered timestamps needs no clock, but lets a feed that is catching up continue.
+
+**Cost.** A named feed that reads history stops after 5 s without the placement service.
+
+**Tests.** `core/fenced_stream_two_hops_from_placement`, and `consumer_delivers_nothing_while_it_cannot_confirm_its_session`.

@@ -52,6 +52,8 @@ the digest. So a busy feed gains nothing. Letting the stores compute the sum is 
 
 ## Open
 
+[Proofs](../checkpoint-proofs.md) have since closed these cases, and replaced the timeout.
+
 [The manual](../internals/placement.md#timelines) lists the positions whose digest is missing or cannot be compared. That includes a named feed's own checkpoint once the copy is older than the retention. A running feed also does not verify
 the changes that it has received above its resolved timestamp. And a feed without recent changes has no digest, so it misses a write that only the copy commits.
 

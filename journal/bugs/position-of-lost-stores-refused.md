@@ -28,4 +28,4 @@ Two more requests for a refused position. A running feed that has received nothi
 
 ## Tests
 
-`operations/position_of_lost_stores`, and `lost_position_needs_gaps_over_its_keys`.
+`operations/position_of_lost_stores`. [Proofs](../checkpoint-proofs.md) have since replaced the recovery's outage and the second request.

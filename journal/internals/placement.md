@@ -75,31 +75,21 @@ a stall of 1 s. Its ID is the timestamp above which it issues, with a random cou
 bound and that ID is an *outage*. The state keeps the last 4,096 timelines, and all of the retained history.
 
 Checkpoints and backup layers hold a timeline ID beside their timestamp. After a
-[rollback of every node](../../docs/disaster-recovery.md#rolling-back-every-node), the leader refuses them by four rules:
+[rollback of every node](../../docs/disaster-recovery.md#rolling-back-every-node), the leader refuses them by three rules:
 
 | Rule | Detects |
 | --- | --- |
 | The timeline is not in the list | A copy of stopped nodes, whatever the clocks did. After `recover --placement`, IDs from after the latest saved list are accepted |
 | The timestamp is in an outage after the timeline | A copy of running nodes, from 250 ms after it on, and checkpoints without a timeline |
-| A backup or an export has seen a timestamp above the end of its timeline | A copy of running nodes, also within 250 ms. Before it records what it has read, each waits until the timestamps have passed the bound that any earlier copy can have |
 | An outage lies between the timeline and the timestamp | An original that still ran when its copy started. Outages that a version before placement format 4 recorded do not count, since its checkpoints kept the timeline of the feed's start |
 
 Every store [saves the list](../../crates/torpor-server/src/bootstrap/disaster/timeline_file.rs) at its start, after an outage and once a
-minute, so it outlasts the loss of all members. If any region keeps its majority, the time from 3 s after the stores' newest timestamp
-until the recovery is an outage too. Lost stores can have served in it, so a feed's position
-[is accepted](../../crates/torpor-placement/src/lost_position.rs) if gaps cover every key for which it has entered that outage. Until
-`recover --lost` has recorded them, a start from that checkpoint gets `unavailable`.
+minute, so it outlasts the loss of all members.
 
-A [running feed](../../crates/torpor-routing/src/feed/timeline.rs) repeats the check when it has lost all of its
-subscriptions, or its timestamps jump by 1 s. Its checkpoints hold the latest timeline that it has confirmed.
+A [running feed](../../crates/torpor-routing/src/feed/timeline.rs) repeats the check when it has lost all of its subscriptions, its
+timestamps jump by 1 s, or its periodic request for a bound shows a restart. Its checkpoints hold the latest timeline that it has confirmed.
 
-A timestamp just before an outage is valid after a crash, and can be abandoned after a rollback. So checkpoints and backup layers also hold a
-[digest](../../crates/torpor-routing/src/feed/change_digest.rs) of their changes in the last 4 s, if there are any. Within 4 s before an outage, the router
-[reads those changes again](../../crates/torpor-routing/src/feed/replay.rs) before it continues, and refuses the position if they differ. It is a [known issue](../../docs/known-issues.md) that only the rules above apply to:
-
-- `feed ack`, a checkpoint of an initial scan, and one that a Rust program requests over 1,024 resolved events late
-- A seek of a feed whose consumer skips origins, and a resume with other keys or skipped origins, or across a gap or collected history
-- A position whose replay takes over 1.5 s, and a backup or an export that could not read those changes within 2 s
+A position that passes these rules, but precedes a restart of every node, also needs a [proof](../checkpoint-proofs.md).
 
 ## Decisions
 

@@ -95,3 +95,15 @@ def test_shards_need_a_mode_and_sharding_by_key_keeps_a_key_in_one_shard(client,
     feeds = [client.consume_feed("mirror", shard=it, until_ts=timestamps[-1]) for it in range(2)]
     assert sorted(map(collect_commit_timestamps, feeds)) == [[], timestamps]
     client.drop_feed("mirror")
+
+
+def test_feed_continues_a_scan_from_its_checkpoint(client, prefix):
+    keys = [prefix + suffix for suffix in (b"a", b"b", b"c")]
+    client.commit(dict.fromkeys(keys, "old"))
+    pages = client.scan_with_checkpoints(prefix, page_size=2)
+    first_page = next(pages)
+    commit_ts = client.put(keys[2], "new")
+    [last_page] = pages
+    assert [row.value for row in first_page.rows + last_page.rows] == [b"old"] * 3
+    with client.subscribe([prefix], after=last_page.checkpoint, until_ts=commit_ts) as feed:
+        assert collect_commit_timestamps(feed) == [commit_ts]

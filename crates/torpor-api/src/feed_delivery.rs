@@ -4,15 +4,16 @@
 use std::time::Duration;
 
 use futures::{Stream, StreamExt};
-use tokio::time::Instant;
+use tokio::task::JoinSet;
 use torpor_proto::Error;
 use torpor_routing::{Checkpoint, Network, Router};
 
 use crate::v1::feed_event::Event;
 
 const AUTO_ACK_INTERVAL: Duration = Duration::from_millis(200);
-/// An acknowledgement that takes longer is left to the next one, so that events keep flowing.
-const AUTO_ACK_TIMEOUT: Duration = Duration::from_millis(500);
+/// An acknowledgement that takes longer is left to the next one.
+const AUTO_ACK_TIMEOUT: Duration = Duration::from_secs(3);
+const LAST_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct DeliveryRecorder<N> {
     pub router: Router<N>,
@@ -27,16 +28,17 @@ pub fn record_delivery<N: Network, S: Stream<Item = Result<Vec<Event>, Error>>>(
     source: S,
     recorder: Option<DeliveryRecorder<N>>,
 ) -> impl Stream<Item = Result<Vec<Event>, Error>> {
-    let state = (Box::pin(source), recorder, None::<Checkpoint>, Instant::now());
-    futures::stream::try_unfold(state, async |(mut source, recorder, delivered, mut ack_time)| {
+    let state =
+        (Box::pin(source), recorder, None::<Checkpoint>, JoinSet::<Result<(), Error>>::new());
+    futures::stream::try_unfold(state, async |(mut source, recorder, delivered, mut acks)| {
+        if let Some(result) = acks.try_join_next() {
+            result.expect("the task is not aborted")?;
+        }
         if let (Some(recorder), Some(checkpoint)) = (&recorder, &delivered)
             && recorder.is_auto_ack
-            && Instant::now() >= ack_time
+            && acks.is_empty()
         {
-            let (router, name) = (&recorder.router, &recorder.name);
-            let result = router.acknowledge_feed(name, checkpoint, AUTO_ACK_TIMEOUT).await;
-            result.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })?;
-            ack_time = Instant::now() + AUTO_ACK_INTERVAL;
+            acks.spawn(recorder.send_auto_ack(checkpoint.clone()));
         }
         let result = source.next().await.transpose();
         // The consumer resumes from the stored checkpoint once it has accepted the gap.
@@ -60,17 +62,31 @@ pub fn record_delivery<N: Network, S: Stream<Item = Result<Vec<Event>, Error>>>(
         };
         let checkpoint =
             events.iter().rev().find_map(get_checkpoint).map(str::parse).transpose()?;
-        Ok(Some((events, (source, recorder, checkpoint.or(delivered), ack_time))))
+        Ok(Some((events, (source, recorder, checkpoint.or(delivered), acks))))
     })
 }
 
 impl<N: Network> DeliveryRecorder<N> {
+    /// Runs beside the delivery, so that a slow path to the placement service delays no event.
+    fn send_auto_ack(
+        &self,
+        checkpoint: Checkpoint,
+    ) -> impl Future<Output = Result<(), Error>> + use<N> {
+        let (router, name) = (self.router.clone(), self.name.clone());
+        async move {
+            let result = router.acknowledge_feed(&name, &checkpoint, AUTO_ACK_TIMEOUT).await;
+            result.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })?;
+            tokio::time::sleep(AUTO_ACK_INTERVAL).await;
+            Ok(())
+        }
+    }
+
     async fn record_end(self, checkpoint: Checkpoint) -> Result<(), Error> {
         let Self { router, name, is_auto_ack, timeout } = self;
         if is_auto_ack {
             router.acknowledge_feed(&name, &checkpoint, timeout).await?;
         }
-        match router.report_feed_progress(&name, &checkpoint, AUTO_ACK_TIMEOUT).await {
+        match router.report_feed_progress(&name, &checkpoint, LAST_REPORT_TIMEOUT).await {
             Err(error) if !error.is_retryable() => Err(error),
             _ => Ok(()),
         }

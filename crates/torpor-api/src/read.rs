@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::limits::{MAX_READ_KEYS, check_limit};
 use torpor_proto::read::Row;
 use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp, codec};
-use torpor_routing::{Freshness, GetResult, ReadOptions, Scan, ScanPage};
+use torpor_routing::{Checkpoint, Freshness, GetResult, ReadOptions, Scan, ScanPage};
 
 use crate::error::invalid_argument;
 use crate::v1;
@@ -67,33 +67,60 @@ pub fn build_scan_range(prefix: &[u8], start: Key, end: Key) -> Result<KeyRange,
 /// The contents of `next_page_token`. The variant is the format version.
 #[derive(Serialize, Deserialize)]
 enum PageToken {
-    V1 { remaining: KeyRange, is_reverse: bool, read_ts: Timestamp },
+    V1 {
+        remaining: KeyRange,
+        is_reverse: bool,
+        read_ts: Timestamp,
+    },
+    /// For a scan with checkpoints.
+    V2 {
+        remaining: KeyRange,
+        is_reverse: bool,
+        checkpoint: String,
+    },
 }
 
-pub fn parse_scan_request(request: v1::ScanRequest) -> Result<(Scan, ReadOptions), Error> {
+/// Also returns the checkpoint of the previous page.
+pub fn parse_scan_request(
+    request: v1::ScanRequest,
+) -> Result<(Scan, ReadOptions, Option<Checkpoint>), Error> {
     check_limit("limit of the page", request.limit as usize, MAX_READ_KEYS)?;
     let row_limit = if request.limit == 0 { DEFAULT_PAGE_ROW_COUNT } else { request.limit };
     let options = ReadOptions::from(request.options.unwrap_or_default());
     if request.page_token.is_empty() {
         let range = build_scan_range(&request.prefix, request.start, request.end)?;
-        return Ok((Scan { range, is_reverse: request.reverse, row_limit }, options));
+        return Ok((Scan { range, is_reverse: request.reverse, row_limit }, options, None));
     }
-    let PageToken::V1 { remaining, is_reverse, read_ts } = codec::decode(&request.page_token)
+    let token = codec::decode(&request.page_token)
         .map_err(|_| invalid_argument("page_token is malformed; pass next_page_token unchanged"))?;
+    let (range, is_reverse, read_ts, previous) = match token {
+        PageToken::V1 { .. } if request.needs_checkpoint => {
+            return Err(invalid_argument("needs_checkpoint must be set from the first page on"));
+        }
+        PageToken::V1 { remaining, is_reverse, read_ts } => (remaining, is_reverse, read_ts, None),
+        PageToken::V2 { remaining, is_reverse, checkpoint } => {
+            let checkpoint: Checkpoint = checkpoint.parse()?;
+            (remaining, is_reverse, checkpoint.timestamp, Some(checkpoint))
+        }
+    };
     let options = ReadOptions { freshness: Freshness::At(read_ts), ..options };
-    Ok((Scan { range: remaining, is_reverse, row_limit }, options))
+    Ok((Scan { range, is_reverse, row_limit }, options, previous))
 }
 
-pub fn build_scan_response(page: ScanPage, is_reverse: bool) -> v1::ScanResponse {
-    let read_ts = page.read_ts;
+pub fn build_scan_response(
+    page: ScanPage,
+    is_reverse: bool,
+    checkpoint: Option<Checkpoint>,
+) -> v1::ScanResponse {
+    let (read_ts, checkpoint) = (page.read_ts, checkpoint.map(|it| it.to_string()));
     let next_page_token = page.remaining.map_or_else(Bytes::new, |remaining| {
-        codec::encode(&PageToken::V1 { remaining, is_reverse, read_ts }).into()
+        let token = match checkpoint.clone() {
+            Some(checkpoint) => PageToken::V2 { remaining, is_reverse, checkpoint },
+            None => PageToken::V1 { remaining, is_reverse, read_ts },
+        };
+        codec::encode(&token).into()
     });
     let rows = page.rows.into_iter().map(|scanned| v1::Row::from_row(scanned.row, scanned.store));
-    v1::ScanResponse {
-        rows: rows.collect(),
-        read_ts: read_ts.0,
-        next_page_token,
-        ..Default::default()
-    }
+    let checkpoint = checkpoint.unwrap_or_default();
+    v1::ScanResponse { rows: rows.collect(), read_ts: read_ts.0, next_page_token, checkpoint }
 }

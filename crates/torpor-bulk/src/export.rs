@@ -91,10 +91,9 @@ async fn write_snapshot(
     }
     // A rollback during the export would have mixed two histories.
     let position = summary.checkpoint.get_history_position();
-    let digest = client.get_router().compute_digest(range.clone(), read_ts).await;
     let HistoryPosition { timeline, bound_ts, .. } =
         client.get_router().extend_history(position, client.get_timeout()).await?;
-    summary.checkpoint = Checkpoint { timeline, bound_ts, digest, ..summary.checkpoint };
+    summary.checkpoint = Checkpoint { timeline, bound_ts, ..summary.checkpoint };
     (client.get_router().check_snapshot(range, read_ts, start_ts, client.get_timeout()).await)
         .context("the export is not one snapshot; discard it, and export again")?;
     output.flush().await.context(WRITE_ERROR)?;

@@ -10,9 +10,9 @@ use torpor_proto::txn::TryKind;
 use torpor_routing::{DeletePrefixOptions, DeletionCounts, Router};
 
 use crate::{
-    ClientConfig, ClusterStatus, CommitRequest, Condition, DirectNetwork, Error, Feed, FeedOptions,
-    Freshness, GetResult, Key, KeyRange, MultiGetResult, Mutation, Outcome, ReadOptions,
-    RegionInfo, Row, Scan, ScanPage, Timestamp, Topology, Txn, Value, unsent_txns,
+    Checkpoint, ClientConfig, ClusterStatus, CommitRequest, Condition, DirectNetwork, Error, Feed,
+    FeedOptions, Freshness, GetResult, Key, KeyRange, MultiGetResult, Mutation, Outcome,
+    ReadOptions, RegionInfo, Row, Scan, ScanPage, Timestamp, Topology, Txn, Value, unsent_txns,
 };
 
 /// Reads at one snapshot, and buffers its writes until it commits.
@@ -109,16 +109,51 @@ impl Client {
         range: KeyRange,
         options: ScanOptions,
     ) -> impl Stream<Item = Result<ScanPage, Error>> + Send {
-        let first_page = (Some(range), options.limit.unwrap_or(u64::MAX), options.read);
-        futures::stream::try_unfold(first_page, move |(range, row_limit, read)| async move {
-            let Some(range) = range.filter(|_| row_limit > 0) else { return Ok(None) };
-            let page_limit = row_limit.min(MAX_READ_KEYS as u64) as u32;
-            let scan = Scan { range, is_reverse: options.is_reverse, row_limit: page_limit };
-            let page = self.router.scan(scan, read, self.timeout).await?;
-            let next_read = ReadOptions { freshness: Freshness::At(page.read_ts), ..read };
-            let next_page = (page.remaining.clone(), row_limit - page.rows.len() as u64, next_read);
-            Ok(Some((page, next_page)))
-        })
+        self.read_pages(range, options, false).map_ok(|(page, _)| page)
+    }
+
+    /// Is [`scan_pages`](Self::scan_pages) with a checkpoint beside each page, which takes a commit of the
+    /// placement service. A feed from the last one continues the scan, and is refused if a rollback of
+    /// every node has abandoned the rows.
+    pub fn scan_with_checkpoints(
+        &self,
+        range: KeyRange,
+        options: ScanOptions,
+    ) -> impl Stream<Item = Result<(ScanPage, Checkpoint), Error>> + Send {
+        let pages = self.read_pages(range, options, true);
+        pages.map_ok(|(page, checkpoint)| (page, checkpoint.expect("it was requested")))
+    }
+
+    fn read_pages(
+        &self,
+        range: KeyRange,
+        options: ScanOptions,
+        needs_checkpoint: bool,
+    ) -> impl Stream<Item = Result<(ScanPage, Option<Checkpoint>), Error>> + Send {
+        let first_page = (Some(range), options.limit.unwrap_or(u64::MAX), options.read, None);
+        futures::stream::try_unfold(
+            first_page,
+            move |(range, row_limit, read, previous)| async move {
+                let Some(range) = range.filter(|_| row_limit > 0) else { return Ok(None) };
+                let page_limit = row_limit.min(MAX_READ_KEYS as u64) as u32;
+                let scan = Scan { range, is_reverse: options.is_reverse, row_limit: page_limit };
+                let (page, checkpoint) = if needs_checkpoint {
+                    let call = self.router.scan_with_checkpoint(
+                        scan,
+                        read,
+                        previous.as_ref(),
+                        self.timeout,
+                    );
+                    Box::pin(call).await.map(|(page, checkpoint)| (page, Some(checkpoint)))?
+                } else {
+                    (self.router.scan(scan, read, self.timeout).await?, None)
+                };
+                let next_read = ReadOptions { freshness: Freshness::At(page.read_ts), ..read };
+                let next_limit = row_limit - page.rows.len() as u64;
+                let next_page = (page.remaining.clone(), next_limit, next_read, checkpoint.clone());
+                Ok(Some(((page, checkpoint), next_page)))
+            },
+        )
     }
 
     /// Writes one key, and returns the commit timestamp.

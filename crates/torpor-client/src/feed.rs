@@ -31,9 +31,10 @@ pub struct Feed {
 
 impl Client {
     /// Returns the current timeline. Gives `InvalidArgument` for a `position` in the future, or in a
-    /// history that a rollback of every node has abandoned.
+    /// history that a rollback of every node may have abandoned.
     pub async fn check_history(&self, position: HistoryPosition) -> Result<TimelineId, Error> {
-        Ok(self.get_router().check_history(position, self.get_timeout()).await?.timeline)
+        let checkpoint = Checkpoint::from_position(self.get_topology().cluster, position);
+        self.get_router().verify_snapshot(&checkpoint, self.get_timeout()).await
     }
 }
 

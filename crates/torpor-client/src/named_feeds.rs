@@ -34,6 +34,18 @@ impl Client {
         self.get_router().create_feed(name, options, None, self.get_timeout()).await
     }
 
+    /// Creates a feed that continues `checkpoint`, in place of `options.start_ts`.
+    pub async fn create_feed_from(
+        &self,
+        name: &str,
+        options: CreateFeedOptions,
+        checkpoint: &Checkpoint,
+    ) -> Result<NamedFeed, Error> {
+        self.get_router()
+            .create_feed_from(name, options, checkpoint, None, self.get_timeout())
+            .await
+    }
+
     pub async fn list_feeds(&self) -> Result<Vec<NamedFeed>, Error> {
         self.get_router().list_feeds(self.get_timeout()).await
     }

@@ -69,6 +69,7 @@ impl BatchRequest {
             }
             Self::Feed(_) | Self::CheckHistory(_) => 4,
             Self::Stamps(_) => 6,
+            Self::RaiseBound(_) => 8,
         }
     }
 
@@ -77,7 +78,7 @@ impl BatchRequest {
         match self {
             Self::Timestamps { count } => *count as usize,
             Self::Decisions(batch) => batch.requests.len(),
-            Self::Directory(_) | Self::Feed(_) | Self::CheckHistory(_) => 1,
+            Self::Directory(_) | Self::Feed(_) | Self::CheckHistory(_) | Self::RaiseBound(_) => 1,
             Self::Regions(reports) => reports.len(),
             Self::Stamps(_) => 0,
         }
@@ -86,7 +87,7 @@ impl BatchRequest {
     fn count_bytes(&self) -> usize {
         size_of::<Batch>()
             + match self {
-                Self::Timestamps { .. } | Self::CheckHistory(_) => 0,
+                Self::Timestamps { .. } | Self::CheckHistory(_) | Self::RaiseBound(_) => 0,
                 Self::Decisions(batch) => {
                     size_of_val(&batch.requests[..]) + size_of_val(&batch.finalized[..])
                 }
@@ -121,6 +122,10 @@ impl BatchRequest {
             }
             (Self::Stamps(stamps), Self::Stamps(other)) if stamps.len() < MAX_MERGED_STAMPS => {
                 stamps.extend_from_slice(other);
+                true
+            }
+            (Self::RaiseBound(held_ts), Self::RaiseBound(other_ts)) => {
+                *held_ts = (*other_ts).min(*held_ts);
                 true
             }
             _ => false,
@@ -207,8 +212,8 @@ impl Queue {
 pub(crate) struct Batcher {
     next_id: BatchId,
     /// Timestamps, decisions, directory requests, descriptor reports, requests about feeds,
-    /// statistics reports, stamps and queries. None waits behind another kind.
-    queues: [Queue; 8],
+    /// statistics reports, stamps, queries and raised bounds. None waits behind another kind.
+    queues: [Queue; 9],
 }
 
 impl Batcher {
@@ -225,6 +230,7 @@ impl Batcher {
                 Queue { max_in_flight_count: 1, ..Queue::new(1000, 5000) },
                 Queue { max_in_flight_count, ..Queue::new(250, 1000) },
                 Queue { max_in_flight_count, ..Queue::new(250, 1000) },
+                Queue { max_in_flight_count: 2, ..Queue::new(250, 1000) },
             ],
         }
     }

@@ -167,6 +167,8 @@ pub(crate) enum BatchRequest {
     /// Gives `BatchResult::Directory`.
     CheckHistory(HistoryPosition),
     Stamps(Vec<Observation>),
+    /// Gives `BatchResult::Directory`, which all of its requesters share.
+    RaiseBound(Timestamp),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

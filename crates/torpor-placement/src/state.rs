@@ -12,16 +12,17 @@ use torpor_proto::named_feed::{FeedUpdate, NamedFeed};
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::stamp::Observation;
-use torpor_proto::timeline::{Timeline, TimelineId};
+use torpor_proto::timeline::{Restart, Timeline, TimelineId};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Timestamp, codec};
 use torpor_witness::StampRegistry;
 
 use crate::decisions::{DecisionPage, DecisionRecord, DecisionTable};
+use crate::digest_holds::DigestHolds;
 use crate::directory::{
     Directory, DirectoryCommand, DirectoryHeader, KeyPage, ManualMerge, Page, PageId, RequestRecord,
 };
-use crate::feeds::{FeedTable, FeedUsage, History, LazySpanPoints};
+use crate::feeds::{ChangeTotals, FeedTable, FeedUsage, History, LazySpanPoints};
 use crate::timelines::Timelines;
 use crate::witnesses::WitnessChange;
 
@@ -68,6 +69,17 @@ pub(crate) enum Command {
     /// Releases the history that is old enough at this timestamp. Each named feed lowers the point of
     /// its own keys.
     Collect(Timestamp),
+    /// Is `StartStrictTimeline` for a timeline that follows a [`Restart`].
+    StartTimelineAfterRestart(Timeline),
+    /// Is `UpdateFeedInOrder` for an acknowledgement whose checkpoint has a digest.
+    AcknowledgeFeed {
+        name: String,
+        update: FeedUpdate,
+        received_ts: Timestamp,
+        total_hash: u32,
+    },
+    /// The digest of a running feed begins at this timestamp.
+    HoldDigest(Timestamp),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,15 +94,17 @@ impl Command {
     pub fn find_timestamp_bound(&self) -> Option<Timestamp> {
         match self {
             Self::Advance { timestamp_bound, .. } => Some(*timestamp_bound),
-            Self::StartTimeline(timeline) | Self::StartStrictTimeline(timeline) => {
-                Some(timeline.id.0)
-            }
+            Self::StartTimeline(timeline)
+            | Self::StartStrictTimeline(timeline)
+            | Self::StartTimelineAfterRestart(timeline) => Some(timeline.id.0),
             Self::Decide { .. }
             | Self::Directory(_)
             | Self::CertifyStamps(_)
             | Self::ChangeWitnesses(_)
             | Self::Reserved(_)
             | Self::UpdateFeed { .. }
+            | Self::AcknowledgeFeed { .. }
+            | Self::HoldDigest(_)
             | Self::CollectSpans(_)
             | Self::CollectHistory(_)
             | Self::Tick(_)
@@ -126,6 +140,11 @@ pub(crate) enum Chunk {
     Stamps(Vec<Observation>),
     Witnesses(WitnessChange),
     ElapsedTime(Arc<ElapsedTime>),
+    /// Follows `Timelines`.
+    Restarts(Vec<Restart>),
+    /// Of the feed with this name. Follows `Feeds`.
+    FeedTotals(String, ChangeTotals),
+    DigestHolds(DigestHolds),
 }
 
 pub(crate) struct State {
@@ -142,6 +161,7 @@ pub(crate) struct State {
     pub timelines: Timelines,
     /// `None` until the first tick, so that the entries of earlier formats keep their effect.
     pub elapsed_time: Option<Arc<ElapsedTime>>,
+    pub digest_holds: DigestHolds,
 }
 
 impl Default for State {
@@ -157,6 +177,7 @@ impl Default for State {
             feeds: FeedTable::default(),
             timelines: Timelines::default(),
             elapsed_time: None,
+            digest_holds: DigestHolds::default(),
         }
     }
 }
@@ -179,6 +200,23 @@ impl State {
             }
             Command::CertifyStamps(stamps) => self.stamps.record_observations(stamps),
             Command::ChangeWitnesses(change) => self.witnesses = change,
+            Command::StartTimelineAfterRestart(timeline) => {
+                let Timeline { id, previous_end_ts: reached_ts, .. } = timeline;
+                self.timelines.restarts.push(Restart { id, reached_ts });
+                self.apply_command(Command::StartStrictTimeline(timeline));
+            }
+            Command::AcknowledgeFeed { name, update, received_ts, total_hash } => {
+                self.feeds.apply_ordered_update(
+                    name.clone(),
+                    &update,
+                    received_ts,
+                    &self.get_history(),
+                );
+                self.feeds.record_total(name, &update, total_hash);
+            }
+            Command::HoldDigest(held_ts) => {
+                self.digest_holds.add_hold(held_ts, self.timestamp_bound)
+            }
             Command::Directory(command) => self.directory.apply_command(command),
             Command::CollectSpans(point) => self.replay_collection(point, MAX_COLLECTION_STEP),
             Command::CollectHistory(point) => self.replay_collection(point, Duration::ZERO),
@@ -221,6 +259,9 @@ impl State {
     }
 
     fn raise_store_point(&mut self, point: CollectionPoint, current_ts: Timestamp) {
+        let history_ts =
+            self.digest_holds.limit_collection(point.history_ts, &self.timelines.restarts);
+        let point = CollectionPoint { history_ts, ..point };
         let held_point =
             self.feeds.limit_collection(point, &History { current_ts, ..self.get_history() });
         self.store_collection_point = self.store_collection_point.merge(held_point);
@@ -268,9 +309,13 @@ impl State {
         chunks.push_back(Chunk::Timelines(self.timelines.clone()));
         chunks.extend(self.timelines.first_strict_id.map(Chunk::FirstStrictTimeline));
         chunks.extend(self.elapsed_time.clone().map(Chunk::ElapsedTime));
+        chunks.push_back(Chunk::Restarts(self.timelines.restarts.clone()));
+        chunks.push_back(Chunk::DigestHolds(self.digest_holds.clone()));
         let (feed_table, feeds) = self.feeds.split_table();
         chunks.push_back(Chunk::Feeds(feed_table));
         chunks.extend(feeds.map(|(feed, usage)| Chunk::Feed(feed, usage)));
+        chunks
+            .extend(self.feeds.list_totals().map(|(name, totals)| Chunk::FeedTotals(name, totals)));
         Image(chunks)
     }
 
@@ -299,6 +344,9 @@ impl State {
             Chunk::Timelines(timelines) => self.timelines = timelines,
             Chunk::FirstStrictTimeline(id) => self.timelines.first_strict_id = Some(id),
             Chunk::ElapsedTime(elapsed_time) => self.elapsed_time = Some(elapsed_time),
+            Chunk::Restarts(restarts) => self.timelines.restarts = restarts,
+            Chunk::FeedTotals(name, totals) => self.feeds.load_totals(name, totals),
+            Chunk::DigestHolds(holds) => self.digest_holds = holds,
             Chunk::Feeds(feeds) => self.feeds = feeds,
             Chunk::Feed(feed, usage) => self.feeds.load_feed(feed, usage),
             Chunk::Stamps(stamps) => self.stamps.record_observations(stamps),

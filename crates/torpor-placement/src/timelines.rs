@@ -1,15 +1,19 @@
 //! The replicated list of [timelines](torpor_proto::timeline), and the check of a position against it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_proto::timeline::{
-    HistoryPosition, Outage, Timeline, TimelineId, TimelineRecord, TimelineStatus,
+    HistoryPosition, LEGACY_DIGEST_INTERVAL, Restart, Timeline, TimelineId, TimelineRecord,
+    TimelineStatus, UnprovenRestart,
 };
 use torpor_proto::{Error, Timestamp};
 
 /// About 80 KB of an image. The list is longer only while the retained history has more timelines.
 const MAX_TIMELINES: usize = 4096;
+/// A recovery of release 0.2.0 started its timeline this far above the stores' saved timestamps.
+const LEGACY_RECOVERY_MARGIN: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Timelines {
@@ -19,16 +23,20 @@ pub(crate) struct Timelines {
     /// Before it, feeds of an older version ran, whose checkpoints kept the timeline of their start.
     #[serde(skip)]
     pub first_strict_id: Option<TimelineId>,
+    /// Ascending by ID. Earlier releases recorded none, so they started every timeline before the first.
+    #[serde(skip)]
+    pub restarts: Vec<Restart>,
 }
 
 impl Timelines {
     pub fn from_record(record: TimelineRecord) -> Self {
-        Self { entries: record.timelines.into(), first_strict_id: record.first_strict_id }
+        let TimelineRecord { timelines, first_strict_id, restarts, bound_ts: _ } = record;
+        Self { entries: timelines.into(), first_strict_id, restarts }
     }
 
     pub fn get_record(&self, bound_ts: Timestamp) -> TimelineRecord {
         let (timelines, first_strict_id) = (self.entries.clone().into(), self.first_strict_id);
-        TimelineRecord { timelines, first_strict_id, bound_ts }
+        TimelineRecord { timelines, first_strict_id, restarts: self.restarts.clone(), bound_ts }
     }
 
     /// Keeps every timeline and outage above `history_ts`, where a feed can still start.
@@ -43,17 +51,17 @@ impl Timelines {
         }
     }
 
-    /// Refuses a position that is provably from another history.
+    /// Refuses a position that is provably from another history. Returns `None` if it is provably from
+    /// this one, or names no timeline.
     pub fn check_position(
         &self,
         position: HistoryPosition,
         current_ts: Timestamp,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<UnprovenRestart>, Error> {
         let timestamp = position.timestamp;
         if self.is_timeline_abandoned(position.timeline)
             || self.is_timestamp_abandoned(position)
             || self.has_missed_outage(position)
-            || self.is_bound_abandoned(position)
         {
             return Err(position.create_abandoned_error());
         }
@@ -63,28 +71,34 @@ impl Timelines {
                  {current_ts}"
             )));
         }
-        Ok(())
+        let is_unproven = |it: &UnprovenRestart| {
+            position.bound_ts == Timestamp::ZERO || !it.restart.has_reached(position.bound_ts)
+        };
+        Ok(self.find_next_restart(position).filter(is_unproven))
     }
 
-    /// Returns the outage that holds `position`, if a recovery of the placement service has recorded it,
-    /// and the position's timeline was not abandoned before.
-    pub fn find_recovery_outage(&self, position: HistoryPosition) -> Option<Outage> {
-        let outage = self.list_from(position.timestamp).next()?.get_outage()?;
-        let is_from_recovery = !self.list_from(outage.from_ts).next()?.is_contiguous;
-        let timeline = position.timeline.min(TimelineId(outage.from_ts));
-        let start = HistoryPosition { timeline, timestamp: outage.from_ts, ..Default::default() };
-        (is_from_recovery
-            && outage.contains(position.timestamp)
-            && position.timeline.0 < outage.to_ts
-            && self.check_position(start, outage.to_ts).is_ok())
-        .then_some(outage)
+    /// What has survived the first restart is on every later disk, so only that one counts.
+    fn find_next_restart(&self, position: HistoryPosition) -> Option<UnprovenRestart> {
+        let HistoryPosition { timeline, timestamp, .. } = position;
+        let index = self.restarts.partition_point(|restart| restart.id <= timeline);
+        let restart = *self.restarts.get(index).filter(|_| timeline != TimelineId::UNKNOWN)?;
+        if index > 0 {
+            return Some(UnprovenRestart { restart, is_legacy: false });
+        }
+        let earlier_restart = (self.list_from(timeline.0.next().max(timestamp)))
+            .take_while(|it| it.id < restart.id)
+            .find_map(infer_legacy_restart);
+        let restart = earlier_restart.unwrap_or(restart);
+        (!restart.has_reached(timestamp.saturating_add(LEGACY_DIGEST_INTERVAL)))
+            .then_some(UnprovenRestart { restart, is_legacy: true })
     }
 
     /// `history_ts` is the start of the retained history.
     pub fn get_status(&self, history_ts: Timestamp, current_ts: Timestamp) -> TimelineStatus {
         let timeline = self.entries.back().map_or(TimelineId::UNKNOWN, |timeline| timeline.id);
         let outages = self.list_from(history_ts).filter_map(Timeline::get_outage).collect();
-        TimelineStatus { timeline, current_ts, outages }
+        let restart_id = self.restarts.last().map_or(TimelineId::UNKNOWN, |restart| restart.id);
+        TimelineStatus { timeline, current_ts, outages, restart_id, ..Default::default() }
     }
 
     fn is_timeline_abandoned(&self, id: TimelineId) -> bool {
@@ -115,16 +129,19 @@ impl Timelines {
             && later.take_while(|it| it.id.0 <= timestamp).any(|it| it.get_outage().is_some())
     }
 
-    /// Detects a history that has passed the bound with which this one was copied from it.
-    fn is_bound_abandoned(&self, position: HistoryPosition) -> bool {
-        let next = self.list_from(position.timeline.0).find(|it| it.id != position.timeline);
-        next.is_some_and(|next| next.is_contiguous && next.previous_end_ts < position.bound_ts)
-    }
-
     /// Lists the timelines whose IDs are at least `timestamp`.
     fn list_from(&self, timestamp: Timestamp) -> impl Iterator<Item = &Timeline> {
         self.entries.range(self.entries.partition_point(|timeline| timeline.id.0 < timestamp)..)
     }
+}
+
+/// Under release 0.2.0, any outage or recovery can have followed a rollback.
+fn infer_legacy_restart(timeline: &Timeline) -> Option<Restart> {
+    let reached_ts = match timeline.is_contiguous {
+        true => timeline.get_outage()?.from_ts,
+        false => timeline.id.0.saturating_sub(LEGACY_RECOVERY_MARGIN),
+    };
+    Some(Restart { id: timeline.id, reached_ts })
 }
 
 #[cfg(test)]
@@ -203,28 +220,36 @@ mod tests {
         assert_eq!([10, 22].map(|it| is_accepted(&timelines, it, create_ts(25))), [false; 2]);
     }
 
-    /// An open bug: the copy of a running member has a bound that is ahead of its last timestamp, and
-    /// the checkpoint of a feed has no `bound_ts`. Only its digest can refuse it, and that of a scan has none.
-    #[test]
-    #[should_panic = "the abandoned position is accepted"]
-    fn position_between_a_copy_of_running_nodes_and_their_bound_is_refused() {
-        let timelines = create_timelines([(0, 10, true), (20, 30, true)]);
-        let abandoned_ts = create_ts(20).saturating_sub(std::time::Duration::from_millis(100));
-        assert!(!is_accepted(&timelines, 10, abandoned_ts), "the abandoned position is accepted");
+    /// Returns `reached_ts` in seconds, and `is_legacy`. The timelines at 50 and 90 s follow restarts.
+    fn find_unproven_restart(seconds: [u64; 3]) -> Option<(u64, bool)> {
+        let entries = [(0, 10), (20, 30), (40, 50), (60, 70), (80, 90)];
+        let mut timelines = create_timelines(entries.map(|(end, start)| (end, start, true)));
+        timelines.restarts = Vec::from([(40, 50), (80, 90)].map(|(end, start)| Restart {
+            id: TimelineId(create_ts(start)),
+            reached_ts: create_ts(end),
+        }));
+        let [timeline, timestamp, bound_ts] = seconds.map(create_ts);
+        let position = HistoryPosition { timeline: TimelineId(timeline), timestamp, bound_ts };
+        let unproven = timelines.check_position(position, create_ts(100)).unwrap()?;
+        Some((unproven.restart.reached_ts.physical_ms() / 1000, unproven.is_legacy))
     }
 
     #[test]
-    fn position_with_a_bound_above_the_end_of_its_timeline_is_refused() {
-        let (timeline, timestamp) = (TimelineId(create_ts(10)), create_ts(19));
-        for (is_contiguous, bound_ts, expected) in [
-            (true, create_ts(20), true),
-            (true, create_ts(20).next(), false),
-            (false, create_ts(25), true),
-        ] {
-            let timelines = create_timelines([(0, 10, true), (20, 30, is_contiguous)]);
-            let position = HistoryPosition { timeline, timestamp, bound_ts };
-            assert_eq!(timelines.check_position(position, create_ts(40)).is_ok(), expected);
+    fn position_before_a_restart_is_proven_only_by_a_bound_that_the_disks_held() {
+        assert_eq!(find_unproven_restart([70, 79, 80]), None);
+        assert_eq!(find_unproven_restart([90, 79, 0]), None);
+        for position in [[70, 79, 0], [70, 79, 81], [50, 51, 0]] {
+            assert_eq!(find_unproven_restart(position), Some((80, false)), "{position:?}");
         }
+    }
+
+    #[test]
+    fn position_of_the_second_release_needs_a_proof_just_before_an_outage() {
+        for position in [[10, 15, 0], [10, 19, 20], [30, 19, 0], [30, 35, 0], [0, 19, 0]] {
+            assert_eq!(find_unproven_restart(position), None, "{position:?}");
+        }
+        assert_eq!(find_unproven_restart([10, 19, 0]), Some((20, true)));
+        assert_eq!(find_unproven_restart([30, 39, 41]), Some((40, true)));
     }
 
     #[test]

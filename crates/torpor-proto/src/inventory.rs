@@ -45,8 +45,10 @@ pub struct Inventory {
     pub commits: Vec<(AttemptId, Timestamp)>,
     /// The highest timestamp that the store has received or stored.
     pub newest_ts: Timestamp,
-    /// The store has saved no timestamp, so it can have received higher ones before its restart.
-    pub may_lack_timestamps: bool,
+    /// The store has received this timestamp in the history of `timeline_record`.
+    pub reached_ts: Timestamp,
+    /// This process has saved `timeline_record`, so no rollback of every node has followed that.
+    pub is_record_current: bool,
     pub timeline_record: TimelineRecord,
     /// The highest ID of a region that the store holds or has held.
     pub last_region_id: RegionId,
@@ -89,7 +91,8 @@ impl Inventory {
         self.retained_copies.extend(other.retained_copies);
         self.commits.extend(other.commits);
         self.newest_ts = self.newest_ts.max(other.newest_ts);
-        self.may_lack_timestamps |= other.may_lack_timestamps;
+        self.reached_ts = self.reached_ts.max(other.reached_ts);
+        self.is_record_current |= other.is_record_current;
         if other.timeline_record.bound_ts > self.timeline_record.bound_ts {
             self.timeline_record = other.timeline_record;
         }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::feed::{Shard, ShardBy};
 use crate::limits::{check_limit, check_range};
+use crate::timeline::HistoryPosition;
 use crate::{Error, Key, KeyRange, Timestamp};
 
 /// The feed with which a recovery of the placement service holds the history.
@@ -163,7 +164,29 @@ pub enum FeedRequest {
     /// Gives `Attached`.
     Consume { name: String, request: Box<ConsumeRequest> },
     /// Gives `Feed` for `Create` and `Seek`, `Attached` for `Attach`, and otherwise `Done`.
-    Update { name: String, update: FeedUpdate, readable_ranges: Option<Vec<KeyRange>> },
+    Update {
+        name: String,
+        update: FeedUpdate,
+        readable_ranges: Option<Vec<KeyRange>>,
+        source: UpdateSource,
+    },
+    /// Gives `Shard`.
+    GetShard { name: String, shard_index: u32, readable_ranges: Option<Vec<KeyRange>> },
+}
+
+/// Describes the checkpoint whose position an update stores. The default stands for none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpdateSource {
+    pub position: HistoryPosition,
+    /// Only for an acknowledgement. See [`ChangeTotal`].
+    pub total_hash: Option<u32>,
+}
+
+/// A sum over all changes up to `timestamp` that one chain of checkpoints has delivered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeTotal {
+    pub timestamp: Timestamp,
+    pub total_hash: u32,
 }
 
 /// Starts a consumer, or continues one on a new stream.
@@ -250,6 +273,10 @@ pub enum FeedResponse {
     },
     /// A consumer's request has had no effect, because a seek or a drop goes first. Send it again.
     Deferred,
+    /// The update has had no effect, because its source precedes a restart. Verify that checkpoint first.
+    Unproven,
+    /// Holds the total of the shard's latest acknowledgement.
+    Shard((Arc<FeedDefinition>, Option<ChangeTotal>)),
 }
 
 impl FeedRequest {
@@ -257,7 +284,9 @@ impl FeedRequest {
     pub fn validate(&self) -> Result<(), Error> {
         let (name, update) = match self {
             Self::List => return Ok(()),
-            Self::GetStatus { name } | Self::Report { name, .. } => return check_feed_name(name),
+            Self::GetStatus { name } | Self::Report { name, .. } | Self::GetShard { name, .. } => {
+                return check_feed_name(name);
+            }
             Self::Consume { name, request } => (name, &request.build_attachment()),
             Self::Update { name, update, .. } => (name, update),
         };

@@ -16,7 +16,7 @@ use crate::route_page::RoutePage;
 use crate::route_request::RouteQuery;
 use crate::span_points::SpanPoints;
 use crate::stamp::{CertificationResult, Observation};
-use crate::timeline::{FeedKeys, HistoryPosition, TimelineRecord, TimelineStatus};
+use crate::timeline::{HistoryPosition, TimelineRecord, TimelineStatus};
 use crate::txn::AttemptId;
 use crate::{ClusterId, Error, Key, KeyRange, NodeId, ReplicaId, Timestamp};
 
@@ -299,7 +299,7 @@ pub enum PlacementRequest {
     ReportDivergence(NodeId),
     /// Returns the topology if it has a node with a higher ID, and otherwise `Done`.
     GetTopologyAbove(NodeId),
-    /// Gives `Timeline` if the position belongs to the history of this cluster.
+    /// Gives `Timeline`, unless the position is provably from another history.
     CheckHistory(HistoryPosition),
     /// Gives `Timelines`, which can be stale.
     GetTimelines,
@@ -311,11 +311,11 @@ pub enum PlacementRequest {
     },
     /// Like `Operate`, but a delayed request neither acts after its deadline nor undoes a later one.
     OperateAt(OperatorRequest, RequestTime),
-    /// Follows a refusal of `CheckHistory`. Gives `Done` if lost stores can have served the position for
-    /// these keys, and gaps cover them all. Gives `Unavailable` until their regions are recovered.
-    CheckLostPosition(HistoryPosition, FeedKeys),
     /// Gives `RouteIndex`, which can be stale.
     GetRouteIndex,
+    /// Commits a higher bound of the timestamps. Gives `Timeline`. The history above this timestamp, at
+    /// which a feed's digest begins, outlasts the retention by a few seconds.
+    RaiseBound(Timestamp),
 }
 
 pub fn hash_split_keys(keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> u64 {

@@ -155,7 +155,7 @@ impl Network for SyntheticCluster {
                 Response::Placement(PlacementResponse::Routes(page).into())
             }
             Request::Placement(request) => match *request {
-                PlacementRequest::CheckHistory(_) => {
+                PlacementRequest::CheckHistory(_) | PlacementRequest::RaiseBound(_) => {
                     Response::Placement(PlacementResponse::Timeline(Default::default()).into())
                 }
                 PlacementRequest::GetRoutes { range, limit } => Response::Placement(

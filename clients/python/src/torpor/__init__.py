@@ -18,7 +18,7 @@ from torpor._errors import (
     UnavailableError,
 )
 from torpor._feed import Change, Feed, FeedBatch, FeedTransaction
-from torpor._messages import CommitResult, Condition, FailedCondition, Row
+from torpor._messages import CommitResult, Condition, FailedCondition, Row, ScanPage
 from torpor._transaction import Transaction
 
 __all__ = [
@@ -41,6 +41,7 @@ __all__ = [
     "OverloadedError",
     "PermissionDeniedError",
     "Row",
+    "ScanPage",
     "TooLargeError",
     "TooOldError",
     "TorporError",

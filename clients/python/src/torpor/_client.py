@@ -14,8 +14,10 @@ from torpor._messages import (
     Condition,
     Data,
     Row,
+    ScanPage,
     build_commit_request,
     build_read_options,
+    build_scan_request,
     decode_commit_response,
     decode_row,
     decode_value,
@@ -102,18 +104,24 @@ class Client:
         page_size: int = 10_000,
     ) -> Iterator[Row]:
         """Yields one snapshot of the range's keys that have `prefix`, one page at a time."""
-        if page_size < 1:
-            raise ValueError(f"page_size is {page_size}; expected 1 to 10000")
-        request = torpor_pb2.ScanRequest(
-            prefix=encode_data(prefix),
-            start=encode_data(start),
-            end=encode_data(end),
-            reverse=reverse,
-            limit=page_size,
-            options=build_read_options(at_ts, max_staleness),
-        )
+        request = build_scan_request(prefix, start, end, page_size)
+        options = build_read_options(at_ts, max_staleness)
+        request.MergeFrom(torpor_pb2.ScanRequest(reverse=reverse, options=options))
         for page in self._connection.fetch_pages(request, limit):
             yield from map(decode_row, page.rows)
+
+    def scan_with_checkpoints(
+        self, prefix: Data = b"", *, start: Data = b"", end: Data = b"", page_size: int = 10_000
+    ) -> Iterator[ScanPage]:
+        """Yields the pages of a fresh snapshot, at least one.
+
+        Pass the last checkpoint to `subscribe` for the later changes. Unlike a timestamp, it is
+        refused if a rollback of every node has abandoned the rows.
+        """
+        request = build_scan_request(prefix, start, end, page_size)
+        request.needs_checkpoint = True
+        for page in self._connection.fetch_pages(request, None):
+            yield ScanPage([decode_row(row) for row in page.rows], page.checkpoint)
 
     def put(self, key: Data, value: Data, *, origin: Data = b"", partition_key: Data = b"") -> int:
         """Returns the commit timestamp."""

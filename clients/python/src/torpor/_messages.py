@@ -17,6 +17,13 @@ class Row(NamedTuple):
     commit_ts: int
 
 
+class ScanPage(NamedTuple):
+    """A feed from `checkpoint` continues `rows` and those of the earlier pages."""
+
+    rows: list[Row]
+    checkpoint: str
+
+
 @dataclass(frozen=True)
 class Condition:
     """A test of one key at commit time. Create it with one of the `expect_` methods."""
@@ -87,6 +94,16 @@ def build_read_options(
     if max_staleness is not None:
         return torpor_pb2.ReadOptions(max_staleness_ms=int(max_staleness * 1000))
     return None if at_ts is None else torpor_pb2.ReadOptions(at_ts=at_ts)
+
+
+def build_scan_request(
+    prefix: Data, start: Data, end: Data, page_size: int
+) -> torpor_pb2.ScanRequest:
+    if page_size < 1:
+        raise ValueError(f"page_size is {page_size}; expected 1 to 10000")
+    return torpor_pb2.ScanRequest(
+        prefix=encode_data(prefix), start=encode_data(start), end=encode_data(end), limit=page_size
+    )
 
 
 def build_commit_request(

@@ -189,12 +189,6 @@ async fn write_layer(
     }
     let layer = writer.get_layer();
     let timestamp = layer.timestamp;
-    if layer.chunks.is_empty() {
-        let digest = client.get_router().compute_digest(KeyRange::default(), timestamp).await;
-        let checkpoint =
-            Checkpoint { digest, ..Checkpoint::new(client.get_topology().cluster, timestamp) };
-        layer.checkpoint = digest.map(|_| checkpoint.to_string());
-    }
     let result = match layer.cursor.clone().expect("the layer is incomplete") {
         Cursor::Key(start) => {
             progress.start_stage("Backing up", None);
@@ -282,35 +276,30 @@ async fn begin_layer(client: &Client, directory: &Path) -> Result<(Manifest, boo
         )));
     }
     let timestamp = client.get_timestamp().await?;
-    let position = manifest.layers.last().map(Layer::get_position).unwrap_or_default();
-    let check_last_layer = async {
-        let timeline = client.check_history(position).await?;
-        if let Some(text) = manifest.layers.last().and_then(|layer| layer.checkpoint.as_ref()) {
-            client
-                .get_router()
-                .verify_snapshot_digest(&text.parse()?, client.get_timeout())
-                .await?;
-        }
-        Ok(timeline)
+    let checkpoint = match manifest.layers.last() {
+        Some(layer) => layer.build_checkpoint(client.get_topology().cluster)?,
+        None => Checkpoint::new(client.get_topology().cluster, Timestamp::ZERO),
     };
-    let TimelineId(timeline) = match check_last_layer.await {
-        Err(error @ Error::InvalidArgument(_)) => Err(error).context(BackupGap)?,
+    let verification = client.get_router().verify_snapshot(&checkpoint, client.get_timeout());
+    let TimelineId(timeline) = match verification.await {
+        Err(error @ (Error::InvalidArgument(_) | Error::TooOld(_))) => {
+            Err(error).context(BackupGap)?
+        }
         result => result?,
     };
     let cursor = match manifest.layers.last() {
-        Some(Layer { cursor: Some(_), .. }) => return Ok((manifest, true)),
-        Some(previous) => Cursor::Timestamp(previous.timestamp),
-        None => Cursor::Key(Key::new()),
+        Some(Layer { cursor: Some(_), .. }) => None,
+        Some(previous) => Some(Cursor::Timestamp(previous.timestamp)),
+        None => Some(Cursor::Key(Key::new())),
     };
-    manifest.layers.push(Layer {
-        timestamp,
-        timeline,
-        bound_ts: Timestamp::ZERO,
-        checkpoint: None,
-        chunks: Vec::new(),
-        cursor: Some(cursor),
-    });
-    Ok((manifest, false))
+    let is_resumed = cursor.is_none();
+    if !is_resumed {
+        manifest.layers.push(Layer { timestamp, cursor, ..Layer::default() });
+    }
+    let layer = manifest.layers.last_mut().expect("a manifest has a layer");
+    (layer.timeline, layer.checkpoint) = (timeline, None);
+    layer.extend_history(client).await?;
+    Ok((manifest, is_resumed))
 }
 
 async fn copy_snapshot(

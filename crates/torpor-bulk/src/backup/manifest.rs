@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use torpor_client::{Client, HistoryPosition, Key, TimelineId, Timestamp};
+use torpor_client::{Checkpoint, Client, ClusterId, HistoryPosition, Key, TimelineId, Timestamp};
 
 use super::chunk::{Chunk, compute_sha256};
 use crate::invalid_argument;
@@ -24,7 +24,7 @@ pub(super) struct Manifest {
     pub layers: Vec<Layer>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Layer {
     /// The layers up to this one hold the snapshot at this timestamp.
     #[serde(with = "decimal")]
@@ -35,7 +35,7 @@ pub(super) struct Layer {
     /// See [`HistoryPosition::bound_ts`]. It follows every read of a complete layer.
     #[serde(default, with = "decimal")]
     pub bound_ts: Timestamp,
-    /// The text of a checkpoint at `timestamp`, if that has a digest of the last changes.
+    /// Only from release 0.2.0: a checkpoint at `timestamp`, with a digest of the last changes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<String>,
     /// Every file is synced before it is listed. The first layer's are in key order, and the other
@@ -54,7 +54,13 @@ impl Layer {
         }
     }
 
-    /// Fails after a rollback of the cluster, and makes any later one refuse what has been read so far.
+    pub fn build_checkpoint(&self, cluster: ClusterId) -> Result<Checkpoint> {
+        let stored: Option<Checkpoint> = self.checkpoint.as_deref().map(str::parse).transpose()?;
+        let digest = stored.and_then(|checkpoint| checkpoint.digest);
+        Ok(Checkpoint { digest, ..Checkpoint::from_position(cluster, self.get_position()) })
+    }
+
+    /// Fails after a restart of every node. Makes a later rollback refuse what has been read so far.
     pub async fn extend_history(&mut self, client: &Client) -> Result<()> {
         let router = client.get_router();
         let position = router.extend_history(self.get_position(), client.get_timeout()).await?;

@@ -219,11 +219,6 @@ impl Directory {
         nodes.filter(|node| node.role == NodeRole::Store || self.membership.has_member(node.id))
     }
 
-    pub fn list_removed_stores(&self) -> impl Iterator<Item = NodeId> {
-        self.list_stores().filter(|it| it.state == StoreState::Removed).map(|it| it.info.id)
-    }
-
-    /// A member whose join this state does not reflect yet is unknown, and not removed.
     pub fn is_member_removed(&self, id: NodeId) -> bool {
         id <= self.get_last_node_id() && !self.membership.has_member(id)
     }

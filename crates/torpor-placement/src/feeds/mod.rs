@@ -26,12 +26,14 @@ pub(crate) use self::order::FeedUsage;
 pub(crate) use self::recovery_hold::{choose_hold_name, is_recovery_hold};
 pub(crate) use self::span_points::LazySpanPoints;
 use self::span_points::SpanCollection;
+pub(crate) use self::totals::ChangeTotals;
 
 mod order;
 mod recovery_hold;
 mod span_points;
 #[cfg(test)]
 mod tests;
+mod totals;
 
 /// A create that has been delayed for longer is refused.
 const DROP_RECORD_RETENTION: Duration = Duration::from_secs(600);
@@ -53,6 +55,9 @@ pub(crate) struct FeedTable {
     /// By feed name. An image stores each beside its feed.
     #[serde(skip)]
     usage: BTreeMap<String, FeedUsage>,
+    /// By feed name. An image stores each in a chunk of its own.
+    #[serde(skip)]
+    totals: BTreeMap<String, ChangeTotals>,
 }
 
 pub(crate) enum Change {
@@ -196,6 +201,7 @@ impl FeedTable {
             Ok(Some(Change::Drop(request_ts))) => {
                 self.feeds.remove(&name);
                 self.usage.remove(&name);
+                self.totals.remove(&name);
                 self.drops.insert(name, request_ts);
             }
             Ok(Some(Change::SetShards(shards))) => {

@@ -54,9 +54,13 @@ impl FeedPipeline {
                     answers.push((origin, BatchResult::Directory(result)));
                     continue;
                 }
-                let (name, update) = match request.clone() {
-                    FeedRequest::Update { name, update, .. } => (name, update),
-                    FeedRequest::Consume { name, request } => (name, request.build_attachment()),
+                let (name, update, total_hash) = match request.clone() {
+                    FeedRequest::Update { name, update, source, .. } => {
+                        (name, update, source.total_hash)
+                    }
+                    FeedRequest::Consume { name, request } => {
+                        (name, request.build_attachment(), None)
+                    }
                     request => unreachable!("{request:?} needs no log entry"),
                 };
                 // A new leader may not have issued a timestamp yet.
@@ -64,8 +68,13 @@ impl FeedPipeline {
                     Timestamp::ZERO => state.timestamp_bound,
                     _ => last_issued,
                 };
-                index =
-                    raft.propose(Command::UpdateFeedInOrder { name, update, received_ts }.encode());
+                let command = match total_hash {
+                    Some(total_hash) => {
+                        Command::AcknowledgeFeed { name, update, received_ts, total_hash }
+                    }
+                    None => Command::UpdateFeedInOrder { name, update, received_ts },
+                };
+                index = raft.propose(command.encode());
             }
             waiting.push_back((origin, (request, index)));
         }
@@ -108,7 +117,15 @@ impl FeedPipeline {
                     last_issued,
                 );
             }
-            FeedRequest::Update { name, update, readable_ranges } => {
+            FeedRequest::GetShard { name, shard_index, readable_ranges } => {
+                feeds.check_read_access(name, readable_ranges.as_deref())?;
+                let definition = feeds.get_feed(name)?.definition.clone();
+                FeedResponse::Shard((definition, feeds.find_total(name, *shard_index)))
+            }
+            FeedRequest::Update { name, update, readable_ranges, source } => {
+                if state.timelines.check_position(source.position, last_issued)?.is_some() {
+                    return Ok(Some(FeedResponse::Unproven));
+                }
                 // A feed that is created again before the entry applies has none of this one's sessions.
                 feeds.check_read_access(name, readable_ranges.as_deref())?;
                 return self.try_finish_update(name, update, state, last_issued);

@@ -18,7 +18,7 @@ mod timestamps;
 use std::collections::VecDeque;
 
 use torpor_proto::placement::{BatchId, PlacementResponse};
-use torpor_proto::timeline::HistoryPosition;
+use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
 use torpor_proto::{LogIndex, NodeId, Timestamp, codec};
 use torpor_raft::RaftGroup;
 
@@ -84,12 +84,18 @@ pub(crate) struct Leadership {
     pub held_outputs: HeldOutputs,
     pub gate: Gate,
     pub witnesses: WitnessPlanner,
+    /// The term's first timeline follows no [`Restart`](torpor_proto::timeline::Restart).
+    pub has_seen_live_timeline: bool,
     /// The entry that opened this term. Nothing is answered before it is applied, because only then
     /// does the state reflect all earlier terms.
     first_index: LogIndex,
     allocator: Option<TimestampAllocator>,
     timestamp_queue: JobQueue<u32>,
     history_queue: JobQueue<HistoryPosition>,
+    /// Each request with the bound that it waits for, once that is known.
+    bound_queue: JobQueue<Option<Timestamp>>,
+    /// The lowest of those requests' timestamps that has not been proposed.
+    held_ts: Timestamp,
     decisions: DecisionPipeline,
     stamps: StampPipeline,
     reports: ReportPipeline,
@@ -118,10 +124,13 @@ impl Leadership {
             held_outputs: HeldOutputs::default(),
             gate: Gate::new(id, membership),
             witnesses: WitnessPlanner::new(raft, state),
+            has_seen_live_timeline: false,
             first_index: raft.get_last_index(),
             allocator: None,
             timestamp_queue: JobQueue::default(),
             history_queue: JobQueue::default(),
+            bound_queue: JobQueue::default(),
+            held_ts: Timestamp::MAX,
             decisions: DecisionPipeline::default(),
             stamps: StampPipeline::default(),
             reports: ReportPipeline::default(),
@@ -161,6 +170,10 @@ impl Leadership {
             BatchRequest::Regions(reports) => self.reports.add_batch(origin, reports),
             BatchRequest::Feed(request) => self.feeds.add_request(origin, request),
             BatchRequest::CheckHistory(position) => self.history_queue.push_job(origin, position),
+            BatchRequest::RaiseBound(held_ts) => {
+                self.held_ts = self.held_ts.min(held_ts);
+                self.bound_queue.push_job(origin, None);
+            }
         }
     }
 
@@ -180,7 +193,8 @@ impl Leadership {
             self.scheduler.start_term(inherited_bound);
             let mut allocator = TimestampAllocator::new(inherited_bound, reading);
             allocator.update(reading, bound);
-            propose_first_bound(raft, &mut allocator, config.seed);
+            let is_restart = !self.has_seen_live_timeline || state.timelines.restarts.is_empty();
+            propose_first_bound(raft, &mut allocator, config.seed, is_restart);
             let is_cluster_start = inherited_bound == Timestamp::ZERO;
             self.collector.propose_tick(reading.monotonic, raft, &allocator, is_cluster_start);
             allocator
@@ -201,7 +215,15 @@ impl Leadership {
         if can_propose && let Some(timeline) = allocator.take_timeline(config.seed) {
             raft.propose(Command::StartStrictTimeline(timeline).encode());
         }
-        let renewal = can_propose.then(|| allocator.take_renewal()).flatten();
+        if can_propose && self.held_ts != Timestamp::MAX {
+            raft.propose(Command::HoldDigest(self.held_ts).encode());
+            self.held_ts = Timestamp::MAX;
+        }
+        let next_bound = allocator.get_proposed_bound().next();
+        let awaited_bounds =
+            self.bound_queue.0.iter_mut().map(|job| *job.1.get_or_insert(next_bound));
+        let min_bound = awaited_bounds.max().unwrap_or_default();
+        let renewal = can_propose.then(|| allocator.take_renewal(min_bound)).flatten();
         if let Some(timestamp_bound) = renewal {
             let current_ts = allocator.get_current_ts();
             let point = current_ts.saturating_sub(config.tuning.decision_retention);
@@ -225,17 +247,32 @@ impl Leadership {
         self.decisions.answer_batches(applied_index, &state.decisions, &mut self.answers);
         self.stamps.run_batches(raft, state, &mut self.answers);
         let last_issued = allocator.get_last_issued();
-        self.feeds.run_requests(raft, state, last_issued, &mut self.answers);
         // Otherwise the entry of the current timeline has not been applied.
         if last_issued <= bound {
-            let history_ts = state.store_collection_point.history_ts;
-            for (origin, position) in self.history_queue.0.drain(..) {
-                let result = (state.timelines.check_position(position, last_issued))
-                    .map(|()| state.timelines.get_status(history_ts, last_issued))
-                    .map(PlacementResponse::Timeline);
-                self.answers.push((origin, BatchResult::Directory(result)));
-            }
+            self.feeds.run_requests(raft, state, last_issued, &mut self.answers);
+            self.answer_history_requests(state, last_issued);
         }
+    }
+
+    fn answer_history_requests(&mut self, state: &State, last_issued: Timestamp) {
+        let get_status =
+            || state.timelines.get_status(state.store_collection_point.history_ts, last_issued);
+        let checks = self.history_queue.0.drain(..).map(|(origin, position)| {
+            let result = state.timelines.check_position(position, last_issued);
+            (
+                origin,
+                result.map(|unproven_restart| TimelineStatus { unproven_restart, ..get_status() }),
+            )
+        });
+        let safe_bound = self.held_outputs.get_safe_bound();
+        let bounds = std::iter::from_fn(|| {
+            let bound_ts = self.bound_queue.0.front()?.1.filter(|bound| *bound <= safe_bound)?;
+            let (origin, _) = self.bound_queue.0.pop_front()?;
+            Some((origin, Ok(TimelineStatus { bound_ts, ..get_status() })))
+        });
+        self.answers.extend(checks.chain(bounds).map(|(origin, result)| {
+            (origin, BatchResult::Directory(result.map(PlacementResponse::Timeline)))
+        }));
     }
 
     /// Returns the cluster's time, or zero before the first call of [`Self::run_batches`].
@@ -270,9 +307,17 @@ fn find_inherited_bound(raft: &RaftGroup, state: &State) -> Timestamp {
 
 /// These entries commit together with the term's first one, so the first timestamp needs no further
 /// round trip. No timestamp is issued before both are applied.
-fn propose_first_bound(raft: &mut RaftGroup, allocator: &mut TimestampAllocator, seed: u64) {
-    let timeline = allocator.take_timeline(seed).map(Command::StartStrictTimeline);
-    let advance = (allocator.take_renewal()).map(|timestamp_bound| Command::Advance {
+fn propose_first_bound(
+    raft: &mut RaftGroup,
+    allocator: &mut TimestampAllocator,
+    seed: u64,
+    is_restart: bool,
+) {
+    let timeline = allocator.take_timeline(seed).map(match is_restart {
+        true => Command::StartTimelineAfterRestart,
+        false => Command::StartStrictTimeline,
+    });
+    let advance = allocator.take_renewal(Timestamp::ZERO).map(|timestamp_bound| Command::Advance {
         timestamp_bound,
         collection_point: Timestamp::ZERO,
     });

@@ -93,10 +93,17 @@ impl TimestampAllocator {
         Some(Timeline { id: TimelineId(start_ts), previous_end_ts, is_contiguous: true })
     }
 
-    /// Returns the next bound to replicate, when one is due.
-    pub fn take_renewal(&mut self) -> Option<Timestamp> {
+    pub fn get_proposed_bound(&self) -> Timestamp {
+        self.proposed_bound
+    }
+
+    /// Returns the next bound to replicate, when one is due or the last is below `min_bound`.
+    pub fn take_renewal(&mut self, min_bound: Timestamp) -> Option<Timestamp> {
         let get_bound = |lead, headroom| {
-            self.clock.saturating_add(lead).max(self.last_issued.saturating_add(headroom))
+            self.clock
+                .saturating_add(lead)
+                .max(self.last_issued.saturating_add(headroom))
+                .max(min_bound)
         };
         if self.proposed_bound >= get_bound(RENEWAL_LEAD, MIN_HEADROOM) {
             return None;

@@ -81,6 +81,9 @@ pub struct Member {
     forwarded_messages: Vec<ForwardedMessage>,
     /// Until when the status names each node that has reported its divergence.
     divergence_deadlines: BTreeMap<NodeId, MonotonicTime>,
+    /// This process, or a store that has reported to it, has run while a timeline of the log was current.
+    /// So the log records every rollback that has preceded it.
+    has_seen_live_timeline: bool,
     /// Another member has applied the removal of this one.
     is_removal_reported: bool,
     /// Set once the process is stopping: when a leader next asks a follower to take over.
@@ -133,6 +136,7 @@ impl Member {
             forwarded_messages: Vec::new(),
             divergence_deadlines: BTreeMap::new(),
             store_reports: StoreReports::default(),
+            has_seen_live_timeline: false,
             is_removal_reported: false,
             hand_over_at: None,
             has_unfinished_work: true,
@@ -298,6 +302,7 @@ impl Member {
         let (now, raft) = (self.clock.running, &mut self.raft);
         let median_ms = self.peer_samples.get_median_unix_ms(&self.clock);
         let reading = ClockReading { monotonic: self.clock.monotonic, median_ms };
+        leadership.has_seen_live_timeline = self.has_seen_live_timeline;
         leadership.held_outputs.advance_safe_index(now, raft, &self.state);
         leadership.update_gate(&self.state);
         let applied_index = raft.get_applied().index;

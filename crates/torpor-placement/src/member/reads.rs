@@ -130,10 +130,6 @@ impl Member {
                 let record = self.state.timelines.get_record(self.state.timestamp_bound);
                 Ok(PlacementResponse::Timelines(record))
             }
-            PlacementRequest::CheckLostPosition(position, keys) => {
-                self.state.check_lost_position(*position, keys)?;
-                Ok(PlacementResponse::Done)
-            }
             request => directory.get_created_regions()?.read_routes(request),
         }
     }

@@ -126,6 +126,9 @@ impl Member {
     }
 
     fn apply_command(&mut self, command: Command) {
+        self.has_seen_live_timeline |= command.find_timestamp_bound().is_some()
+            && self.raft.get_applied().term == self.get_term()
+            && self.get_leader().is_some();
         let is_membership_change =
             matches!(command, Command::Directory(DirectoryCommand::SetMembership { .. }));
         if is_membership_change

@@ -104,6 +104,9 @@ impl Member {
         self.forward_to_leader(store, ToPlacement::Report(report.into()));
         self.store_reports.record_contact(store, self.config.id, self.clock.running);
         self.handle_outage(report.outage);
+        // A replica starts without a resolved timestamp.
+        self.has_seen_live_timeline |= self.state.directory.find_node(store).is_some()
+            && report.slowest_replica.is_some_and(|it| it.resolved_ts != Timestamp::ZERO);
         let point = self.safe_points.get_collection_point();
         let reported = self.store_reports.record(&self.clock, store, report, &self.state.directory);
         let sent_point = std::mem::replace(&mut reported.sent_collection_point, point);
@@ -133,7 +136,6 @@ impl Member {
             | PlacementRequest::GetRoutes { .. }
             | PlacementRequest::GetRoutesOfRanges { .. }
             | PlacementRequest::GetTimelines
-            | PlacementRequest::CheckLostPosition(..)
             | PlacementRequest::GetRouteIndex
             | PlacementRequest::GetRoutesAround(_) => return self.start_read(token, request),
             PlacementRequest::GetStatus => Ok(PlacementResponse::Status(self.get_status())),
@@ -179,6 +181,10 @@ impl Member {
             PlacementRequest::CheckHistory(position) => {
                 let request = BatchRequest::CheckHistory(position);
                 return self.add_request(Requester::Local(token), request);
+            }
+            PlacementRequest::RaiseBound(held_ts) => {
+                return self
+                    .add_request(Requester::Local(token), BatchRequest::RaiseBound(held_ts));
             }
             PlacementRequest::StageSplitKeys { offset, keys } => {
                 let request = DirectoryRequest::new_stage_split_keys(offset, &keys);

@@ -18,7 +18,7 @@ use torpor_proto::keys::merge_ranges;
 use torpor_proto::named_feed::NamedFeed;
 use torpor_proto::placement::NodeInfo;
 use torpor_proto::raft::LogPosition;
-use torpor_proto::timeline::{Timeline, TimelineId};
+use torpor_proto::timeline::{Restart, Timeline, TimelineId};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, KeyRange, LogIndex, NodeId, Term, Timestamp, TxnId};
 use torpor_raft::HardState;
@@ -86,8 +86,8 @@ pub struct Rebuild {
     survivor_ts: Option<Timestamp>,
     /// At least every timestamp that was issued. The new group starts above it.
     end_ts: Timestamp,
-    /// No surviving commit, and no resolved timestamp of a region with a majority, is above this one.
-    used_ts: Option<Timestamp>,
+    /// Set if the stores may run on copies.
+    restart: Option<Restart>,
     undecided_locks: BTreeMap<AttemptId, Vec<LockInventory>>,
     /// The commit decisions in the stores' logs.
     logged_commits: BTreeMap<AttemptId, Timestamp>,
@@ -128,16 +128,10 @@ impl Rebuild {
             gap_ends.fold(state.timestamp_bound.max(inventory.newest_ts), Timestamp::max);
         let end_ts =
             newest_ts.max(Timestamp::from_physical_ms(unix_ms)).saturating_add(TIMESTAMP_MARGIN);
-        let running_stores = BTreeSet::from_iter(nodes.stores.iter().map(|(_, info)| info.id));
-        // A surviving majority has seen every resolved timestamp of its regions. A later one can only be
-        // from a feed whose regions are all lost, which `State::check_lost_position` accepts.
-        let has_surviving_majority = (state.directory.regions.totals.copysets.keys())
-            .any(|voters| voters.iter().filter(|it| running_stores.contains(it)).count() >= 2);
-        // A gap over every key stops the feeds anyway, and they can accept it.
-        let used_ts = (losses.pending_from_ts.is_none()
-            && !inventory.may_lack_timestamps
-            && has_surviving_majority)
-            .then(|| newest_ts.saturating_add(TIMESTAMP_MARGIN));
+        let is_restart = !inventory.is_record_current || losses.pending_from_ts.is_some();
+        // Only the stores' own timestamps count, since a survivor can be newer than their copies.
+        let restart = is_restart
+            .then_some(Restart { id: TimelineId(end_ts), reached_ts: inventory.reached_ts });
         let mut undecided_locks: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for lock in list_current_locks(&inventory.replicas) {
             if state.decisions.get_decision(lock.attempt).is_none() {
@@ -149,7 +143,7 @@ impl Rebuild {
             state,
             survivor_ts,
             end_ts,
-            used_ts,
+            restart,
             undecided_locks,
             logged_commits,
             unrecorded_gaps,
@@ -186,14 +180,9 @@ impl Rebuild {
         earlier_gaps.retain(|gap| gap.to_ts > history_ts);
         let feeds = state.feeds.list_feeds().cloned().collect();
         state.feeds.adopt_recovery(history_ts, end_ts);
-        let used_ts = self.used_ts.unwrap_or(end_ts);
-        let (id, previous_end_ts) = (TimelineId(used_ts), state.timestamp_bound);
+        let (id, previous_end_ts) = (TimelineId(end_ts), state.timestamp_bound);
         state.start_timeline(Timeline { id, previous_end_ts, is_contiguous: false });
-        // If the stores run on copies, this outage holds the history that was abandoned.
-        if used_ts < end_ts {
-            let id = TimelineId(end_ts);
-            state.start_timeline(Timeline { id, previous_end_ts: used_ts, is_contiguous: true });
-        }
+        state.timelines.restarts.extend(self.restart);
 
         let (survivor_ts, region_count) = (self.survivor_ts, state.directory.count_regions());
         let report =

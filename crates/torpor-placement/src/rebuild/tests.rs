@@ -4,7 +4,7 @@ use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
 use torpor_proto::named_feed::{ConsumerId, FeedUpdate, RECOVERY_FEED_NAME};
 use torpor_proto::placement::{CollectionPoint, Decision, NodeRole};
 use torpor_proto::region::{Peer, RegionDescriptor};
-use torpor_proto::timeline::{FeedKeys, HistoryPosition, TimelineRecord};
+use torpor_proto::timeline::{HistoryPosition, TimelineRecord};
 use torpor_proto::{Epoch, RegionId, ReplicaId, codec};
 
 use super::*;
@@ -256,41 +256,53 @@ fn abandoned_position_is_refused_after_a_recovery_without_a_survivor() {
     let (timelines, bound_ts) = (timelines.into(), create_ts(31));
     let mut inventory = create_inventory([create_replica(1, 1, ["", ""], &[])]);
     inventory.newest_ts = create_ts(50);
-    inventory.timeline_record = TimelineRecord { timelines, first_strict_id: None, bound_ts };
-    for (stores, may_lack_timestamps, is_end_known) in
-        [(&[4, 5, 6][..], false, true), (&[4, 5, 6], true, false), (&[4], false, false)]
-    {
-        inventory.may_lack_timestamps = may_lack_timestamps;
+    inventory.timeline_record = TimelineRecord { timelines, bound_ts, ..Default::default() };
+    for stores in [&[4, 5, 6][..], &[4]] {
         let rebuild = Rebuild::new(&[], &inventory, &create_nodes(stores), 90_000).unwrap();
         let (state, _) = finish_rebuild(rebuild, &[]).unwrap();
-        let is_accepted = |(timeline_seconds, seconds)| {
+        let is_refused = |(timeline_seconds, seconds)| {
             let position = create_position(timeline_seconds, seconds);
-            state.timelines.check_position(position, create_ts(100)).is_ok()
+            state.timelines.check_position(position, create_ts(100)).is_err()
         };
-        assert_eq!([(10, 25), (22, 25)].map(is_accepted), [false; 2]);
-        assert_eq!([(10, 15), (30, 35), (40, 50)].map(is_accepted), [true; 3]);
-        // The stores may have been rolled back once more, from 70 s.
-        assert_eq!([(30, 70), (60, 70)].map(is_accepted), [!is_end_known; 2]);
+        assert_eq!([(10, 25), (22, 25)].map(is_refused), [true; 2]);
+        assert_eq!([(10, 15), (30, 35), (40, 50)].map(is_refused), [false; 3]);
     }
 }
 
+/// The stores have reached 50 s. Unless one has kept running, they can have been rolled back from 70 s.
 #[test]
-fn position_is_refused_after_a_rollback_that_no_member_has_seen() {
-    assert_abandoned_position_is_refused(&[4, 5]);
-}
-
-/// The lost stores can have served the same position. Its feed stops at a gap over every key instead.
-#[test]
-#[should_panic(expected = "the abandoned position is accepted")]
-fn position_is_refused_after_an_unseen_rollback_of_the_only_surviving_store() {
-    assert_abandoned_position_is_refused(&[4]);
-}
-
-/// The surviving stores have been rolled back from 70 s to 50 s, and no member has served since.
-fn assert_abandoned_position_is_refused(store_ids: &[u32]) {
-    let timelines = rebuild_after_outage(store_ids).timelines;
-    let result = timelines.check_position(create_position(10, 70), create_ts(100));
-    assert!(result.is_err(), "the abandoned position is accepted");
+fn position_needs_a_bound_that_the_restarted_stores_have_reached() {
+    let id = TimelineId(create_ts(10));
+    let timeline = Timeline { id, previous_end_ts: Timestamp::ZERO, is_contiguous: true };
+    let mut survivor = State::default();
+    survivor.apply_command(crate::state::Command::StartTimelineAfterRestart(timeline));
+    let mut inventory = create_inventory([create_replica(1, 1, ["", ""], &[])]);
+    (inventory.newest_ts, inventory.reached_ts) = (create_ts(51), create_ts(50));
+    inventory.timeline_record = survivor.timelines.get_record(create_ts(11));
+    survivor.timestamp_bound = create_ts(80);
+    let newer_images = [Vec::from_iter(survivor.take_image(256).encode_chunks())];
+    for (images, stores, is_record_current) in [
+        (&[][..], &[4, 5][..], false),
+        (&[], &[4], false),
+        (&newer_images, &[4, 5], false),
+        (&[], &[4], true),
+    ] {
+        inventory.is_record_current = is_record_current;
+        let rebuild = Rebuild::new(images, &inventory, &create_nodes(stores), 90_000).unwrap();
+        let timelines = finish_rebuild(rebuild, &[]).unwrap().0.timelines;
+        let is_proven = |(timeline_seconds, seconds, bound_seconds)| {
+            let position = HistoryPosition {
+                bound_ts: create_ts(bound_seconds),
+                ..create_position(timeline_seconds, seconds)
+            };
+            timelines.check_position(position, create_ts(100)) == Ok(None)
+        };
+        assert!(is_proven((10, 49, 50)));
+        assert_eq!(
+            [(10, 49, 51), (10, 70, 71), (60, 70, 71)].map(is_proven),
+            [is_record_current; 3]
+        );
+    }
 }
 
 fn create_ts(seconds: u64) -> Timestamp {
@@ -300,41 +312,6 @@ fn create_ts(seconds: u64) -> Timestamp {
 fn create_position(timeline_seconds: u64, seconds: u64) -> HistoryPosition {
     let timeline = TimelineId(create_ts(timeline_seconds));
     HistoryPosition { timeline, timestamp: create_ts(seconds), ..Default::default() }
-}
-
-/// The timeline has started at 10 s, the stores know of 50 s, and the recovery runs at 90 s.
-fn rebuild_after_outage(store_ids: &[u32]) -> State {
-    let id = TimelineId(create_ts(10));
-    let timelines = vec![Timeline { id, previous_end_ts: create_ts(0), is_contiguous: true }];
-    let mut inventory = create_inventory([create_replica(1, 1, ["", ""], &[])]);
-    inventory.newest_ts = create_ts(50);
-    inventory.timeline_record =
-        TimelineRecord { timelines, first_strict_id: None, bound_ts: create_ts(11) };
-    let rebuild = Rebuild::new(&[], &inventory, &create_nodes(store_ids), 90_000).unwrap();
-    finish_rebuild(rebuild, &[]).unwrap().0
-}
-
-#[test]
-fn lost_position_needs_gaps_over_its_keys() {
-    let mut state = rebuild_after_outage(&[4, 5]);
-    let gaps = [("a", "c", 50, 95), ("c", "e", 50, 96), ("f", "g", 80, 97), ("g", "h", 20, 30)];
-    let gaps = gaps.map(|(start, end, from_seconds, to_seconds)| Gap {
-        spans: vec![GapSpan { range: KeyRange::new(start, end), from_ts: create_ts(from_seconds) }],
-        to_ts: create_ts(to_seconds),
-    });
-    state.directory.gaps = gaps.to_vec().into();
-    let is_accepted = |position, start: &'static str, end: &'static str| {
-        let keys = FeedKeys::Ranges(vec![KeyRange::new(start, end)]);
-        state.check_lost_position(position, &keys).is_ok()
-    };
-    assert!(is_accepted(create_position(10, 70), "b", "e"));
-    assert!(is_accepted(create_position(60, 70), "b", "e"));
-    for (start, end) in [("", "c"), ("b", "f"), ("f", "g"), ("g", "h")] {
-        assert!(!is_accepted(create_position(10, 70), start, end), "{start}..{end}");
-    }
-    // No recovery has recorded the first outage, and the second timeline is unknown.
-    assert!(!is_accepted(create_position(0, 5), "b", "e"));
-    assert!(!is_accepted(create_position(99, 70), "b", "e"));
 }
 
 #[test]

@@ -17,7 +17,12 @@ fn create_feed(mock: &mut MockCluster, start_ts: Timestamp) -> Result<PlacementR
     let max_hold = Some(Duration::from_secs(90));
     let definition = FeedDefinition { max_hold, ..Default::default() }.into();
     let update = FeedUpdate::Create { request_ts, definition, start_ts, allows_existing: false };
-    let request = FeedRequest::Update { name: "billing".into(), update, readable_ranges: None };
+    let request = FeedRequest::Update {
+        name: "billing".into(),
+        update,
+        readable_ranges: None,
+        source: Default::default(),
+    };
     mock.send_request(PlacementRequest::Feed(request))
 }
 

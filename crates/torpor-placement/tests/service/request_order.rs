@@ -140,7 +140,12 @@ fn merge_whose_record_was_dropped_removes_no_other_boundary() {
 }
 
 fn update_feed(mock: &mut MockCluster, update: FeedUpdate) -> Result<FeedResponse, ErrorCode> {
-    let request = FeedRequest::Update { name: "billing".into(), update, readable_ranges: None };
+    let request = FeedRequest::Update {
+        name: "billing".into(),
+        update,
+        readable_ranges: None,
+        source: Default::default(),
+    };
     match mock.send_request(PlacementRequest::Feed(request)).map_err(|error| error.get_code())? {
         PlacementResponse::Feed(response) => Ok(response),
         response => panic!("{response:?}"),

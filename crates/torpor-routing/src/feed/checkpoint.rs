@@ -3,6 +3,7 @@
 use std::fmt::{self, Write};
 use std::str::FromStr;
 
+use bytes::Bytes;
 use torpor_proto::feed::Shard;
 use torpor_proto::keys::get_successor;
 use torpor_proto::named_feed::{ConsumerId, FeedPosition, FeedTarget};
@@ -11,8 +12,8 @@ use torpor_proto::{ClusterId, Error, Key, KeyRange, Timestamp};
 
 use super::{ChangeDigest, DeliveredSpan};
 
-/// The second is that of a checkpoint with a bound.
-const FORMAT_PREFIXES: [&str; 2] = ["cp1-", "cp2-"];
+/// The second is that of a checkpoint with a bound, and the third that of a digest with a total.
+const FORMAT_PREFIXES: [&str; 3] = ["cp1-", "cp2-", "cp3-"];
 /// An error message quotes at most this many characters of a malformed checkpoint.
 const MAX_QUOTED_LENGTH: usize = 120;
 
@@ -33,6 +34,8 @@ pub struct Checkpoint {
     pub delivered_spans: Vec<DeliveredSpan>,
     /// Of the last changes. It is ignored unless it ends at `timestamp`.
     pub digest: Option<ChangeDigest>,
+    /// Those of a named feed's consumer. An acknowledgement or a seek needs them to verify the digest.
+    pub skipped_origins: Vec<Bytes>,
 }
 
 impl Checkpoint {
@@ -46,11 +49,17 @@ impl Checkpoint {
             consumer: None,
             delivered_spans: Vec::new(),
             digest: None,
+            skipped_origins: Vec::new(),
         }
     }
 
+    pub fn from_position(cluster: ClusterId, position: HistoryPosition) -> Self {
+        let HistoryPosition { timeline, timestamp, bound_ts } = position;
+        Self { timeline, bound_ts, ..Self::new(cluster, timestamp) }
+    }
+
     pub(super) fn get_digest(&self) -> Option<ChangeDigest> {
-        self.digest.filter(|digest| digest.from_ts < digest.to_ts && digest.to_ts == self.timestamp)
+        self.digest.filter(|digest| digest.to_ts == self.timestamp)
     }
 
     /// Returns whether the change of `key` at `commit_ts` precedes this checkpoint.
@@ -114,12 +123,22 @@ impl Checkpoint {
             checkpoint.bound_ts = Timestamp(parse_number(field.get(1..))?);
         }
         if let Some(field) = fields.next_if(|field| field.starts_with('v')) {
-            checkpoint.digest = Some(ChangeDigest {
-                from_ts: Timestamp(timestamp.0.checked_sub(parse_number(field.get(1..))?)?),
+            let from_ts = Timestamp(timestamp.0.wrapping_sub(parse_number(field.get(1..))?));
+            let digest = checkpoint.digest.insert(ChangeDigest {
+                from_ts,
                 to_ts: timestamp,
+                bound_ts: from_ts,
                 selection_hash: parse_number(fields.next())?.try_into().ok()?,
                 change_hash: parse_number(fields.next())?.try_into().ok()?,
+                total_hash: None,
             });
+            if let Some(field) = fields.next_if(|field| field.starts_with('t')) {
+                digest.total_hash = Some(parse_number(field.get(1..))?.try_into().ok()?);
+                digest.bound_ts = Timestamp(parse_number(fields.next())?);
+            }
+        }
+        while let Some(field) = fields.next_if(|field| field.starts_with('o')) {
+            checkpoint.skipped_origins.push(hex::decode(field.get(1..)?).ok()?.into());
         }
         if let Some(field) = fields.next_if(|field| field.starts_with('s')) {
             let index = parse_number(field.get(1..))?.try_into().ok()?;
@@ -145,14 +164,25 @@ impl fmt::Display for Checkpoint {
         let Self { cluster, timeline: TimelineId(timeline), timestamp, scan_key, consumer, .. } =
             self;
         let mut fields = format!("{:x}-{:x}-{:x}", cluster.0, timeline.0, timestamp.0);
-        let has_bound = self.bound_ts != Timestamp::ZERO;
-        if has_bound {
+        let mut prefix = FORMAT_PREFIXES[0];
+        if self.bound_ts != Timestamp::ZERO {
+            prefix = FORMAT_PREFIXES[1];
             write!(fields, "-h{:x}", self.bound_ts.0)?;
         }
-        if let Some(ChangeDigest { from_ts, to_ts, selection_hash, change_hash }) =
-            self.get_digest()
-        {
-            write!(fields, "-v{:x}-{selection_hash:x}-{change_hash:x}", to_ts.0 - from_ts.0)?;
+        if let Some(digest) = self.get_digest() {
+            let ChangeDigest { from_ts, to_ts, bound_ts, selection_hash, change_hash, .. } = digest;
+            write!(
+                fields,
+                "-v{:x}-{selection_hash:x}-{change_hash:x}",
+                to_ts.0.wrapping_sub(from_ts.0)
+            )?;
+            if let Some(total_hash) = digest.total_hash {
+                prefix = FORMAT_PREFIXES[2];
+                write!(fields, "-t{total_hash:x}-{:x}", bound_ts.0)?;
+            }
+        }
+        for origin in &self.skipped_origins {
+            write!(fields, "-o{}", hex::encode(origin))?;
         }
         if let Some(ConsumerId { shard, session }) = consumer {
             let (index, encoded_count): (u32, u32) = (*shard).into();
@@ -170,7 +200,6 @@ impl fmt::Display for Checkpoint {
         if let Some(scan_key) = scan_key {
             write!(fields, "-k{}", hex::encode(scan_key))?;
         }
-        let prefix = FORMAT_PREFIXES[usize::from(has_bound)];
         write!(formatter, "{prefix}{fields}-{:08x}", crc32fast::hash(fields.as_bytes()))
     }
 }
@@ -214,9 +243,15 @@ mod tests {
             timestamp: Timestamp(0x200),
         };
         let plain = Checkpoint::new(ClusterId(0xabc), Timestamp(0x123));
-        let (from_ts, to_ts) = (Timestamp(0x100), plain.timestamp);
-        let digest = Some(ChangeDigest { from_ts, to_ts, selection_hash: 5, change_hash: 6 });
-        let bounded = Checkpoint { bound_ts: Timestamp(0x300), digest, ..plain.clone() };
+        let (from_ts, to_ts) = (Timestamp(0x130), plain.timestamp);
+        let digest =
+            Some(ChangeDigest { to_ts, ..ChangeDigest::new(from_ts, Timestamp(0x400), 5) });
+        let bounded = Checkpoint {
+            bound_ts: Timestamp(0x300),
+            digest,
+            skipped_origins: vec!["a-b".into(), "c".into()],
+            ..plain.clone()
+        };
         variants.chain([bounded, Checkpoint { delivered_spans: vec![span; 2], ..plain }]).collect()
     }
 
@@ -241,6 +276,14 @@ mod tests {
         let target = checkpoint.validate_for_cluster(ClusterId(0xabc)).unwrap();
         assert_eq!(target.position, Timestamp(0x123).into());
         assert!(checkpoint.validate_for_cluster(ClusterId(1)).is_err());
+    }
+
+    #[test]
+    fn digest_of_the_second_release_has_its_start_as_its_bound() {
+        let text = format!("cp1-abc-1-123-v23-5-6-{:08x}", crc32fast::hash(b"abc-1-123-v23-5-6"));
+        let digest = text.parse::<Checkpoint>().unwrap().get_digest().unwrap();
+        assert_eq!([digest.from_ts, digest.bound_ts], [Timestamp(0x100); 2]);
+        assert_eq!((digest.change_hash, digest.total_hash), (6, None));
     }
 
     #[test]

@@ -47,6 +47,8 @@ pub(super) struct Connection {
     has_more: bool,
     /// Since this time, the store has refused every poll as overloaded.
     overload_time: Option<MonotonicTime>,
+    /// The frame of the poll in progress must not be used.
+    pub is_poll_invalid: bool,
 }
 
 impl Connection {
@@ -64,6 +66,7 @@ impl Connection {
             ceiling: Timestamp::MAX,
             has_more: false,
             overload_time: None,
+            is_poll_invalid: false,
         }
     }
 
@@ -117,9 +120,14 @@ impl Connection {
             POLL_TIMEOUT * (1 << doubling_count) + POLL_TIMEOUT_PER_REGION * region_count
         };
         self.ceiling = ceiling;
-        self.send_time = Some(now);
+        (self.send_time, self.is_poll_invalid) = (Some(now), false);
         self.is_direct_path_confirmed = false;
         (self.path, poll, now + timeout)
+    }
+
+    /// A handshake gets no changes, so it stays valid.
+    pub fn invalidate_poll(&mut self) {
+        self.is_poll_invalid = self.has_subscription();
     }
 
     /// Returns the ceiling of the poll that `frame` answers.

@@ -8,7 +8,7 @@ use torpor_proto::timeline::TimelineId;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Key, Timestamp};
 
-use super::change_digest::{ChangeDigest, DigestRecorder};
+use super::change_digest::{ChangeDigest, DigestTable};
 use super::{Checkpoint, FeedEvent};
 
 /// The text form has twice as many bytes, and must fit in one command-line argument of 128 KiB.
@@ -44,7 +44,8 @@ struct Entries {
     byte_count: usize,
     /// The latest timeline that the subscription has confirmed after its start.
     timeline: TimelineId,
-    digests: DigestRecorder,
+    digests: DigestTable,
+    end_bound: Option<(Timestamp, Timestamp)>,
 }
 
 impl CheckpointTable {
@@ -52,23 +53,25 @@ impl CheckpointTable {
         Self { start, entries: Arc::default() }
     }
 
-    /// Returns a table whose checkpoints have digests of the events that it is given.
-    pub(super) fn with_digests(
-        start: Checkpoint,
-        selection_hash: u32,
-        until_ts: Timestamp,
-    ) -> Self {
-        let digests = DigestRecorder::new(selection_hash, &start, until_ts);
-        Self { start, entries: Arc::new(Mutex::new(Entries { digests, ..Entries::default() })) }
+    pub(super) fn add_digest(&self, digest: ChangeDigest) {
+        self.entries.lock().digests.add_digest(digest);
     }
 
-    pub(super) fn record_events(&self, events: &[FeedEvent]) {
-        let digests = &mut self.entries.lock().digests;
-        events.iter().for_each(|event| digests.record_event(event));
+    /// `bound_ts` was requested after the feed had received everything up to its end, `until_ts`.
+    pub(super) fn set_end_bound(&self, until_ts: Timestamp, bound_ts: Timestamp) {
+        self.entries.lock().end_bound = Some((until_ts, bound_ts));
     }
 
-    pub(super) fn get_digest(&self, timestamp: Timestamp) -> Option<ChangeDigest> {
-        self.entries.lock().digests.get_digest(timestamp)
+    /// Counts the changes of `write` that no earlier subscription has delivered.
+    pub(super) fn count_new_changes(&self, write: &CommittedWrite) -> usize {
+        if self.start.delivered_spans.is_empty() {
+            return write.mutations.len();
+        }
+        write
+            .mutations
+            .iter()
+            .filter(|it| !self.start.contains_change(it.key(), write.commit_ts))
+            .count()
     }
 
     pub fn get_start_ts(&self) -> Timestamp {
@@ -78,8 +81,9 @@ impl CheckpointTable {
     /// Returns the checkpoint of a [`FeedEvent::Resolved`]. Request them in ascending order.
     pub fn get_checkpoint(&self, timestamp: Timestamp) -> Checkpoint {
         let mut checkpoint = self.get_inherited_checkpoint(timestamp);
-        let Entries { spans, byte_count, timeline, digests } = &mut *self.entries.lock();
+        let Entries { spans, byte_count, timeline, digests, end_bound } = &mut *self.entries.lock();
         checkpoint.digest = digests.get_digest(timestamp);
+        checkpoint.bound_ts = end_bound.filter(|it| it.0 == timestamp).unwrap_or_default().1;
         checkpoint.timeline = checkpoint.timeline.max(*timeline);
         checkpoint.delivered_spans.extend(spans.get(&timestamp).into_iter().flatten().cloned());
         if let Some((&kept_ts, _)) = spans.range(..timestamp).nth_back(KEPT_CHECKPOINT_COUNT) {
@@ -97,7 +101,7 @@ impl CheckpointTable {
     }
 
     /// Has only the spans that earlier subscriptions have delivered.
-    fn get_inherited_checkpoint(&self, timestamp: Timestamp) -> Checkpoint {
+    pub(super) fn get_inherited_checkpoint(&self, timestamp: Timestamp) -> Checkpoint {
         let mut checkpoint = Checkpoint { timestamp, ..self.start.clone() };
         checkpoint.delivered_spans.retain(|span| span.timestamp > timestamp);
         checkpoint

@@ -9,8 +9,8 @@ mod delivered;
 mod event;
 mod frontier;
 mod gap_filter;
+mod history_checks;
 mod initial_scan;
-mod lost_position;
 mod named;
 mod old_values;
 mod options;
@@ -19,8 +19,10 @@ mod placeholders;
 mod polling;
 mod replay;
 mod route_loads;
+mod session;
 mod status;
 mod timeline;
+mod verification;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
@@ -34,21 +36,21 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use torpor_proto::disaster::Gap;
 use torpor_proto::feed::{FeedFilter, FeedFrame};
-use torpor_proto::named_feed::ConsumerId;
 use torpor_proto::request::{Reply, Response};
-use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
+use torpor_proto::timeline::{TimelineId, TimelineStatus};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp, Value};
 
 use self::alignment::RegionAlignment;
 use self::assembler::{OldValueRequest, TxnAssembler};
 pub use self::change_digest::ChangeDigest;
-use self::change_digest::hash_selection;
+use self::change_digest::DigestRecorder;
 pub use self::checkpoint::Checkpoint;
 use self::connection::Connection;
 pub use self::delivered::{CheckpointTable, DeliveredSpan};
 pub use self::event::{FeedEvent, RegionTable};
 use self::frontier::{Frontier, TICK_INTERVAL};
 use self::gap_filter::GapFilter;
+use self::history_checks::{BOUND_INTERVAL, EndBound, Frames, HISTORY_CALL_TIMEOUT, HistoryCall};
 use self::initial_scan::{Page, PageRequest, ReadLimit};
 pub use self::named::CreateFeedOptions;
 use self::options::Subscription;
@@ -56,16 +58,15 @@ pub use self::options::{Delivery, FeedOptions, FeedStart, NamedShard};
 use self::order::OrderBuffer;
 use self::placeholders::{count_placeholder_bytes, defer_large_writes, replace_with_placeholder};
 pub use self::placeholders::{is_placeholder, matches_placeholder};
+use self::replay::Replay;
 use self::route_loads::{LoadedRoutes, RouteLoads};
+use self::session::{REPORT_TIMEOUT, Report, Session};
 pub use self::status::FeedStatus;
 use self::timeline::TimelineGuard;
 use crate::router::DISCOVERY_INTERVAL;
 use crate::{CallError, Network, Router};
 
 const ROUTE_LOAD_TIMEOUT: Duration = Duration::from_secs(5);
-/// How often the consumer of a named feed reports its progress, and so learns whether it is fenced.
-const REPORT_INTERVAL: Duration = Duration::from_millis(500);
-const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The delay before a failed read of rows or old values is repeated.
 const READ_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The most calls whose results go into one batch of events.
@@ -82,16 +83,23 @@ pub struct Feed<N> {
     router: Router<N>,
     checkpoints: CheckpointTable,
     timeline_guard: TimelineGuard,
-    has_idle_history_check: bool,
+    digests: DigestRecorder,
+    /// When the next bound is due, or `None` while one is requested.
+    bound_time: Option<MonotonicTime>,
+    end_bound: EndBound,
+    /// The verifications in progress, by restart ID.
+    unverified_restarts: BTreeMap<TimelineId, Frames>,
+    replay: Option<Replay>,
     start_ts: Timestamp,
+    until_ts: Timestamp,
     /// The latest minimum that has been passed to `assembler`.
     collected_ts: Timestamp,
     /// The latest minimum that has been delivered, or passed to `gap_filter`.
     resolved_ts: Timestamp,
     ranges: Arc<[KeyRange]>,
     filter: FeedFilter,
-    /// The named feed, and this consumer's identity in it.
-    session: Option<(String, ConsumerId)>,
+    /// Set for the consumer of a named feed.
+    session: Option<Session>,
     /// No region is subscribed until the initial scan has been delivered.
     is_scanning: bool,
     frontier: Frontier,
@@ -104,8 +112,6 @@ pub struct Feed<N> {
     generation: u32,
     connections: BTreeMap<NodeId, Connection>,
     route_loads: RouteLoads,
-    /// When the next report is due, or `None` while one is in progress.
-    report_time: Option<MonotonicTime>,
     calls: FuturesUnordered<BoxFuture<'static, Completion>>,
     /// The results that have arrived while the consumer was not reading.
     deferred_completions: VecDeque<Completion>,
@@ -115,8 +121,6 @@ pub struct Feed<N> {
     events: Vec<FeedEvent>,
     error: Option<Error>,
 }
-
-type HistoryCompletion = fn(Result<TimelineStatus, Error>) -> Completion;
 
 enum Completion {
     /// Holds the time for which the tick was scheduled.
@@ -136,18 +140,20 @@ enum Completion {
     },
     /// Holds whether the store answered on the direct path.
     Probe(NodeId, bool),
-    HistoryCheck(Result<TimelineStatus, Error>),
-    IdleHistoryCheck(Result<TimelineStatus, Error>),
-    /// One of those two checks has refused the position, and continues with the feed's keys.
-    RefusedPosition(HistoryPosition, Error, HistoryCompletion),
-    /// The check for `HistoryCheck` continues with the feed's last changes.
-    AcceptedPosition(TimelineStatus),
+    History(HistoryCall, Result<TimelineStatus, Error>),
     AddressRefresh,
     Discovery,
-    ScanPage(Result<Page, Error>),
+    ScanPage {
+        scan_key: Key,
+        /// The feed's value before the read.
+        restart_id: TimelineId,
+        page: Result<Page, Error>,
+        /// Has a bound that follows the read.
+        status: Option<TimelineStatus>,
+    },
     RescanPage(Result<Page, Error>),
     OldValues(Result<Vec<Option<Value>>, Error>),
-    Report(Result<(), Error>),
+    Report(Report, Result<(), Error>),
 }
 
 impl<N: Network> Router<N> {
@@ -168,6 +174,7 @@ impl<N: Network> Feed<N> {
             filter,
             accepted_gaps,
             session,
+            consumer,
             max_txn_bytes,
             until_ts,
             delivered_spans,
@@ -178,20 +185,26 @@ impl<N: Network> Feed<N> {
         let alignment = (delivery == Delivery::PerRegion)
             .then(|| RegionAlignment::new(&mut frontier, until_ts));
         let checkpoint = Checkpoint {
-            consumer: session.as_ref().map(|(_, consumer)| *consumer),
+            consumer,
+            skipped_origins: consumer.map_or(Vec::new(), |_| filter.skipped_origins.clone()),
             timeline: timeline_status.timeline,
             delivered_spans,
-            digest,
             ..Checkpoint::new(router.get_topology().cluster, start_ts)
         };
-        let selection_hash = hash_selection(&ranges, &filter);
-        let checkpoints = CheckpointTable::with_digests(checkpoint, selection_hash, until_ts);
+        let digests = DigestRecorder::new(digest, checkpoint.get_history_position().timestamp);
+        let checkpoints = CheckpointTable::new(checkpoint);
+        checkpoints.add_digest(digest);
         let mut feed = Self {
-            timeline_guard: TimelineGuard::new(timeline_status, checkpoints.get_digest(start_ts)),
+            timeline_guard: TimelineGuard::new(timeline_status),
             checkpoints,
-            has_idle_history_check: false,
+            digests,
+            bound_time: Some(now + BOUND_INTERVAL),
+            end_bound: EndBound::Unrequested,
+            unverified_restarts: BTreeMap::new(),
+            replay: None,
             router,
             start_ts,
+            until_ts,
             collected_ts: start_ts,
             resolved_ts: start_ts,
             ranges: ranges.into(),
@@ -206,7 +219,6 @@ impl<N: Network> Feed<N> {
             generation: 0,
             connections: BTreeMap::new(),
             route_loads: RouteLoads::default(),
-            report_time: Some(now),
             calls: FuturesUnordered::new(),
             deferred_completions: VecDeque::new(),
             next_page_read: None,
@@ -315,12 +327,12 @@ impl<N: Network> Feed<N> {
             self.collect_events();
             self.assembler.assemble_events(&mut self.events, released_count);
             self.record_resolved_ts(released_count);
-            if self.gap_filter.is_active() {
+            if self.gap_filter.is_active() && self.replay.is_none() {
                 self.filter_events(released_count);
             }
-            self.checkpoints.record_events(&self.events[recorded_count..]);
+            self.record_deliveries(recorded_count);
         }
-        if !self.events.is_empty() {
+        if !self.events.is_empty() && !self.is_withholding_events() {
             // Some can have arrived before the limit was set.
             if let max_bytes @ ..usize::MAX = self.read_limit.get_max_bytes() {
                 defer_large_writes(
@@ -359,26 +371,17 @@ impl<N: Network> Feed<N> {
                 }
                 self.route_loads.is_paused = false;
                 self.schedule_tick(time);
-                self.start_report(time);
+                self.start_report();
+                self.start_periodic_bound(time);
             }
-            Completion::Discovery => {
-                self.schedule_discovery();
-                self.start_idle_history_check();
-            }
-            Completion::IdleHistoryCheck(Err(error)) if !error.is_retryable() => return Err(error),
-            Completion::IdleHistoryCheck(_) => self.has_idle_history_check = false,
-            Completion::ScanPage(page) => {
-                let Page { mut rows, next_key } = page?;
-                let max_bytes = self.read_limit.get_max_bytes();
-                if let Some(row) = rows.last_mut().filter(|row| row.value.len() > max_bytes) {
-                    replace_with_placeholder(&mut row.value);
+            Completion::Discovery => self.schedule_discovery(),
+            Completion::ScanPage { scan_key, restart_id, page, status } => {
+                let bound_ts = status
+                    .and_then(|it| self.accept_bound(&it).filter(|_| it.restart_id == restart_id));
+                match (page?, bound_ts) {
+                    (page, Some(bound_ts)) => self.deliver_scan_page(page, bound_ts),
+                    (_, None) => self.continue_scan(Some(&scan_key)),
                 }
-                self.continue_scan(next_key.as_ref());
-                let checkpoint = Box::new(Checkpoint {
-                    scan_key: next_key,
-                    ..self.get_checkpoint(self.start_ts)
-                });
-                self.events.push(FeedEvent::ScanPage { rows, checkpoint });
             }
             Completion::RescanPage(page) => {
                 let Page { rows, next_key } = page?;
@@ -389,10 +392,11 @@ impl<N: Network> Feed<N> {
                 }
             }
             Completion::OldValues(values) => self.assembler.add_old_values(values?),
-            // An unreachable placement service does not end the feed.
-            Completion::Report(Err(error)) if !error.is_retryable() => return Err(error),
-            Completion::Report(_) => {
-                self.report_time = Some(self.router.compute_deadline(REPORT_INTERVAL));
+            Completion::Report(report, result) => {
+                self.session
+                    .as_mut()
+                    .expect("only a session reports")
+                    .finish_report(report, result)?;
             }
             Completion::Routes(_, Err(error @ Error::PermissionDenied(_))) => return Err(error),
             Completion::Routes(ranges, result) => {
@@ -415,16 +419,7 @@ impl<N: Network> Feed<N> {
                 });
                 return self.handle_poll_result(store, Ok(reply));
             }
-            Completion::HistoryCheck(result) => {
-                result.iter().for_each(|status| self.checkpoints.set_timeline(status.timeline));
-                for (store, frame) in self.timeline_guard.finish_check(result)? {
-                    self.handle_poll_result(store, Ok(Ok(Response::Feed(frame))))?;
-                }
-            }
-            Completion::AcceptedPosition(status) => self.start_digest_check(status),
-            Completion::RefusedPosition(position, refusal, build_completion) => {
-                self.start_lost_position_check(position, refusal, build_completion);
-            }
+            Completion::History(call, result) => self.handle_history_result(call, result)?,
             Completion::Probe(store, true) => {
                 self.connections.entry(store).and_modify(Connection::use_direct_path);
             }
@@ -434,6 +429,7 @@ impl<N: Network> Feed<N> {
     }
 
     fn collect_events(&mut self) {
+        self.record_receipts();
         let minimum = self.frontier.get_minimum();
         let newest_ts = self.frontier.get_newest_ts();
         let (buffer, released_count) = (&mut self.order_buffer, self.events.len());
@@ -452,6 +448,9 @@ impl<N: Network> Feed<N> {
         }
         self.checkpoints.remove_delivered_changes(&mut self.events, released_count);
         let minimum = self.timeline_guard.exclude_outage(minimum);
+        if !self.unverified_restarts.is_empty() || self.poll_end_bound(minimum) {
+            return;
+        }
         let record_spans = |alignment: &RegionAlignment| {
             self.checkpoints.record_spans(minimum, alignment.list_delivered_spans(&self.frontier))
         };
@@ -459,6 +458,44 @@ impl<N: Network> Feed<N> {
             self.collected_ts = minimum;
             self.events.push(FeedEvent::Resolved(minimum));
         }
+    }
+
+    fn record_receipts(&mut self) {
+        for event in self.frontier.get_events() {
+            if let FeedEvent::Txn(write) = event {
+                self.digests
+                    .record_receipt(write.commit_ts, self.checkpoints.count_new_changes(write));
+                self.replay.iter_mut().for_each(|replay| replay.add_write(write));
+            }
+        }
+        if self.replay.is_some() {
+            self.frontier.drain_events().for_each(drop);
+        }
+        self.digests.drop_proven_intervals(self.timeline_guard.get_newest_resolved_ts());
+    }
+
+    /// Records the events after the first `recorded_count`.
+    fn record_deliveries(&mut self, recorded_count: usize) {
+        for event in &self.events[recorded_count..] {
+            match event {
+                FeedEvent::Txn(write) | FeedEvent::TxnPart(write)
+                    if write.commit_ts <= self.until_ts =>
+                {
+                    self.digests.record_delivery(write.commit_ts, write.mutations.len());
+                }
+                FeedEvent::Resolved(ts) => {
+                    self.checkpoints
+                        .add_digest(self.digests.get_delivered_digest(self.until_ts.min(*ts)));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn is_withholding_events(&self) -> bool {
+        let is_unconfirmed =
+            |session: &Session| !session.is_confirmed(self.router.get_network().now());
+        !self.events.is_empty() && self.session.as_ref().is_some_and(is_unconfirmed)
     }
 
     fn record_resolved_ts(&mut self, released_count: usize) {
@@ -470,10 +507,12 @@ impl<N: Network> Feed<N> {
         }
     }
 
-    /// A rescan or an incomplete transaction holds the later events back, so polling would fill the
-    /// memory.
+    /// A rescan, an incomplete transaction or an unconfirmed session holds the later events back, so
+    /// polling would fill the memory.
     fn is_polling_paused(&self) -> bool {
-        self.gap_filter.get_rescan().is_some() || self.assembler.is_waiting()
+        self.gap_filter.get_rescan().is_some()
+            || self.assembler.is_waiting()
+            || self.is_withholding_events()
     }
 
     /// The read waits until the earlier parts have been returned, which bounds the memory.
@@ -512,6 +551,9 @@ impl<N: Network> Feed<N> {
     }
 
     fn get_ceiling(&self) -> Timestamp {
+        if let Some(replay) = &self.replay {
+            return replay.progress.max_ts;
+        }
         match self.alignment.as_ref().is_none_or(RegionAlignment::is_aligned) {
             true => self.order_buffer.get_ceiling(),
             false => Timestamp::MAX,
@@ -537,28 +579,46 @@ impl<N: Network> Feed<N> {
         }));
     }
 
+    /// No digest describes rows, so each page waits for a bound.
     fn continue_scan(&mut self, scan_key: Option<&Key>) {
         self.is_scanning = scan_key.is_some();
-        let Some(scan_key) = scan_key else { return };
+        let Some(scan_key) = scan_key.cloned() else { return };
         let request =
-            PageRequest::new(self.ranges.clone(), scan_key, self.filter.shard, self.start_ts);
-        self.next_page_read = Some(
-            request
-                .read_page(self.router.clone(), self.read_limit.clone())
-                .map(Completion::ScanPage)
-                .boxed(),
-        );
+            PageRequest::new(self.ranges.clone(), &scan_key, self.filter.shard, self.start_ts);
+        let read = request.read_page(self.router.clone(), self.read_limit.clone());
+        let (router, restart_id) = (self.router.clone(), self.timeline_guard.get_restart_id());
+        self.next_page_read = Some(Box::pin(async move {
+            let page = read.await;
+            let status = router.raise_bound(None, HISTORY_CALL_TIMEOUT).await.ok();
+            Completion::ScanPage { scan_key, restart_id, page, status }
+        }));
     }
 
-    fn start_report(&mut self, now: MonotonicTime) {
-        let Some((name, _)) = &self.session else { return };
-        if self.report_time.take_if(|time| *time <= now).is_none() {
-            return;
+    fn deliver_scan_page(&mut self, Page { mut rows, next_key }: Page, bound_ts: Timestamp) {
+        let max_bytes = self.read_limit.get_max_bytes();
+        if let Some(row) = rows.last_mut().filter(|row| row.value.len() > max_bytes) {
+            replace_with_placeholder(&mut row.value);
         }
-        let (router, name) = (self.router.clone(), name.clone());
-        let checkpoint = self.get_checkpoint(self.get_resolved_ts());
+        self.continue_scan(next_key.as_ref());
+        self.digests.record_scan_bound(bound_ts);
+        self.checkpoints.add_digest(self.digests.get_delivered_digest(self.start_ts));
+        let checkpoint =
+            Box::new(Checkpoint { scan_key: next_key, ..self.get_checkpoint(self.start_ts) });
+        self.events.push(FeedEvent::ScanPage { rows, checkpoint });
+    }
+
+    fn start_report(&mut self) {
+        // A store's caller can move to another store. A client has no such choice, and waits.
+        let is_last = self.router.is_in_store() && self.is_withholding_events();
+        let Some(session) = &mut self.session else { return };
+        let Some(report) = session.start_report(self.router.get_network().now(), is_last) else {
+            return;
+        };
+        let (router, name) = (self.router.clone(), session.name.clone());
+        let checkpoint = self.checkpoints.get_inherited_checkpoint(self.get_resolved_ts());
         self.calls.push(Box::pin(async move {
             Completion::Report(
+                report,
                 router.report_feed_progress(&name, &checkpoint, REPORT_TIMEOUT).await,
             )
         }));

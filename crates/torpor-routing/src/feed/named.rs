@@ -3,17 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_proto::feed::FeedFilter;
 use torpor_proto::named_feed::{
     ConsumeRequest, ConsumerId, FeedDefinition, FeedRequest, FeedResponse, FeedTarget, FeedUpdate,
-    NamedFeed,
+    NamedFeed, UpdateSource,
 };
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
-use torpor_proto::timeline::FeedKeys;
 use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
 
+use super::change_digest::hash_selection;
 use super::options::{Subscription, normalize_ranges};
-use super::{Checkpoint, FeedStart};
-use crate::network::expect_response;
+use super::session::Session;
+use super::verification::FeedKeys;
+use super::{ChangeDigest, Checkpoint, FeedStart};
+use crate::network::{expect_response, run_until};
 use crate::request_ts::choose_request_ts;
 use crate::{Network, Router};
 
@@ -40,14 +43,16 @@ impl<N: Network> Router<N> {
         choose_request_ts(request_ts, self.get_timestamp(timeout).await?)
     }
 
-    /// Returns the start of a new feed that continues `checkpoint`. Refuses a checkpoint that does
+    /// Is [`Self::create_feed`] for a feed that continues `checkpoint`. Refuses a checkpoint that does
     /// not cover every change up to its timestamp, since the feed would skip the rest.
-    pub async fn resolve_feed_start(
+    pub async fn create_feed_from(
         &self,
+        name: &str,
+        options: CreateFeedOptions,
         checkpoint: &Checkpoint,
-        definition: &FeedDefinition,
+        request_ts: Option<Timestamp>,
         timeout: Duration,
-    ) -> Result<Timestamp, Error> {
+    ) -> Result<NamedFeed, Error> {
         let shard = checkpoint.validate_for_cluster(self.get_topology().cluster)?.shard;
         checkpoint.check_has_one_timestamp()?;
         let start_ts = checkpoint.timestamp;
@@ -65,12 +70,8 @@ impl<N: Network> Router<N> {
                  --from {start_ts}, and then run `torpor feed seek NAME --to CHECKPOINT`"
             )));
         }
-        let keys = FeedKeys::Ranges(normalize_ranges(definition.ranges.clone())?);
-        let deadline = self.compute_deadline(timeout);
-        let status = self.check_checkpoint(checkpoint, keys, deadline).await?;
-        let ranges = async { Ok(definition.ranges.clone()) };
-        self.verify_stored_checkpoint(checkpoint, ranges, status, deadline).await?;
-        Ok(start_ts)
+        let options = CreateFeedOptions { start_ts: Some(start_ts), ..options };
+        self.send_creation(name, options, Some(checkpoint), request_ts, timeout).await
     }
 
     /// Once this returns, the cluster keeps every change that the feed has not acknowledged.
@@ -78,6 +79,17 @@ impl<N: Network> Router<N> {
         &self,
         name: &str,
         options: CreateFeedOptions,
+        request_ts: Option<Timestamp>,
+        timeout: Duration,
+    ) -> Result<NamedFeed, Error> {
+        self.send_creation(name, options, None, request_ts, timeout).await
+    }
+
+    async fn send_creation(
+        &self,
+        name: &str,
+        options: CreateFeedOptions,
+        checkpoint: Option<&Checkpoint>,
         request_ts: Option<Timestamp>,
         timeout: Duration,
     ) -> Result<NamedFeed, Error> {
@@ -98,7 +110,8 @@ impl<N: Network> Router<N> {
         }
         let (definition, start_ts) = (Arc::new(definition), start_ts.unwrap_or(request_ts));
         let update = FeedUpdate::Create { request_ts, definition, start_ts, allows_existing };
-        expect_response!(self.update_feed(name, update, deadline).await?, FeedResponse::Feed)
+        let response = self.update_feed(name, update, checkpoint, None, deadline).await?;
+        expect_response!(response, FeedResponse::Feed)
     }
 
     /// Returns the named feeds, in ascending order of name.
@@ -130,9 +143,7 @@ impl<N: Network> Router<N> {
         let update =
             FeedUpdate::Acknowledge { consumer: get_consumer(name, checkpoint)?, position };
         let deadline = self.compute_deadline(timeout);
-        self.check_checkpoint(checkpoint, FeedKeys::Named(name.into()), deadline).await?;
-        let request = FeedRequest::Update { name: name.into(), update, readable_ranges };
-        self.call_feeds(request, deadline).await.map(drop)
+        self.update_feed(name, update, Some(checkpoint), readable_ranges, deadline).await.map(drop)
     }
 
     /// Sets the sent timestamp that the feed's status shows. A [`Feed`](super::Feed) does this by
@@ -159,21 +170,18 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<NamedFeed, Error> {
         let deadline = self.compute_deadline(timeout);
-        if let FeedStart::Checkpoint(checkpoint) = &target {
-            checkpoint.check_has_one_timestamp()?;
-        }
-        let (first_ts, (resolved_target, status)) = futures::try_join!(
-            self.resolve_request_ts(request_ts, timeout),
-            self.resolve_start(&target, FeedKeys::Named(name.into()), deadline)
-        )?;
-        if let FeedStart::Checkpoint(checkpoint) = &target {
-            let ranges = async {
-                let feeds = self.list_feeds(deadline - self.get_network().now()).await?;
-                let feed = feeds.into_iter().find(|feed| feed.name == name);
-                Ok(feed.map(|feed| feed.definition.ranges.clone()).unwrap_or_default())
-            };
-            self.verify_stored_checkpoint(checkpoint, ranges, status, deadline).await?;
-        }
+        let resolved_target = self.resolve_target(&target)?;
+        let checkpoint = match &target {
+            FeedStart::Now => None,
+            FeedStart::After(start_ts) => {
+                self.check_start_ts(*start_ts, deadline).await.map(|_| None)?
+            }
+            FeedStart::Checkpoint(checkpoint) => {
+                checkpoint.check_has_one_timestamp().map(|()| Some(checkpoint))?
+            }
+        };
+        let first_ts =
+            self.resolve_request_ts(request_ts, deadline - self.get_network().now()).await?;
         let build_update = |request_ts: Timestamp| {
             let target = resolved_target
                 .clone()
@@ -181,7 +189,14 @@ impl<N: Network> Router<N> {
             FeedUpdate::Seek { request_ts, shard_index, target }
         };
         let response = self
-            .override_consumers(name, first_ts, request_ts.is_some(), build_update, deadline)
+            .override_consumers(
+                name,
+                first_ts,
+                request_ts.is_some(),
+                build_update,
+                checkpoint,
+                deadline,
+            )
             .await?;
         expect_response!(response, FeedResponse::Feed)
     }
@@ -196,7 +211,7 @@ impl<N: Network> Router<N> {
         let deadline = self.compute_deadline(timeout);
         let first_ts = self.resolve_request_ts(request_ts, timeout).await?;
         let build_update = |request_ts| FeedUpdate::Drop { request_ts };
-        self.override_consumers(name, first_ts, request_ts.is_some(), build_update, deadline)
+        self.override_consumers(name, first_ts, request_ts.is_some(), build_update, None, deadline)
             .await
             .map(drop)
     }
@@ -210,10 +225,12 @@ impl<N: Network> Router<N> {
         mut request_ts: Timestamp,
         is_dated_by_caller: bool,
         build_update: impl Fn(Timestamp) -> FeedUpdate,
+        checkpoint: Option<&Checkpoint>,
         deadline: MonotonicTime,
     ) -> Result<FeedResponse, Error> {
         loop {
-            let reason = match self.update_feed(name, build_update(request_ts), deadline).await {
+            let update = build_update(request_ts);
+            let reason = match self.update_feed(name, update, checkpoint, None, deadline).await {
                 Err(Error::Fenced(reason) | Error::Superseded(reason)) if is_dated_by_caller => {
                     return Err(Error::Superseded(reason));
                 }
@@ -236,7 +253,7 @@ impl<N: Network> Router<N> {
         subscription: &mut Subscription,
         deadline: MonotonicTime,
     ) -> Result<(), Error> {
-        let start = request.start.clone();
+        let (start, send_time) = (request.start.clone(), self.get_network().now());
         let request = FeedRequest::Consume { name: name.clone(), request: request.into() };
         let FeedResponse::Attached { definition, consumer, acknowledged } =
             self.call_feeds(request, deadline).await?
@@ -249,25 +266,59 @@ impl<N: Network> Router<N> {
         subscription.start = start.map_or(acknowledged, |start| start.position);
         // The previous consumer can have acknowledged a timestamp that was issued later.
         subscription.fresh_ts = subscription.fresh_ts.max(subscription.start.timestamp);
-        // That timestamp can follow an outage, so the checkpoints need a later timeline.
-        if subscription.start.timestamp > subscription.timeline_status.current_ts {
-            let position = subscription.timeline_status.get_position();
-            subscription.timeline_status =
-                self.check_history(position, deadline - self.get_network().now()).await?;
-        }
         subscription.filter.shard = consumer.shard;
-        subscription.session = Some((name, consumer));
+        let selection_hash = hash_selection(&subscription.ranges, &subscription.filter);
+        subscription.digest =
+            ChangeDigest::new(subscription.start.timestamp, Timestamp::ZERO, selection_hash);
+        (subscription.session, subscription.consumer) =
+            (Some(Session::new(name, send_time)), Some(consumer));
         Ok(())
     }
 
+    /// `update` stores the position of `checkpoint`. The leader checks its history in the same step, so
+    /// that a request that is repeated across a rollback stores no abandoned position.
     async fn update_feed(
         &self,
         name: &str,
         update: FeedUpdate,
+        checkpoint: Option<&Checkpoint>,
+        readable_ranges: Option<Vec<KeyRange>>,
         deadline: MonotonicTime,
     ) -> Result<FeedResponse, Error> {
-        let request = FeedRequest::Update { name: name.into(), update, readable_ranges: None };
-        self.call_feeds(request, deadline).await
+        let mut position = checkpoint.map(Checkpoint::get_history_position).unwrap_or_default();
+        let total_hash = (checkpoint.and_then(|it| it.get_digest()?.total_hash))
+            .filter(|_| matches!(update, FeedUpdate::Acknowledge { .. }));
+        loop {
+            let request = FeedRequest::Update {
+                name: name.into(),
+                update: update.clone(),
+                readable_ranges: readable_ranges.clone(),
+                source: UpdateSource { position, total_hash },
+            };
+            let response = self.call_feeds(request, deadline).await?;
+            let Some(checkpoint) = checkpoint.filter(|_| response == FeedResponse::Unproven) else {
+                return Ok(response);
+            };
+            let keys = match &update {
+                FeedUpdate::Create { definition, .. } => {
+                    FeedKeys::Ranges(definition.ranges.clone())
+                }
+                _ => {
+                    FeedKeys::Named { name: name.into(), readable_ranges: readable_ranges.clone() }
+                }
+            };
+            let timeout = deadline - self.get_network().now();
+            let verify =
+                Box::pin(self.verify_checkpoint(checkpoint, keys, FeedFilter::default(), timeout));
+            let status = run_until(self.get_network(), deadline, verify).await.ok_or_else(|| {
+                Error::Unavailable(format!(
+                    "timestamp {} precedes a restart of every node, and was not verified in time; check \
+                     that the feed's regions have a majority, and repeat the request",
+                    checkpoint.timestamp
+                ))
+            })?;
+            position.timeline = status?.timeline;
+        }
     }
 
     pub(super) async fn call_feeds(
@@ -276,11 +327,12 @@ impl<N: Network> Router<N> {
         deadline: MonotonicTime,
     ) -> Result<FeedResponse, Error> {
         request.validate()?;
-        // A consumer waits for these. Each follows an answer of the placement leader to `check_history`,
-        // so an outage does not multiply them.
+        // A consumer waits for these.
         let is_hedged = matches!(
             request,
             FeedRequest::Consume { .. }
+                | FeedRequest::Report { .. }
+                | FeedRequest::GetShard { .. }
                 | FeedRequest::Update { update: FeedUpdate::Acknowledge { .. }, .. }
         );
         let (request, network) = (PlacementRequest::Feed(request), self.get_network());

@@ -8,9 +8,12 @@ use torpor_proto::limits::{
     MAX_ORIGIN_BYTES, MAX_READ_KEYS, MAX_SKIPPED_ORIGINS, check_limit, check_range,
 };
 use torpor_proto::named_feed::{ConsumeRequest, ConsumerId, FeedPosition, FeedTarget};
-use torpor_proto::timeline::{FeedKeys, HistoryPosition, TimelineStatus};
+use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, Timestamp};
 
+use super::change_digest::hash_selection;
+use super::session::Session;
+use super::verification::FeedKeys;
 use super::{ChangeDigest, Checkpoint, DeliveredSpan, Feed};
 use crate::ranges::merge_ranges;
 use crate::request_ts::choose_request_ts;
@@ -18,6 +21,8 @@ use crate::{Network, Router};
 
 /// The first poll of a subscription holds its ranges, and must fit in one message.
 const MAX_RANGE_BYTES: usize = 32 << 20;
+/// A consumer whose runs are too short to get a bound would otherwise lengthen its digest for ever.
+const MAX_INHERITED_DIGEST_AGE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FeedOptions {
@@ -95,23 +100,26 @@ pub(super) struct Subscription {
     pub delivery: Delivery,
     pub filter: FeedFilter,
     pub accepted_gaps: Vec<Timestamp>,
-    /// The named feed, and this consumer's identity in it.
-    pub session: Option<(String, ConsumerId)>,
+    /// Both are set for the consumer of a named feed.
+    pub session: Option<Session>,
+    pub consumer: Option<ConsumerId>,
     pub max_txn_bytes: Option<usize>,
     pub until_ts: Timestamp,
     pub delivered_spans: Vec<DeliveredSpan>,
-    pub digest: Option<ChangeDigest>,
+    /// Of the start.
+    pub digest: ChangeDigest,
 }
 
 impl Subscription {
-    /// Returns an ordered subscription that the router reads itself, and that records no digests.
-    pub fn new_internal(
+    /// Returns an ordered, unnamed subscription from a plain timestamp.
+    pub fn new(
         ranges: Vec<KeyRange>,
         filter: FeedFilter,
         start_ts: Timestamp,
         timeline_status: TimelineStatus,
     ) -> Self {
         Self {
+            digest: ChangeDigest::new(start_ts, Timestamp::ZERO, hash_selection(&ranges, &filter)),
             ranges,
             start: start_ts.into(),
             fresh_ts: timeline_status.current_ts,
@@ -121,9 +129,9 @@ impl Subscription {
             accepted_gaps: Vec::new(),
             session: None,
             max_txn_bytes: None,
-            until_ts: Timestamp::ZERO,
+            consumer: None,
+            until_ts: Timestamp::MAX,
             delivered_spans: Vec::new(),
-            digest: None,
         }
     }
 }
@@ -166,7 +174,8 @@ impl FeedOptions {
 }
 
 impl<N: Network> Router<N> {
-    /// Starts a change feed. `timeout` applies only to this call.
+    /// Starts a change feed. `timeout` applies only to this call. After a restart of every node, it starts
+    /// again whenever the verification of a checkpoint advances.
     pub async fn subscribe(
         &self,
         options: FeedOptions,
@@ -183,42 +192,45 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<Feed<N>, Error> {
         options.validate()?;
-        let deadline = self.compute_deadline(timeout);
+        let mut deadline = self.compute_deadline(timeout);
         let FeedOptions { delivery, has_old_values, skipped_origins, accepted_gaps, .. } = options;
         let ranges = normalize_ranges(options.ranges)?;
         let fresh_ts = self.get_timestamp(timeout).await?;
-        let keys = match &options.named {
-            Some(named) => FeedKeys::Named(named.name.clone()),
-            None => FeedKeys::Ranges(ranges.clone()),
-        };
-        let (target, timeline_status) = self.resolve_start(&options.start, keys, deadline).await?;
-        let mut start = target.as_ref().map_or(fresh_ts.into(), |target| target.position.clone());
-        if options.has_initial_scan && !matches!(options.start, FeedStart::Checkpoint(_)) {
-            start.scan_key = Some(Key::new());
-        }
-        let fresh_ts = fresh_ts.max(start.timestamp);
         let skipped_id_prefix = options.skipped_id_prefix;
         let filter =
             FeedFilter { shard: Shard::ALL, skipped_origins, skipped_id_prefix, has_old_values };
+        let target = self.resolve_target(&options.start)?;
+        let mut start = target.as_ref().map_or(fresh_ts.into(), |target| target.position.clone());
+        let (checkpoint, status) = match &options.start {
+            FeedStart::Checkpoint(checkpoint) => {
+                let keys = match &options.named {
+                    Some(NamedShard { name, .. }) => FeedKeys::Named {
+                        name: name.clone(),
+                        readable_ranges: readable_ranges.clone(),
+                    },
+                    None => FeedKeys::Ranges(ranges.clone()),
+                };
+                let step_timeout = deadline - self.get_network().now();
+                let status =
+                    self.verify_checkpoint(checkpoint, keys, filter.clone(), step_timeout).await?;
+                deadline = self.compute_deadline(step_timeout);
+                (Some(checkpoint), status)
+            }
+            FeedStart::Now | FeedStart::After(_) => {
+                start.scan_key = options.has_initial_scan.then(Key::new);
+                (None, self.check_start_ts(start.timestamp, deadline).await?)
+            }
+        };
+        let plain = Subscription::new(ranges, filter, start.timestamp, status);
         let mut subscription = Subscription {
-            ranges,
+            fresh_ts: fresh_ts.max(start.timestamp),
             start,
-            fresh_ts,
-            timeline_status,
             delivery,
-            filter,
             accepted_gaps,
-            session: None,
             max_txn_bytes: options.max_txn_bytes,
             until_ts: options.until_ts.unwrap_or(Timestamp::MAX),
-            digest: match &options.start {
-                FeedStart::Checkpoint(checkpoint) => checkpoint.digest,
-                FeedStart::Now | FeedStart::After(_) => None,
-            },
-            delivered_spans: match options.start {
-                FeedStart::Checkpoint(checkpoint) => checkpoint.delivered_spans,
-                FeedStart::Now | FeedStart::After(_) => Vec::new(),
-            },
+            delivered_spans: checkpoint.map(|it| it.delivered_spans.clone()).unwrap_or_default(),
+            ..plain
         };
         if let Some(NamedShard { name, shard_index }) = options.named {
             let session = match options.resumed_session {
@@ -237,26 +249,56 @@ impl<N: Network> Router<N> {
             };
             self.attach_consumer(name, request, &mut subscription, deadline).await?;
         }
+        let has_stored_start = subscription.session.is_some() && options.start == FeedStart::Now;
+        if checkpoint.is_some() || has_stored_start {
+            self.prove_start(
+                checkpoint.and_then(Checkpoint::get_digest),
+                &mut subscription,
+                deadline,
+            )
+            .await?;
+        }
         Ok(Feed::new(self.clone(), subscription))
     }
 
-    /// Refuses a `start` outside the history of this cluster. The target of `Now` is `None`.
-    pub(super) async fn resolve_start(
+    /// Makes the feed's digests cover what its predecessors have delivered.
+    async fn prove_start(
         &self,
-        start: &FeedStart,
-        keys: FeedKeys,
+        digest: Option<ChangeDigest>,
+        subscription: &mut Subscription,
         deadline: MonotonicTime,
-    ) -> Result<(Option<FeedTarget>, TimelineStatus), Error> {
+    ) -> Result<(), Error> {
+        let min_ts = subscription.fresh_ts.saturating_sub(MAX_INHERITED_DIGEST_AGE);
+        // Only the digest covers the changes of the delivered spans.
+        if let Some(digest) = digest
+            && digest.total_hash.is_some()
+            && digest.selection_hash == subscription.digest.selection_hash
+            && (digest.from_ts >= min_ts || !subscription.delivered_spans.is_empty())
+        {
+            subscription.digest = digest;
+            return Ok(());
+        }
+        let status = self.raise_bound(None, deadline - self.get_network().now()).await?;
+        if status.restart_id != subscription.timeline_status.restart_id {
+            let message = "every node has restarted during the start of the feed; repeat it";
+            return Err(Error::Unavailable(message.into()));
+        }
+        subscription.digest.bound_ts = status.bound_ts;
+        // A stored start can follow an outage, so the checkpoints need the later timeline.
+        subscription.timeline_status = status;
+        Ok(())
+    }
+
+    /// Refuses a checkpoint of another cluster. The target of `Now` is `None`.
+    pub(super) fn resolve_target(&self, start: &FeedStart) -> Result<Option<FeedTarget>, Error> {
         Ok(match start {
-            FeedStart::Now => (None, self.check_start_ts(Timestamp::ZERO, deadline).await?),
-            &FeedStart::After(timestamp) => (
-                Some(FeedTarget { position: timestamp.into(), shard: None }),
-                self.check_start_ts(timestamp, deadline).await?,
-            ),
-            FeedStart::Checkpoint(checkpoint) => (
-                Some(checkpoint.validate_for_cluster(self.get_topology().cluster)?),
-                self.check_checkpoint(checkpoint, keys, deadline).await?,
-            ),
+            FeedStart::Now => None,
+            &FeedStart::After(timestamp) => {
+                Some(FeedTarget { position: timestamp.into(), shard: None })
+            }
+            FeedStart::Checkpoint(checkpoint) => {
+                Some(checkpoint.validate_for_cluster(self.get_topology().cluster)?)
+            }
         })
     }
 

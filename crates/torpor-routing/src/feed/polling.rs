@@ -5,19 +5,16 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Either, FusedFuture, select};
-use torpor_proto::feed::FeedFrame;
 use torpor_proto::request::{Reply, Request, Response};
-use torpor_proto::timeline::{FeedKeys, HistoryPosition, TimelineStatus};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
 use super::connection::MAX_HANDSHAKE_TIMEOUT;
 use super::placeholders::defer_large_writes;
-use super::{Completion, Connection, Feed, HistoryCompletion, ROUTE_LOAD_TIMEOUT};
+use super::{Completion, Connection, Feed, ROUTE_LOAD_TIMEOUT};
 use crate::network::run_until;
 use crate::router::{MAX_TRANSFER_DURATION, Path};
 use crate::{CallError, Network, Router};
 
-const HISTORY_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const LIVE_STORE_GRACE: Duration = Duration::from_secs(1);
 /// A poll waits for a round, so a shorter one causes no ping.
 const NORMAL_POLL_DURATION: Duration = Duration::from_millis(250);
@@ -128,7 +125,8 @@ defer_large_writes(writes, max_bytes as usize);
         {
             return Err(error.clone());
         }
-        let is_refused = match result {
+        let is_store_down = match result {
+            Ok(Ok(_)) if connection.is_poll_invalid => false,
             Ok(Ok(Response::FeedAfterRecovery { generation, frame }))
                 if generation > self.generation =>
             {
@@ -141,7 +139,8 @@ defer_large_writes(writes, max_bytes as usize);
             }
             Ok(Ok(Response::Feed(mut frame) | Response::FeedAfterRecovery { mut frame, .. })) => {
                 if !self.timeline_guard.admit_frame(&frame) {
-                    self.hold_frame(store, frame);
+                    self.timeline_guard.hold_frame(store, frame);
+                    self.start_history_check();
                     return Ok(());
                 }
                 let ceiling = connection.handle_frame(&frame, self.router.get_network().now());
@@ -155,16 +154,15 @@ defer_large_writes(writes, max_bytes as usize);
                 return self.frontier.apply_frame(store, *frame, ceiling);
             }
             Ok(Err(error)) if !error.is_retryable() => return Err(error),
-            result => result.is_ok(),
+            // An established subscription is refused when it has expired. The store itself is healthy.
+            result => !(result.is_ok() && connection.is_established()),
         };
-        // An established subscription is refused when it has expired. The store itself is healthy.
-        let is_store_down = !(is_refused && connection.is_established());
         self.frontier.reset_stream(store, is_store_down);
         let proxies = if is_store_down { self.list_proxies(store) } else { Vec::new() };
         let now = self.router.get_network().now();
         self.connections.entry(store).and_modify(|it| it.handle_failure(now, &proxies));
         if !self.connections.values().any(Connection::has_subscription) {
-            self.timeline_guard.handle_loss_of_all_subscriptions();
+            self.timeline_guard.require_check();
         }
         let router = self.router.clone();
         self.calls.push(Box::pin(async move {
@@ -172,72 +170,6 @@ defer_large_writes(writes, max_bytes as usize);
             Completion::AddressRefresh
         }));
         Ok(())
-    }
-
-    fn hold_frame(&mut self, store: NodeId, frame: Box<FeedFrame>) {
-        let Some(position) = self.timeline_guard.hold_frame(store, frame) else { return };
-        self.start_history_check(position, |result| match result {
-            Ok(status) => Completion::AcceptedPosition(status),
-            result => Completion::HistoryCheck(result),
-        });
-    }
-
-    pub(super) fn start_digest_check(&mut self, status: TimelineStatus) {
-        let digest = (self.checkpoints.get_digest(self.get_resolved_ts()))
-            .filter(|digest| self.timeline_guard.needs_replay(digest, &status));
-        let (router, ranges, filter) =
-            (self.router.clone(), self.ranges.clone(), self.filter.clone());
-        self.calls.push(Box::pin(async move {
-            let Some(digest) = digest else { return Completion::HistoryCheck(Ok(status)) };
-            let replay = router.verify_digest(digest, ranges.to_vec(), filter, status.clone());
-            Completion::HistoryCheck(replay.await.map(|()| status))
-        }));
-    }
-
-    fn start_history_check(
-        &mut self,
-        position: HistoryPosition,
-        build_completion: HistoryCompletion,
-    ) {
-        let router = self.router.clone();
-        self.calls.push(Box::pin(async move {
-            match router.check_history(position, HISTORY_CHECK_TIMEOUT).await {
-                Err(refusal @ Error::InvalidArgument(_)) => {
-                    Completion::RefusedPosition(position, refusal, build_completion)
-                }
-                result => build_completion(result),
-            }
-        }));
-    }
-
-    pub(super) fn start_lost_position_check(
-        &mut self,
-        position: HistoryPosition,
-        refusal: Error,
-        build_completion: HistoryCompletion,
-    ) {
-        let (router, keys) = (self.router.clone(), FeedKeys::Ranges(self.ranges.to_vec()));
-        let start = self.get_checkpoint(self.start_ts);
-        let progress = self.frontier.list_progress().chain(start.list_progress()).collect();
-        self.calls.push(Box::pin(async move {
-            let deadline = router.compute_deadline(HISTORY_CHECK_TIMEOUT);
-            build_completion(
-                router.check_lost_position(position, refusal, keys, progress, deadline).await,
-            )
-        }));
-    }
-
-    /// After a rollback, every route can be older than the feed's, so that no frame starts a check.
-    /// A success confirms no later frame, since the rollback can still follow.
-    pub(super) fn start_idle_history_check(&mut self) {
-        if self.has_idle_history_check
-            || self.is_scanning
-            || self.connections.values().any(Connection::has_subscription)
-        {
-            return;
-        }
-        self.has_idle_history_check = true;
-        self.start_history_check(self.timeline_guard.get_position(), Completion::IdleHistoryCheck);
     }
 
     /// Lists the stores to try, in order, as proxies for `store`: its neighbors that answer polls,

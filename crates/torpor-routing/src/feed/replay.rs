@@ -1,119 +1,125 @@
-//! Computes and verifies a [`ChangeDigest`] by reading its changes.
+//! Sums the changes that this history has up to a feed's position.
 
 use std::time::Duration;
 
-use torpor_proto::feed::{FeedFilter, Shard};
-use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
-use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
+use futures::channel::mpsc::UnboundedSender;
+use torpor_proto::txn::CommittedWrite;
+use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
-use super::change_digest::{ChangeDigest, DIGEST_INTERVAL, add_change_hash, hash_selection};
-use super::options::{Subscription, normalize_ranges};
-use super::{Checkpoint, Feed, FeedEvent};
+use super::Feed;
+use super::change_digest::hash_changes;
+use super::options::Subscription;
 use crate::network::run_until;
 use crate::{Network, Router};
 
-/// These are small, since all feeds of a store can replay at once.
-const ORDER_BUFFER_BYTES: usize = 1 << 20;
-const MAX_FRAME_BYTES: usize = 256 << 10;
-/// A backup or an export without a digest is better than none.
-const SNAPSHOT_DIGEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// A valid position is the usual case, and its feed must stay within 3 s at any load.
-const VERIFICATION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A replay holds only its frames. They are small, since all feeds of a store can replay at once.
+const MAX_FRAME_BYTES: usize = 1 << 20;
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const STALL_MESSAGE: &str = "the checkpoint precedes a restart of every node, and can be verified only once \
+    each of its regions has a majority; start their stores or run `torpor recover --lost`, and \
+    repeat the request";
+
+/// The timestamp up to which a feed has the changes of each key.
+#[derive(Clone)]
+pub(super) struct Progress {
+    /// Applies to every key.
+    min_ts: Timestamp,
+    pub max_ts: Timestamp,
+    /// Each is sorted and disjoint.
+    layers: Vec<Vec<(KeyRange, Timestamp)>>,
+}
+
+impl Progress {
+    /// `spans` may overlap.
+    pub fn new(min_ts: Timestamp, spans: impl Iterator<Item = (KeyRange, Timestamp)>) -> Self {
+        let mut spans = Vec::from_iter(spans.filter(|(_, timestamp)| *timestamp > min_ts));
+        spans.sort_unstable_by(|left, right| left.0.start.cmp(&right.0.start));
+        let mut progress = Self { min_ts, max_ts: min_ts, layers: Vec::new() };
+        for span in spans {
+            progress.max_ts = progress.max_ts.max(span.1);
+            match progress
+                .layers
+                .iter_mut()
+                .find(|it| !it[it.len() - 1].0.ends_after(&span.0.start))
+            {
+                Some(layer) => layer.push(span),
+                None => progress.layers.push(vec![span]),
+            }
+        }
+        progress
+    }
+
+    fn contains_change(&self, key: &Key, commit_ts: Timestamp) -> bool {
+        commit_ts <= self.min_ts
+            || self.layers.iter().any(|layer| {
+                let span = layer.get(layer.partition_point(|(range, _)| !range.ends_after(key)));
+                span.is_some_and(|(range, timestamp)| {
+                    commit_ts <= *timestamp && range.contains(key)
+                })
+            })
+    }
+}
+
+/// Takes the changes of a feed, which then delivers none.
+pub(super) struct Replay {
+    pub progress: Progress,
+    change_hash: u32,
+}
+
+impl Replay {
+    pub fn add_write(&mut self, write: &CommittedWrite) {
+        let changes = write.mutations.iter();
+        let count =
+            changes.filter(|it| self.progress.contains_change(it.key(), write.commit_ts)).count();
+        self.change_hash = self.change_hash.wrapping_add(hash_changes(write.commit_ts, count));
+    }
+}
 
 impl<N: Network> Router<N> {
-    /// Returns the digest for the checkpoint of a snapshot of `range` at `to_ts`, unless there are no
-    /// recent changes, or they cannot be read quickly.
-    pub async fn compute_digest(&self, range: KeyRange, to_ts: Timestamp) -> Option<ChangeDigest> {
-        let (ranges, filter) = (normalize_ranges(vec![range]).ok()?, FeedFilter::default());
-        let deadline = self.compute_deadline(SNAPSHOT_DIGEST_TIMEOUT);
-        let status = self.check_start_ts(to_ts, deadline).await.ok()?;
-        let (from_ts, selection_hash) =
-            (to_ts.saturating_sub(DIGEST_INTERVAL), hash_selection(&ranges, &filter));
-        let subscription = Subscription::new_internal(ranges, filter, from_ts, status);
-        let replay = Box::pin(self.hash_changes(subscription, to_ts));
-        let change_hash = run_until(self.get_network(), deadline, replay).await?.ok()?;
-        (change_hash != 0).then_some(ChangeDigest { from_ts, to_ts, selection_hash, change_hash })
-    }
-
-    /// Verifies the digest in the `checkpoint` of a snapshot of every key.
-    pub async fn verify_snapshot_digest(
-        &self,
-        checkpoint: &Checkpoint,
-        timeout: Duration,
-    ) -> Result<(), Error> {
-        let deadline = self.compute_deadline(timeout);
-        let status = self.check_start_ts(checkpoint.timestamp, deadline).await?;
-        self.verify_stored_checkpoint(checkpoint, async { Ok(Vec::new()) }, status, deadline).await
-    }
-
-    /// Is for a caller that continues from the plain timestamp, so that no feed verifies the digest.
-    pub(super) async fn verify_stored_checkpoint(
-        &self,
-        checkpoint: &Checkpoint,
-        ranges: impl Future<Output = Result<Vec<KeyRange>, Error>>,
-        status: TimelineStatus,
-        deadline: MonotonicTime,
-    ) -> Result<(), Error> {
-        let digest = checkpoint.get_digest().filter(|it| it.needs_replay(&status, Timestamp::ZERO));
-        let Some(digest) = digest else { return Ok(()) };
-        let shard = checkpoint.consumer.map_or(Shard::ALL, |consumer| consumer.shard);
-        let filter = FeedFilter { shard, ..FeedFilter::default() };
-        let replay = self.verify_digest(digest, normalize_ranges(ranges.await?)?, filter, status);
-        run_until(self.get_network(), deadline, Box::pin(replay)).await.ok_or_else(|| {
-            Error::Unavailable(format!(
-                "timestamp {} precedes an outage, and its last changes could not be read to rule \
-                 out a rollback; repeat the request with a longer timeout",
-                checkpoint.timestamp
-            ))
-        })?
-    }
-
-    /// Refuses a `digest` whose changes this history provably lacks. It accepts one that it cannot read in time.
-    pub(super) async fn verify_digest(
-        &self,
-        digest: ChangeDigest,
-        ranges: Vec<KeyRange>,
-        filter: FeedFilter,
-        status: TimelineStatus,
-    ) -> Result<(), Error> {
-        if hash_selection(&ranges, &filter) != digest.selection_hash {
-            return Ok(());
-        }
-        let filter = FeedFilter { has_old_values: false, ..filter };
-        let subscription = Subscription::new_internal(ranges, filter, digest.from_ts, status);
-        let replay = Box::pin(self.hash_changes(subscription, digest.to_ts));
-        let deadline = self.compute_deadline(VERIFICATION_TIMEOUT);
-        let Some(result) = run_until(self.get_network(), deadline, replay).await else {
-            return Ok(());
-        };
-        match result {
-            Ok(change_hash) if change_hash != digest.change_hash => {
-                let position = HistoryPosition { timestamp: digest.to_ts, ..Default::default() };
-                Err(position.create_abandoned_error())
-            }
-            // After these errors, a valid history can lack the changes too.
-            Ok(_) | Err(Error::Gap(_) | Error::TooOld(_)) => Ok(()),
-            Err(error) => Err(error),
-        }
-    }
-
-    async fn hash_changes(
+    /// Returns the sum from the start of `subscription` up to `progress`. Gives `Unavailable` if the
+    /// replay has not advanced for `timeout`. `stall_sender` is told when only some regions hold it back.
+    pub(super) async fn replay_changes(
         &self,
         subscription: Subscription,
-        to_ts: Timestamp,
+        progress: Progress,
+        stall_sender: Option<&UnboundedSender<()>>,
+        timeout: Duration,
     ) -> Result<u32, Error> {
-        let (mut feed, mut change_hash) = (Feed::new(self.clone(), subscription), 0);
-        feed.limit_order_buffer(ORDER_BUFFER_BYTES);
+        let (mut feed, end_ts) = (Feed::new(self.clone(), subscription), progress.max_ts);
+        feed.replay = Some(Replay { progress, change_hash: 0 });
         feed.limit_reads(Some(MAX_FRAME_BYTES));
-        while feed.get_resolved_ts() < to_ts {
-            for event in feed.read_events().await? {
-                if let FeedEvent::Txn(write) = event
-                    && write.commit_ts <= to_ts
-                {
-                    change_hash = add_change_hash(change_hash, &write);
-                }
+        let mut deadline = self.compute_deadline(timeout);
+        while feed.frontier.get_minimum() < end_ts {
+            let has_live_region = feed.timeline_guard.get_newest_resolved_ts() > end_ts;
+            let check_time = deadline.min(self.compute_deadline(STALL_CHECK_INTERVAL));
+            if run_until(self.get_network(), check_time, feed.read_events())
+                .await
+                .transpose()?
+                .is_some()
+            {
+                deadline = self.compute_deadline(timeout);
+            } else if check_time == deadline {
+                return Err(Error::Unavailable(STALL_MESSAGE.into()));
+            } else if let Some(sender) = stall_sender.filter(|_| has_live_region) {
+                _ = sender.unbounded_send(());
             }
         }
-        Ok(change_hash)
+        Ok(feed.replay.expect("it was set above").change_hash)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_key_has_the_highest_timestamp_of_its_spans() {
+        let spans = [("d", "", 20), ("b", "f", 30), ("c", "d", 40), ("a", "b", 5)];
+        let spans = spans.map(|(start, end, ts)| (KeyRange::new(start, end), Timestamp(ts)));
+        let progress = Progress::new(Timestamp(10), spans.into_iter());
+        for (key, expected_ts) in [("a", 10), ("b", 30), ("c", 40), ("e", 30), ("z", 20)] {
+            let contains = |ts| progress.contains_change(&key.into(), Timestamp(ts));
+            assert!(contains(expected_ts) && !contains(expected_ts + 1), "key {key}");
+        }
     }
 }

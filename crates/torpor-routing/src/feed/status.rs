@@ -75,7 +75,7 @@ impl<N: Network> Router<N> {
     ) -> Result<Vec<KeyRange>, Error> {
         let filter = FeedFilter { shard: Shard::NONE, ..FeedFilter::default() };
         let status = TimelineStatus { current_ts: fresh_ts, ..Default::default() };
-        let subscription = Subscription::new_internal(ranges, filter, fresh_ts, status);
+        let subscription = Subscription::new(ranges, filter, fresh_ts, status);
         let mut feed = Feed::new(self.clone(), subscription);
         // The filter selects no transaction, so the first event is a resolved timestamp.
         match run_until(self.get_network(), deadline, feed.read_events()).await {

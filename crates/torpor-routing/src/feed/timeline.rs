@@ -1,10 +1,8 @@
 //! Keeps a running feed from continuing an abandoned history.
 
 use torpor_proto::feed::FeedFrame;
-use torpor_proto::timeline::{HistoryPosition, MIN_OUTAGE_DURATION, TimelineStatus};
+use torpor_proto::timeline::{HistoryPosition, MIN_OUTAGE_DURATION, TimelineId, TimelineStatus};
 use torpor_proto::{Error, NodeId, Timestamp};
-
-use super::ChangeDigest;
 
 /// Holds back the frames that may follow a rollback, until the placement service has confirmed the
 /// feed's position.
@@ -14,51 +12,63 @@ use super::ChangeDigest;
 pub(super) struct TimelineGuard {
     /// Its `current_ts` also follows the frames that have been used.
     status: TimelineStatus,
-    has_lost_subscriptions: bool,
-    /// No outage that ends up to this timestamp needs a replay of the feed's last changes.
-    verified_ts: Timestamp,
-    /// Not empty exactly while a check is in progress.
+    /// Of the frames that have been used.
+    newest_resolved_ts: Timestamp,
+    needs_check: bool,
+    is_checking: bool,
     held_frames: Vec<(NodeId, Box<FeedFrame>)>,
 }
 
 impl TimelineGuard {
-    /// A `start_digest` that needs a replay makes the first frame start a check.
-    pub fn new(status: TimelineStatus, start_digest: Option<ChangeDigest>) -> Self {
-        let needs_replay = start_digest.is_some_and(|it| it.needs_replay(&status, Timestamp::ZERO));
-        let verified_ts = if needs_replay { Timestamp::ZERO } else { status.current_ts };
-        Self { status, has_lost_subscriptions: needs_replay, verified_ts, held_frames: Vec::new() }
+    pub fn new(status: TimelineStatus) -> Self {
+        Self {
+            status,
+            newest_resolved_ts: Timestamp::ZERO,
+            needs_check: false,
+            is_checking: false,
+            held_frames: Vec::new(),
+        }
     }
 
-    /// A subscription that has outlasted an outage shows that it was no rollback.
-    pub fn needs_replay(&self, digest: &ChangeDigest, status: &TimelineStatus) -> bool {
-        self.has_lost_subscriptions && digest.needs_replay(status, self.verified_ts)
+    /// Returns the latest restart that a check has reported.
+    pub fn get_restart_id(&self) -> TimelineId {
+        self.status.restart_id
     }
 
-    pub fn handle_loss_of_all_subscriptions(&mut self) {
-        self.has_lost_subscriptions = true;
+    pub fn get_timeline(&self) -> TimelineId {
+        self.status.timeline
+    }
+
+    pub fn get_newest_resolved_ts(&self) -> Timestamp {
+        self.newest_resolved_ts
+    }
+
+    /// Admits no frame until the next check has succeeded.
+    pub fn require_check(&mut self) {
+        self.needs_check = true;
     }
 
     /// Returns whether `frame` can be used without a check.
     pub fn admit_frame(&mut self, frame: &FeedFrame) -> bool {
-        let max_ts = match self.has_lost_subscriptions {
+        let max_ts = match self.needs_check {
             true => Timestamp::ZERO,
             false => self.status.current_ts.saturating_add(MIN_OUTAGE_DURATION),
         };
         let is_admitted = frame.newest_ts <= max_ts;
         if is_admitted {
+            self.newest_resolved_ts = self.newest_resolved_ts.max(frame.newest_ts);
             self.status.current_ts = self.status.current_ts.max(frame.newest_ts);
         }
         is_admitted
     }
 
-    /// Returns the position to check, unless a check is in progress.
-    pub fn hold_frame(&mut self, store: NodeId, frame: Box<FeedFrame>) -> Option<HistoryPosition> {
+    pub fn hold_frame(&mut self, store: NodeId, frame: Box<FeedFrame>) {
         self.held_frames.push((store, frame));
-        (self.held_frames.len() == 1).then_some(self.get_position())
     }
 
-    pub fn get_position(&self) -> HistoryPosition {
-        self.status.get_position()
+    /// Returns the position to check, unless a check is in progress.
+    pub fn start_check(&mut self) -> Option<HistoryPosition> {
+        (!std::mem::replace(&mut self.is_checking, true)).then_some(self.status.get_position())
     }
 
     /// Returns the held frames, each of which must be admitted again.
@@ -66,11 +76,9 @@ impl TimelineGuard {
         &mut self,
         result: Result<TimelineStatus, Error>,
     ) -> Result<Vec<(NodeId, Box<FeedFrame>)>, Error> {
+        self.is_checking = false;
         match result {
-            Ok(status) => {
-                self.verified_ts = status.current_ts;
-                (self.status, self.has_lost_subscriptions) = (status, false);
-            }
+            Ok(status) => (self.status, self.needs_check) = (status, false),
             Err(error) if error.is_retryable() => {}
             Err(error) => return Err(error),
         }
@@ -99,10 +107,10 @@ mod tests {
 
     #[test]
     fn timestamp_jump_or_loss_of_all_subscriptions_needs_a_successful_check() {
-        let mut guard = TimelineGuard::new(TimelineStatus::default(), None);
+        let mut guard = TimelineGuard::new(TimelineStatus::default());
         assert!(admit_at(&mut guard, 900) && admit_at(&mut guard, 1800));
         assert!(!admit_at(&mut guard, 2900));
-        guard.handle_loss_of_all_subscriptions();
+        guard.require_check();
         guard.finish_check(Err(Error::Unavailable("no leader".into()))).unwrap();
         assert!(!admit_at(&mut guard, 1800));
         let current_ts = Timestamp::from_physical_ms(3000);
@@ -113,7 +121,7 @@ mod tests {
     #[test]
     fn minimum_in_an_outage_is_published_as_its_start() {
         let outages = vec![Outage { from_ts: Timestamp(10), to_ts: Timestamp(20) }];
-        let guard = TimelineGuard::new(TimelineStatus { outages, ..Default::default() }, None);
+        let guard = TimelineGuard::new(TimelineStatus { outages, ..Default::default() });
         let published = [9, 10, 19, 20, 21].map(|ts| guard.exclude_outage(Timestamp(ts)).0);
         assert_eq!(published, [9, 10, 10, 20, 21]);
     }

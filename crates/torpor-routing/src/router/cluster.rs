@@ -14,7 +14,7 @@ use torpor_proto::placement::{
 use torpor_proto::read::{Consistency, ReadTarget};
 use torpor_proto::region::{RegionDescriptor, ReplicaStatus};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
-use torpor_proto::timeline::{BOUND_LEAD, HistoryPosition, TimelineStatus};
+use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, RegionId, Timestamp};
 
 use super::health::SILENCE_TIMEOUT;
@@ -72,38 +72,65 @@ impl<N: Network> Router<N> {
         expect_response!(response, PlacementResponse::Status)
     }
 
-    /// Refuses a `position` in the future, or in a history that a rollback has abandoned. A feed
-    /// waits for this call after an outage, so it is hedged.
-    pub async fn check_history(
+    /// Refuses a `position` in the future, or in a history that a rollback has provably abandoned.
+    pub(crate) async fn check_history(
         &self,
         position: HistoryPosition,
         timeout: Duration,
     ) -> Result<TimelineStatus, Error> {
-        let request = PlacementRequest::CheckHistory(position);
+        self.fetch_timeline_status(PlacementRequest::CheckHistory(position), timeout).await
+    }
+
+    /// Returns a status with a `bound_ts`, which takes one commit of the placement service.
+    pub(crate) async fn raise_bound(
+        &self,
+        held_ts: Option<Timestamp>,
+        timeout: Duration,
+    ) -> Result<TimelineStatus, Error> {
+        self.fetch_timeline_status(
+            PlacementRequest::RaiseBound(held_ts.unwrap_or(Timestamp::MAX)),
+            timeout,
+        )
+        .await
+    }
+
+    /// A feed waits for this call after an outage, so it is hedged.
+    async fn fetch_timeline_status(
+        &self,
+        request: PlacementRequest,
+        timeout: Duration,
+    ) -> Result<TimelineStatus, Error> {
         let mut retry = Retry::new(self.compute_deadline(timeout));
         let response = self.read_placement(&request, Hedging::Enabled, &mut retry).await?;
         expect_response!(response, PlacementResponse::Timeline)
     }
 
-    /// Checks `position` likewise, and adds a timestamp above the members' present bound, which takes
-    /// [`BOUND_LEAD`]. A cluster that is rolled back to any earlier copy refuses the result, even if
-    /// that copy's bound is above the position.
+    /// Returns a position from which [`Self::extend_history`] proves the reads that follow.
+    pub async fn get_current_position(&self, timeout: Duration) -> Result<HistoryPosition, Error> {
+        Ok(self.check_history(HistoryPosition::default(), timeout).await?.get_position())
+    }
+
+    /// Gives `position` a bound that proves every read since its timeline was confirmed. Fails if every
+    /// node has restarted since, because a rollback would have mixed two histories in those reads.
     pub async fn extend_history(
         &self,
         position: HistoryPosition,
         timeout: Duration,
     ) -> Result<HistoryPosition, Error> {
-        let mut bound_ts = self.get_timestamp(timeout).await?;
-        let copied_ts = bound_ts.saturating_add(BOUND_LEAD);
-        // After a rollback, the timestamps can stay below `copied_ts` for any time.
-        let deadline = self.compute_deadline(timeout.max(BOUND_LEAD));
-        while bound_ts <= copied_ts && self.get_network().now() < deadline {
-            let delay = Duration::from_millis(copied_ts.physical_ms() - bound_ts.physical_ms() + 1);
-            self.get_network().sleep_until(self.compute_deadline(delay.min(BOUND_LEAD))).await;
-            bound_ts = self.get_timestamp(timeout).await?;
+        let TimelineStatus { timeline, restart_id, bound_ts, .. } =
+            self.raise_bound(None, timeout).await?;
+        if timeline != position.timeline {
+            self.check_history(position, timeout).await?;
         }
-        let timeline = self.check_history(position, timeout).await?.timeline;
+        if restart_id > position.timeline {
+            let message = "every node has restarted while the snapshot was read; read it again";
+            return Err(Error::Unavailable(message.into()));
+        }
         Ok(HistoryPosition { timeline, bound_ts, ..position })
+    }
+
+    pub(crate) fn is_in_store(&self) -> bool {
+        self.shared.nodes.is_in_store()
     }
 
     pub async fn refresh_topology(&self, timeout: Duration) -> Result<Arc<Topology>, Error> {

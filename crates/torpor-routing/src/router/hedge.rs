@@ -33,7 +33,7 @@ pub(crate) enum Hedging {
 }
 
 impl<N: Network> Router<N> {
-    /// Sends `request`, which must have no effect, and returns the first response.
+    /// Sends `request`, which must be safe to repeat, and returns the first response.
     pub(super) async fn read_placement(
         &self,
         request: &PlacementRequest,
@@ -47,7 +47,7 @@ impl<N: Network> Router<N> {
         // can be one that reaches only a stale member. The leader itself checks a history, and a feed holds
         // its frames back meanwhile, so that request starts at the nearest member.
         let mut candidates = self.list_candidates(request);
-        if !matches!(request, PlacementRequest::CheckHistory(_))
+        if !matches!(request, PlacementRequest::CheckHistory(_) | PlacementRequest::RaiseBound(_))
             && self.get_network().get_random().is_multiple_of(2)
         {
             candidates.splice(..0, self.list_relay_stores().into_iter().take(1));

@@ -8,12 +8,13 @@ use torpor_proto::feed::Shard;
 use torpor_proto::keys::get_successor;
 use torpor_proto::limits::{MAX_READ_BYTES, MAX_READ_KEYS};
 use torpor_proto::read::{Consistency, ReadResponse, ReadTarget, Row};
+use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp};
 
 use super::read::{MAX_PARALLEL_READS, count_row_bytes, get_read_ts};
 use super::{ReadOptions, Retry, Router};
-use crate::Network;
 use crate::route_page::Position;
+use crate::{Checkpoint, Network};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Scan {
@@ -118,6 +119,34 @@ impl<N: Network> Router<N> {
     ) -> Result<ScanPage, Error> {
         let ranges = [scan.range.clone()];
         self.scan_ranges(scan, &ranges, Shard::ALL, options, timeout / 4, timeout).await
+    }
+
+    /// Is [`Router::scan`] with a checkpoint from which a feed continues the rows of this page, and those
+    /// of the `previous` checkpoint of the same snapshot.
+    pub async fn scan_with_checkpoint(
+        &self,
+        scan: Scan,
+        options: ReadOptions,
+        previous: Option<&Checkpoint>,
+        timeout: Duration,
+    ) -> Result<(ScanPage, Checkpoint), Error> {
+        let (cluster, deadline) = (self.get_topology().cluster, self.compute_deadline(timeout));
+        let get_timeout = || deadline - self.get_network().now();
+        let timeline = match previous {
+            Some(previous) => self.verify_snapshot(previous, timeout).await?,
+            None => self.get_current_position(timeout).await?.timeline,
+        };
+        let page = self.scan(scan, options, get_timeout()).await?;
+        let start = HistoryPosition {
+            timeline,
+            timestamp: page.read_ts.min(timeline.0),
+            ..Default::default()
+        };
+        let position = HistoryPosition {
+            timestamp: page.read_ts,
+            ..self.extend_history(start, get_timeout()).await?
+        };
+        Ok((page, Checkpoint::from_position(cluster, position)))
     }
 
     /// Like [`Router::scan`], for the rows in `selected_ranges` whose visible version was written by

@@ -13,7 +13,6 @@ use torpor_proto::read::{ReadRequest, ReadTarget};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request};
 use torpor_proto::route_page::Position;
 use torpor_proto::route_request::RouteQuery;
-use torpor_proto::timeline::FeedKeys;
 use torpor_proto::txn::Txn;
 use torpor_proto::{Error, KeyRange, codec};
 
@@ -136,6 +135,7 @@ impl Caller {
             PlacementRequest::GetTopology
             | PlacementRequest::GetTopologyAbove(_)
             | PlacementRequest::CheckHistory(_)
+            | PlacementRequest::RaiseBound(_)
             | PlacementRequest::GetTimelines
             | PlacementRequest::GetStatus => self.check_role(Role::ReadOnly),
             // The reply's keys are masked.
@@ -145,13 +145,6 @@ impl Caller {
                 ranges.iter_mut().try_for_each(|range| self.narrow_from_start(range))
             }
             PlacementRequest::GetRoutesAround(query) => self.narrow_query(query),
-            PlacementRequest::CheckLostPosition(_, FeedKeys::Named(name)) => {
-                self.check_named_feed_consumer(name)
-            }
-            PlacementRequest::CheckLostPosition(_, FeedKeys::Ranges(ranges)) => {
-                self.check_role(Role::ReadOnly)?;
-                ranges.iter().try_for_each(|range| self.check_range(Role::ReadOnly, range))
-            }
             PlacementRequest::Feed(request) => self.authorize_named_feed_request(request),
             PlacementRequest::Operate(OperatorRequest::ListGaps(ranges)) => self.check_feed(ranges),
             PlacementRequest::StageSplitKeys { .. }
@@ -171,13 +164,14 @@ impl Caller {
             FeedRequest::List | FeedRequest::GetStatus { .. } => {
                 self.check_every_key(Role::ReadOnly)
             }
-            FeedRequest::Report { name, consumer: _, sent_ts: _, readable_ranges } => {
+            FeedRequest::Report { name, consumer: _, sent_ts: _, readable_ranges }
+            | FeedRequest::GetShard { name, shard_index: _, readable_ranges } => {
                 self.authorize_consumer(name, readable_ranges)
             }
             FeedRequest::Consume { name, request } => {
                 self.authorize_consumer(name, &mut request.readable_ranges)
             }
-            FeedRequest::Update { name, update, readable_ranges } => match update {
+            FeedRequest::Update { name, update, readable_ranges, source: _ } => match update {
                 FeedUpdate::Acknowledge { .. } => self.authorize_consumer(name, readable_ranges),
                 // It would bypass the checks of `Consume`.
                 FeedUpdate::Attach { .. } => self.check_role(Role::Node),

@@ -170,7 +170,12 @@ fn consumer_requests_need_the_right_to_their_own_feed() {
         FeedUpdate::Acknowledge { consumer, position: request_ts.into() },
         FeedUpdate::Attach { request_ts, shard_index: None, start: None },
     ]
-    .map(|update| FeedRequest::Update { name: name.clone(), update, readable_ranges: None });
+    .map(|update| FeedRequest::Update {
+        name: name.clone(),
+        update,
+        readable_ranges: None,
+        source: Default::default(),
+    });
     let requests = [
         FeedRequest::Report { name, consumer, sent_ts: request_ts, readable_ranges: None },
         acknowledge,

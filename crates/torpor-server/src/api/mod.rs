@@ -192,15 +192,14 @@ impl<N: Network> Torpor for PublicService<N> {
         let name = request.name.clone();
         let request_ts = Some(parse_request_ts(request.request_ts).map_err(to_status)?);
         let checkpoint = parse_start_checkpoint(&request).map_err(to_status)?;
-        let mut options =
-            torpor_routing::CreateFeedOptions::try_from(request).map_err(to_status)?;
-        if let Some(checkpoint) = checkpoint {
-            let start_ts = router.resolve_feed_start(&checkpoint, &options.definition, timeout);
-            options.start_ts = Some(start_ts.await.map_err(to_status)?);
-        }
-        build_response(
-            router.create_feed(&name, options, request_ts, timeout).await.map(Into::into),
-        )
+        let options = torpor_routing::CreateFeedOptions::try_from(request).map_err(to_status)?;
+        let feed = match checkpoint {
+            Some(start) => {
+                router.create_feed_from(&name, options, &start, request_ts, timeout).await
+            }
+            None => router.create_feed(&name, options, request_ts, timeout).await,
+        };
+        build_response(feed.map(Into::into))
     }
 
     async fn list_feeds(

@@ -111,13 +111,21 @@ impl<N: Network> Operations<N> {
     }
 
     pub async fn scan(&self, request: v1::ScanRequest) -> Result<v1::ScanResponse, Error> {
-        let (scan, options) = parse_scan_request(request)?;
+        let needs_checkpoint = request.needs_checkpoint;
+        let (scan, options, previous) = parse_scan_request(request)?;
         match scan.range.is_empty() {
             true => self.caller.check_role(Role::ReadOnly)?,
             false => self.caller.check_range(Role::ReadOnly, &scan.range)?,
         }
         let is_reverse = scan.is_reverse;
-        Ok(build_scan_response(self.router.scan(scan, options, self.timeout).await?, is_reverse))
+        if needs_checkpoint || previous.is_some() {
+            let read =
+                self.router.scan_with_checkpoint(scan, options, previous.as_ref(), self.timeout);
+            let (page, checkpoint) = Box::pin(read).await?;
+            return Ok(build_scan_response(page, is_reverse, Some(checkpoint)));
+        }
+        let page = self.router.scan(scan, options, self.timeout).await?;
+        Ok(build_scan_response(page, is_reverse, None))
     }
 
     pub async fn commit(

@@ -213,7 +213,7 @@ impl Core for StoreCore {
     }
 
     fn export_state(&self) -> BoxFuture<'_, Result<CoreExport, Error>> {
-        Box::pin(async { self.store.take_inventory().await.map(CoreExport::Store) })
+        Box::pin(async { self.store.take_inventory().await.map(Box::new).map(CoreExport::Store) })
     }
 
     fn has_timestamps(&self) -> bool {

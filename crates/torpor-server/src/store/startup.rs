@@ -176,7 +176,7 @@ fn start_threads(
     let timestamp_store = store.clone();
     thread::Builder::new().name("timestamp-file".into()).spawn(move || {
         let Store { process, control, .. } = &*timestamp_store;
-        save_timestamps(process.data_directory.get_path(), || control.get_newest_timestamp())
+        save_timestamps(process, || control.get_newest_timestamp())
     })?;
     thread::Builder::new().name("checkpoint".into()).spawn(move || store.run_checkpoints())?;
     Ok(())

@@ -54,7 +54,8 @@ pub struct Args {
     /// The shard to consume, if the named feed has several
     #[arg(long, requires = "name", value_name = "INDEX")]
     shard: Option<u32>,
-    /// Acknowledge each checkpoint once it is printed; a reader that fails then loses lines
+    /// At-most-once delivery: acknowledge each checkpoint once it is printed, so a reader that fails loses
+    /// the buffered lines
     #[arg(long, requires = "name")]
     auto_ack: bool,
     /// Pass the gap with this `to_ts` by a rescan of its spans; can be repeated

@@ -133,16 +133,18 @@ async fn create_feed(args: CreateArgs) -> Result<()> {
         max_hold: args.max_hold,
     };
     let connection = client.connect().await?;
-    let start_ts = match args.from {
-        Some(FeedStart::After(start_ts)) => Some(start_ts),
+    let mut options =
+        CreateFeedOptions { definition, start_ts: None, allows_existing: args.if_not_exists };
+    if let Some(FeedStart::After(start_ts)) = args.from {
+        options.start_ts = Some(start_ts);
+    }
+    let feed = match &args.from {
         Some(FeedStart::Checkpoint(checkpoint)) => {
-            let (router, timeout) = (connection.get_router(), connection.get_timeout());
-            Some(router.resolve_feed_start(&checkpoint, &definition, timeout).await?)
+            connection.create_feed_from(&name, options, checkpoint).await?
         }
-        _ => None,
+        _ => connection.create_feed(&name, options).await?,
     };
-    let options = CreateFeedOptions { definition, start_ts, allows_existing: args.if_not_exists };
-    print_feeds(vec![connection.create_feed(&name, options).await?], &client)
+    print_feeds(vec![feed], &client)
 }
 
 /// The cluster reports a checkpoint of another feed as `fenced`. A different shard count tells the

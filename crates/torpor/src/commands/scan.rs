@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use torpor_api::read::build_scan_range;
 use torpor_api::v1;
-use torpor_client::{Key, ScanOptions};
+use torpor_client::{Key, ScanOptions, ScanPage};
 
 use crate::client_args::{ClientArgs, ReadArgs};
 use crate::format::append_row;
@@ -27,6 +27,9 @@ pub struct Args {
     /// Print the rows in descending key order
     #[arg(long)]
     reverse: bool,
+    /// End with a checkpoint, from which `feed --from` continues the scan
+    #[arg(long)]
+    checkpoint: bool,
     #[command(flatten)]
     read: ReadArgs,
     #[command(flatten)]
@@ -42,14 +45,30 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         read: args.read.build_options(),
     };
     let client = args.client.connect().await?;
-    let mut pages = std::pin::pin!(client.scan_pages(range, options));
-    while let Some(page) = pages.try_next().await? {
-        let mut output = Vec::new();
-        for scanned in page.rows {
-            let row = v1::Row::from_row(scanned.row, scanned.store);
-            append_row(&mut output, &row, Some(page.read_ts), args.client.json);
-        }
-        print_bytes(&output)?;
+    let is_json = args.client.json;
+    if !args.checkpoint {
+        let pages = client.scan_pages(range, options).err_into();
+        return pages.try_for_each(async |page| print_page(page, is_json)).await;
     }
-    Ok(())
+    let mut pages = std::pin::pin!(client.scan_with_checkpoints(range, options));
+    let mut last_line = String::new();
+    while let Some((page, checkpoint)) = pages.try_next().await? {
+        last_line = match is_json {
+            true => {
+                format!("{{\"read_ts\":\"{}\",\"checkpoint\":\"{checkpoint}\"}}\n", page.read_ts)
+            }
+            false => format!("checkpoint {checkpoint}\n"),
+        };
+        print_page(page, is_json)?;
+    }
+    print_bytes(last_line.as_bytes())
+}
+
+fn print_page(page: ScanPage, is_json: bool) -> anyhow::Result<()> {
+    let mut output = Vec::new();
+    for scanned in page.rows {
+        let row = v1::Row::from_row(scanned.row, scanned.store);
+        append_row(&mut output, &row, Some(page.read_ts), is_json);
+    }
+    print_bytes(&output)
 }

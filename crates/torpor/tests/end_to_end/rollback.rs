@@ -32,6 +32,7 @@ async fn backups_and_feeds_of_an_abandoned_history_are_refused_and_earlier_ones_
     cluster.run_json("feed create mirror").await;
     let (_, earlier_checkpoint) = write_and_consume(&cluster, "a/kept").await;
     cluster.run_json(&earlier_command).await;
+    let earlier_scan = get_checkpoint(&cluster.run_json("scan --checkpoint").await).to_owned();
     cluster.local.down().await.unwrap();
     copy_directory(cluster.local.get_directory(), &copy);
     let _second_run = LocalCluster::up(&cluster.options).await.unwrap();
@@ -46,6 +47,7 @@ async fn backups_and_feeds_of_an_abandoned_history_are_refused_and_earlier_ones_
     let export =
         cluster.run_json_object(&format!("export --output {}", export_path.display())).await;
     let export_checkpoint = export["checkpoint"].as_str().unwrap();
+    let scan = cluster.run_json("scan --checkpoint").await;
     let mut live_feed = client.subscribe(FeedOptions::default()).await.unwrap();
     live_feed.read_events().await.unwrap();
     cluster.local.down().await.unwrap();
@@ -59,6 +61,7 @@ async fn backups_and_feeds_of_an_abandoned_history_are_refused_and_earlier_ones_
     for line in [
         format!("feed --from {abandoned_checkpoint} --until {new_ts}"),
         format!("feed --from {export_checkpoint} --until {new_ts}"),
+        format!("feed --from {} --until {new_ts}", get_checkpoint(&scan)),
         format!("feed --name mirror --from {abandoned_checkpoint} --until {new_ts}"),
         format!("feed seek mirror --to {abandoned_checkpoint}"),
         format!("feed create second --from {abandoned_checkpoint}"),
@@ -75,7 +78,7 @@ async fn backups_and_feeds_of_an_abandoned_history_are_refused_and_earlier_ones_
 
     assert_eq!(cluster.run_json_object(&earlier_command).await["rows"], 1);
     // A plain timestamp stands for a time, which can be in an outage.
-    for start in [earlier_checkpoint, abandoned_ts.to_string()] {
+    for start in [earlier_checkpoint, earlier_scan, abandoned_ts.to_string()] {
         let lines = cluster.run_json(&format!("feed --from {start} --until {new_ts}")).await;
         let keys =
             Vec::from_iter(lines.iter().filter_map(|line| line["changes"][0]["key"].as_str()));

@@ -163,6 +163,11 @@ impl Frontier {
         self.events.drain(..)
     }
 
+    /// Returns what the next [`Self::drain_events`] yields.
+    pub fn get_events(&self) -> &[FeedEvent] {
+        &self.events
+    }
+
     pub fn list_emitted_spans(&self) -> impl Iterator<Item = &DeliveredSpan> {
         self.emitted_spans.values()
     }

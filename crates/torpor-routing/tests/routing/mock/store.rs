@@ -177,7 +177,7 @@ impl Model {
             PlacementRequest::CheckHistory(position) if position.timestamp > self.last_ts => {
                 return Err(Error::InvalidArgument("the timestamp is in the future".into()));
             }
-            PlacementRequest::CheckHistory(_) => {
+            PlacementRequest::CheckHistory(_) | PlacementRequest::RaiseBound(_) => {
                 let status = TimelineStatus { current_ts: self.last_ts, ..Default::default() };
                 PlacementResponse::Timeline(status)
             }

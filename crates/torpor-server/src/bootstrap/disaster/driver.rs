@@ -63,7 +63,7 @@ impl PlacementRecovery {
 
     /// Returns what a recovery would keep and lose now. It changes nothing.
     pub async fn plan(&self) -> Result<RebuildReport, Error> {
-        Ok(self.rebuild_state().await?.1)
+        Ok(self.rebuild_state(false).await?.1)
     }
 
     /// Returns how many replicas a rollback would drop as outdated. It changes nothing.
@@ -95,7 +95,8 @@ impl PlacementRecovery {
         publish_report: impl FnOnce(RebuildReport) -> Result<(), E>,
     ) -> Result<[NodeInfo; 3], E> {
         let (topology, awaits_rollback) = (self.survey.topology.clone(), self.options.is_restored);
-        let mut losses = self.fetch_inventory().await?.loss_record.unwrap_or_else(|| LossRecord {
+        let Inventory { loss_record, is_record_current, .. } = self.fetch_inventory().await?;
+        let mut losses = loss_record.unwrap_or_else(|| LossRecord {
             gaps: Vec::new(),
             // No node knows what an earlier recovery has lost.
             pending_from_ts: self.survey.may_lack_earlier_gaps.then_some(Timestamp::ZERO),
@@ -111,7 +112,7 @@ impl PlacementRecovery {
             self.record_losses(&losses).await?;
             self.roll_back_stores(plan).await?;
         }
-        let (records, report) = self.rebuild_state().await?;
+        let (records, report) = self.rebuild_state(is_record_current).await?;
         let gaps = report.earlier_gaps.iter().chain(&report.gap).cloned().collect();
         publish_report(report)?;
         self.record_losses(&LossRecord { gaps, pending_from_ts: None }).await?;
@@ -165,8 +166,13 @@ impl PlacementRecovery {
         retry_attempt(Some(self.options.timeout), check_restart).await
     }
 
-    async fn rebuild_state(&self) -> Result<(Vec<Vec<u8>>, RebuildReport), Error> {
-        let (images, inventory) = (self.fetch_images().await?, self.fetch_inventory().await?);
+    /// `is_record_current` is from the inventory before this recovery restarted the stores.
+    async fn rebuild_state(
+        &self,
+        is_record_current: bool,
+    ) -> Result<(Vec<Vec<u8>>, RebuildReport), Error> {
+        let images = self.fetch_images().await?;
+        let inventory = Inventory { is_record_current, ..self.fetch_inventory().await? };
         let unix_ms = clock::get_unix_ms().saturating_add_signed(self.survey.clock_offset_ms);
         let rebuild = Rebuild::new(&images, &inventory, &self.survey.nodes, unix_ms)?;
 

@@ -3,6 +3,8 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use torpor_engine::Engine;
@@ -12,7 +14,7 @@ use torpor_proto::{Error, Timestamp, codec};
 use torpor_witness::StaleReason;
 
 use super::timeline_file::read_timelines;
-use super::timestamp_file::read_timestamp_bound;
+use super::timestamp_file::read_timestamps;
 use super::{Fence, NodeReport, PAGE_BYTES, RecoveryRequest, RecoveryResponse, Successor};
 use crate::data_directory::{Identity, name_set_aside_directory};
 use crate::node::RecoveredLog;
@@ -23,6 +25,7 @@ const LOSSES_FILE: &str = "losses";
 
 #[derive(Default)]
 pub struct RecoveryState {
+    pub(super) has_saved_timelines: AtomicBool,
     pub engine: OnceLock<Arc<dyn Engine>>,
     /// A store's replicas, between the replay of its log and the start of its workers.
     pub replayed_store: Mutex<Option<torpor_store::Recovery>>,
@@ -42,7 +45,7 @@ pub struct OfflineNode {
 
 /// The state of a node that serves.
 pub enum CoreExport {
-    Store(Inventory),
+    Store(Box<Inventory>),
     Member(Vec<Bytes>),
 }
 
@@ -147,7 +150,7 @@ async fn create_export(process: &Process) -> Result<Vec<u8>, Error> {
     let mut inventory = match process.get_core() {
         Ok(core) => match core.export_state().await? {
             CoreExport::Member(chunks) => return Ok(codec::encode(&chunks)),
-            CoreExport::Store(inventory) => inventory,
+            CoreExport::Store(inventory) => *inventory,
         },
         Err(_) => tokio::task::block_in_place(|| {
             let inventory = state.replayed_store.lock().as_ref().map(|it| Inventory {
@@ -165,9 +168,11 @@ async fn create_export(process: &Process) -> Result<Vec<u8>, Error> {
     inventory.collection_point = engine.get_collection_point();
     inventory.span_points = engine.get_span_points_above(Timestamp::ZERO).unwrap_or_default();
     inventory.newest_ts = inventory.newest_ts.max(get_newest_timestamp(process));
-    inventory.may_lack_timestamps =
-        read_timestamp_bound(process.data_directory.get_path()).is_none();
+    inventory.is_record_current = process.recovery_state.has_saved_timelines.load(Ordering::SeqCst);
     inventory.timeline_record = read_timelines(process);
+    if !inventory.timeline_record.timelines.is_empty() {
+        inventory.reached_ts = read_timestamps(process).reached_ts;
+    }
     inventory.loss_record =
         process.data_directory.read_file(LOSSES_FILE).map_err(convert_file_error)?;
     Ok(codec::encode(&inventory))
@@ -176,8 +181,7 @@ async fn create_export(process: &Process) -> Result<Vec<u8>, Error> {
 fn get_newest_timestamp(process: &Process) -> Timestamp {
     let received_ts = process.get_core().ok().map(|core| core.get_newest_timestamp());
     let fenced_ts = process.get_identity().fence.map(|fence| fence.newest_ts);
-    let saved_ts = read_timestamp_bound(process.data_directory.get_path());
-    received_ts.max(fenced_ts).max(saved_ts).unwrap_or_default()
+    received_ts.max(fenced_ts).unwrap_or_default().max(read_timestamps(process).get_bound())
 }
 
 fn fence_store(process: &Process, topology: Topology, awaits_rollback: bool) -> Result<(), Error> {

@@ -4,6 +4,7 @@
 //! of all members restores it from here.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -42,6 +43,7 @@ pub async fn save_timelines(
                 retry_interval = MAX_RETRY_INTERVAL.min(2 * retry_interval);
             }
             saved_ts = timestamp;
+            process.recovery_state.has_saved_timelines.store(true, Ordering::SeqCst);
         }
         previous_ts = timestamp;
         sleep(POLL_INTERVAL).await;

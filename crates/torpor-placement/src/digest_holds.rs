@@ -1,0 +1,59 @@
+//! Keeps the changes that verify a feed's position for as long as that position is within the retention.
+//!
+//! A digest begins a few seconds below its position, so the retention alone would end too early.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use torpor_proto::Timestamp;
+use torpor_proto::timeline::Restart;
+
+/// The most history that is kept beyond the retention.
+const MAX_EXTENSION: Duration = Duration::from_secs(15);
+/// A feed has sent its next request when its position is this far above the time of a request.
+const MAX_ADVANCE: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct DigestHolds {
+    /// The lowest timestamp that the running feeds have asked for, by the second of their requests.
+    held_timestamps: BTreeMap<u64, Timestamp>,
+}
+
+impl DigestHolds {
+    pub fn add_hold(&mut self, held_ts: Timestamp, current_ts: Timestamp) {
+        let lowest_ts =
+            self.held_timestamps.entry(current_ts.physical_ms() / 1000).or_insert(held_ts);
+        *lowest_ts = held_ts.min(*lowest_ts);
+    }
+
+    /// Lowers `history_ts`, the start of the retention. The last checkpoints before each of `restarts`
+    /// keep their changes without a request.
+    pub fn limit_collection(&mut self, history_ts: Timestamp, restarts: &[Restart]) -> Timestamp {
+        let first_second = history_ts.saturating_sub(MAX_ADVANCE).physical_ms() / 1000;
+        self.held_timestamps = self.held_timestamps.split_off(&first_second);
+        let ends = restarts.iter().map(|it| it.reached_ts).filter(|end_ts| *end_ts > history_ts);
+        let holds = ends
+            .map(|end_ts| end_ts.saturating_sub(MAX_EXTENSION))
+            .chain(self.held_timestamps.values().copied());
+        holds.fold(history_ts, Timestamp::min).max(history_ts.saturating_sub(MAX_EXTENSION))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hold_ends_with_its_positions_and_has_a_limit() {
+        let create_ts = |seconds: u64| Timestamp::from_physical_ms(1000 * seconds);
+        let mut holds = DigestHolds::default();
+        holds.add_hold(create_ts(50), create_ts(100));
+        let restarts = [Restart { id: Default::default(), reached_ts: create_ts(200) }];
+        for (history, expected) in
+            [(40, 40), (60, 50), (101, 86), (103, 103), (199, 185), (200, 200)]
+        {
+            assert_eq!(holds.limit_collection(create_ts(history), &restarts), create_ts(expected));
+        }
+    }
+}
