@@ -221,9 +221,9 @@ fn feed_is_exact_and_recovers_under_random_faults_splits_merges_and_moves() {
 async fn list_polled_stores(consumer: &mut Consumer) -> Vec<u32> {
     consumer.cluster.lock().client_calls.clear();
     consumer.read_events(SECOND).await;
-    let is_discovery = |request: &Request| matches!(request, Request::Placement(it) if matches!(**it, PlacementRequest::GetTopologyAbove(_)));
+    let is_periodic = |request: &Request| matches!(request, Request::Placement(it) if matches!(**it, PlacementRequest::GetTopologyAbove(_) | PlacementRequest::RaiseBound(_)));
     let calls = std::mem::take(&mut consumer.cluster.lock().client_calls);
-    let stores = BTreeSet::from_iter(calls.iter().filter(|c| !is_discovery(&c.1)).map(|c| c.0.0));
+    let stores = BTreeSet::from_iter(calls.iter().filter(|c| !is_periodic(&c.1)).map(|c| c.0.0));
     stores.into_iter().collect()
 }
 
