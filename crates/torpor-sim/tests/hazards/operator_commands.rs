@@ -105,7 +105,9 @@ fn stop_is_refused_during_a_joint_move_whose_target_reaches_only_the_leader() {
         assert!(script.inspect_replica(REGION, leader).unwrap().0.is_joint());
 
         script.repair(hold);
-        script.wait_for_move(REGION, to);
+        // `follower` can have won the election, and `to` then does not hear of the move's end.
+        script.wait_for_move(REGION, leader);
+        assert!(script.inspect_replica(REGION, leader).unwrap().0.find_peer(to).is_some());
         assert!(!can_stop(script, leader));
         script.repair(cut);
         script.advance(4 * SECOND);
