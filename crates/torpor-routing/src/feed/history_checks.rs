@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::mpsc;
+use torpor_proto::feed::FeedFrame;
 use torpor_proto::request::Response;
 use torpor_proto::timeline::{Restart, TimelineId, TimelineStatus};
-use torpor_proto::{Error, MonotonicTime, Timestamp};
+use torpor_proto::{Error, MonotonicTime, NodeId, Timestamp};
 
 use super::connection::Connection;
 use super::replay::Progress;
@@ -114,8 +115,13 @@ impl<N: Network> Feed<N> {
             }
             (HistoryCall::Bound(minimum), result) => {
                 self.bound_time = Some(self.router.compute_deadline(BOUND_INTERVAL));
-                if let Some(bound_ts) = result.ok().and_then(|it| self.accept_bound(&it)) {
+                if let Ok(status) = result
+                    && let Some(bound_ts) = self.accept_bound(&status)
+                {
                     self.digests.record_bound(minimum, bound_ts);
+                    // It was pending during an outage, so it can precede the check that the jump starts.
+                    let frames = self.timeline_guard.adopt_status(status);
+                    self.admit_frames(frames)?;
                 }
             }
             (HistoryCall::EndBound, result) => {
@@ -195,6 +201,10 @@ impl<N: Network> Feed<N> {
 
     fn finish_history_check(&mut self, result: Result<TimelineStatus, Error>) -> Result<(), Error> {
         let frames = self.timeline_guard.finish_check(result)?;
+        self.admit_frames(frames)
+    }
+
+    fn admit_frames(&mut self, frames: Vec<(NodeId, Box<FeedFrame>)>) -> Result<(), Error> {
         self.publish_timeline();
         for (store, frame) in frames {
             self.handle_poll_result(store, Ok(Ok(Response::Feed(frame))))?;

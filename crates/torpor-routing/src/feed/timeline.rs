@@ -78,11 +78,25 @@ impl TimelineGuard {
     ) -> Result<Vec<(NodeId, Box<FeedFrame>)>, Error> {
         self.is_checking = false;
         match result {
-            Ok(status) => (self.status, self.needs_check) = (status, false),
+            Ok(status) => {
+                self.needs_check = false;
+                return Ok(self.adopt_status(status));
+            }
             Err(error) if error.is_retryable() => {}
             Err(error) => return Err(error),
         }
         Ok(std::mem::take(&mut self.held_frames))
+    }
+
+    /// Ignores an answer that a later one has overtaken. Returns the held frames likewise.
+    pub fn adopt_status(&mut self, status: TimelineStatus) -> Vec<(NodeId, Box<FeedFrame>)> {
+        let get_order = |it: &TimelineStatus| (it.timeline, it.current_ts);
+        if status.restart_id != self.status.restart_id
+            || get_order(&status) > get_order(&self.status)
+        {
+            self.status = status;
+        }
+        std::mem::take(&mut self.held_frames)
     }
 
     /// A ceiling can put the feed's minimum into an outage, where its checkpoint would look
