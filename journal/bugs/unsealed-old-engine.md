@@ -21,4 +21,19 @@ while B is down. The members remember the same position of A. Run 2 is a majorit
 The argument needs B to be down. With B running, a store's first start could compare every region with both other replicas before it votes.
 That was not built: no store could then be upgraded beside a failed neighbor. Merely waiting for every neighbor would not help.
 
+## A design that waits
+
+If run 2 may wait for B, a rule exists: a replica from an unsealed directory takes part only in elections that every voter grants, until
+such a leader has written an entry. The longest log then wins. It needs no new message or format. Before the first seal, the store raises
+each replica's term by a large constant. A candidate whose term exceeds its last entry's by half that constant needs every vote. The raised
+term spreads, deposes any leader and survives restarts, and the rule ends with the first entry.
+
+This is not built. Reading the code showed three more rules that it needs:
+
+- A child that is created later, from a split entry of an earlier term, starts in the initial term. It must inherit the raised term.
+  Otherwise A and B can both create a child whose acknowledged writes only C holds.
+- A store that has missed a split holds no replica of the child, and grants no vote. It gets the child only from a leader, so an ordinary
+  upgrade with one lagging store would leave that child without a leader forever. The answer "no replica" must count as a vote here.
+- A store that never returns blocks its regions, although they have a majority. An operator needs a command that ends this wait.
+
 The process test `unsealed_old_engine` shows the loss, and is expected to fail.
