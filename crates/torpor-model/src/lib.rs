@@ -3,6 +3,7 @@
 //! A model shares no code with the product: it checks the design, and the simulator checks the code.
 //! Each model can omit any one of its rules, and its tests require a counterexample for each omission.
 
+pub mod election;
 mod lineage;
 pub mod member_starts;
 mod rules;
