@@ -12,7 +12,7 @@ use torpor_proto::placement::{
     BatchId, Decision, DecisionRequest, FromPlacement, PlacementRequest, PlacementResponse,
     RegionReport, ToPlacement,
 };
-use torpor_proto::raft::{LogPosition, RaftMessage};
+use torpor_proto::raft::{LogPosition, RaftMessage, WonElection};
 use torpor_proto::stamp::{CertificationResult, Observation};
 use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::txn::AttemptId;
@@ -27,8 +27,8 @@ pub(crate) struct Envelope {
     /// The sender's term when it sent the message. The receiver adopts a higher term before it reads
     /// `body`, so every message that a leader handles as the leader confirms its term.
     pub term: Term,
-    /// The sender leads `term`, so the message also requests the receiver's vote.
-    pub is_leader: bool,
+    /// Present if the sender leads `term`.
+    pub election: Option<WonElection>,
     /// The sender's commit position, if its term has no other leader for the receiver.
     pub commit: Option<LogPosition>,
     /// From a leader: no old disk can lose the entries up to this index.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::raft::LogPosition;
 use crate::{Epoch, LogIndex, NodeId, RegionId, ReplicaId, Term, Timestamp};
 
 /// One end of a check session. It increases with every restart and every reset.
@@ -146,6 +147,8 @@ pub struct Claim {
     pub leader: ReplicaId,
     pub recipient: ReplicaId,
     pub term: Term,
+    /// As [`WonElection::last`](crate::raft::WonElection::last).
+    pub election_position: Option<LogPosition>,
     pub epoch: Epoch,
     /// `None` until the leader has committed an entry in its term, while the region is frozen, and
     /// where the leader and the recipient are not a majority. Such a claim only blocks campaigns.

@@ -7,7 +7,7 @@ use crate::check::CheckMessage;
 use crate::election::ElectionList;
 use crate::limits::{MAX_ORIGIN_BYTES, check_key};
 use crate::placement::{CollectionPoint, FromPlacement, ToPlacement, is_statistics_batch};
-use crate::raft::{Entry, LogPosition, RaftMessage};
+use crate::raft::{Entry, LogPosition, RaftMessage, WonElection};
 use crate::request::{Reply, Request};
 use crate::span_points::SpanPoints;
 use crate::txn::{CommittedWrite, RetryRecord};
@@ -52,8 +52,8 @@ pub struct RegionMessage {
     pub region: RegionId,
     pub from: ReplicaId,
     pub to: ReplicaId,
-    /// The sender has won this term, and `body` can depend on its log.
-    pub won_term: Option<Term>,
+    /// Present if the sender has won its term, and `body` can depend on its log.
+    pub election: Option<WonElection>,
     pub body: RegionBody,
 }
 
@@ -265,7 +265,7 @@ impl RegionBody {
 
 impl RegionMessage {
     pub fn new(region: RegionId, from: ReplicaId, to: ReplicaId, body: RegionBody) -> Self {
-        Self { region, from, to, won_term: None, body }
+        Self { region, from, to, election: None, body }
     }
 
     pub fn get_lane(&self) -> Lane {

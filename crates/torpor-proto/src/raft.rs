@@ -65,3 +65,11 @@ impl RaftBody {
         )
     }
 }
+
+/// The vote request that accompanies everything from the winner of an election.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WonElection {
+    pub term: Term,
+    /// The end of the winner's log as a candidate. `None` once no old disk can lose a vote that it needed.
+    pub last: Option<LogPosition>,
+}

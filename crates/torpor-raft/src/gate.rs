@@ -4,10 +4,12 @@
 //! leaders' entries differ at equal positions, so no replica may take anything from both.
 //!
 //! - A replica admits only the winner for which it has voted. Any input from a winner requests that vote.
+//!   The logs are compared as for any vote, since the old disk may have accepted more from an earlier leader.
 //! - A second election does not need every replica. The others get nothing until the certification.
 //!
 //! The first leader has seen the lost stamp, so it stops before it hears from the second.
 
+use torpor_proto::raft::{LogPosition, WonElection};
 use torpor_proto::{ReplicaId, Term};
 
 use crate::{Configuration, DurableState, HardState};
@@ -41,7 +43,7 @@ impl DurableState {
 pub struct Receiver {
     pub id: ReplicaId,
     pub hard_state: HardState,
-    pub applied_term: Term,
+    pub last: LogPosition,
     pub is_candidate: bool,
 }
 
@@ -49,40 +51,42 @@ pub struct Receiver {
 pub struct Admission {
     /// The receiver first becomes a follower with this state.
     pub next_state: Option<HardState>,
+    /// A receiver that refuses the input, and stays in its term, waits for the certification.
     pub is_admitted: bool,
 }
 
 impl Admission {
-    /// Decides what `receiver` does with an input from `leader`, which has won `term`.
-    pub fn decide(receiver: Receiver, leader: ReplicaId, term: Term) -> Self {
-        let Receiver { id, hard_state, applied_term, is_candidate } = receiver;
-        if term < hard_state.term {
-            return Self { next_state: None, is_admitted: false };
-        }
-        let next_state = match hard_state.vote.filter(|_| term == hard_state.term) {
+    /// Decides what `receiver` does with an input from `leader`, which has won `election`.
+    pub fn decide(receiver: Receiver, leader: ReplicaId, election: WonElection) -> Self {
+        let (Receiver { id, hard_state, last, is_candidate }, term) = (receiver, election.term);
+        let is_ahead = last.term < term
+            && election.last.is_some_and(|it| (last.term, last.index) > (it.term, it.index));
+        let (next_state, is_admitted) = match hard_state.vote.filter(|_| term == hard_state.term) {
+            _ if term < hard_state.term => return Self { next_state: None, is_admitted: false },
             // Every candidate for `term` has a shorter log. This spares a new region's first term a write.
-            None if applied_term == term => None,
-            None => Some(HardState { term, vote: Some(leader) }),
-            Some(vote) if vote == leader => None,
-            Some(vote) if vote == id => is_candidate.then_some(hard_state),
+            None if last.term == term => (hard_state, true),
+            None => (HardState { term, vote: (!is_ahead).then_some(leader) }, !is_ahead),
+            Some(vote) if vote == leader => (hard_state, true),
+            Some(vote) if vote == id => (hard_state, !is_ahead),
             // Ignoring `leader` would not do: the vote may have gone to a candidate that lost.
-            Some(_) => {
-                let next_state = Some(HardState { term: Term(term.0 + 1), vote: None });
-                return Self { next_state, is_admitted: false };
-            }
+            Some(_) => (HardState { term: Term(term.0 + 1), vote: None }, false),
         };
-        Self { next_state, is_admitted: true }
+        Self {
+            next_state: (is_candidate || next_state != hard_state).then_some(next_state),
+            is_admitted,
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use torpor_proto::LogIndex;
-    use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
+    use torpor_proto::raft::{RaftBody, RaftMessage};
 
     use super::*;
     use crate::RaftGroup;
 
+    const CERTIFIED_ELECTION: WonElection = WonElection { term: Term(2), last: None };
     const GRANT: RaftMessage =
         RaftMessage { term: Term(2), body: RaftBody::VoteResponse { is_granted: true } };
 
@@ -102,18 +106,27 @@ mod tests {
     }
 
     #[test]
+    fn longer_log_admits_only_a_certified_winner() {
+        for mut group in [create_follower(), create_candidate()] {
+            let election = WonElection { last: Some(LogPosition::default()), ..CERTIFIED_ELECTION };
+            assert!(!group.admit_leader(ReplicaId(2), election));
+            assert!(group.admit_leader(ReplicaId(2), CERTIFIED_ELECTION));
+        }
+    }
+
+    #[test]
     fn follower_admits_one_winner_of_a_term() {
         let mut group = create_follower();
-        assert!(group.admit_leader(ReplicaId(2), Term(2)));
-        assert!(!group.admit_leader(ReplicaId(3), Term(2)));
+        assert!(group.admit_leader(ReplicaId(2), CERTIFIED_ELECTION));
+        assert!(!group.admit_leader(ReplicaId(3), CERTIFIED_ELECTION));
         assert_eq!(group.get_hard_state(), HardState { term: Term(3), vote: None });
-        assert!(!group.admit_leader(ReplicaId(2), Term(2)));
+        assert!(!group.admit_leader(ReplicaId(2), CERTIFIED_ELECTION));
     }
 
     #[test]
     fn candidate_that_has_admitted_a_winner_does_not_win() {
         let mut group = create_candidate();
-        assert!(group.admit_leader(ReplicaId(2), Term(2)));
+        assert!(group.admit_leader(ReplicaId(2), CERTIFIED_ELECTION));
         group.handle_message(ReplicaId(3), GRANT);
         assert!(!group.is_leader());
     }
@@ -124,7 +137,7 @@ mod tests {
         let mut state = DurableState::new(candidate.get_hard_state(), candidate.get_applied());
         state.assume_unsynced_win(ReplicaId(1));
         let mut group = RaftGroup::new(ReplicaId(1), candidate.get_configuration().clone(), state);
-        assert!(!group.admit_leader(ReplicaId(2), Term(2)));
+        assert!(!group.admit_leader(ReplicaId(2), CERTIFIED_ELECTION));
     }
 
     #[test]

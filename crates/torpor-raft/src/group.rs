@@ -5,7 +5,7 @@ mod commit_hold;
 use bytes::Bytes;
 use raft::eraftpb::{self, Message, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, Raft, StateRole};
-use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage};
+use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage, WonElection};
 use torpor_proto::{LogIndex, ReplicaId, Term, cpu_cache};
 
 use self::commit_hold::CommitHold;
@@ -265,17 +265,20 @@ impl RaftGroup {
         }
     }
 
-    /// Must precede every input from the winner of `term`. Returns whether that input may be handled.
-    pub fn admit_leader(&mut self, leader: ReplicaId, term: Term) -> bool {
+    /// Must precede every input from the winner of `election`. Returns whether that input may be handled.
+    pub fn admit_leader(&mut self, leader: ReplicaId, election: WonElection) -> bool {
         let receiver = Receiver {
             id: ReplicaId(self.raft.id as u32),
             hard_state: self.get_hard_state(),
-            applied_term: self.get_applied().term,
+            last: self.get_last_position(),
             is_candidate: self.is_candidate(),
         };
-        let admission = Admission::decide(receiver, leader, term);
+        let admission = Admission::decide(receiver, leader, election);
         if let Some(HardState { term, vote }) = admission.next_state {
-            self.raft.become_follower(term.0, INVALID_ID);
+            // No append will name a refused leader, and requests must be redirected to it.
+            let is_refused = !admission.is_admitted && term == election.term;
+            self.raft
+                .become_follower(term.0, if is_refused { leader.0.into() } else { INVALID_ID });
             self.raft.vote = vote.map_or(INVALID_ID, |vote| vote.0.into());
         }
         admission.is_admitted
@@ -285,6 +288,15 @@ impl RaftGroup {
     pub fn is_win_unsynced(&self) -> bool {
         let log = &self.raft.raft_log;
         self.is_leader() && !log.match_term(log.persisted, self.raft.term)
+    }
+
+    /// On a leader that has appended only its first entry, returns the position before that.
+    pub fn get_election_position(&self) -> LogPosition {
+        let index = self.raft.raft_log.last_index() - 1;
+        let term =
+            self.raft.raft_log.term(index).expect("the log holds the candidate's last entry");
+        assert!(term < self.raft.term, "entry {index} is of the leader's term {term}");
+        LogPosition { index: LogIndex(index), term: Term(term) }
     }
 
     pub fn get_configuration(&self) -> &Configuration {

@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 
 use torpor_proto::NodeId;
+use torpor_proto::raft::WonElection;
+use torpor_raft::RaftGroup;
 
 use crate::directory::Membership;
 
@@ -14,13 +16,23 @@ pub(crate) struct Gate {
     membership: Membership,
     synced_voters: BTreeSet<NodeId>,
     certified_voters: BTreeSet<NodeId>,
+    election: WonElection,
     is_election_final: bool,
 }
 
 impl Gate {
-    pub fn new(leader: NodeId, membership: Membership) -> Self {
+    pub fn new(leader: NodeId, raft: &RaftGroup, membership: Membership) -> Self {
         let (synced_voters, certified_voters) = ([leader].into(), BTreeSet::new());
-        Self { membership, synced_voters, certified_voters, is_election_final: false }
+        let election =
+            WonElection { term: raft.get_term(), last: Some(raft.get_election_position()) };
+        Self { membership, synced_voters, certified_voters, election, is_election_final: false }
+    }
+
+    pub fn get_election(&self) -> WonElection {
+        WonElection {
+            last: self.election.last.filter(|_| !self.is_election_final),
+            ..self.election
+        }
     }
 
     pub fn is_open(&self, follower: NodeId) -> bool {

@@ -122,7 +122,7 @@ impl Leadership {
             followers: Followers::new(now, id, raft.get_term(), membership),
             scheduler: Scheduler::default(),
             held_outputs: HeldOutputs::default(),
-            gate: Gate::new(id, membership),
+            gate: Gate::new(id, raft, membership),
             witnesses: WitnessPlanner::new(raft, state),
             has_seen_live_timeline: false,
             first_index: raft.get_last_index(),

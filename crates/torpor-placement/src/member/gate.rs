@@ -1,13 +1,33 @@
 //! Applies the leader's gate to outgoing messages, and collects the votes that open it.
 
-use torpor_proto::raft::LogPosition;
+use std::time::Duration;
+
+use torpor_proto::raft::{LogPosition, WonElection};
 use torpor_proto::region::MovePhase;
 use torpor_proto::{LogIndex, NodeId, Term};
 
 use super::Member;
+use crate::config::to_replica_id;
 use crate::message::Body;
 
+/// How long a member with a longer log waits for the certification of its leader's election.
+const CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
+
 impl Member {
+    /// Returns whether a message from `leader` may be handled. Without stores no election is certified, so a
+    /// refusal ends the term after the timeout. The next winner has an entry of that term, and needs no certification.
+    pub(super) fn admit_leader(&mut self, leader: NodeId, election: WonElection) -> bool {
+        let is_admitted = self.raft.admit_leader(to_replica_id(leader), election);
+        let (term, now) = (election.term, self.clock.running);
+        if !is_admitted && term == self.get_term() {
+            self.refusal_deadline.take_if(|(refused_term, _)| *refused_term < term);
+            if now >= self.refusal_deadline.get_or_insert((term, now + CERTIFICATION_TIMEOUT)).1 {
+                self.raft.observe_term(Term(term.0 + 1));
+            }
+        }
+        is_admitted
+    }
+
     fn is_gated(&self, to: NodeId) -> bool {
         self.leadership.as_ref().is_some_and(|leadership| !leadership.gate.is_open(to))
     }

@@ -60,6 +60,8 @@ pub struct Member {
     unsynced_messages: VecDeque<(u64, NodeId, Body)>,
     images: Images,
     election: ElectionTimer,
+    /// A term whose leader this member has refused, and when it ends that term.
+    refusal_deadline: Option<(Term, RunningTime)>,
     /// Present exactly while `raft` is the leader.
     leadership: Option<Leadership>,
     batcher: Batcher,
@@ -121,6 +123,7 @@ impl Member {
             unsynced_messages: VecDeque::new(),
             images: Images::new(log_bytes, recovered.image_bytes),
             election: ElectionTimer::new(&config, membership),
+            refusal_deadline: None,
             leadership: None,
             batcher: Batcher::new(config.incarnation),
             reads: Reads::default(),

@@ -30,7 +30,7 @@ impl Member {
         };
         let Envelope {
             term,
-            is_leader,
+            election,
             commit,
             safe_index,
             unix_ms,
@@ -63,12 +63,12 @@ impl Member {
         self.peer_samples.store_contacts.extend(contacts);
         let previous_term = self.get_term();
         self.raft.observe_term(term);
-        let is_admitted = !is_leader || self.raft.admit_leader(to_replica_id(from), term);
+        let is_admitted = election.is_none_or(|election| self.admit_leader(from, election));
         if self.get_term() > previous_term {
             (self.leadership, self.certification_leader) = (None, None);
             self.election.restart_election(self.clock.running);
         }
-        if needs_certification && term == self.get_term() {
+        if needs_certification && is_admitted && term == self.get_term() {
             self.certification_leader = Some(from);
         } else {
             self.certification_leader.take_if(|leader| *leader == from);
@@ -81,7 +81,11 @@ impl Member {
             self.safe_points.record_safe_index(safe_index);
         }
         self.handle_forwarded_messages(from, forwarded_messages);
-        self.handle_body(from, commit, body);
+        let needs_admission = body.is_replication() || matches!(body, Body::Heartbeat { .. });
+        // The answer to a message of an earlier term deposes its sender.
+        if is_admitted || !needs_admission || term < self.get_term() {
+            self.handle_body(from, commit, body);
+        }
     }
 
     fn handle_body(&mut self, from: NodeId, commit: Option<LogPosition>, body: Body) {
@@ -338,7 +342,7 @@ impl Member {
             let link = self.links.create_report(now, to, self.peer_samples.voters);
             let payload = codec::encode(&Envelope {
                 term,
-                is_leader: self.is_leader(),
+                election: self.leadership.as_ref().map(|it| it.gate.get_election()),
                 commit: self.find_reported_commit(to),
                 safe_index: self.get_safe_index(),
                 unix_ms,

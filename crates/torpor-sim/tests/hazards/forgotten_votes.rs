@@ -415,3 +415,39 @@ fn voter_of_a_rival_accepts_no_listed_append() {
     }
     assert!(script.get_status(REGION, voter).term > term, "the voter follows two leaders");
 }
+
+/// `voter` forgets the term of `successor`, and accepts a write of the earlier leader. After a restart, that
+/// leader does not know that the write is committed.
+#[test]
+fn late_append_of_a_forgotten_term_replaces_no_acknowledged_write() {
+    let script = &mut Script::new(ClusterConfig::default());
+    let (leader, [successor, voter]) = script.get_roles();
+    let old_disk = script.copy_disk(voter);
+    let cut = script.cut_links(voter, NodeSet::ALL - successor);
+    script.cut_links(successor, NodeSet::ALL - voter - leader);
+    script.hold_messages(leader, successor, filters::ALL);
+    let late_appends = script.hold_messages(successor, leader, filters::APPENDS);
+    for filter in [WITNESS_MESSAGES, filters::VOTE_REQUESTS, filters::CHECKS] {
+        script.hold_messages(successor, leader, filter);
+    }
+    let transfer = create_transfer(script, successor);
+    script.deliver_message(leader, successor, transfer);
+    script.wait_until(SECOND, |it| it.get_status(REGION, successor).leader == Some(successor));
+    script.advance(20 * MILLISECOND);
+    script.cut_links(successor, voter);
+    script.replace_disk(voter, old_disk);
+    script.repair(cut);
+    put_second_value(script);
+
+    let cut = script.cut_links(leader, voter);
+    script.restart_node(leader);
+    script.wait_until(MAX_LAG, |it| it.get_serving_nodes().contains(leader));
+    script.repair(late_appends);
+    script.advance(500 * MILLISECOND);
+    let terms = [leader, successor].map(|store| script.get_status(REGION, store).term);
+    assert_eq!(terms[0], terms[1], "no message of the successor has arrived");
+    script.cut_power(successor);
+    script.repair(cut);
+    script.advance(MAX_LAG);
+    assert_eq!(script.read_value(leader, Freshness::default()).unwrap(), "second");
+}

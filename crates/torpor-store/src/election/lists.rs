@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use torpor_proto::election::{ElectionItem, ElectionList, ElectionStep};
-use torpor_proto::raft::{Entry, LogPosition};
+use torpor_proto::raft::{Entry, LogPosition, WonElection};
 use torpor_proto::region::Peer;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, RegionId, Term};
 use torpor_raft::{HardState, LogAppend};
@@ -293,7 +293,8 @@ impl Replica {
                 self.broadcast_election_item(ElectionStep::Append, context);
             }
             ElectionStep::Append
-                if self.admit_leader(from.replica, term, context) && self.get_awake().is_none() =>
+                if self.admit_leader(from, WonElection { term, last: Some(last) }, context)
+                    && self.get_awake().is_none() =>
             {
                 self.vote_hibernated(ListPhase::Appended, self.get_hard_state(), context);
                 return Some(ElectionStep::AcceptAppend);
@@ -385,8 +386,9 @@ impl Replica {
 
     fn lead_hibernated(&mut self, voter: Peer, context: &mut Context) {
         let commit = self.find_listed_entry().expect("an elected replica has its entry");
+        let election_position = self.get_applied();
         self.apply_empty_entries(commit, context);
-        self.win_election(context);
+        self.win_election(election_position, context);
         let Role::Leader { links } = &mut self.role else {
             unreachable!("the replica has just won")
         };

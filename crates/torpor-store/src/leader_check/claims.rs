@@ -2,7 +2,8 @@
 
 use torpor_proto::check::{Claim, ClaimIndexes, Verdict};
 use torpor_proto::message::RegionBody;
-use torpor_proto::raft::LogPosition;
+use torpor_proto::raft::{LogPosition, WonElection};
+use torpor_proto::region::Peer;
 use torpor_proto::{NodeId, Term};
 
 use crate::Counter;
@@ -38,6 +39,7 @@ impl Replica {
             leader: self.id,
             recipient: link.peer.replica,
             term: self.get_term(),
+            election_position: self.find_election_position(link.peer),
             epoch: self.state.descriptor.epoch,
             indexes,
             empty_entry_count: if is_applied { self.get_empty_entry_count() } else { 0 },
@@ -105,7 +107,9 @@ impl Replica {
             let verdict = Verdict { region, term: self.get_term(), accepted_at: None };
             return context.sessions.send_verdict(from, verdict);
         }
-        if !self.admit_leader(claim.leader, claim.term, context) {
+        let leader = Peer { replica: claim.leader, store: from };
+        let election = WonElection { term: claim.term, last: claim.election_position };
+        if !self.admit_leader(leader, election, context) {
             return;
         }
         let is_new = self.get_claim().is_none();

@@ -3,16 +3,17 @@
 //! Messages and claims leave through [`Replica::is_gated`]. Lists need no such check, since only three
 //! voters without a move exchange them. All three enter through [`Replica::admit_leader`].
 
+use torpor_proto::Term;
 use torpor_proto::check::Claim;
 use torpor_proto::message::{RegionBody, RegionMessage};
-use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
+use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage, WonElection};
 use torpor_proto::region::Peer;
-use torpor_proto::{ReplicaId, Term};
 use torpor_raft::{Admission, HardState, Receiver};
 
 use super::{Activity, Replica, Role};
 use crate::Counter;
 use crate::election::ListPhase;
+use crate::region::Tombstone;
 use crate::worker::{Context, Output, Worker};
 
 /// Returns whether `body` makes its receiver rely on no entry of the sender.
@@ -32,11 +33,28 @@ fn is_independent_of_log(body: &RegionBody) -> bool {
 impl Replica {
     /// Runs on a new leader. A follower that is added later needs no gate: the commit hold keeps that
     /// entry back until the election cannot be repeated.
-    pub(super) fn close_gate(&mut self) {
-        if let (Role::Leader { links }, Activity::Awake(awake)) = (&mut self.role, &self.activity) {
-            let configuration = awake.group.get_configuration();
-            for link in links {
+    pub(super) fn close_gate(&mut self, election_position: LogPosition) {
+        let Role::Leader { links } = &mut self.role else { return };
+        for link in links {
+            link.election_position = Some(election_position);
+            if let Activity::Awake(awake) = &self.activity {
+                let configuration = awake.group.get_configuration();
                 link.is_gated = configuration.needs_certified_election(self.id, link.peer.replica);
+            }
+        }
+    }
+
+    /// Returns [`WonElection::last`] for a message to `to`. A former leader asks for no vote.
+    pub fn find_election_position(&self, to: Peer) -> Option<LogPosition> {
+        let link = self.get_links().iter().find(|link| link.peer == to);
+        link.map_or(Some(LogPosition::default()), |link| link.election_position)
+    }
+
+    /// A follower that refuses its vote has entries that only a certified leader may replace.
+    pub(super) fn handle_refused_vote(&mut self, from: Peer, term: Term) {
+        if let (true, Role::Leader { links }) = (term == self.get_term(), &mut self.role) {
+            for link in links {
+                link.is_gated |= link.peer == from && link.election_position.is_some();
             }
         }
     }
@@ -50,6 +68,7 @@ impl Replica {
     pub fn handle_certified(&mut self, position: LogPosition, context: &mut Context) {
         let is_current = self.get_awake().is_some() && position.term == self.get_term();
         let (true, Role::Leader { links }) = (is_current, &mut self.role) else { return };
+        links.iter_mut().for_each(|link| link.election_position = None);
         let followers = Vec::from_iter(
             links.iter_mut().filter_map(|it| std::mem::take(&mut it.is_gated).then_some(it.peer)),
         );
@@ -79,7 +98,8 @@ impl Replica {
         if vote != Some(HardState::WINNER_VOTE) || is_independent_of_log(&message.body) {
             return Some(message);
         }
-        (!self.is_gated(to)).then_some(RegionMessage { won_term: Some(term), ..message })
+        let election = Some(WonElection { term, last: self.find_election_position(to) });
+        (!self.is_gated(to)).then_some(RegionMessage { election, ..message })
     }
 
     pub fn send_message(&self, to: Peer, body: RegionBody, output: &mut Output) {
@@ -95,46 +115,74 @@ impl Replica {
     }
 
     /// Returns whether `message` may be handled.
-    pub fn admit_message(&mut self, message: &RegionMessage, context: &mut Context) -> bool {
+    pub fn admit_message(
+        &mut self,
+        from: Peer,
+        message: &RegionMessage,
+        context: &mut Context,
+    ) -> bool {
         // Raft takes nothing from a term that has ended, and its answer deposes the sender.
-        message.won_term.is_none_or(|term| self.admit_leader(message.from, term, context))
-            || matches!(message.body, RegionBody::Raft(_))
+        message.election.is_none_or(|election| self.admit_leader(from, election, context))
+            || matches!(&message.body, RegionBody::Raft(it) if it.term < self.get_term())
     }
 
-    /// Returns whether an input from `leader`, which has won `term`, may be handled.
-    pub fn admit_leader(&mut self, leader: ReplicaId, term: Term, context: &mut Context) -> bool {
-        let phase = self.get_list_phase();
+    /// Returns whether an input from `leader`, which has won `election`, may be handled.
+    pub fn admit_leader(
+        &mut self,
+        leader: Peer,
+        election: WonElection,
+        context: &mut Context,
+    ) -> bool {
+        let (phase, group) = (self.get_list_phase(), self.get_awake().map(|awake| &awake.group));
+        let last = group.map(|it| it.get_last_position()).or_else(|| self.find_listed_entry());
         let receiver = Receiver {
             id: self.id,
             hard_state: self.get_hard_state(),
-            applied_term: self.get_applied().term,
+            last: last.unwrap_or(self.get_applied()),
             is_candidate: phase == ListPhase::Candidate
-                || self.get_awake().is_some_and(|awake| awake.group.is_candidate()),
+                || group.is_some_and(|it| it.is_candidate()),
         };
-        let Admission { next_state, is_admitted } = Admission::decide(receiver, leader, term);
-        let Some(hard_state) = next_state else { return is_admitted };
-        // Only a Raft group can keep an entry of an earlier term.
-        if self.get_awake().is_some() || phase.has_entry() || !is_admitted {
-            return self.update_group(context, |group| group.admit_leader(leader, term));
+        let Admission { next_state, is_admitted } =
+            Admission::decide(receiver, leader.replica, election);
+        match next_state {
+            None => {}
+            // Only a Raft group can keep an entry of an earlier term.
+            Some(hard_state) if is_admitted && group.is_none() && !phase.has_entry() => {
+                self.vote_hibernated(ListPhase::Idle, hard_state, context)
+            }
+            Some(_) => {
+                _ = self.update_group(context, |it| it.admit_leader(leader.replica, election))
+            }
         }
-        self.vote_hibernated(ListPhase::Idle, hard_state, context);
-        true
+        if !is_admitted && election.term == self.get_term() {
+            self.send_message(leader, create_refusal(election.term), &mut context.output);
+        }
+        is_admitted
     }
 }
 
+fn create_refusal(term: Term) -> RegionBody {
+    RegionBody::Raft(RaftMessage { term, body: RaftBody::VoteResponse { is_granted: false } })
+}
+
 impl Worker {
-    /// Returns whether the vote that a discarded replica has kept admits `offer`. A refusal deposes its sender.
+    /// Returns whether what a discarded replica has kept of its vote and its log admits `offer`.
     pub(crate) fn admit_offer_at_tombstone(&mut self, from: Peer, offer: &RegionMessage) -> bool {
         let (region, id) = (offer.region, offer.to);
-        let hard_state = self.tombstones.get(&region).and_then(|it| it.find_hard_state(id));
-        let Some((hard_state, term)) = hard_state.zip(offer.won_term) else { return true };
-        let receiver = Receiver { id, hard_state, applied_term: Term(0), is_candidate: false };
-        let Admission { next_state, is_admitted } = Admission::decide(receiver, from.replica, term);
+        let tombstone = self.tombstones.get(&region);
+        let hard_state = tombstone.and_then(|it| it.find_hard_state(id));
+        let Some((hard_state, election)) = hard_state.zip(offer.election) else { return true };
+        let last = match tombstone {
+            Some(
+                Tombstone::Discarded { floor, .. } | Tombstone::DiscardedAtCommit { floor, .. },
+            ) => *floor,
+            _ => LogPosition::default(),
+        };
+        let receiver = Receiver { id, hard_state, last, is_candidate: false };
+        let Admission { next_state, is_admitted } =
+            Admission::decide(receiver, from.replica, election);
         if !is_admitted {
-            let body = RegionBody::Raft(RaftMessage {
-                term: next_state.unwrap_or(hard_state).term,
-                body: RaftBody::VoteResponse { is_granted: false },
-            });
+            let body = create_refusal(next_state.unwrap_or(hard_state).term);
             self.context
                 .output
                 .send(from.store, RegionMessage::new(region, id, from.replica, body));

@@ -95,6 +95,8 @@ pub(crate) struct FollowerLink {
     pub peer: Peer,
     /// The follower gets nothing until the election is certified.
     is_gated: bool,
+    /// The end of the leader's log as a candidate, until the election is certified.
+    election_position: Option<LogPosition>,
     /// The follower accepts this term's claim in the current session.
     pub is_accepting: bool,
     /// The follower has applied this hibernated leader's log. Unlike `matched_index`, a crash can undo it.
@@ -186,6 +188,7 @@ impl FollowerLink {
         Self {
             peer,
             is_gated: false,
+            election_position: None,
             is_accepting: false,
             is_current: false,
             has_pulled: false,

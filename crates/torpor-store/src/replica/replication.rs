@@ -62,6 +62,9 @@ impl Replica {
         if self.find_replica(from.replica).is_none() {
             self.wake(context).unknown_peer = Some(from);
         }
+        if message.body == (RaftBody::VoteResponse { is_granted: false }) {
+            self.handle_refused_vote(from, message.term);
+        }
         if message.body == RaftBody::TimeoutNow {
             let region = self.get_region_id();
             let awake = self.wake(context);
@@ -103,7 +106,8 @@ impl Replica {
             self.revoke_claim(term, context);
         }
         if leader == Some(self.id) {
-            self.win_election(context);
+            let election_position = self.wake(context).group.get_election_position();
+            self.win_election(election_position, context);
         } else if let Some(leader) = leader.and_then(|leader| self.find_replica(leader))
             && context.env.liveness.is_answering(leader.store)
             // The queued appends of a stalled leader still arrive after it has stepped down.
@@ -122,7 +126,7 @@ impl Replica {
         }
     }
 
-    pub fn win_election(&mut self, context: &mut Context) {
+    pub fn win_election(&mut self, election_position: LogPosition, context: &mut Context) {
         context.output.counters.increment(Counter::Elections);
         context.elections.timers.cancel(self.get_region_id());
         if self.get_awake().is_some() {
@@ -137,7 +141,7 @@ impl Replica {
             .delay_returns(preferred_store, context.env.config.tuning.leader_return_delay);
         self.confirm_inherited_split();
         self.take_leader_role(LogIndex(0), context);
-        self.close_gate();
+        self.close_gate(election_position);
     }
 
     /// After a failure the resolved timestamp is already late. After a transfer it is not, and a stream of

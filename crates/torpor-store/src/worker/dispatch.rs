@@ -97,14 +97,14 @@ impl Worker {
                 }
             }
             Some(replica) if message.body.is_snapshot_data() => {
-                let is_admitted = replica.admit_message(&message, context);
+                let is_admitted = replica.admit_message(from, &message, context);
                 if !is_admitted {
                     return;
                 }
             }
             Some(replica) => {
                 return match message.body {
-                    _ if !replica.admit_message(&message, context) => {}
+                    _ if !replica.admit_message(from, &message, context) => {}
                     RegionBody::SnapshotPull(pull) => {
                         replica.record_pull(from, &context.env);
                         let Context { env, output, .. } = context;
