@@ -47,7 +47,7 @@ The first script for this case was wrong, and still failed with the fix. Its suc
 requests that had timed out and ran late: the simulator sends them without the time that `OperatorCall` adds. A partition of the members alone gave that result for 6 of 8 seeds.
 The present script sends no such requests, lets the successor start, and isolates it during the second election. It fails without the fix.
 
-**Not covered.** No fix has been built for either case. The simulator reproduces the first for 9 of 10 seeds, as an expected failure in `known_gaps.rs`. The second is by argument, and has no script.
+**Not covered then.** [One gate](../uncertified-terms.md) has since replaced these fixes, and closes the cases below. The simulator reproduced the first for 9 of 10 seeds. The second is by argument, and has no script.
 
 - A commit notice does not say that its sender leads, so C accepts a late one of B. It then applies a write of the second leader that only C has synced.
   B must have committed an entry that needs no certification, such as a lock, and its appends to C must be lost. Without the notice, the script passes.
