@@ -16,12 +16,12 @@ with RoutedCluster() as cluster:
     nodes = cluster.nodes
     store = Store(nodes["store-b"])
     assert wait_until(lambda: try_put(store, b"key") == "committed", 20)
-    store.call_method("CreateFeed", (1, b"billing"))
+    store.call_method("CreateFeed", (1, b"billing"), (11, store.get_timestamp()))
     members = [nodes[f"placement-{zone}"] for zone in "abc"]
     links = list(itertools.product([nodes["store-a"], nodes["store-b"]], members))
     if "--control" not in sys.argv:
         links.append((nodes["store-b"], nodes["store-c"]))
-    fields = [(10, b"billing")]
+    fields = [(10, b"billing"), (16, store.get_timestamp())]
     if "--auto-ack" in sys.argv:
         fields.append((FeedRequest.AUTO_ACK_FIELD_NUMBER, 1))
     first_call = store.open_feed(*fields, timeout=30)
@@ -29,7 +29,9 @@ with RoutedCluster() as cluster:
     cut_links(links)
     time.sleep(5)
     successor_store = Store(nodes["store-c"])
-    second_call = successor_store.open_feed((10, b"billing"), timeout=60)
+    second_call = successor_store.open_feed(
+        (10, b"billing"), (16, successor_store.get_timestamp()), timeout=60
+    )
     next(second_call)
     start_time, last_response_s = time.monotonic(), 0
     try:

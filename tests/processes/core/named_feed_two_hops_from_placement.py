@@ -13,7 +13,7 @@ from support import RoutedCluster, Store, cut_links, decode_message, get_error_c
 
 
 def read_checkpoint(store):
-    call = store.open_feed((10, b"billing"), timeout=20)
+    call = store.open_feed((10, b"billing"), (16, store.get_timestamp()), timeout=20)
     for response in call:
         for event in map(decode_message, response[1]):
             for resolved in map(decode_message, event[2]):
@@ -40,7 +40,7 @@ with RoutedCluster() as cluster:
     nodes, durations_s = cluster.nodes, []
     store = Store(nodes["store-b"])
     assert wait_until(lambda: try_put(store, b"key") == "committed", 20)
-    store.call_method("CreateFeed", (1, b"billing"))
+    store.call_method("CreateFeed", (1, b"billing"), (11, store.get_timestamp()))
     members = [nodes[f"placement-{zone}"] for zone in "abc"]
     links = list(itertools.product([nodes["store-a"], nodes["store-b"]], members))
     if "--control" not in sys.argv:
