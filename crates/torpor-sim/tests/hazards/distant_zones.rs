@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use torpor_proto::{NodeId, RegionId};
-use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, filters, get_key};
+use torpor_sim::{ClusterConfig, ConsumerOptions, Fault, Links, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 
@@ -12,7 +12,7 @@ fn get_zone(peer: NodeId) -> NodeSet {
 }
 
 /// Pauses the placement leader's zone under the load that `start_load` starts.
-pub fn measure_zone_loss_lag(
+fn measure_zone_loss_lag(
     seed: u64,
     round_trip: Duration,
     start_load: impl Fn(&mut Script),
@@ -53,7 +53,7 @@ fn idle_regions_stay_fresh_if_a_distant_zone_fails() {
     }
 }
 
-pub fn start_cross_region_writers(script: &mut Script) {
+fn start_cross_region_writers(script: &mut Script) {
     for (index, client) in script.get_clients().into_iter().cycle().take(12).enumerate() {
         script.start_loop(client, async move |session, iteration| {
             let get_region = |offset| RegionId(1 + ((index + iteration + offset) % 6) as u64);
@@ -70,4 +70,19 @@ fn feed_stays_fresh_if_a_distant_zone_fails_under_cross_region_transactions() {
         let lag = measure_zone_loss_lag(seed, 196 * MILLISECOND, start_cross_region_writers);
         assert!(lag < MAX_LAG, "the feed has stalled for {lag:?} with seed {seed}");
     }
+}
+
+/// This consumer has no time left to check its history after the stores have recovered.
+#[test]
+fn feed_stays_fresh_if_the_nodes_of_its_own_distant_zone_fail() {
+    let start_load = |script: &mut Script| {
+        let client = script.find_client(script.get_placement_leader().unwrap());
+        let options = ConsumerOptions::default();
+        script.progress = options.progress.clone();
+        script.start_consumer(client, options);
+        start_cross_region_writers(script);
+    };
+    let lags = (0..32).map(|seed| measure_zone_loss_lag(seed, 196 * MILLISECOND, start_load));
+    let max_lag = lags.max().unwrap();
+    assert!(max_lag < MAX_LAG, "the feed has stalled for {max_lag:?}");
 }

@@ -2,9 +2,8 @@
 //! is closed. Then remove `should_panic`, and move the script to the file of its topic.
 
 use torpor_routing::Freshness;
-use torpor_sim::{ConsumerOptions, filters};
+use torpor_sim::filters;
 
-use crate::distant_zones::{measure_zone_loss_lag, start_cross_region_writers};
 use crate::fixture::*;
 use crate::log_only::start_endless_pull;
 use crate::missing_voters::measure_child_lag_behind_moved_parent;
@@ -22,24 +21,6 @@ fn feed_stays_fresh_if_only_a_log_only_replica_can_commit_an_inherited_split() {
         script.cut_power(leader);
         assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG, "the feed has stalled");
     });
-}
-
-/// After the stores have recovered, this consumer needs three more round trips between zones: two to
-/// check its history, and one for the next poll.
-#[test]
-#[should_panic(expected = "the feed has stalled")]
-fn feed_stays_fresh_if_the_nodes_of_its_own_distant_zone_fail() {
-    let start_load = |script: &mut Script| {
-        let client = script.find_client(script.get_placement_leader().unwrap());
-        let options = ConsumerOptions::default();
-        script.progress = options.progress.clone();
-        script.start_consumer(client, options);
-        start_cross_region_writers(script);
-    };
-    let lags = (0..32).map(|seed| measure_zone_loss_lag(seed, 196 * MILLISECOND, start_load));
-    let max_lag = lags.max().unwrap();
-    assert!(max_lag < 4 * SECOND, "a lag of {max_lag:?} has another cause");
-    assert!(max_lag < MAX_LAG, "the feed has stalled for {max_lag:?}");
 }
 
 /// The child's epoch no longer shows that the parent's change has lost, so the parent keeps the child's range.
