@@ -63,8 +63,8 @@ pub(crate) struct Environment {
     pub greeted_peers: [NodeSet; NODE_ID_LIMIT],
     /// Numbers calls across all processes, so that no ID is reused.
     pub call_count: u64,
-    /// A node has started from an old disk, which can supersede its peers.
-    pub has_old_disks: bool,
+    /// The nodes that have started from an old disk, which can supersede their peers.
+    pub old_disk_nodes: NodeSet,
     pub restores: RestoreRecord,
     /// The nodes that have found their disks old, and tell a waiting member so.
     pub stale_nodes: NodeSet,
@@ -94,7 +94,7 @@ impl Environment {
             topology,
             greeted_peers: Default::default(),
             call_count: 0,
-            has_old_disks: false,
+            old_disk_nodes: NodeSet::EMPTY,
             restores: RestoreRecord::default(),
             stale_nodes: NodeSet::EMPTY,
             cpu_slowdown: 1,

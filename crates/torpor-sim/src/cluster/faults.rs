@@ -125,7 +125,8 @@ impl Cluster {
             .trace
             .record_fault(self.get_time(), format_args!("replace the disk of n{node}"));
         self.environment.coverage.add_count("fault", "replace_disk", 1);
-        (storage.is_old, self.environment.has_old_disks) = (true, true);
+        storage.is_old = true;
+        self.environment.old_disk_nodes = self.environment.old_disk_nodes | node;
         self.nodes[node.0 as usize].storage = storage;
         self.repair(crash);
     }

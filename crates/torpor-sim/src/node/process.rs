@@ -379,7 +379,8 @@ impl Process {
             assert!(
                 context.environment.restores.record_stop(node, reason)
                     || context.machine.is_disk_old
-                    || (is_superseded && context.environment.has_old_disks),
+                    || matches!(reason, StaleReason::Superseded { peer }
+                        if context.environment.old_disk_nodes.contains(peer)),
                 "node {node} took its current disk for an old one"
             );
             context.environment.count_branch(if is_superseded {
