@@ -1,6 +1,7 @@
 //! Restarts of members and stores beside failed zones and stores, and restores of a whole zone.
 
 use torpor_proto::NodeId;
+use torpor_proto::operator::OperatorRequest;
 use torpor_routing::Freshness;
 use torpor_sim::{FaultId, NodeSet};
 
@@ -102,4 +103,19 @@ fn feed_stays_fresh_with_two_members_and_one_store_of_a_large_zone() {
         }
     }
     assert!(script.measure_max_lag(4 * MAX_LAG) < MAX_LAG, "the feed has stalled");
+}
+
+#[test]
+fn member_restarts_while_a_zone_and_a_drained_store_stop() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (leader, [follower, failed]) = script.get_roles();
+        let drained = ((list_zone(script, follower) & script.get_stores()) - follower).to_vec()[0];
+        script.operate(OperatorRequest::Drain(drained)).unwrap();
+        script.advance(SECOND);
+        stop_nodes(script, list_zone(script, failed) | drained);
+        let member = find_member(script, leader);
+        restart_nodes(script, member.into());
+        script.wait_until(MAX_LAG, |it| it.get_serving_nodes().contains(member));
+        script.put_value("new");
+    });
 }
