@@ -44,10 +44,15 @@ The others were rejected by argument, not by measurement.
 A named feed releases its history at each acknowledgement, which can lie inside a later checkpoint's digest. Holding the digest's start instead would keep
 a whole run of a short-lived consumer. So checkpoints also have a running total, the acknowledgement stores it, and the replay starts there.
 
+A script for the loss of a zone at 196 ms then failed by 10 ms. But a request for a bound is already pending when the members elect a leader, and its answer
+says as much as the check that a timestamp jump starts. Using it fixed that script, and also the expected failure for a consumer in the lost zone, on its 32 seeds.
+
 ## Cost
 
 - No event waits. Each feed sends one request a second, which the members batch into commits.
-- Each page of an initial scan waits for one commit, as does a start from a stored position.
+- Each page of an initial scan waits for one commit, as does a start from a stored position. A scan of 400,000 rows of 210 bytes took
+  1.31 to 1.40 s with 0.2.0 and 1.11 to 1.32 s afterwards. Those were three runs each, not alternated, on loopback and busy cores. Distant zones were not measured.
+- After every node was killed during an import of 10 KB values, a feed verified its last checkpoint and caught up in 0.77 s (one run).
 - Backups and exports no longer wait for 250 ms, or read a digest. An acknowledgement is one request instead of two.
 - After a restart, a checkpoint without a bound of its own is refused with other keys, and waits for all of its regions.
 

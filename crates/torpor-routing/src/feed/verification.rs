@@ -165,7 +165,11 @@ impl<N: Network> Router<N> {
                     "only a feed with its keys and skipped origins can verify it",
                 );
             };
-            let mut refusal = checkpoint.get_history_position().create_abandoned_error();
+            let mut refusal = match checkpoint.get_digest() {
+                Some(_) => checkpoint.get_history_position().create_abandoned_error(),
+                // Its feed can have started after the changes that the inferred digest lacks.
+                None => create_doubt("release 0.2.0 has recorded no digest of its last changes"),
+            };
             for (from_ts, expected_hash) in digest.list_expected_hashes(acknowledged) {
                 let subscription =
                     Subscription::new(ranges.clone(), filter.clone(), from_ts, status.clone());
