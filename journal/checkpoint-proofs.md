@@ -40,6 +40,7 @@ The others were rejected by argument, not by measurement.
 | First | 20 of 300 | In 18, a retention of 5 s had collected the start of the digest, but not the position. In 2, a region without a majority held back a per-region feed |
 | History is held after a restart, a running feed uses its shortest digest, and a stalled per-region feed delivers the other regions without checkpoints | 4 of 300 | The start was collected before the restart |
 | Each request for a bound also holds the digest's start, for up to 15 s | 1 of 1,000 | The same, after repeated restarts. Bounds were discarded during a verification |
+| They are kept | 0 of 1,000 | Other changes had shifted the schedules, so this does not confirm that cause |
 
 A named feed releases its history at each acknowledgement, which can lie inside a later checkpoint's digest. Holding the digest's start instead would keep
 a whole run of a short-lived consumer. So checkpoints also have a running total, the acknowledgement stores it, and the replay starts there.
