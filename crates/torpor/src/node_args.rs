@@ -71,6 +71,11 @@ pub struct NodeSettings {
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     insecure: Option<bool>,
+    /// Serve the replicas that a store has rebuilt after crashes of 0.1.0, if no intact one exists
+    #[arg(long, env = "TORPOR_TRUST_REBUILT_REPLICAS", value_name = "BOOL")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    trust_rebuilt_replicas: Option<bool>,
     /// The format of the log on standard error [default: text]
     #[arg(long, env = "TORPOR_LOG_FORMAT", value_name = "FORMAT")]
     log_format: Option<LogFormat>,
@@ -204,6 +209,7 @@ impl NodeSettings {
             advertise: self.advertise.or(file.advertise),
             tls_dir: self.tls_dir.or(file.tls_dir),
             insecure: self.insecure.or(file.insecure),
+            trust_rebuilt_replicas: self.trust_rebuilt_replicas.or(file.trust_rebuilt_replicas),
             log_format: self.log_format.or(file.log_format),
             endpoints: self.endpoints.or(file.endpoints),
             cluster_id: self.cluster_id.or(file.cluster_id),
@@ -318,6 +324,7 @@ impl NodeSettings {
         );
         Ok(StoreOptions {
             node,
+            trusts_rebuilt_replicas: self.trust_rebuilt_replicas.unwrap_or(false),
             disk_limit,
             worker_count: self.workers,
             checkpoint_bytes: self.tuning.checkpoint_bytes.map(|size| size.as_u64() as usize),

@@ -82,6 +82,16 @@ async fn start_store(
     let log = RecoveredLog::open(process, |_| Ok(()))?;
     recovery.replay_log(|visit| log.read_records(visit))?;
     rebuild_unrecorded_children(&mut recovery, &endpoints, membership).await?;
+    for child in recovery.list_unverified_children() {
+        let message = if options.trusts_rebuilt_replicas {
+            recovery.trust_child(child.id);
+            "a rebuilt replica serves, and may lack its part of a transaction from before the crash"
+        } else {
+            "a rebuilt replica waits for the data of an intact one; if its region stays \
+             unavailable, restart its stores with --trust-rebuilt-replicas"
+        };
+        tracing::warn!(region = %child.id, range = ?child.range, "{message}");
+    }
     // Durable before the store sends anything, so that only one process has `is_first_start`.
     process.update_identity(|identity| identity.is_bootstrapped = true)?;
     let placement_members = list_nearest_members(&topology, &options.node.zone);

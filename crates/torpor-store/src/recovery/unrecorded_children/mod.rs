@@ -6,6 +6,8 @@
 //!
 //! [`search`] gives the child a provisional state, on which its log is replayed. The end of its range, its
 //! voters and its data summary were only in the parent's previous record. The directory and the rows supply them.
+//!
+//! Nothing supplies a lock from before the log. So the child is log-only until an intact replica completes it.
 
 mod search;
 #[cfg(test)]
@@ -19,7 +21,7 @@ use torpor_proto::{Key, KeyRange, LogIndex, NodeId, RegionId, ReplicaId, Timesta
 pub(super) use self::search::ChildSearch;
 use self::search::{ParentLogs, UNKNOWN_END};
 use super::{Recovery, RecoveryError};
-use crate::region::{RegionRecord, RegionState, StoredRegion, Tombstone};
+use crate::region::{HeldData, RegionRecord, RegionState, StoredRegion, Tombstone};
 use torpor_engine::Engine;
 
 /// Marks a provisional record, and so those of its own children. Real IDs start at 1.
@@ -28,6 +30,12 @@ const UNKNOWN_REPLICA: ReplicaId = ReplicaId(0);
 impl RegionRecord {
     pub(super) fn is_provisional(&self) -> bool {
         self.replica == UNKNOWN_REPLICA
+    }
+
+    /// The timestamp precedes every version. It names the applied index, so it no longer matches after an offer
+    /// has moved the log's base beyond the rows.
+    fn get_rebuilt_data(&self) -> HeldData {
+        HeldData::Through(Timestamp(self.applied.index.0))
     }
 }
 
@@ -99,8 +107,25 @@ impl Recovery {
         let max_ts = self.max_inherited_ts.min(min_commit_ts.previous());
         add_rows_to_summary(&*self.engine, &descriptor.range, max_ts, &mut record.state.summary);
         self.records.insert(region, Box::new(record.clone()));
-        self.store_records([(region, StoredRegion::Replica(record))]);
+        let data = record.get_rebuilt_data();
+        self.log_only_replicas.insert(region, data);
+        self.store_records([(region, StoredRegion::LogOnly(record, data))]);
         Ok(())
+    }
+
+    /// Lists the rebuilt children that no other replica has begun to replace.
+    pub fn list_unverified_children(&self) -> Vec<RegionDescriptor> {
+        let records =
+            self.log_only_replicas.iter().map(|(region, data)| (&self.records[region], *data));
+        let children = records.filter(|(record, data)| *data == record.get_rebuilt_data());
+        children.map(|(record, _)| record.state.descriptor.clone()).collect()
+    }
+
+    /// Lets one of [`Self::list_unverified_children`] serve, although it may lack a lock.
+    pub fn trust_child(&mut self, region: RegionId) {
+        self.log_only_replicas.remove(&region);
+        let record = RegionRecord::clone(&self.records[&region]);
+        self.store_records([(region, StoredRegion::Replica(record))]);
     }
 
     fn find_unapplied_effects(&self, record: &RegionRecord) -> UnappliedEffects {

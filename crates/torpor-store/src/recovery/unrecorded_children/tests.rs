@@ -191,3 +191,20 @@ fn child_that_has_missed_a_split_is_dropped_with_its_vote_kept() {
     assert!(!recovery.records.contains_key(&CHILD));
     assert_eq!(recovery.tombstones[&CHILD].find_hard_state(REPLICA), Some(HARD_STATE));
 }
+
+#[test]
+fn child_whose_lock_precedes_the_log_serves_only_if_it_is_trusted() {
+    let mut store = CrashedStore::new();
+    store.log.drain(..2);
+    let mut recovery = store.restart_twice(&[CHILD]);
+    assert!(recovery.records[&CHILD].state.locks.is_empty());
+    assert_eq!(recovery.list_unverified_children()[0].id, CHILD);
+    let is_child_complete = || {
+        let config = StoreConfig::create_for_test();
+        let (_, workers) = store.replay_log().finish(config, MonotonicTime(0), false).unwrap();
+        workers[0].list_complete_replicas().any(|(descriptor, _)| descriptor.id == CHILD)
+    };
+    assert!(!is_child_complete());
+    recovery.trust_child(CHILD);
+    assert!(is_child_complete());
+}
