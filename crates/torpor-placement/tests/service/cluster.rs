@@ -46,6 +46,8 @@ pub struct Cluster {
     pub now: MonotonicTime,
     pub rng: SmallRng,
     pub loss_probability: f64,
+    /// Stores of two zones certify the members' positions.
+    pub can_certify: bool,
     pub delay_us: Range<u64>,
     /// Limits `loss_probability` and `delay_us` to the links of this member.
     pub degraded_member: Option<NodeId>,
@@ -74,6 +76,7 @@ impl Cluster {
             now: MonotonicTime(0),
             rng: SmallRng::seed_from_u64(seed),
             loss_probability: 0.0,
+            can_certify: true,
             delay_us: USUAL_DELAY_US,
             degraded_member: None,
             send_delays: BTreeMap::new(),
@@ -300,6 +303,7 @@ impl Cluster {
     }
 
     fn perform_action(&mut self, from: NodeId, action: Action) {
+        let can_certify = self.can_certify;
         let node = self.get_node(from);
         match action {
             Action::Send { to, message: NodeMessage::Member(payload), .. } => {
@@ -344,6 +348,7 @@ impl Cluster {
                 node.records.push(record);
             }
             // These tests have no witnesses. The simulator runs them.
+            Action::CertifyLog { .. } if !can_certify => {}
             Action::CertifyLog { leader, position } => {
                 let key = (self.now, self.allocate_id());
                 self.in_transit.insert(

@@ -19,3 +19,4 @@ mod reshaping;
 mod slow_members;
 mod status;
 mod timestamps;
+mod uncertified_entries;

@@ -13,7 +13,7 @@ use crate::random_faults::{get_seed_count, inject_fault, repair_faults, send_ran
 use crate::timestamps::get_timestamp;
 
 /// The successor of any member of the zone of `founder` has that founder's peer address.
-fn join_member(
+pub fn join_member(
     cluster: &mut Cluster,
     via: NodeId,
     token: u64,

@@ -1,0 +1,80 @@
+//! What two members withhold while no store certifies their positions.
+
+use torpor_placement::{Member, Tuning};
+use torpor_proto::NodeId;
+use torpor_proto::placement::{FromPlacement, StoreReport, ToPlacement};
+
+use crate::cluster::Cluster;
+use crate::mock_stores::MockCluster;
+use crate::replacement::join_member;
+use crate::timestamps::get_timestamp;
+
+/// Returns the leader, its follower and the failed member.
+fn start_without_third_member() -> (Cluster, [NodeId; 3]) {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    mock.run_for_seconds(3);
+    let roles = mock.cluster.get_roles();
+    mock.cluster.crash_member(roles[2]);
+    mock.cluster.run_for_ms(3000);
+    (mock.cluster, roles)
+}
+
+fn get_member(cluster: &mut Cluster, id: NodeId) -> &Member {
+    cluster.get_node(id).member.as_ref().unwrap()
+}
+
+#[test]
+fn leader_that_is_elected_during_a_replacement_replicates_once_the_votes_are_certified() {
+    let (mut cluster, [leader, follower, lost]) = start_without_third_member();
+    join_member(&mut cluster, leader, 1000, lost, None).unwrap();
+    cluster.run_for_ms(500);
+    cluster.can_certify = false;
+    cluster.crash_member(leader);
+    cluster.run_for_ms(100);
+    let previous_ts = get_member(&mut cluster, follower).estimate_current_ts();
+    cluster.restart_member(leader);
+    for can_certify in [false, true] {
+        cluster.can_certify = can_certify;
+        cluster.run_for_ms(3000);
+        let current_ts = get_member(&mut cluster, follower).estimate_current_ts();
+        assert_eq!(current_ts > previous_ts, can_certify);
+    }
+}
+
+#[test]
+fn uncertified_joint_configuration_ends_only_if_the_predecessor_stays_down() {
+    let (mut cluster, [leader, _, lost]) = start_without_third_member();
+    let successor = join_member(&mut cluster, leader, 1000, lost, None).unwrap();
+    cluster.can_certify = false;
+    cluster.restart_member(successor);
+    for is_joining in [true, false] {
+        cluster.run_for_ms(2500);
+        assert_eq!(get_member(&mut cluster, successor).is_joining(), is_joining);
+    }
+}
+
+#[test]
+fn store_gets_no_uncertified_collection_point() {
+    let (mut cluster, [_, follower, _]) = start_without_third_member();
+    cluster.can_certify = false;
+    let safe_point = get_member(&mut cluster, follower).get_collection_point();
+    // The point follows the issued timestamps.
+    get_timestamp(&mut cluster, follower);
+    cluster.run_for_ms(100);
+    let applied_point = get_member(&mut cluster, follower).get_collection_point();
+    assert_ne!(applied_point, safe_point);
+    for can_certify in [false, true] {
+        (cluster.can_certify, cluster.store_messages) = (can_certify, Vec::new());
+        cluster.run_for_ms(1000);
+        cluster.send_store_message(
+            NodeId(4),
+            follower,
+            ToPlacement::Report(StoreReport::default().into()),
+        );
+        cluster.run_for_ms(100);
+        let is_published = cluster.store_messages.iter().any(|(_, message)| {
+            matches!(message, FromPlacement::CollectionPoint(it) if it.merge(applied_point) == *it)
+        });
+        assert_eq!(is_published, can_certify);
+    }
+}
