@@ -54,7 +54,10 @@ impl RaftGroup {
         let mut index = self.get_safe_index().min(majority_index).max(LogIndex(previous_commit));
         // The exit relies on a majority that knows the joint configuration, which any entry can tell it.
         let is_joint = !tail.configuration.outgoing_voters.is_empty();
+        // A term's first entry discards the former leader's uncommitted writes, and reads rely on that.
+        let is_term_safe = self.raft.raft_log.match_term(index.0, self.raft.term);
         while index < majority_index
+            && is_term_safe
             && !is_joint
             && !is_held(&tail.entries[tail.get_offset(index.next())].data)
         {

@@ -16,6 +16,7 @@ use torpor_proto::region::Peer;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, RegionId, Term};
 use torpor_raft::{HardState, LogAppend};
 
+use super::held_acceptances::{Acceptance, HeldAcceptances};
 use super::timers::TimerKind;
 use super::view::Trigger;
 use crate::Counter;
@@ -48,6 +49,7 @@ pub(super) struct Lists {
     outgoing: BTreeMap<(NodeId, ElectionStep), Vec<ElectionItem>>,
     /// Each with its deadline, in ascending order.
     hand_overs: VecDeque<(MonotonicTime, RegionId)>,
+    held_acceptances: HeldAcceptances,
 }
 
 impl Context {
@@ -104,6 +106,19 @@ impl Worker {
                 }
             },
         );
+    }
+
+    pub(crate) fn finish_certified_elections(&mut self, sequence: u64) {
+        let held = &mut self.context.elections.lists.held_acceptances;
+        for (region, Acceptance { voter, term, .. }) in held.take_certified(sequence) {
+            if let Some(replica) = self.replicas.get_mut(&region)
+                && (replica.get_term(), replica.get_list_phase()) == (term, ListPhase::Elected)
+                && replica.get_claim().is_none()
+                && replica.can_use_lists(&self.context)
+            {
+                replica.lead_hibernated(voter, &mut self.context);
+            }
+        }
     }
 
     /// Once a round: a preferred leader that has not taken over gets no leadership for a while.
@@ -302,7 +317,12 @@ impl Replica {
             ElectionStep::AcceptAppend
                 if phase == Some(ListPhase::Elected) && self.get_claim().is_none() =>
             {
-                self.lead_hibernated(from, context);
+                let sequence = context.output.held_replies.request_store_certification(from.store);
+                let acceptance = Acceptance { voter: from, term, sequence };
+                let held = &mut context.elections.lists.held_acceptances;
+                if let Some(voter) = held.add_acceptance(item.region, acceptance) {
+                    self.lead_hibernated(voter, context);
+                }
             }
             _ => {}
         }

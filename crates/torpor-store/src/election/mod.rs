@@ -8,6 +8,7 @@
 mod budget;
 mod campaign;
 mod disk_probe;
+mod held_acceptances;
 mod lists;
 mod replica_query;
 mod stall;

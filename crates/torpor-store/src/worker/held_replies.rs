@@ -59,6 +59,8 @@ impl RegionQueue {
 #[derive(Default)]
 pub(crate) struct HeldReplies {
     queues: FxHashMap<RegionId, RegionQueue>,
+    /// The next flush requests their certification, with or without a held reply.
+    requested_stores: BTreeSet<NodeId>,
     next_sequence: u64,
     check_time: MonotonicTime,
 }
@@ -66,6 +68,12 @@ pub(crate) struct HeldReplies {
 impl HeldReplies {
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
         (!self.queues.is_empty()).then_some(self.check_time)
+    }
+
+    /// Returns the sequence of the request that certifies all that `store` has sent so far.
+    pub fn request_store_certification(&mut self, store: NodeId) -> u64 {
+        self.requested_stores.insert(store);
+        self.next_sequence
     }
 
     /// Returns the last certified entry of each region.
@@ -90,7 +98,7 @@ impl HeldReplies {
 
     /// Fails the expired replies, and asks the members for those that a voter has left waiting.
     pub fn flush(&mut self, now: MonotonicTime, actions: &mut Vec<WorkerAction>) {
-        if self.poll_timeout().is_none_or(|time| now < time) {
+        if self.requested_stores.is_empty() && self.poll_timeout().is_none_or(|time| now < time) {
             return;
         }
         let (sequence, expiry_check_time) = (self.next_sequence, now + HOLD_TIMEOUT / 10);
@@ -116,9 +124,10 @@ impl HeldReplies {
             }
             !replies.is_empty()
         });
-        if now >= self.check_time {
-            let stores = BTreeSet::from_iter(self.queues.values().flat_map(|it| &it.stores));
-            let stores = stores.into_iter().copied().collect();
+        if now >= self.check_time || !self.requested_stores.is_empty() {
+            let mut stores = std::mem::take(&mut self.requested_stores);
+            stores.extend(self.queues.values().flat_map(|it| &it.stores));
+            let stores = stores.into_iter().collect();
             actions.push(WorkerAction::WitnessPositions { sequence, stores });
             (self.next_sequence, self.check_time) = (sequence + 1, expiry_check_time);
         }

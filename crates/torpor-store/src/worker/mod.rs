@@ -146,6 +146,7 @@ impl Worker {
             WorkerInput::FromControl(message) => self.handle_control_event(message.0),
             WorkerInput::LogSynced { sequence } => self.handle_log_synced(sequence),
             WorkerInput::PositionsWitnessed { sequence } => {
+                self.finish_certified_elections(sequence);
                 let output = &mut self.context.output;
                 for (region, position) in
                     output.held_replies.release_witnessed(sequence, &mut output.actions)
