@@ -18,8 +18,8 @@ use crate::clock::RunningTime;
 use crate::directory::{Copyset, Directory, to_copyset};
 use crate::status::Liveness;
 
-/// A store that has returned counts toward a majority after this long, by when its leaders have found
-/// the replicas that are behind.
+/// A store that has returned counts toward a majority after this long, by when its leaders have usually
+/// reported the replicas that are behind. A stop or a removal also needs `Evidence`.
 const MIN_HEALTHY_DURATION: Duration = Duration::from_secs(2);
 /// Evidence that is older does not count, and evidence that has not arrived after this long is missing.
 pub(super) const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(2);

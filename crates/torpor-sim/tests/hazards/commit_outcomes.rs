@@ -156,6 +156,24 @@ fn resend_draft(script: &mut Script, draft: &TxnDraft) -> WriteResult {
     script.execute(client, async |it| it.commit_repeatedly(draft, &[MILLISECOND]).await).remove(0)
 }
 
+/// The timestamps stay ahead of the corrected clocks.
+#[test]
+fn commit_after_a_corrected_clock_step_expires_unless_a_timestamp_dates_it() {
+    run_expiry_script(|script, keys| {
+        step_member_clocks(script);
+        script.fetch_timestamp();
+        script.repair_all();
+        script.advance(200 * MILLISECOND);
+
+        let identity = Some((TxnId([1; 16]), script.get_time().to_unix_ms()));
+        let result = resend_draft(script, &TxnDraft { identity, ..create_draft(keys, "late") });
+        assert!(matches!(result, Err(Error::Expired(_))), "{result:?}");
+        let draft = create_dated_draft(script, keys);
+        let result = resend_draft(script, &draft);
+        assert!(matches!(result, Ok(Outcome::Committed(_))), "{result:?}");
+    });
+}
+
 #[test]
 fn commit_expires_after_a_clock_step_unless_it_has_an_outcome() {
     run_expiry_script(|script, keys| {

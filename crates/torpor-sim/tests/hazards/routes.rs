@@ -133,7 +133,7 @@ fn feed_stays_fresh_over_splits_that_the_directory_learns_late() {
 /// With one region, no other timestamp in the feed shows that the replica is behind.
 #[test]
 fn consumer_leaves_a_replica_that_advances_far_behind() {
-    for bytes_per_second in [1500, 1700] {
+    for bytes_per_second in [1500, 1700, 2000] {
         run_script_with_config(create_config(3, 1), |script| {
             let (leader, [follower, _]) = script.get_roles();
             let (client, options) = (script.find_client(follower), ConsumerOptions::default());
@@ -147,7 +147,9 @@ fn consumer_leaves_a_replica_that_advances_far_behind() {
             let lag = script.measure_max_lag(20 * SECOND);
             let replica_lag = script.get_age(script.get_resolved_ts(follower));
             println!("{bytes_per_second} B/s: lag {lag:?}, at the replica {replica_lag:?}");
-            assert!(lag < MAX_LAG && replica_lag > MAX_LAG);
+            assert!(lag < MAX_LAG);
+            // At the highest rate, the replica nearly keeps up.
+            assert!(replica_lag > MAX_LAG || bytes_per_second == 2000);
 
             script.repair(limit);
             script.wait_until(60 * SECOND, |it| it.get_age(it.get_resolved_ts(follower)) < SECOND);
