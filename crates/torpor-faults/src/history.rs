@@ -158,6 +158,8 @@ pub enum Reply {
     Conflict,
     /// An error after which neither this try nor an earlier one has an effect.
     Refused(String),
+    /// A refusal that also holds for every later try.
+    Expired(String),
     /// An error after which this try may still take effect.
     Unknown(String),
 }
@@ -234,7 +236,7 @@ impl Span {
 
 impl Reply {
     pub fn is_error(&self) -> bool {
-        matches!(self, Self::Refused(_) | Self::Unknown(_))
+        matches!(self, Self::Refused(_) | Self::Expired(_) | Self::Unknown(_))
     }
 }
 

@@ -41,8 +41,9 @@ pub struct TxnOperation<'a> {
     /// The first reply that is not an error.
     pub outcome: Option<&'a Reply>,
     pub commit_ts: Option<Timestamp>,
-    /// The tries that have not been refused.
+    /// The tries since the last refusal.
     effective_try_count: usize,
+    is_expired: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -89,6 +90,7 @@ impl<'a> Ledger<'a> {
                             outcome: None,
                             commit_ts: None,
                             effective_try_count: 0,
+                            is_expired: false,
                         });
                         txn.effective_try_count += 1;
                     }
@@ -120,6 +122,7 @@ impl<'a> Ledger<'a> {
         let FeedEvent::Txn { commit_ts, .. } = event else { return Ok(()) };
         let number = self.identify_feed_txn(event).context("no client sent this transaction")?;
         let txn = self.txns.get_mut(&number).expect("an identified transaction exists");
+        ensure!(!txn.is_expired, "its client was told that it had expired");
         if txn.commit_ts.is_none() {
             ensure!(txn.outcome.is_none(), "its client was told {:?}", txn.outcome);
             ensure!(txn.effective_try_count > 0, "its last try got a definite refusal");
@@ -185,6 +188,7 @@ impl<'a> TxnOperation<'a> {
     fn add_reply(&mut self, time_us: u64, reply: &'a Reply, report: &mut Report) {
         match (self.outcome, reply) {
             (_, Reply::Refused(_)) => self.effective_try_count = 0,
+            (_, Reply::Expired(_)) => self.is_expired = true,
             (_, Reply::Unknown(_)) => report.add_count("commit tries with an unknown outcome"),
             (Some(first), _) if first == reply => {
                 report.add_count("retries with the first outcome")

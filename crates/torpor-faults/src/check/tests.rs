@@ -206,6 +206,7 @@ fn only_an_unknown_outcome_may_commit_without_an_acknowledgement() {
     for (reply, expected) in [
         (Reply::Unknown(String::new()), &[][..]),
         (Reply::Refused(String::new()), &[Checker::Outcomes, Checker::Feed]),
+        (Reply::Expired(String::new()), &[Checker::Outcomes, Checker::Feed]),
         (Reply::Conflict, &[Checker::Outcomes, Checker::Feed]),
     ] {
         History::new()

@@ -192,9 +192,8 @@ fn convert_status(status: &Status) -> Reply {
     let code = status.metadata().get(ERROR_CODE_TRAILER);
     match code.and_then(|code| code.to_str().ok()?.parse().ok()) {
         Some(ErrorCode::Conflict) => Reply::Conflict,
-        Some(ErrorCode::Overloaded | ErrorCode::DiskFull | ErrorCode::Expired) => {
-            Reply::Refused(message)
-        }
+        Some(ErrorCode::Expired) => Reply::Expired(message),
+        Some(ErrorCode::Overloaded | ErrorCode::DiskFull) => Reply::Refused(message),
         _ => Reply::Unknown(message),
     }
 }

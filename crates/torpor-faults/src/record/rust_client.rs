@@ -108,6 +108,7 @@ pub fn convert_error(error: Error) -> Reply {
     match error {
         Error::Conflict => Reply::Conflict,
         Error::OutcomeUnknown(message) => Reply::Unknown(message),
+        Error::Expired(message) => Reply::Expired(message),
         error => Reply::Refused(format!("{}: {error}", error.get_code())),
     }
 }
