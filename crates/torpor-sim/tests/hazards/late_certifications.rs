@@ -93,3 +93,35 @@ fn cut_power_after_registration(seed: u64) {
     assert_eq!(serving_stores.count_nodes(), 2, "seed {seed}: stores {serving_stores:?} serve");
     script.put_value("new");
 }
+
+/// The first entry of a term discards the previous leader's tail. If an old disk forgets that entry,
+/// the tail commits after all, with timestamps from before the reads that missed it.
+#[test]
+fn write_that_a_fresh_get_has_missed_does_not_commit_before_that_get() {
+    for seed in 0..8 {
+        let script = &mut Script::new(ClusterConfig { seed, ..ClusterConfig::default() });
+        let (leader, [restored, partner]) = script.get_roles();
+        let (others, key) = (script.get_members() | leader, script.key.clone());
+        script.put_value("old");
+        script.advance(200 * MILLISECOND);
+        let restored_cut = script.cut_links(restored, others);
+        script.cut_links(partner, others);
+        let old_disk = script.copy_disk(restored);
+        let writer = script.find_client(leader);
+        script.spawn(writer, async move |it| it.put(key, "new").await);
+        script.advance(50 * MILLISECOND);
+        // A retry would take a new timestamp.
+        let writer_loss = script.cut_power(writer);
+        script.repair(writer_loss);
+        script.advance(2 * SECOND);
+        let first_value = script.read_value(partner, Freshness::default());
+
+        script.cut_power(partner);
+        script.replace_disk(restored, old_disk);
+        script.repair(restored_cut);
+        script.advance(5 * SECOND);
+        let last_value = script.read_value(leader, Freshness::default());
+        assert_eq!(last_value.expect("two replicas serve"), "new", "seed {seed}");
+        assert_eq!(first_value, None, "seed {seed}: a get has missed the earlier write");
+    }
+}
