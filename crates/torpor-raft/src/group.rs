@@ -681,6 +681,7 @@ impl RaftGroup {
         self.raft.step(message).expect("raft-rs refuses only proposals, which are never stepped");
         if self.is_leader() && self.raft.vote == self.raft.id {
             self.raft.vote = HardState::WINNER_VOTE.0.into();
+            self.commit_hold.unsafe_first_index = Some(self.get_last_index());
         }
         self.limit_commit(previous_commit);
     }

@@ -16,6 +16,8 @@ pub(super) struct CommitHold {
     /// On the leader, the commit index without the hold.
     majority_index: LogIndex,
     certified_index: LogIndex,
+    /// On the leader, the first entry of its term until that is safe.
+    pub(super) unsafe_first_index: Option<LogIndex>,
 }
 
 impl RaftGroup {
@@ -29,6 +31,19 @@ impl RaftGroup {
         let Configuration { voters, outgoing_voters, .. } = &self.raft.store().configuration;
         let indexes = voters.iter().chain(outgoing_voters).map(|it| self.get_matched_index(*it));
         indexes.min().unwrap_or_default().max(self.commit_hold.certified_index)
+    }
+
+    /// Returns whether this leader may confirm reads and timestamps. They rely on its first entry,
+    /// which discards the uncommitted writes of earlier leaders, and which an old disk can lose.
+    pub fn is_term_safe(&self) -> bool {
+        !self.is_leader() || self.commit_hold.unsafe_first_index.is_none()
+    }
+
+    /// Returns whether a majority holds an entry that must still become safe.
+    pub fn needs_certification(&self) -> bool {
+        let majority_index = self.get_majority_index();
+        majority_index > self.get_commit().index
+            || (!self.is_term_safe() && Some(majority_index) >= self.commit_hold.unsafe_first_index)
     }
 
     /// Returns the last entry that Raft alone would have committed.
@@ -50,14 +65,13 @@ impl RaftGroup {
             self.commit_hold.majority_index = LogIndex(0);
             return;
         };
+        let safe_index = self.get_safe_index();
+        self.commit_hold.unsafe_first_index.take_if(|index| *index <= safe_index);
         let (majority_index, tail) = (self.get_majority_index(), self.raft.store());
-        let mut index = self.get_safe_index().min(majority_index).max(LogIndex(previous_commit));
+        let mut index = safe_index.min(majority_index).max(LogIndex(previous_commit));
         // The exit relies on a majority that knows the joint configuration, which any entry can tell it.
         let is_joint = !tail.configuration.outgoing_voters.is_empty();
-        // A term's first entry discards the former leader's uncommitted writes, and reads rely on that.
-        let is_term_safe = self.raft.raft_log.match_term(index.0, self.raft.term);
         while index < majority_index
-            && is_term_safe
             && !is_joint
             && !is_held(&tail.entries[tail.get_offset(index.next())].data)
         {

@@ -20,7 +20,7 @@ impl Replica {
             }
             Activity::Awake(awake) => {
                 let (last, commit) = (awake.group.get_last_index(), awake.group.get_commit());
-                (commit.term == awake.group.get_term())
+                (commit.term == awake.group.get_term() && awake.group.is_term_safe())
                     .then_some(ClaimIndexes { last, commit: commit.index })
             }
         };

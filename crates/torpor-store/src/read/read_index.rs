@@ -152,27 +152,29 @@ impl Reader<'_> {
         }
         let commit = match &mut replica.activity {
             Activity::Hibernated(Hibernated { applied, .. }) => Some(*applied),
-            Activity::Awake(awake) => match &mut awake.pipeline {
-                // Without an entry of its own term, the commit index can be behind an earlier leader's.
-                None if awake.deferred_reads.len() < MAX_DEFERRED_READS => {
-                    let confirmation = (follower, follower_term);
-                    awake.deferred_reads.push(DeferredRead { requester, confirmation, scope });
-                    return;
+            Activity::Awake(awake) => {
+                match awake.pipeline.as_mut().filter(|_| awake.group.is_term_safe()) {
+                    // Without an entry of its own term, the commit index can be behind an earlier leader's.
+                    None if awake.deferred_reads.len() < MAX_DEFERRED_READS => {
+                        let confirmation = (follower, follower_term);
+                        awake.deferred_reads.push(DeferredRead { requester, confirmation, scope });
+                        return;
+                    }
+                    None => None,
+                    Some(pipeline) if pipeline.has_writes_in_flight(scope) => {
+                        self.output.counters.increment(Counter::ReadBarriers);
+                        pipeline.add_read(requester, awake.group.get_last_index());
+                        return;
+                    }
+                    // Acknowledgements are sent at apply, so every acknowledged write is applied.
+                    Some(_) => Some(awake.group.get_applied()),
                 }
-                None => None,
-                Some(pipeline) if pipeline.has_writes_in_flight(scope) => {
-                    self.output.counters.increment(Counter::ReadBarriers);
-                    pipeline.add_read(requester, awake.group.get_last_index());
-                    return;
-                }
-                // Acknowledgements are sent at apply, so every acknowledged write is applied.
-                Some(_) => Some(awake.group.get_applied()),
-            },
+            }
         };
         self.send_read_index(replica, requester, commit);
     }
 
-    /// Runs when a new leader has applied an entry of its term, or has stepped down.
+    /// Runs when a new leader has applied a safe entry of its term, or has stepped down.
     pub fn resume_deferred_reads(&mut self, replica: &mut Replica) {
         let Activity::Awake(awake) = &mut replica.activity else { return };
         for read in std::mem::take(&mut awake.deferred_reads) {

@@ -45,9 +45,14 @@ impl Replica {
         if awake.pipeline.is_none() {
             awake.pipeline =
                 Some(Box::new(Pipeline::new(&self.state, applied.index, context.env.now)));
-
-            self.request_failover_round(context);
+            awake.is_awaiting_safe_term = true;
             self.query_inherited_locks(context);
+        }
+        if let Activity::Awake(awake) = &mut self.activity
+            && awake.group.is_term_safe()
+            && std::mem::take(&mut awake.is_awaiting_safe_term)
+        {
+            self.request_failover_round(context);
             context.borrow_reader().resume_deferred_reads(self);
         }
         self.release_applied_requests(context);

@@ -118,6 +118,7 @@ impl Replica {
             recent_writes: RecentWrites::new(self.state.summary.newest_commit_ts),
             apply_waiters: Vec::new(),
             deferred_reads: ThinVec::new(),
+            is_awaiting_safe_term: false,
             pipeline,
             unknown_peer: None,
             log_only: None,
@@ -155,6 +156,7 @@ impl Replica {
         let has_log_only_follower =
             context.log_only_followers.find_follower(self.get_region_id()).is_some();
         awake.group.is_idle()
+            && awake.group.is_term_safe()
             // A hibernated candidate would forget its candidacy, and ignore the votes.
             && !context.elections.timers.contains(self.get_region_id())
             && !awake.is_touched

@@ -173,6 +173,8 @@ pub(crate) struct Awake {
     pub apply_waiters: Vec<(LogPosition, ReadId)>,
     /// Empty except on a leader without a `pipeline`.
     pub deferred_reads: ThinVec<DeferredRead>,
+    /// This leader has applied its first entry, and confirms nothing until that is safe.
+    pub is_awaiting_safe_term: bool,
     /// Present on a leader that has applied an entry of its term.
     pub pipeline: Option<Box<Pipeline>>,
     /// The latest sender that the descriptor does not name: a replica added beyond the applied index.

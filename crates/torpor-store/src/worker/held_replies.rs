@@ -175,7 +175,8 @@ impl Replica {
         let index = awake.group.get_majority_index();
         let queue = context.output.held_replies.queues.get(&self.get_region_id());
         let last = queue.and_then(|it| it.replies.iter().rfind(|it| it.reply.is_none()));
-        if (index > awake.group.get_commit().index && last.is_none_or(|it| it.index < index))
+        if (awake.group.needs_certification()
+            && last.is_none_or(|it| (it.term, it.index) < (self.get_term(), index)))
             || (self.has_gated_follower() && last.is_none_or(|it| it.term < self.get_term()))
         {
             self.hold_entry(None, index, awake.group.get_safe_index(), context);
