@@ -243,6 +243,7 @@ fn replicas_agree_if_an_append_arrives_after_an_old_disk_has_voted_again() {
         script.advance(5 * MILLISECOND);
     }
 
+    script.wait_until(20 * MILLISECOND, |it| it.get_status(REGION, voter).leader.is_some());
     let [first, second] = [first_leader, voter].map(|store| script.get_status(REGION, store));
     assert_eq!((first.leader, second.leader), (Some(first_leader), Some(voter)));
     assert_eq!(first.term, second.term);
