@@ -32,6 +32,23 @@ If the predecessor is down, and no certification arrives for 3 s, rule 4 takes t
 
 The changed timing showed that a demoted leader could hand over to a voter that does not reach the incoming one. It now prefers another.
 
+## A term's first entry
+
+Restore seed 2683 found a wrong answer that the gate does not prevent. Leader A is cut off with an uncommitted write. B wins with C's vote,
+commits its empty entry, and answers a fresh get. C is restored and forgets that term, so A wins again and commits its write below the get.
+By argument, the write can also fall below a resolved timestamp. We had taken an empty entry for replaceable, but it is what discards A's write.
+
+So a leader confirms no read and no timestamp until its first entry is certified, or every voter has it.
+
+| Option | Result |
+| --- | --- |
+| Certify the vote, in parallel with the append | Unsound, by argument: C can remember its vote, forget the entry, and elect A in the next term |
+| Hold the commit of every first entry | 600 seeds passed, 2683 among them. But queries for inherited locks began later, and a zone failure at a round trip of 196 ms gave a lag of 3.2 s |
+| Chosen: an awake leader commits, and withholds only claims and read indexes. A listed winner has no locks, so it holds the commit | The scripts for distant zones stay below 3 s |
+
+The cost is a certification in each failover, shared by all regions of a list. Without a placement majority, a region whose leader has
+failed now answers no fresh get. The model has no reads, so it does not cover this rule.
+
 ## The model
 
 `torpor-model/src/election.rs` has one log index and one old disk. Omitting any of its 12 rules gives a counterexample. Its tests took 6 s on four cores.
