@@ -76,7 +76,7 @@ With `--partition-feed` the processes together follow one feed, which suits a la
 interval of the ranges. It follows that interval's feed and writes only its shipments, at the interval's share of the
 transactions, so the total load is the same. Reads and the accounts of a transfer go to every range. Besides:
 
-- The clients load every route before the load, and the server CPU time is not reported.
+- The server CPU time is not reported.
 - Each second's lag samples are those of the process with the highest lag.
 - A read outside the reader's interval is checked for its checksum, and against the reader's own earlier reads and
   writes, but not against the feed. A change of an account there is checked by `lost_update` in the process that

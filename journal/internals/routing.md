@@ -12,9 +12,9 @@ wrong hint costs a try and never an answer.
 
 | Mechanism | Behavior |
 | --- | --- |
-| [Route cache](../../crates/torpor-routing/src/router/cache.rs) | A miss loads up to 256 regions, or a few for a coordinator's small transaction. `StaleRoute` removes one region, and `NotLeader` updates its leader. Nothing is evicted |
-| [Routes from stores](../../crates/torpor-routing/src/router/store_routes.rs) | If the directory gives no route for 1 s, or only a stale one, every store is asked for its replica of the key. A router sends at most 1,000 such requests a second |
-| [Addresses](../../crates/torpor-routing/src/router/cluster.rs) | While a node is unreachable, the topology is loaded again every 500 ms |
+| [Route cache](../../crates/torpor-routing/src/router/cache.rs) | A miss loads up to 47 regions, or 256 in a scan, from [a store's cache](../cold-clients.md). `StaleRoute` removes one region, and `NotLeader` updates its leader. Nothing is evicted |
+| [Routes from stores](../../crates/torpor-routing/src/router/store_routes.rs) | If the directory gives no route for 1 s, or only a stale one, every store is asked for its replica of the key. A store does that for its clients, with at most 250 requests a second |
+| [Addresses](../../crates/torpor-routing/src/router/cluster.rs) | While a node is unreachable, the topology is loaded again every 500 ms, or up to every 5 s by a client of a large cluster |
 | [Dropped requests](../../crates/torpor-server/src/node.rs) | A node that is starting, or has not verified the sender's disk, answers `Unavailable`. Any other request without an answer from a live store is sent again after 5 s |
 | [Health](../../crates/torpor-routing/src/router/health.rs) | A node that answers nothing for 250 ms is skipped, and one request a second probes it. A slow node's timeout is four times its average latency, up to 2 s |
 | [Paths](../../crates/torpor-routing/src/router/retry.rs) | Healthy direct paths, then forwarding through another store, then a suspected path for one request every 250 ms. Reads start at the nearest replica, commits at the leader |

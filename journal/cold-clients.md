@@ -1,0 +1,91 @@
+# Clients that start with empty route caches
+
+**Problem.** With 360 new clients on 21 stores and 140,000 regions, 0.2.0 lagged by 18 s without any fault. Each cache miss
+asked a placement member for 256 descriptors, under the mutex that also issues timestamps. After 1 s of waiting, each client
+asked every store, and each store visited every replica. `bench --partition-feed` loaded all routes first, which hid this.
+
+## Design
+
+- The stores of a zone divide the directory into contiguous shares, by an index of up to 1,024 keys. A client asks the owner in its zone.
+- A store loads about 2,000 routes at a time, once for all who wait. They expire after 20 µs per region of the cluster, at least 1 s.
+  A client reports a stale route with its epoch and age, so one reload serves all who met it.
+- A miss returns up to 47 routes, about one packet, or 256 at the edge of a cached page.
+- A member reads long pages on another thread, from an excerpt that shares the table's pages. A full queue refuses.
+- A worker finds a key's replica through an index. Only disaster recovery still scans, because it needs proof of absence.
+
+Rejected by argument, without a measurement:
+
+| Option | Why not |
+| --- | --- |
+| Any store caches any page | Each store loads the whole directory: 88 MiB, and 300 times the members' work |
+| The owner follows from the key's hash | The keys of one page spread over all stores, with the same result |
+| A few dedicated caches | Nearly every operation of a new client misses, which exceeds their packet rate |
+| Only cheaper pages at the members | Their work still follows the client count |
+
+## Every fallback, hedge and retry
+
+| Reaction | Trigger | Now |
+| --- | --- | --- |
+| A client's miss asks a member | Always | Only if no owner answers, or after 1.5 s of a reported outage. Once per 50 ms × nodes, capped at 5 s |
+| A route request is sent again | 250 ms | To a store that answers pings, only after 5 s |
+| It moves to the next zone | New: the store has waited for 200 ms | One request at a time. That store owns the same share |
+| A client searches every store | 1 s without a route | 1.5 s, and only if a store reports that the directory is late, or the route stays stale. Same interval as above |
+| A store searches every store | The same | Also for its clients. At most 250 requests a second, each an index lookup |
+| A feed searches every store | The directory is 500 ms late | Index lookups. Still up to 1,000 requests a second for each consumer's router |
+| A client checks a route of a store that is down | After 2 s, four times a second | From a store's cache, unless two replicas are suspected |
+| A client reloads addresses | A failed probe | Once per 50 ms × nodes, from 0.5 to 5 s. Feeds and stores keep 500 ms |
+| A store relays a new client's request for the topology | Always | Concurrent callers share one request |
+| A link dials again | 250 ms | 1.5 s after a completed TCP handshake, and not while the client's own timers are late. Feeds keep 250 ms |
+| Discovery dials again | 250 ms | The interval grows with the open attempts |
+| A connection expires its calls | Every 25 ms while one is pending | Only when a deadline or a ping is due |
+
+These are unchanged, and were judged from the code:
+
+| Reaction | Bound |
+| --- | --- |
+| **Pings while a call waits** | Up to 16 a second for each connection. **This still adds load when replies are slow** |
+| The next replica, or a proxy | After 250 ms of silence. A suspected path gets one probe a second, or four without an alternative |
+| A region request is sent again | After 5 s on a live connection. Retries after a refusal have a budget and a backoff |
+| Latency probes; polls for a new leader | Four a second for each slow store; every 75 ms for a probe at a suspected leader |
+| Hedged placement reads of feeds and stores | Up to 15 nodes, doubling every 150 ms; four route loads for each feed |
+| A feed's hedged subscriptions, reconnects and route checks | Three replicas after 325 ms; every 100 ms; 24 checks in 250 ms |
+| A feed's discovery of nodes | Five requests a second to the members, so their work still follows the number of consumers |
+| The isolation check | Eight stores in each zone |
+| A coordinator's retries; keep-alives | Its admission window and the backoff; five a second for a large transaction |
+| A store's batch goes to other members | After 150 ms, to at most three |
+| A store reports replicas in doubt | 4,096 for each worker in 3 s, and 512 reports in flight |
+| Audits, inventories and the search for survivors | They visit every replica, but no client's request causes one |
+
+## Measurements
+
+One 32-core machine, the Remora mix, one worker for each store, three runs each. With 360 clients, 21 stores, 140,000 regions
+and 38,500 operations a second, the lag fell from 18.1–18.3 s to 0.8–0.9 s (c3b1df56).
+
+With 3,000 clients and 2 million regions, by `bench --cold-start --partition-feed --duration 15s --threads 1` in one process for
+each load core. No run had a violation. 0.2.0, without its initial load of all routes, gave no report within 90 s on 21 stores.
+
+| Commit | Stores | Load cores | Rate | Full rate after | Served | Worst lag |
+| --- | --- | --- | --- | --- | --- | --- |
+| af43d62a | 9 | 15 | 16,500 | 3–4 s | All | 0.34–0.46 s |
+| c3b1df56 | 21 | 10 | 19,250 | Never | 74–87% | 0.5–1.4 s |
+| c3b1df56 | 21 | 10 | 38,500 | Never | 45–60% | 1.6–2.7 s |
+| af43d62a | 21 | 15 | 9,625 | Never | 18–20% | 0.5–0.6 s |
+| af43d62a | 21 | 15 | 19,250 | Never | 5–10% | 2.5–3.9 s |
+
+**Open: 3,000 clients on 21 stores still collapse.** That is 63,000 connections on one machine, and the load threads were saturated.
+A smaller local run opened twice the connections that it needed, and had a flat profile. The probable causes are the dials and
+then the pings of each connection, but they were not counted in these runs. The last two rows are worse than the two above, and differ in the
+commit, the division of the cores and the host. So af43d62a, which delays the dials of a busy client, may be a regression. With 300
+clients on 12 stores it made no difference. Compare the two commits first. Then bound pings for each client, and try forwarding
+through an open connection while the others are dialed at a limited rate.
+
+## What failed
+
+- The first version let a client search after any wait of 1.5 s, at 20 requests a second. Clients that were short of CPU time
+  then sent four search requests for each real one, and never caught up. A long wait is no evidence about the directory.
+- A ping after a third of the timeout, instead of 125 ms, broke three scripts with a distant client. It was reverted.
+- Misses that had found the cache empty all stayed behind one lock. A waiter now chooses its lock again.
+- Load threads that share cores with the nodes starve at a rate that they sustain on a core of their own.
+
+**Tests.** `route_loads.rs` and `route_searches.rs` in `torpor-routing/tests/routing` count the requests. Nine of their eleven tests
+fail on the earlier router.
