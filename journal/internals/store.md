@@ -253,7 +253,7 @@ not always a majority of a joint configuration, so the region confirms no read o
 two round trips. The first tells a majority of the old voters that they are joint, so a candidate that holds the exit needs
 only the new voters. The old replica keeps its vote until a majority of the new voters knows the new
 configuration. A change of the voters ends a campaign, a demoted leader steps down, and a leader without a vote
-confirms nothing. A leader that is elected during a move [sends no entry](../../crates/torpor-raft/src/group/election_hold.rs) to a replica
+confirms nothing. A leader that is elected during a move [sends no entry](../../crates/torpor-raft/src/gate.rs) to a replica
 that another majority could do without, until two placement members have logged the positions of its voters.
 
 **Leadership** returns to a region's first voter, at a limited rate, once that store has been healthy for
