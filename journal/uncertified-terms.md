@@ -49,6 +49,13 @@ So a leader confirms no read and no timestamp until its first entry is certified
 The cost is a certification in each failover, shared by all regions of a list. Without a placement majority, a region whose leader has
 failed now answers no fresh get. The model has no reads, so it does not cover this rule.
 
+## The gate must withdraw a claim
+
+We had argued that the gate equals a loss in the network. That is false for claims, since a session loses none, and a claim stands until
+the next one. In seed 31006954, one of 10,000 and with no restore at that time, a listed winner queued its claim, and a follower's refusal then closed the
+gate. The update after a write was dropped, so the follower resolved a timestamp above that write. The gate now sends a withdrawal instead.
+No script covers this yet.
+
 ## The model
 
 `torpor-model/src/election.rs` has one log index and one old disk. Omitting any of its 12 rules gives a counterexample. Its tests took 6 s on four cores.

@@ -76,6 +76,11 @@ impl Replica {
             group.handle_certified(position);
             followers.iter().for_each(|follower| group.retransmit(follower.replica));
         });
+        for link in self.get_links() {
+            if link.is_accepting && followers.contains(&link.peer) {
+                self.announce_claim(link.peer.store, context);
+            }
+        }
     }
 
     /// To the protocol, the gate equals a loss in the network.
@@ -83,12 +88,14 @@ impl Replica {
         self.get_links().iter().any(|link| link.is_gated && link.peer == to)
     }
 
-    /// An awake leader repeats the claim in each round until it is accepted.
+    /// An awake leader repeats the claim in each round until it is accepted. A claim stands until the next
+    /// one, so the gate must withdraw it: its last index would otherwise count for later rounds.
     pub fn send_claim(&self, to: Peer, claim: Claim, context: &mut Context) {
-        if !self.is_gated(to) {
+        let claim = (!self.is_gated(to)).then_some(claim);
+        if claim.is_some() {
             context.output.counters.increment(Counter::Claims);
-            context.sessions.send_claim(to.store, self.get_region_id(), Some(claim));
         }
+        context.sessions.send_claim(to.store, self.get_region_id(), claim);
     }
 
     /// Returns `None` if the gate drops the message.
