@@ -107,3 +107,14 @@ Without the benchmark's load, no running feed exceeded the bound in two runs, an
 load, one stall reached 3.25 s and two starts 5.3 s. Under limited bandwidth, one start took 5.1 s. None of these is diagnosed.
 
 `feed-resume`, `overwrite` and a large cluster were not run again.
+
+## Seeds from 31000000
+
+Of 10,000 seeds at 4a30ae9b, 11 failed. Seed 31006954 was [a wrong resolved timestamp](../uncertified-terms.md#the-gate-must-withdraw-a-claim). The others have no diagnosis:
+
+| Failure | Seeds |
+| --- | --- |
+| Lag above 3 s | 31001296, 31002361, 31005656, 31006579, 31006778, 31009358 |
+| A new store's request to join times out | 31002899, 31005995 |
+| A valid checkpoint gets `too_old` | 31002863 |
+| A message of an idle region | 31008681 |
