@@ -7,6 +7,8 @@
 | Inspect the function | Misses lambdas, wrappers and `map(txn.delete, keys)` |
 | Run or exhaust the result | Needs an event loop, and moves a result's side effects ahead of the commit |
 | Refuse every iterator | Breaks `return (key for key, _ in txn.scan(prefix))`, whose reads are complete |
-| Refuse awaitables and futures, and lazy results that still reference the transaction (chosen) | The reference count shows that through any wrapper. A reference from elsewhere costs only an error |
+| Refuse awaitables and futures, and lazy results that still reference the transaction | The reference count shows that through any wrapper. Misses `[async_helper(txn)]` and a returned closure |
+| Refuse every result that references the transaction | Breaks a returned entity that keeps its repository object |
+| Search the result for a callable, lazy or awaitable object that references the transaction (chosen) | Covers any nesting. The search runs only if the reference count has risen, and skips classes and modules |
 
 **Test.** `test_body_that_defers_its_work_is_refused`.

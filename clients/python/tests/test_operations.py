@@ -147,6 +147,10 @@ def write_in_thread(key, txn):
         lambda key, txn: write_in_generator(key, SimpleNamespace(put=txn.put)),
         lambda key, txn: (txn.put(it, "deferred") for it in [key]),
         lambda key, txn: map(txn.put, [key], ["deferred"]),
+        lambda key, txn: [write_in_coroutine(key, txn)],
+        lambda key, txn: {"steps": (SimpleNamespace(rows=write_in_generator(key, txn)),)},
+        lambda key, txn: lambda: txn.put(key, "deferred"),
+        lambda key, txn: [txn.put],
     ],
 )
 def test_body_that_defers_its_work_is_refused(client, prefix, write_later):
@@ -167,6 +171,14 @@ def test_body_can_return_an_iterator_over_completed_reads(client, prefix):
 
     assert list(client.run_transaction(write_and_list_keys)) == [prefix]
     assert client.get(prefix) == b"value"
+
+
+def test_body_can_return_an_object_that_keeps_the_transaction(client, prefix):
+    def write_and_wrap(txn):
+        txn.put(prefix, "value")
+        return SimpleNamespace(txn=txn, format_value=bytes.decode)
+
+    assert client.run_transaction(write_and_wrap).format_value(client.get(prefix)) == "value"
 
 
 @pytest.mark.parametrize("ending", ["commit", "conflict", "exception"])

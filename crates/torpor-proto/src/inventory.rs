@@ -39,6 +39,8 @@ impl LossRecord {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
     pub replicas: Vec<ReplicaInventory>,
+    /// The logs that continue beyond their `log_end`. Only a running store reports this.
+    pub unapplied_ends: BTreeMap<RegionId, LogPosition>,
     /// The rows that former replicas have left, each with its descriptor narrowed to their range.
     pub retained_copies: Vec<ReplicaInventory>,
     /// The commit decisions in the log entries that have not been applied.
@@ -88,6 +90,7 @@ pub struct LockInventory {
 impl Inventory {
     pub fn merge(&mut self, other: Self) {
         self.replicas.extend(other.replicas);
+        self.unapplied_ends.extend(other.unapplied_ends);
         self.retained_copies.extend(other.retained_copies);
         self.commits.extend(other.commits);
         self.newest_ts = self.newest_ts.max(other.newest_ts);

@@ -39,6 +39,7 @@ pub struct StoreOptions {
     pub disk_limit: DiskLimit,
     /// A replica that is rebuilt from a directory of 0.1.0 serves without a pull from an intact one.
     pub trusts_rebuilt_replicas: bool,
+    pub trusts_unsealed_engine: bool,
     pub worker_count: Option<usize>,
     /// The log size that starts a checkpoint.
     pub checkpoint_bytes: Option<usize>,

@@ -72,6 +72,12 @@ pub enum StartupPhase {
     AwaitingRetirement { reason: String, blocker: String },
     #[error("the store is waiting for `torpor recover --restored`; repeat that if it has ended")]
     AwaitingRollback,
+    #[error(
+        "the data directory is from release 0.1.0, so the store must compare its replicas with those of \
+         every other store, once. Start stores {stores}. If they are lost, and no older copy has \
+         replaced this store's engine/, start it with --trust-unsealed-engine"
+    )]
+    AwaitingComparison { stores: String },
 }
 
 pub struct Process {

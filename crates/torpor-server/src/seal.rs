@@ -49,6 +49,10 @@ impl DataDirectory {
         Ok(())
     }
 
+    pub fn has_seals(&self) -> bool {
+        self.get_path().join(LOG_SEAL_FILE).exists()
+    }
+
     /// Only a node that its witnesses have confirmed may call this. Otherwise a start with the wrong
     /// log would make the engine refuse the right one.
     pub fn advance_seals(&self, membership: Membership) -> Result<()> {

@@ -26,6 +26,11 @@ impl Worker {
                 &[],
                 replica.is_log_only(),
             );
+            if replica.get_last_position() != replica.get_applied() {
+                inventory
+                    .unapplied_ends
+                    .insert(replica.get_region_id(), replica.get_last_position());
+            }
         }
         inventory.retained_copies =
             self.context.retained_copies.list_copies().map(describe_retained_copy).collect();

@@ -28,6 +28,7 @@ mod worker;
 pub use config::{StoreConfig, Tuning};
 pub use control::Control;
 pub use counters::{Counter, Counters};
+pub use election::{LogSurvey, VoteFloors};
 pub use internal::{ToControl, ToWorker};
 pub use inventory::find_commits;
 pub use io::{ControlAction, ControlInput, Token, WorkerAction, WorkerInput};

@@ -76,6 +76,11 @@ pub struct NodeSettings {
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     trust_rebuilt_replicas: Option<bool>,
+    /// Serve a data directory of 0.1.0 without comparing it with the other stores
+    #[arg(long, env = "TORPOR_TRUST_UNSEALED_ENGINE", value_name = "BOOL")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    trust_unsealed_engine: Option<bool>,
     /// The format of the log on standard error [default: text]
     #[arg(long, env = "TORPOR_LOG_FORMAT", value_name = "FORMAT")]
     log_format: Option<LogFormat>,
@@ -210,6 +215,7 @@ impl NodeSettings {
             tls_dir: self.tls_dir.or(file.tls_dir),
             insecure: self.insecure.or(file.insecure),
             trust_rebuilt_replicas: self.trust_rebuilt_replicas.or(file.trust_rebuilt_replicas),
+            trust_unsealed_engine: self.trust_unsealed_engine.or(file.trust_unsealed_engine),
             log_format: self.log_format.or(file.log_format),
             endpoints: self.endpoints.or(file.endpoints),
             cluster_id: self.cluster_id.or(file.cluster_id),
@@ -325,6 +331,7 @@ impl NodeSettings {
         Ok(StoreOptions {
             node,
             trusts_rebuilt_replicas: self.trust_rebuilt_replicas.unwrap_or(false),
+            trusts_unsealed_engine: self.trust_unsealed_engine.unwrap_or(false),
             disk_limit,
             worker_count: self.workers,
             checkpoint_bytes: self.tuning.checkpoint_bytes.map(|size| size.as_u64() as usize),

@@ -3,11 +3,11 @@
 import contextlib
 import sys
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
-from concurrent.futures import Future
+from collections.abc import Callable, Coroutine, Iterable
 from typing import Self, TypeVar
 
 from torpor._connection import Connection
+from torpor._deferred import ASYNC_TYPES, find_deferred_work
 from torpor._errors import ContendedError, TorporError
 from torpor._messages import (
     Condition,
@@ -23,13 +23,6 @@ from torpor.v1 import torpor_pb2
 
 Result = TypeVar("Result")
 
-ASYNC_TYPES = (Awaitable, Future)
-LAZY_TYPES = (
-    Iterator,
-    AsyncIterator,
-    contextlib.AbstractContextManager,
-    contextlib.AbstractAsyncContextManager,
-)
 SCAN_PAGE_SIZE = 10_000
 MAX_RESERVED_KEYS = 16
 # By then the reservation has long expired, and its identity would only shorten the retry window.
@@ -130,13 +123,16 @@ class Transaction:
             self._is_finished = True
         # Without a reference to the transaction, a lazy result only presents completed reads.
         is_referenced = sys.getrefcount(self) > reference_count
-        if isinstance(result, ASYNC_TYPES) or (is_referenced and isinstance(result, LAZY_TYPES)):
-            if isinstance(result, Coroutine):
-                result.close()
+        deferred = find_deferred_work(result, self) if is_referenced else None
+        if isinstance(result, ASYNC_TYPES):
+            deferred = result
+        if deferred is not None:
+            if isinstance(deferred, Coroutine):
+                deferred.close()
             raise TypeError(
-                f"body returned an object of type {type(result).__name__}, so nothing was written; "
-                "expected a synchronous function that finishes its reads and writes before it "
-                "returns"
+                f"body returned an object of type {type(deferred).__name__}, so nothing was "
+                "written; expected a synchronous function that finishes its reads and writes "
+                "before it returns"
             )
         return result
 

@@ -11,7 +11,7 @@ use torpor_proto::Error;
 use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse, Topology};
 
 use super::client::Endpoints;
-use super::disaster::{OfflineNode, find_old_disks};
+use super::disaster::{OfflineNode, compare_unsealed_engine, find_old_disks};
 use super::divergence::report_divergence;
 use super::join::create_join_request;
 use super::retirement::retire_when_unneeded;
@@ -70,7 +70,7 @@ pub async fn start_confirmed_node(
     let awaits_rollback = process.get_identity().fence.is_some_and(|fence| fence.awaits_rollback);
     if stale_reason.is_none() && !awaits_rollback {
         let node = Node::start(process, log, config, peer_listener)?;
-        confirm_membership(process, endpoints, &node).await;
+        confirm_membership(process, endpoints, &node).await?;
         process.data_directory.advance_seals(membership)?;
         return Ok(node);
     }
@@ -89,7 +89,11 @@ pub async fn start_confirmed_node(
 
 /// Waits until the witnesses let `node` serve. The members that it knows may all have been
 /// replaced, so it keeps asking `endpoints` meanwhile.
-async fn confirm_membership(process: &Arc<Process>, endpoints: Endpoints, node: &Arc<Node>) {
+async fn confirm_membership(
+    process: &Arc<Process>,
+    endpoints: Endpoints,
+    node: &Arc<Node>,
+) -> Result<()> {
     let follow_topology = async {
         loop {
             sleep(CHECK_INTERVAL).await;
@@ -105,10 +109,14 @@ async fn confirm_membership(process: &Arc<Process>, endpoints: Endpoints, node: 
             find_old_disks(process, node).await;
         }
     };
+    let confirm = async {
+        process.confirm_node(node).await;
+        compare_unsealed_engine(process, node).await
+    };
     let is_member = process.get_identity().role == NodeRole::Placement;
     tokio::select! {
         never = follow_old_disks, if is_member => match never as Infallible {},
-        () = process.confirm_node(node) => {}
+        result = confirm => result,
         never = follow_topology => match never as Infallible {},
     }
 }

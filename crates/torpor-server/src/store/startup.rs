@@ -28,7 +28,7 @@ use super::tasks::TaskPools;
 use super::topology::list_nearest_members;
 use super::worker::{WorkerDriver, WorkerHandle};
 use crate::bootstrap::client::{Endpoints, create_unexpected_error, retry_attempt};
-use crate::bootstrap::disaster::{save_timelines, save_timestamps};
+use crate::bootstrap::disaster::{load_vote_floors, save_timelines, save_timestamps, trust_engine};
 use crate::bootstrap::{join, membership};
 use crate::clock;
 use crate::data_directory::{DataDirectory, Membership};
@@ -92,6 +92,9 @@ async fn start_store(
         };
         tracing::warn!(region = %child.id, range = ?child.range, "{message}");
     }
+    if is_first_start || options.trusts_unsealed_engine {
+        trust_engine(&process.data_directory)?;
+    }
     // Durable before the store sends anything, so that only one process has `is_first_start`.
     process.update_identity(|identity| identity.is_bootstrapped = true)?;
     let placement_members = list_nearest_members(&topology, &options.node.zone);
@@ -105,7 +108,8 @@ async fn start_store(
     *recovery_state.replayed_store.lock() = Some(recovery);
     let node =
         membership::start_confirmed_node(process, endpoints, log, config, peer_listener).await?;
-    let recovery = recovery_state.replayed_store.lock().take().expect("it was set above");
+    let mut recovery = recovery_state.replayed_store.lock().take().expect("it was set above");
+    recovery.set_vote_floors(load_vote_floors(&process.data_directory, &recovery)?);
 
     let config = StoreConfig {
         store: membership.node,

@@ -147,6 +147,7 @@ impl Replica {
             && descriptor.voters.len() == 3
             && descriptor.replica_move.is_none()
             && !context.pulls.contains(descriptor.id)
+            && context.env.vote_floors.admits_candidate(descriptor.id, self.get_applied())
     }
 
     /// All listed elections from one position have the same term, the next one. Safety rests on that: a
@@ -402,6 +403,11 @@ impl Replica {
     pub(crate) fn find_listed_entry(&self) -> Option<LogPosition> {
         let index = self.get_applied().index.next();
         self.get_list_phase().has_entry().then(|| LogPosition { index, term: self.get_term() })
+    }
+
+    pub(crate) fn get_last_position(&self) -> LogPosition {
+        let last = self.get_awake().map(|awake| awake.group.get_last_position());
+        last.or_else(|| self.find_listed_entry()).unwrap_or(self.get_applied())
     }
 
     fn lead_hibernated(&mut self, voter: Peer, context: &mut Context) {

@@ -14,6 +14,7 @@ mod replica_query;
 mod stall;
 mod timers;
 mod view;
+mod vote_floors;
 mod voter_sets;
 
 use std::time::Duration;
@@ -26,6 +27,7 @@ use self::lists::Lists;
 pub(crate) use self::stall::UncommittedRounds;
 use self::timers::Timers;
 pub(crate) use self::view::Fitness;
+pub use self::vote_floors::{LogSurvey, VoteFloors};
 use self::voter_sets::VoterSets;
 use crate::worker::{Context, Worker};
 

@@ -27,7 +27,7 @@ use crate::region::{
     Tombstone,
 };
 use crate::worker::{Context, Environment};
-use crate::{Control, StoreConfig, Worker};
+use crate::{Control, StoreConfig, VoteFloors, Worker};
 use torpor_engine::{Engine, WriteBatch};
 
 /// In a new cluster, the extra time per local replica that neighbors get to create theirs.
@@ -108,6 +108,7 @@ pub struct Recovery {
     unlogged_children: BTreeMap<RegionId, RegionRecord>,
     /// No version that an [unrecorded child](unrecorded_children) took from its parent is above this.
     max_inherited_ts: Timestamp,
+    vote_floors: Arc<VoteFloors>,
 }
 
 impl Recovery {
@@ -142,7 +143,12 @@ impl Recovery {
             is_in_stored_prefix: false,
             unlogged_children: BTreeMap::new(),
             max_inherited_ts: Timestamp::ZERO,
+            vote_floors: Arc::default(),
         })
+    }
+
+    pub fn set_vote_floors(&mut self, floors: VoteFloors) {
+        self.vote_floors = Arc::new(floors);
     }
 
     /// Returns every store that a local region names, in ascending order.
@@ -429,7 +435,8 @@ impl Recovery {
         let mut workers: Vec<_> = (0..config.worker_count)
             .map(|index| {
                 let (engine, liveness) = (self.engine.clone(), control.get_liveness().clone());
-                let env = Environment::new(config.clone(), engine, liveness, now);
+                let mut env = Environment::new(config.clone(), engine, liveness, now);
+                env.vote_floors = self.vote_floors.clone();
                 Worker::new(Context::new(
                     env,
                     index,

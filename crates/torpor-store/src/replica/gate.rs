@@ -141,11 +141,10 @@ impl Replica {
         context: &mut Context,
     ) -> bool {
         let (phase, group) = (self.get_list_phase(), self.get_awake().map(|awake| &awake.group));
-        let last = group.map(|it| it.get_last_position()).or_else(|| self.find_listed_entry());
         let receiver = Receiver {
             id: self.id,
             hard_state: self.get_hard_state(),
-            last: last.unwrap_or(self.get_applied()),
+            last: self.get_last_position(),
             is_candidate: phase == ListPhase::Candidate
                 || group.is_some_and(|it| it.is_candidate()),
         };

@@ -42,6 +42,11 @@ impl Replica {
         mut message: RaftMessage,
         context: &mut Context,
     ) {
+        let floors = &context.env.vote_floors;
+        if !floors.admits_message(self.get_region_id(), &message.body, || self.get_last_position())
+        {
+            return;
+        }
         if let RaftBody::AppendAccepted { index } = &mut message.body {
             *index = context.log_only_followers.limit_acceptance(self, from.replica, *index);
         }

@@ -6,16 +6,17 @@ use std::time::Duration;
 use torpor_proto::check::Health;
 use torpor_proto::{MonotonicTime, Timestamp};
 
-use crate::StoreConfig;
 use crate::internal::RoundInput;
 use crate::liveness::Liveness;
 use crate::read::PlacementContact;
+use crate::{StoreConfig, VoteFloors};
 use torpor_engine::Engine;
 
 pub(crate) struct Environment {
     pub config: StoreConfig,
     pub engine: Arc<dyn Engine>,
     pub liveness: Arc<Liveness>,
+    pub vote_floors: Arc<VoteFloors>,
     pub now: MonotonicTime,
     /// The time that the store has run without its pauses, as of the latest round.
     pub running_time: Duration,
@@ -45,6 +46,7 @@ impl Environment {
             config,
             engine,
             liveness,
+            vote_floors: Arc::default(),
             now,
             running_time: Duration::ZERO,
             round_ts: Timestamp::ZERO,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use torpor_proto::{Error, codec};
+use torpor_proto::{Error, NodeId, codec};
 
 use super::{PlacementRecoveryOptions, RecoveryRequest, RecoveryResponse};
 use crate::bootstrap::client::{Endpoint, create_unexpected_error, retry_attempt};
@@ -26,22 +26,7 @@ impl PlacementRecoveryOptions {
         &self,
         node: &Endpoint,
     ) -> Result<T, Error> {
-        let mut export = Vec::new();
-        loop {
-            let request = RecoveryRequest::Export { offset: export.len() };
-            match self.send_request(node, request).await? {
-                RecoveryResponse::Page { bytes, .. } if !bytes.is_empty() => export.extend(bytes),
-                RecoveryResponse::Page { checksum, .. } if checksum == crc32fast::hash(&export) => {
-                    return codec::decode(&export).map_err(|_| create_unexpected_error());
-                }
-                _ => {
-                    return Err(Error::Unavailable(format!(
-                        "the state of the node at {} has changed; repeat the recovery",
-                        node.address
-                    )));
-                }
-            }
-        }
+        fetch_export(node, None, async |request| self.send_request(node, request).await).await
     }
 
     pub(super) async fn send_request(
@@ -57,5 +42,28 @@ impl PlacementRecoveryOptions {
     pub(super) fn connect(&self, address: &str) -> Result<Endpoint, Error> {
         Endpoint::parse(address, self.credentials.clone())
             .map_err(|error| Error::InvalidArgument(error.to_string()))
+    }
+}
+
+pub(super) async fn fetch_export<T: DeserializeOwned>(
+    node: &Endpoint,
+    reader: Option<NodeId>,
+    send_request: impl AsyncFn(RecoveryRequest) -> Result<RecoveryResponse, Error>,
+) -> Result<T, Error> {
+    let mut export = Vec::new();
+    loop {
+        let request = RecoveryRequest::Export { reader, offset: export.len() };
+        match send_request(request).await? {
+            RecoveryResponse::Page { bytes, .. } if !bytes.is_empty() => export.extend(bytes),
+            RecoveryResponse::Page { checksum, .. } if checksum == crc32fast::hash(&export) => {
+                return codec::decode(&export).map_err(|_| create_unexpected_error());
+            }
+            _ => {
+                return Err(Error::Unavailable(format!(
+                    "the state of the node at {} has changed; repeat the recovery",
+                    node.address
+                )));
+            }
+        }
     }
 }

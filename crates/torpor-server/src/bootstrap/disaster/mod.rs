@@ -14,6 +14,7 @@ mod service;
 mod survey;
 mod timeline_file;
 mod timestamp_file;
+mod unsealed_engine;
 
 use std::collections::BTreeSet;
 
@@ -21,7 +22,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_proto::inventory::LossRecord;
 use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
-use torpor_proto::{Timestamp, TxnId};
+use torpor_proto::{NodeId, Timestamp, TxnId};
 
 pub use self::attestation::{Attestation, attest_zones, find_old_disks};
 pub use self::driver::{PlacementRecovery, PlacementRecoveryOptions};
@@ -29,6 +30,7 @@ pub use self::majority::MajorityLoss;
 pub use self::service::{CoreExport, OfflineNode, RecoveryState, handle_request};
 pub use self::timeline_file::save_timelines;
 pub use self::timestamp_file::save_timestamps;
+pub use self::unsealed_engine::{compare_unsealed_engine, load_vote_floors, trust_engine};
 use crate::data_directory::Membership;
 
 /// The size of one part of an export or of a staged log.
@@ -47,7 +49,8 @@ pub enum RecoveryRequest {
     /// Makes a store that awaits a rollback restart with only the staged replicas. Gives `Done`.
     RollBack { checksum: u32 },
     /// Gives a `Page` of a store's encoded inventory, or of a member's image. Offset 0 takes a new one.
-    Export { offset: usize },
+    /// Each `reader` has its own, and a recovery passes `None`.
+    Export { reader: Option<NodeId>, offset: usize },
     /// Searches a store's versions in `(from_ts, to_ts]`. Gives `Commits`.
     FindCommits { txns: BTreeSet<TxnId>, from_ts: Timestamp, to_ts: Timestamp },
     /// Replaces the encoded argument of `RollBack` or `Adopt` from `offset` on. Gives `Done`.

@@ -1,5 +1,6 @@
 //! A node's side of the recovery of the placement service.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use serde::de::DeserializeOwned;
 use torpor_engine::Engine;
 use torpor_proto::inventory::Inventory;
 use torpor_proto::placement::{NodeRole, Topology};
-use torpor_proto::{Error, Timestamp, codec};
+use torpor_proto::{Error, NodeId, Timestamp, codec};
 use torpor_witness::StaleReason;
 
 use super::timeline_file::read_timelines;
@@ -32,8 +33,8 @@ pub struct RecoveryState {
     /// The same for a placement member.
     pub replayed_member: Mutex<Option<torpor_placement::Recovery>>,
     pub offline_node: Mutex<Option<OfflineNode>>,
-    /// The latest export, and its checksum.
-    export: Mutex<(Bytes, u32)>,
+    /// Each reader's latest export, and its checksum.
+    exports: Mutex<BTreeMap<Option<NodeId>, (Bytes, u32)>>,
     staged_bytes: Mutex<Vec<u8>>,
 }
 
@@ -56,7 +57,9 @@ pub async fn handle_request(
     let state = &process.recovery_state;
     match request {
         RecoveryRequest::Describe => return Ok(RecoveryResponse::Report(describe_node(process))),
-        RecoveryRequest::Export { offset } => return read_export(process, offset).await,
+        RecoveryRequest::Export { reader, offset } => {
+            return read_export(process, reader, offset).await;
+        }
         RecoveryRequest::FindCommits { txns, from_ts, to_ts } => {
             let engine = state.engine.get().ok_or_else(|| create_starting_error(process))?.clone();
             let search = move || torpor_store::find_commits(&*engine, &txns, from_ts, to_ts);
@@ -126,19 +129,24 @@ fn find_stale_reason(process: &Process) -> Option<StaleReason> {
     process.recovery_state.offline_node.lock().as_ref()?.log.get_stale_reason()
 }
 
-async fn read_export(process: &Process, offset: usize) -> Result<RecoveryResponse, Error> {
+async fn read_export(
+    process: &Process,
+    reader: Option<NodeId>,
+    offset: usize,
+) -> Result<RecoveryResponse, Error> {
     if offset == 0 {
         let bytes = Bytes::from(create_export(process).await?);
         let checksum = crc32fast::hash(&bytes);
-        *process.recovery_state.export.lock() = (bytes, checksum);
+        process.recovery_state.exports.lock().insert(reader, (bytes, checksum));
     }
-    let (export, checksum) = &mut *process.recovery_state.export.lock();
+    let mut exports = process.recovery_state.exports.lock();
+    let (export, checksum) = exports.get(&reader).cloned().unwrap_or_default();
     let start = offset.min(export.len());
     let bytes = export.slice(start..export.len().min(start + PAGE_BYTES));
     if bytes.is_empty() {
-        *export = Bytes::new();
+        exports.remove(&reader);
     }
-    Ok(RecoveryResponse::Page { bytes, checksum: *checksum })
+    Ok(RecoveryResponse::Page { bytes, checksum })
 }
 
 async fn create_export(process: &Process) -> Result<Vec<u8>, Error> {
@@ -217,7 +225,11 @@ fn roll_back_store(process: &Process, checksum: u32) -> Result<(), Error> {
         let node = offline_node.as_mut().ok_or_else(create_conflict_error)?;
         let recovery = state.replayed_store.lock().take().ok_or_else(create_conflict_error)?;
         let record = recovery.roll_back(store, &kept).map_err(anyhow::Error::from);
-        let result = record.and_then(|record| node.log.commit_rollback(&record));
+        let result = record.and_then(|record| {
+            // The rollback has compared the replicas itself.
+            super::trust_engine(&process.data_directory)?;
+            node.log.commit_rollback(&record)
+        });
         result.unwrap_or_else(|error| fatal::stop_with_error(error));
         fence.awaits_rollback = false;
         Ok(())
