@@ -6,9 +6,11 @@
 
 mod memory;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
@@ -25,22 +27,31 @@ pub struct Version {
     pub value: Option<Value>,
 }
 
+/// Names an immutable page of Raft entries that a replica keeps outside its memory. It is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPageId(pub u128);
+
 #[derive(Debug, Default)]
 pub struct WriteBatch {
     pub writes: Vec<Arc<CommittedWrite>>,
     pub retry_records: Vec<RetryRecord>,
     /// Each replaces the region's previous record.
     pub region_records: Vec<(RegionId, Vec<u8>)>,
+    /// `None` deletes the page.
+    pub log_pages: Vec<(LogPageId, Option<Bytes>)>,
 }
 
 impl WriteBatch {
     pub fn from_chunk(chunk: DataChunk) -> Self {
         let writes = chunk.writes.into_iter().map(Arc::new).collect();
-        Self { writes, retry_records: chunk.retry_records, region_records: Vec::new() }
+        Self { writes, retry_records: chunk.retry_records, ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.writes.is_empty() && self.retry_records.is_empty() && self.region_records.is_empty()
+        self.writes.is_empty()
+            && self.retry_records.is_empty()
+            && self.region_records.is_empty()
+            && self.log_pages.is_empty()
     }
 }
 
@@ -79,8 +90,8 @@ pub type HistoryReader<'a> = Box<dyn FnMut(&[u8]) -> Option<Version> + 'a>;
 /// the process, with a message that names the file.
 pub trait Engine: Send + Sync {
     /// Makes `batch` visible to every later call. It is durable after the next [`Self::flush`]. A
-    /// crash keeps a region record only if it keeps every version and retry record written before or
-    /// with it. It can keep any subset of the unflushed region records.
+    /// crash keeps a region record only if it keeps every version, retry record and log page written
+    /// before or with it. It can keep any subset of the unflushed region records.
     fn write(&self, batch: WriteBatch);
 
     /// Is [`Self::write`] if the collection point is at most `history_ts`, and returns whether it wrote.
@@ -188,6 +199,11 @@ pub trait Engine: Send + Sync {
     /// its changes, until a later flush has returned. A concurrent get can find any of the removed
     /// versions, but has no effect on a later read.
     fn delete_range(&self, range: &KeyRange);
+
+    fn read_log_page(&self, id: LogPageId) -> Option<Bytes>;
+
+    /// Deletes the flushed log pages that are not in `kept_ids`, without reading them.
+    fn retain_log_pages(&self, kept_ids: &BTreeSet<LogPageId>);
 
     /// Visits every region record, in ascending order of region ID.
     fn visit_region_records(&self, visit: &mut dyn FnMut(RegionId, &[u8]));

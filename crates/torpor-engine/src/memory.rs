@@ -18,7 +18,7 @@ use torpor_proto::txn::{
 };
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId, Value, codec};
 
-use super::{CacheMiss, ChangePage, Engine, Version, WriteBatch};
+use super::{CacheMiss, ChangePage, Engine, LogPageId, Version, WriteBatch};
 
 pub struct MemoryEngine {
     state: RwLock<State>,
@@ -49,6 +49,7 @@ struct Tables {
     writes: BTreeMap<Timestamp, Arc<CommittedWrite>>,
     retry_records: BTreeMap<RetryKey, RetryRecord>,
     region_records: BTreeMap<RegionId, Vec<u8>>,
+    log_pages: BTreeMap<LogPageId, Bytes>,
     collection_point: CollectionPoint,
     span_points: SpanPoints,
 }
@@ -93,6 +94,10 @@ impl MemoryEngine {
             durable.region_records.extend(records.into_iter().filter(|_| rng.random()));
         }
         self.copy_with_state(State { visible: durable.clone(), durable, unflushed: Vec::new() })
+    }
+
+    pub fn count_log_pages(&self) -> usize {
+        self.state.read().visible.log_pages.len()
     }
 
     fn copy_with_state(&self, state: State) -> Self {
@@ -166,6 +171,12 @@ impl Tables {
         let retry_records = batch.retry_records.iter().cloned();
         self.retry_records.extend(retry_records.map(|record| (record.key.clone(), record)));
         self.region_records.extend(batch.region_records.iter().cloned());
+        for (id, page) in &batch.log_pages {
+            match page {
+                Some(page) => self.log_pages.insert(*id, page.clone()),
+                None => self.log_pages.remove(id),
+            };
+        }
     }
 
     /// Panics if `write` contradicts an earlier one, which only a protocol bug can cause.
@@ -440,6 +451,19 @@ impl Engine for MemoryEngine {
         });
         let next_cursor = next_cursor.map(|cursor| codec::encode(&cursor).into());
         Some(DataChunk { writes, retry_records, next_cursor })
+    }
+
+    fn read_log_page(&self, id: LogPageId) -> Option<Bytes> {
+        self.state.read().visible.log_pages.get(&id).cloned()
+    }
+
+    fn retain_log_pages(&self, kept_ids: &BTreeSet<LogPageId>) {
+        let mut state = self.state.write();
+        let ids = state.durable.log_pages.keys().filter(|id| !kept_ids.contains(id));
+        let log_pages = Vec::from_iter(ids.map(|id| (*id, None)));
+        if !log_pages.is_empty() {
+            state.add_update(Update::Write(WriteBatch { log_pages, ..WriteBatch::default() }));
+        }
     }
 
     fn visit_region_records(&self, visit: &mut dyn FnMut(RegionId, &[u8])) {

@@ -21,6 +21,7 @@ use crate::format::{
     encode_version_key, encode_version_start, get_row_end, get_row_prefix,
 };
 use crate::garbage::Garbage;
+use crate::log_pages::BufferedLogPages;
 use crate::partition::{Partition, read_sorted};
 
 const VERSIONS_PER_PARTITION: usize = 512;
@@ -34,6 +35,7 @@ pub struct WriteBuffer {
     boundaries: Vec<EngineKey>,
     partitions: Vec<RwLock<Partition>>,
     region_records: Mutex<BTreeMap<RegionId, Vec<u8>>>,
+    pub log_pages: BufferedLogPages,
     hasher: RandomState,
     memory_bytes: AtomicUsize,
     min_commit_ts: AtomicU64,
@@ -49,6 +51,7 @@ impl WriteBuffer {
             partitions: (0..=boundaries.len()).map(|_| RwLock::default()).collect(),
             boundaries,
             region_records: Mutex::default(),
+            log_pages: BufferedLogPages::default(),
             hasher: RandomState::default(),
             memory_bytes: AtomicUsize::new(0),
             min_commit_ts: AtomicU64::new(u64::MAX),
@@ -153,6 +156,7 @@ impl WriteBuffer {
             added_bytes += REGION_ENTRY_BYTES + record.capacity();
             self.region_records.lock().insert(region, record);
         }
+        added_bytes += self.log_pages.insert_pages(batch.log_pages.drain(..));
         self.memory_bytes.fetch_add(added_bytes, Relaxed);
         let commit_timestamps = batch.writes.iter().map(|write| write.commit_ts.0);
         self.min_commit_ts.fetch_min(commit_timestamps.clone().min().unwrap_or(u64::MAX), Relaxed);

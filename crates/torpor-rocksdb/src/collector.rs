@@ -78,6 +78,7 @@ impl Collector {
     pub fn run_pass(&mut self) {
         let storage = self.storage.clone();
         storage.flush_expired_deletions();
+        storage.compact_log_pages();
         let mut state = storage.pause_flushes();
         let summary = storage.open_view().layers.summary;
         self.future_garbage.append(&mut state.future_garbage);

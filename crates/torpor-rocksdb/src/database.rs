@@ -33,6 +33,7 @@ use crate::format::{
     Bounds, VERSION_SPACE, decode_partition_hash, encode_deletion_key, encode_region_key,
     get_commit_ts, get_first_try_ms, get_row_prefix, is_deletion,
 };
+use crate::log_pages::lacks_only_log_pages;
 use crate::marker::{Marker, read_marker, write_marker};
 use crate::options::{MemoryBudget, build_database_options, build_family_options};
 use crate::pack::PackWriter;
@@ -59,6 +60,8 @@ pub enum Family {
     Deletions,
     /// The region records and the [`Summary`].
     Metadata,
+    /// Raft entries, by page ID.
+    LogPages,
 }
 
 /// Upper bounds of some data. Those of the flushed data let reads of recent data skip RocksDB.
@@ -102,11 +105,10 @@ impl Database {
         }
         let mut options = build_database_options(budget);
         options.create_if_missing(marker.is_none());
-        options.create_missing_column_families(marker.is_none());
         let cache = Cache::new_hyper_clock_cache(budget.block_cache_bytes, 0);
         let families = Family::VARIANTS.iter().map(|&family| {
             let mut options = build_family_options(family, budget, &cache);
-            if !matches!(family, Family::Deletions | Family::Metadata) {
+            if !matches!(family, Family::Deletions | Family::Metadata | Family::LogPages) {
                 let state = filter_state.clone();
                 options.set_compaction_filter_factory(FilterFactory { family, state });
             }
@@ -119,6 +121,8 @@ impl Database {
                 .map_err(|source| OpenError::Io { path: manifest_path.clone(), source })?;
         }
         check_manifest_record_types(&manifest_path)?;
+        let may_create_families = marker.is_none() || lacks_only_log_pages(&options, directory);
+        options.create_missing_column_families(may_create_families);
         let open_db = || match DB::open_cf_descriptors(&options, directory, families.clone()) {
             Err(error) if is_out_of_space(&error) => {
                 Err(io::Error::new(io::ErrorKind::StorageFull, error))
@@ -277,6 +281,7 @@ impl Database {
         });
         changes.finish_packs(&mut updater);
         retry_records.finish_packs(&mut updater);
+        buffer.log_pages.store_pages(&mut updater);
         // The region records are last, so that a crash keeps them only with everything else.
         for (region, record) in buffer.copy_region_records() {
             updater.put_value(Family::Metadata, &encode_region_key(region), &record);
@@ -352,7 +357,7 @@ impl Database {
             || min_error_count.is_some_and(|count| count < self.count_background_errors())
     }
 
-    fn get_property(&self, family: Family, name: &PropName) -> u64 {
+    pub fn get_property(&self, family: Family, name: &PropName) -> u64 {
         let value = self.db.property_int_value_cf(self.get_handle(family), name);
         value.or_abort(self.get_directory()).expect("RocksDB has that property")
     }

@@ -17,6 +17,7 @@ mod first_entries;
 mod format;
 mod garbage;
 mod import_budget;
+mod log_pages;
 mod marker;
 mod options;
 mod pack;
@@ -28,6 +29,7 @@ mod storage;
 mod torn_manifest;
 mod view;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -39,7 +41,7 @@ use parking_lot::Mutex;
 use rocksdb::ReadTier;
 use strum::VariantArray;
 use torpor_engine::{
-    CacheMiss, ChangePage, Engine, FlushBacklog, HistoryReader, Version, WriteBatch,
+    CacheMiss, ChangePage, Engine, FlushBacklog, HistoryReader, LogPageId, Version, WriteBatch,
 };
 use torpor_files::Volume;
 use torpor_proto::feed::Shard;
@@ -380,6 +382,14 @@ impl Engine for RocksEngine {
 
     fn delete_range(&self, range: &KeyRange) {
         self.storage.delete_range(range);
+    }
+
+    fn read_log_page(&self, id: LogPageId) -> Option<Bytes> {
+        self.storage.read_log_page(id)
+    }
+
+    fn retain_log_pages(&self, kept_ids: &BTreeSet<LogPageId>) {
+        self.storage.retain_log_pages(kept_ids);
     }
 
     fn visit_region_records(&self, visit: &mut dyn FnMut(RegionId, &[u8])) {

@@ -1,8 +1,8 @@
 //! The layers of the engine, and the operations that move or remove data across them.
 
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{iter, thread};
@@ -44,6 +44,8 @@ pub struct Storage {
     flush_state: Mutex<FlushState>,
     /// Serializes range deletions, since two can rewrite the same pack.
     deletion_lock: Mutex<()>,
+    /// The log pages whose deletion was flushed after the latest compaction of their family.
+    pub deleted_page_count: AtomicU64,
 }
 
 pub struct Layers {
@@ -83,6 +85,7 @@ impl Storage {
             point_lock: RwLock::default(),
             flush_state: Mutex::default(),
             deletion_lock: Mutex::default(),
+            deleted_page_count: AtomicU64::new(0),
         })
     }
 
@@ -179,6 +182,7 @@ impl Storage {
         let summary = frozen.extend_summary(summary);
         self.wait_for_reserve();
         self.database.store_buffer(&frozen, summary);
+        self.deleted_page_count.fetch_add(frozen.log_pages.count_deletions(), SeqCst);
         *self.layers.write() = Arc::new(Layers { buffers: vec![active], summary });
         self.store_marker(&state);
         state.future_garbage.push((summary.max_commit_ts, frozen.estimate_garbage()));

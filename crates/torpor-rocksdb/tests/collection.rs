@@ -52,7 +52,7 @@ fn write_rows(engine: &RocksEngine, rows: Range<u64>, second: u64, is_deletion: 
     });
     let header = TxnHeader { id, ..TxnHeader::default() };
     let writes = vec![Arc::new(CommittedWrite::new(commit_ts, header, mutations.collect()))];
-    engine.write(WriteBatch { writes, retry_records: vec![record], region_records: Vec::new() });
+    engine.write(WriteBatch { writes, retry_records: vec![record], ..WriteBatch::default() });
 }
 
 fn raise_point(engine: &RocksEngine, second: u64) {

@@ -30,7 +30,7 @@ pub struct Batch {
 impl Batch {
     pub fn write_to(&self, engine: &dyn Engine) {
         let Self { writes, retry_records, region_records, deleted_range } = self.clone();
-        engine.write(WriteBatch { writes, retry_records, region_records });
+        engine.write(WriteBatch { writes, retry_records, region_records, ..WriteBatch::default() });
         if let Some(range) = deleted_range {
             engine.delete_range(&range);
             engine.flush();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use torpor_engine::{CacheMiss, ChangePage, Engine, MemoryEngine, Version, WriteBatch};
+use torpor_engine::{CacheMiss, ChangePage, Engine, LogPageId, MemoryEngine, Version, WriteBatch};
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
@@ -155,6 +155,14 @@ impl Engine for RecordingEngine {
 
     fn delete_range(&self, range: &KeyRange) {
         self.inner.delete_range(range);
+    }
+
+    fn read_log_page(&self, id: LogPageId) -> Option<Bytes> {
+        self.inner.read_log_page(id)
+    }
+
+    fn retain_log_pages(&self, kept_ids: &BTreeSet<LogPageId>) {
+        self.inner.retain_log_pages(kept_ids);
     }
 
     fn visit_region_records(&self, visit: &mut dyn FnMut(RegionId, &[u8])) {
