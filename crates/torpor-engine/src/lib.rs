@@ -136,6 +136,25 @@ pub trait Engine: Send + Sync {
         visit: &mut dyn FnMut(Key, Version) -> bool,
     );
 
+    /// Is [`Self::scan`], but can omit any deletion. It skips long runs of deleted keys without visiting them.
+    fn scan_live_rows(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    );
+
+    /// Is [`Self::scan_live_rows`] without disk I/O. It also misses after a few hundred keys, visible or
+    /// not. After a miss, the caller discards the rows that it has visited.
+    fn scan_cached(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    ) -> Result<(), CacheMiss>;
+
     /// Returns the partition hash in the header of one version, unless that has been collected.
     fn get_partition_hash(&self, key: &[u8], commit_ts: Timestamp) -> Option<u32>;
 

@@ -368,6 +368,34 @@ impl Engine for MemoryEngine {
         }
     }
 
+    /// Omits about half of the deletions, since a caller may rely on neither.
+    fn scan_live_rows(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    ) {
+        self.scan(range, read_ts, is_reverse, &mut |key, version| {
+            (version.value.is_none() && key.last().is_some_and(|byte| byte % 2 == 0))
+                || visit(key, version)
+        });
+    }
+
+    fn scan_cached(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    ) -> Result<(), CacheMiss> {
+        if self.miss_rng.lock().random_ratio(self.miss_percent, 100) {
+            return Err(CacheMiss);
+        }
+        self.scan_live_rows(range, read_ts, is_reverse, visit);
+        Ok(())
+    }
+
     fn get_partition_hash(&self, _key: &[u8], commit_ts: Timestamp) -> Option<u32> {
         Some(self.state.read().visible.writes.get(&commit_ts)?.header.partition_hash)
     }

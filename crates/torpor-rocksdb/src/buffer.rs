@@ -18,9 +18,8 @@ use torpor_proto::{KeyRange, RegionId, Timestamp, codec, cpu_cache};
 use crate::database::Summary;
 use crate::format::{
     Bounds, EngineKey, RETRY_SPACE, VERSION_SPACE, encode_retry_key, encode_retry_value,
-    encode_version_key, encode_version_start, get_row_end, get_row_prefix,
+    encode_version_key, encode_version_start, get_row_prefix,
 };
-use crate::garbage::Garbage;
 use crate::log_pages::BufferedLogPages;
 use crate::partition::{Partition, read_sorted};
 
@@ -88,22 +87,6 @@ impl WriteBuffer {
             max_commit_ts: flushed.max_commit_ts.max(Timestamp(self.max_commit_ts.load(Relaxed))),
             max_first_try_ms: flushed.max_first_try_ms.max(self.max_first_try_ms.load(Relaxed)),
         }
-    }
-
-    /// Each version can replace an older one of its row.
-    pub fn estimate_garbage(&self) -> Garbage {
-        let all_versions = Bounds::from_range(VERSION_SPACE, &KeyRange::default());
-        let mut garbage = Garbage::default();
-        for partition in &self.partitions {
-            let partition = read_sorted(partition, &all_versions);
-            let mut rows = partition.iterate_versions(&all_versions).map(|it| get_row_prefix(it.0));
-            if let Some(first_row) = rows.next() {
-                let end = get_row_end(rows.next_back().unwrap_or(first_row));
-                let bounds = Bounds { start: first_row.into(), end };
-                garbage.add(Garbage::new(partition.count_versions() as u64, bounds));
-            }
-        }
-        garbage
     }
 
     pub fn get_min_deletion_ts(&self) -> Timestamp {

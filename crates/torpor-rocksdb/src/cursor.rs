@@ -1,8 +1,9 @@
 //! A RocksDB iterator that never mistakes an error for the end of the data, and its walks over rows.
 
+use std::cell::Cell;
 use std::path::Path;
 
-use rocksdb::DBRawIterator;
+use rocksdb::{DBRawIterator, ErrorKind, ReadTier};
 use torpor_engine::Version;
 use torpor_proto::Timestamp;
 
@@ -20,16 +21,34 @@ const SEEK_BYTES: usize = 4 << 10;
 pub struct Cursor<'a> {
     pub iterator: DBRawIterator<'a>,
     pub directory: &'a Path,
+    /// For a cursor without disk I/O: whether it has taken a cache miss for the end of the data.
+    has_missed: Option<Cell<bool>>,
 }
 
-impl Cursor<'_> {
+impl<'a> Cursor<'a> {
+    pub fn new(iterator: DBRawIterator<'a>, directory: &'a Path, tier: ReadTier) -> Self {
+        Self { iterator, directory, has_missed: (tier != ReadTier::All).then(Cell::default) }
+    }
+
     /// Returns the current key and value, or `None` outside the bounds.
     pub fn get_entry(&self) -> Option<(&[u8], &[u8])> {
         let entry = self.iterator.item();
         if entry.is_none() {
-            self.iterator.status().or_abort(self.directory);
+            match (self.iterator.status(), &self.has_missed) {
+                (Err(error), Some(flag)) if error.kind() == ErrorKind::Incomplete => flag.set(true),
+                (status, _) => status.or_abort(self.directory),
+            }
         }
         entry
+    }
+
+    /// Returns whether any result so far may be wrong.
+    pub fn has_missed(&self) -> bool {
+        self.has_missed.as_ref().is_some_and(Cell::get)
+    }
+
+    pub fn seek_to_start(&mut self, is_reverse: bool) {
+        if is_reverse { self.iterator.seek_to_last() } else { self.iterator.seek_to_first() }
     }
 
     /// Returns the current version, if it is of the row with `row_prefix`.

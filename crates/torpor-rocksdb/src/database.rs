@@ -3,6 +3,9 @@
 //! Memtables of all families reach the disk together, so a crash keeps a prefix of the updates.
 //! RocksDB can flush them at any time, so every prefix must be a valid state.
 
+mod reads;
+mod tables;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,26 +16,26 @@ use std::{io, thread};
 use parking_lot::Mutex;
 use rocksdb::properties::PropName;
 use rocksdb::{
-    BottommostLevelCompaction, Cache, ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB,
-    DBPinnableSlice, ErrorKind, FlushOptions, ReadOptions, ReadTier, WriteBatch, WriteOptions,
+    Cache, ColumnFamily, ColumnFamilyDescriptor, DB, FlushOptions, WriteBatch, WriteOptions,
     properties,
 };
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
-use torpor_engine::{CacheMiss, Version};
 use torpor_files::{SPACE_RETRY_INTERVAL, exposes_stale_blocks, retry_until_space};
 use torpor_proto::{Timestamp, codec};
 
+pub use self::reads::CacheUse;
 use crate::OpenError;
 use crate::buffer::WriteBuffer;
-use crate::cursor::Cursor;
 use crate::damage::{check_manifest_record_types, find_manifest_path};
+use crate::deleted_spans::DeletedSpans;
 use crate::error::{OrAbort, is_out_of_space, is_write_stall};
 use crate::filter::{FilterFactory, FilterState};
 use crate::format::{
-    Bounds, VERSION_SPACE, decode_partition_hash, encode_deletion_key, encode_region_key,
-    get_commit_ts, get_first_try_ms, get_row_prefix, is_deletion,
+    VERSION_SPACE, decode_partition_hash, encode_deletion_key, encode_region_key, get_commit_ts,
+    get_first_try_ms, is_deletion,
 };
+use crate::garbage::ProbeWriter;
 use crate::log_pages::lacks_only_log_pages;
 use crate::marker::{Marker, read_marker, write_marker};
 use crate::options::{MemoryBudget, build_database_options, build_family_options};
@@ -42,7 +45,6 @@ use crate::torn_manifest::cut_torn_record;
 const SUMMARY_KEY: &[u8] = b"summary";
 /// Is present while RocksDB has only the start of the flush that the [`Summary`] names.
 const PARTIAL_FLUSH_KEY: &[u8] = b"partial_flush";
-const DELETED_COUNT_KEY: &[u8] = b"deleted_version_count";
 const BATCH_BYTES: usize = 64 << 10;
 const STALL_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -74,13 +76,11 @@ pub struct Summary {
 
 pub struct Database {
     db: DB,
-    budget: MemoryBudget,
+    pub budget: MemoryBudget,
+    pub deleted_spans: DeletedSpans,
     pub filter_state: Arc<FilterState>,
     /// The last flush that is durable as a whole.
     complete_flush_number: AtomicU64,
-    /// The versions of deleted ranges that the collector has not compacted yet. Each flush stores it,
-    /// since no later write may push such a range through a compaction.
-    pub deleted_version_count: AtomicU64,
     pub applied_batch_count: AtomicU64,
     /// The threads that wait for free space.
     blocked_thread_count: AtomicUsize,
@@ -136,9 +136,9 @@ impl Database {
         let database = Self {
             db,
             budget,
+            deleted_spans: DeletedSpans::new(budget.buffer_bytes),
             filter_state,
             complete_flush_number: expected_number.into(),
-            deleted_version_count: 0.into(),
             applied_batch_count: 0.into(),
             blocked_thread_count: 0.into(),
             initial_error_counts: Mutex::default(),
@@ -151,10 +151,6 @@ impl Database {
         if actual_number < expected_number {
             let cause = format!("it ends at flush {actual_number} of {expected_number}");
             return Err(OpenError::Corrupt { path: manifest_path, cause });
-        }
-        if let Some(count) = database.read_value(Family::Metadata, DELETED_COUNT_KEY, codec::decode)
-        {
-            database.deleted_version_count.store(count.or_abort(directory), SeqCst);
         }
         if marker.is_none() {
             write_marker(directory, &Marker::default())?;
@@ -170,115 +166,39 @@ impl Database {
         self.db.cf_handle(family.into()).expect("every family is open")
     }
 
-    pub fn read_value<T>(
-        &self,
-        family: Family,
-        key: &[u8],
-        decode: impl FnOnce(&[u8]) -> T,
-    ) -> Option<T> {
-        let value = self.db.get_pinned_cf(self.get_handle(family), key);
-        Some(decode(&value.or_abort(self.get_directory())?))
-    }
-
-    /// Yields the decoded version of each of `keys`, in order. Keys in one block share its lookup.
-    pub fn read_versions<'a, T>(
-        &'a self,
-        keys: Vec<&'a [u8]>,
-        decode: impl Fn(&[u8], &[u8]) -> T + 'a,
-    ) -> impl Iterator<Item = Option<T>> + 'a {
-        let handle = self.get_handle(Family::Versions);
-        let values = self.db.batched_multi_get_cf(handle, keys.iter().copied(), false);
-        let decode_value = move |(key, value): (_, Result<Option<DBPinnableSlice>, _>)| {
-            Some(decode(key, &value.or_abort(self.get_directory())?))
-        };
-        keys.into_iter().zip(values).map(decode_value)
-    }
-
-    /// Returns an unpositioned cursor over `[start, end)`.
-    pub fn open_cursor(&self, family: Family, start: &[u8], end: &[u8]) -> Cursor<'_> {
-        let mut options = ReadOptions::default();
-        options.set_total_order_seek(true);
-        // Region records are read once, at the start.
-        options.fill_cache(family != Family::Metadata);
-        options.set_iterate_range(start..end);
-        let iterator = self.db.raw_iterator_cf_opt(self.get_handle(family), options);
-        Cursor { iterator, directory: self.get_directory() }
-    }
-
-    /// Returns the first version at or above `version_key`, if it is of the same row.
-    /// It opens `cursor` if that is `None`. Calls with the same `tier` can share it.
-    pub fn find_version<'a>(
-        &'a self,
-        version_key: &[u8],
-        tier: ReadTier,
-        cursor: &mut Option<Cursor<'a>>,
-    ) -> Result<Option<Version>, CacheMiss> {
-        let cursor = cursor.get_or_insert_with(|| {
-            let mut options = ReadOptions::default();
-            options.set_read_tier(tier);
-            options.set_prefix_same_as_start(true);
-            Cursor { iterator: self.db.raw_iterator_opt(options), directory: self.get_directory() }
-        });
-        cursor.iterator.seek(version_key);
-        let is_incomplete = |error: rocksdb::Error| error.kind() == ErrorKind::Incomplete;
-        if tier != ReadTier::All && cursor.iterator.status().is_err_and(is_incomplete) {
-            return Err(CacheMiss);
-        }
-        Ok(cursor.get_version(get_row_prefix(version_key)))
-    }
-
-    /// Reads every entry, and calls `pause` after each `step_bytes`. No file stays pinned meanwhile.
-    pub fn read_all_entries(&self, step_bytes: usize, mut pause: impl FnMut()) {
-        for &family in Family::VARIANTS {
-            let mut position = Some(Vec::new());
-            while let Some(start) = position {
-                let mut options = ReadOptions::default();
-                options.set_total_order_seek(true);
-                options.fill_cache(false);
-                let iterator = self.db.raw_iterator_cf_opt(self.get_handle(family), options);
-                let (mut cursor, mut read_bytes) =
-                    (Cursor { iterator, directory: self.get_directory() }, 0);
-                cursor.iterator.seek(start);
-                while let Some((key, value)) =
-                    cursor.get_entry().filter(|_| read_bytes <= step_bytes)
-                {
-                    read_bytes += key.len() + value.len();
-                    cursor.iterator.next();
-                }
-                position = cursor.get_entry().map(|(key, _)| key.to_vec());
-                drop(cursor);
-                pause();
-            }
-        }
-    }
-
     pub fn start_updates(&self) -> Updater<'_> {
         Updater { database: self, batch: WriteBatch::default() }
     }
 
     /// Makes `buffer` and every earlier update durable. `summary` includes `buffer`.
     pub fn store_buffer(&self, buffer: &WriteBuffer, summary: Summary) {
+        self.deleted_spans.prepare_flush(buffer);
         let mut updater = self.start_updates();
         // The summary is first, so that it covers any prefix and no flush number is used twice.
         updater.put_value(Family::Metadata, SUMMARY_KEY, &codec::encode(&summary));
         updater.put_value(Family::Metadata, PARTIAL_FLUSH_KEY, &[]);
-        let deleted_count = codec::encode(&self.deleted_version_count.load(SeqCst));
-        updater.put_value(Family::Metadata, DELETED_COUNT_KEY, &deleted_count);
+        let mut probes = ProbeWriter::new(self, buffer.get_memory_bytes());
         let mut changes = PackWriter::new(Family::Changes, summary.flush_number);
         let mut retry_records = PackWriter::new(Family::RetryRecords, summary.flush_number);
+        let mut version_bytes = 0;
         buffer.visit_entries(|key, value| {
             if key[0] != VERSION_SPACE {
                 return retry_records.add_entry(&mut updater, get_first_try_ms(key), key, value);
             }
             if is_deletion(value) {
                 updater.put_value(Family::Deletions, &encode_deletion_key(key), &[]);
+                self.deleted_spans.record_deletion(key);
             }
             updater.put_value(Family::Versions, key, value);
+            probes.add_version(key, value);
+            version_bytes += (key.len() + value.len()) as u64;
             let commit_ms = get_commit_ts(key).physical_ms();
             let partition_hash = decode_partition_hash(value).or_abort(self.get_directory());
             changes.add_entry(&mut updater, commit_ms, key, &partition_hash.to_be_bytes());
             changes.add_group_size(commit_ms, key.len() + value.len());
         });
+        self.filter_state.counters.flushed_bytes.fetch_add(version_bytes, SeqCst);
+        probes.store_probes(&mut updater, summary.flush_number);
         changes.finish_packs(&mut updater);
         retry_records.finish_packs(&mut updater);
         buffer.log_pages.store_pages(&mut updater);
@@ -365,78 +285,6 @@ impl Database {
     pub fn get_complete_flush_number(&self) -> u64 {
         self.complete_flush_number.load(SeqCst)
     }
-
-    pub fn estimate_version_count(&self) -> u64 {
-        self.get_property(Family::Versions, properties::ESTIMATE_NUM_KEYS)
-    }
-
-    pub fn get_table_bytes(&self, family: Family) -> u64 {
-        self.get_property(family, properties::LIVE_SST_FILES_SIZE)
-    }
-
-    pub fn has_unfinished_compactions(&self) -> bool {
-        self.get_property(Family::Versions, properties::NUM_RUNNING_COMPACTIONS) > 0
-            || Family::VARIANTS
-                .iter()
-                .any(|&it| self.get_property(it, properties::COMPACTION_PENDING) > 0)
-    }
-
-    /// Rises with each failed flush or compaction.
-    pub fn count_background_errors(&self) -> u64 {
-        self.get_property(Family::Versions, properties::BACKGROUND_ERRORS)
-    }
-
-    /// Removes the files, outside level 0, that hold only keys below `end`. This can reveal older
-    /// values of such keys.
-    pub fn delete_files_before(&self, family: Family, end: &[u8]) {
-        // RocksDB includes its limit, and no byte string directly precedes `end`.
-        let files = self.db.live_files().or_abort(self.get_directory()).into_iter();
-        let last_keys = files
-            .filter(|file| file.column_family_name == <&str>::from(family))
-            .filter_map(|file| file.end_key);
-        let Some(last_key) = last_keys.filter(|key| key[..] < *end).max() else { return };
-        self.retry_update(|| {
-            self.db.delete_file_in_range_cf(self.get_handle(family), &[][..], &last_key[..])
-        });
-    }
-
-    /// Rewrites the whole family through its filter. RocksDB reports an error at the next write.
-    pub fn compact_family(&self, family: Family) {
-        self.compact_range(family, None);
-    }
-
-    /// Rewrites the files that overlap `bounds`, as [`Self::compact_family`] does.
-    pub fn compact_versions(&self, bounds: &Bounds) {
-        self.compact_range(Family::Versions, Some(bounds));
-    }
-
-    fn compact_range(&self, family: Family, bounds: Option<&Bounds>) {
-        // By default RocksDB skips the last level's new files, which a concurrent compaction may have
-        // filtered by an older point. Version 11.8 also skips the old files that follow them.
-        let mut options = CompactOptions::default();
-        options.set_bottommost_level_compaction(BottommostLevelCompaction::Force);
-        let (start, end) = bounds.map(|bounds| (&bounds.start, &bounds.end)).unzip();
-        self.db.compact_range_cf_opt(self.get_handle(family), start, end, &options);
-    }
-
-    /// Returns the free space that [`Self::compact_versions`] can need before it releases any.
-    pub fn estimate_compaction_bytes(&self) -> u64 {
-        let files = self.db.live_files().or_abort(self.get_directory());
-        let (mut first_level_bytes, mut other_bytes) = (0, 0);
-        for file in
-            files.iter().filter(|it| it.column_family_name == <&str>::from(Family::Versions))
-        {
-            *(if file.level == 0 { &mut first_level_bytes } else { &mut other_bytes }) +=
-                file.size as u64;
-        }
-        (first_level_bytes + other_bytes.min(self.budget.get_base_level_bytes()))
-            .max(other_bytes.min(self.budget.get_max_compaction_bytes()))
-    }
-
-    /// Ends the compactions in progress, and starts no more. No update may follow.
-    pub fn cancel_compactions(&self) {
-        self.db.cancel_all_background_work(false);
-    }
 }
 
 impl Updater<'_> {
@@ -469,11 +317,13 @@ impl Updater<'_> {
 
 #[cfg(test)]
 mod tests {
+    use rocksdb::BottommostLevelCompaction;
     use torpor_proto::KeyRange;
     use torpor_proto::placement::CollectionPoint;
     use torpor_proto::txn::{CommittedWrite, Mutation};
 
     use super::*;
+    use crate::format::Bounds;
 
     #[test]
     fn compaction_drops_the_garbage_on_both_sides_of_a_newly_written_file() {
@@ -492,10 +342,9 @@ mod tests {
         };
         for (flush_number, key) in (1..).zip(["a", "b", "c"]) {
             store_versions(key, flush_number, [1, 3]);
-            database.compact_versions(&Bounds::from_range(
-                VERSION_SPACE,
-                &KeyRange::from_key(key.as_bytes()),
-            ));
+            let bounds = Bounds::from_range(VERSION_SPACE, &KeyRange::from_key(key.as_bytes()));
+            let bounds = Some((&*bounds.start, &*bounds.end));
+            database.compact_range(Family::Versions, bounds, BottommostLevelCompaction::Force);
         }
         store_versions("b", 4, [2, 4]);
         let point = CollectionPoint { history_ts: Timestamp(4), first_try_ms: 0 };

@@ -192,7 +192,8 @@ impl Export<'_> {
         }
         let mut bounds = Bounds::from_range(VERSION_SPACE, self.range);
         bounds.start = EngineKey::from_slice(position.clamp(&bounds.start, &bounds.end));
-        let mut cursor = view.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
+        let mut cursor =
+            view.database.open_bulk_cursor(Family::Versions, &bounds.start, &bounds.end);
         cursor.iterator.seek_to_first();
         let (history_ts, remaining_bytes) = (self.point.history_ts, self.get_read_limit());
         let flushed_writes = FlushedWrites {

@@ -3,7 +3,7 @@
 use std::ffi::CStr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 
 use rocksdb::compaction_filter::{CompactionFilter, Decision};
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
@@ -14,6 +14,7 @@ use crate::database::Family;
 use crate::format::{get_commit_ts, get_flush_number, get_row_prefix};
 use crate::pack::{get_bucket, get_first_live_bucket, is_every_key};
 use crate::span_points::{SharedSpanPoints, VersionPoints};
+use crate::statistics::Counters;
 
 #[derive(Default)]
 pub struct AtomicCollectionPoint {
@@ -39,8 +40,14 @@ impl AtomicCollectionPoint {
 pub struct FilterState {
     pub durable_point: AtomicCollectionPoint,
     pub durable_span_points: SharedSpanPoints,
-    /// The versions dropped since the collector last took this count.
-    pub dropped_count: AtomicU64,
+    pub counters: Counters,
+}
+
+impl FilterState {
+    pub fn get_version_points(&self) -> VersionPoints {
+        let history_ts = self.durable_point.get_point().history_ts;
+        VersionPoints::new(history_ts, &self.durable_span_points.get_points())
+    }
 }
 
 pub struct FilterFactory {
@@ -52,6 +59,7 @@ pub struct FilterFactory {
 pub struct Filter {
     family: Family,
     state: Arc<FilterState>,
+    read_bytes: u64,
     point: CollectionPoint,
     version_points: VersionPoints,
     /// The prefix of the last row that had a version at or below its point.
@@ -64,13 +72,12 @@ impl CompactionFilterFactory for FilterFactory {
     type Filter = Filter;
 
     fn create(&mut self, _: CompactionFilterContext) -> Filter {
-        let point = self.state.durable_point.get_point();
-        let span_points = self.state.durable_span_points.get_points();
         Filter {
             family: self.family,
             state: self.state.clone(),
-            point,
-            version_points: VersionPoints::new(point.history_ts, &span_points),
+            read_bytes: 0,
+            point: self.state.durable_point.get_point(),
+            version_points: self.state.get_version_points(),
             complete_row: Vec::new(),
             flush_number: 0,
         }
@@ -109,7 +116,6 @@ impl Filter {
             return false;
         };
         if get_row_prefix(key) == self.complete_row && flush_number <= self.flush_number {
-            self.state.dropped_count.fetch_add(1, Relaxed);
             return true;
         }
         get_row_prefix(key).clone_into(&mut self.complete_row);
@@ -118,8 +124,15 @@ impl Filter {
     }
 }
 
+impl Drop for Filter {
+    fn drop(&mut self) {
+        self.state.counters.compacted_bytes.fetch_add(self.read_bytes, SeqCst);
+    }
+}
+
 impl CompactionFilter for Filter {
     fn filter(&mut self, _level: u32, key: &[u8], value: &[u8]) -> Decision {
+        self.read_bytes += (key.len() + value.len()) as u64;
         let is_obsolete = match self.family {
             Family::Versions => self.is_version_obsolete(key, value),
             _ => self.is_pack_obsolete(key, value),

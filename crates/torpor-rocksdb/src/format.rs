@@ -2,8 +2,11 @@
 //!
 //! | Key | Value |
 //! | --- | --- |
+//! | `g`, version key | garbage sample |
 //! | `m`, region ID | region record |
+//! | `q`, flush number | garbage probes |
 //! | `r`, anchor key, transaction ID, first try | recorded timestamp, outcome |
+//! | `u`, end key | position of a garbage survey |
 //! | `v`, user key, inverted commit timestamp | mutation kind, flush number, version header, user value |
 //!
 //! Integers are big-endian. A user key has each zero byte escaped as `00 ff` and ends with `00 01`,
@@ -15,8 +18,11 @@ use torpor_engine::Version;
 use torpor_proto::txn::{CommittedWrite, Mutation, RetryKey, RetryRecord};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId, Value, codec};
 
+pub const SAMPLE_SPACE: u8 = b'g';
 pub const REGION_SPACE: u8 = b'm';
+pub const PROBE_SPACE: u8 = b'q';
 pub const RETRY_SPACE: u8 = b'r';
+pub const SURVEY_SPACE: u8 = b'u';
 pub const VERSION_SPACE: u8 = b'v';
 pub const TIMESTAMP_BYTES: usize = 8;
 
@@ -53,6 +59,15 @@ impl Bounds {
     pub fn from_version(version_key: &[u8]) -> Self {
         let end = get_row_end(get_row_prefix(version_key));
         Self { start: EngineKey::from_slice(version_key), end }
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.start < other.end && other.start < self.end
+    }
+
+    /// Returns the bound at which a scan in that direction starts.
+    pub fn get_first_bound(&mut self, is_reverse: bool) -> &mut EngineKey {
+        if is_reverse { &mut self.end } else { &mut self.start }
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {

@@ -10,6 +10,8 @@ mod collector;
 mod cursor;
 mod damage;
 mod database;
+mod deleted_spans;
+mod deletions;
 mod error;
 mod export;
 mod filter;
@@ -24,7 +26,10 @@ mod pack;
 mod partition;
 mod read_tracker;
 mod row_cache;
+mod scan;
+mod scrubber;
 mod span_points;
+mod statistics;
 mod storage;
 mod torn_manifest;
 mod view;
@@ -39,7 +44,6 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::ReadTier;
-use strum::VariantArray;
 use torpor_engine::{
     CacheMiss, ChangePage, Engine, FlushBacklog, HistoryReader, LogPageId, Version, WriteBatch,
 };
@@ -62,6 +66,9 @@ pub use crate::marker::read_flush_number;
 use crate::options::MemoryBudget;
 pub use crate::options::compute_max_open_files;
 use crate::read_tracker::ReadTracker;
+use crate::scan::{Scan, ScanMode};
+pub use crate::scrubber::Scrubber;
+pub use crate::statistics::Statistic;
 use crate::storage::Storage;
 
 /// What the engine occupies on its disk, and what it will need.
@@ -114,8 +121,9 @@ impl RocksEngine {
         let budget = MemoryBudget::new(memory_bytes).limit_to_volume(volume.get_total_bytes());
         let storage = Arc::new(Storage::open(directory, budget)?);
         let flushed_storage = storage.clone();
-        let flush = move || flushed_storage.flush_buffer(budget.buffer_bytes);
+        let flush = move || flushed_storage.run_flusher(budget.buffer_bytes);
         let flusher = BackgroundThread::spawn("engine-flush", flush).map_err(convert_error)?;
+        flusher.request_run();
         let collector = Arc::new(Mutex::new(Collector::new(storage.clone())));
         let shared_collector = collector.clone();
         let collect = move || shared_collector.lock().run_pass();
@@ -135,11 +143,6 @@ impl RocksEngine {
     /// Runs a pass of the collector on this thread. A rising collection point starts one by itself.
     pub fn collect_garbage(&self) {
         self.collector.lock().run_pass();
-    }
-
-    /// Reads all flushed data, so that a damaged block stops the process. Calls `pause` after each `step_bytes`.
-    pub fn verify_checksums(&self, step_bytes: usize, pause: impl FnMut()) {
-        self.storage.database.read_all_entries(step_bytes, pause);
     }
 
     /// Returns a number that rises while a flush prepares its files in memory.
@@ -172,7 +175,7 @@ impl RocksEngine {
     pub fn get_space_use(&self) -> SpaceUse {
         let (database, layers) = (&self.storage.database, self.storage.open_view().layers);
         SpaceUse {
-            table_bytes: Family::VARIANTS.iter().map(|&it| database.get_table_bytes(it)).sum(),
+            table_bytes: database.sum_table_bytes(),
             deletion_bytes: database.get_table_bytes(Family::Deletions),
             buffered_bytes: layers.buffers.iter().map(|it| it.get_memory_bytes() as u64).sum(),
             compaction_bytes: self.budget.get_compaction_space_bytes(),
@@ -212,6 +215,19 @@ impl RocksEngine {
         }
     }
 
+    fn scan_rows(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        mode: ScanMode,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    ) -> Result<(), CacheMiss> {
+        let read = (mode != ScanMode::Cached).then(|| self.reads.start_read());
+        let scan = Scan::new(self.storage.open_view(), read_ts, is_reverse, mode);
+        scan.visit_rows(Bounds::from_range(VERSION_SPACE, range), read, visit)
+    }
+
     fn read_version(
         &self,
         key: &[u8],
@@ -227,7 +243,11 @@ impl RocksEngine {
             )
         };
         let newest = self.storage.row_cache.get_newest(key).or_else(|permit| {
-            let newest = read_at(Timestamp::MAX)?;
+            let counters = &self.storage.database.filter_state.counters;
+            let newest = read_at(Timestamp::MAX).inspect_err(|CacheMiss| {
+                counters.block_cache_miss_count.fetch_add(1, Ordering::Relaxed);
+            })?;
+            counters.row_cache_miss_count.fetch_add(1, Ordering::Relaxed);
             self.storage.row_cache.fill_row(permit, key, newest.as_ref());
             Ok(newest)
         })?;
@@ -287,6 +307,7 @@ impl Engine for RocksEngine {
 
     fn flush(&self) {
         self.storage.flush_buffer(0);
+        self.flusher.request_run();
     }
 
     fn get(&self, key: &[u8], read_ts: Timestamp) -> Option<Version> {
@@ -312,9 +333,29 @@ impl Engine for RocksEngine {
         is_reverse: bool,
         visit: &mut dyn FnMut(Key, Version) -> bool,
     ) {
-        let bounds = Bounds::from_range(VERSION_SPACE, range);
-        let read = self.reads.start_read();
-        self.storage.open_view().scan_rows(&bounds, read_ts, is_reverse, read, visit);
+        self.scan_rows(range, read_ts, is_reverse, ScanMode::AllRows, visit)
+            .expect("only a cached read can miss");
+    }
+
+    fn scan_live_rows(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    ) {
+        self.scan_rows(range, read_ts, is_reverse, ScanMode::LiveRows, visit)
+            .expect("only a cached read can miss");
+    }
+
+    fn scan_cached(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    ) -> Result<(), CacheMiss> {
+        self.scan_rows(range, read_ts, is_reverse, ScanMode::Cached, visit)
     }
 
     fn get_partition_hash(&self, key: &[u8], commit_ts: Timestamp) -> Option<u32> {

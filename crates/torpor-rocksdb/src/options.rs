@@ -1,7 +1,10 @@
 //! The division of the memory budget, and RocksDB's options. `journal/state-engine.md` has the
 //! measurements behind them.
 
-use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options, SliceTransform};
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options,
+    SliceTransform,
+};
 use rustix::process::{Resource, getrlimit};
 
 use crate::database::Family;
@@ -51,7 +54,7 @@ impl MemoryBudget {
         }
     }
 
-    fn get_file_bytes(self) -> u64 {
+    pub fn get_file_bytes(self) -> u64 {
         let max_file_bytes = self.compaction_limit_bytes / FILES_PER_COMPACTION;
         self.buffer_bytes.clamp(2 * MIB, 64 * MIB).min(max_file_bytes) as u64
     }
@@ -73,8 +76,9 @@ impl MemoryBudget {
 }
 
 /// Returns how many table files stay open in a process that can open `descriptor_limit` files.
+/// Opening a file reads its whole filter and index, so all should stay open.
 pub fn compute_max_open_files(descriptor_limit: usize) -> usize {
-    (descriptor_limit / 4).min(4096)
+    (descriptor_limit / 4).min(1 << 20)
 }
 
 pub fn build_database_options(budget: MemoryBudget) -> Options {
@@ -105,8 +109,12 @@ pub fn build_family_options(family: Family, budget: MemoryBudget, cache: &Cache)
     let mut table_options = BlockBasedOptions::default();
     table_options.set_block_cache(cache);
     table_options.set_cache_index_and_filter_blocks(true);
-    table_options.set_pin_l0_filter_and_index_blocks_in_cache(true);
     table_options.set_index_block_restart_interval(16);
+    // A cache miss reads one partition of 4 KiB, whatever the size of the file.
+    table_options.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table_options.set_partition_filters(true);
+    // Level 0 is not pinned as a whole, since a file stays pinned when it moves down without a rewrite.
+    table_options.set_pin_top_level_index_and_filter(true);
     let mut options = Options::default();
     options.set_compression_type(DBCompressionType::Lz4);
     // A memtable holds one write buffer, which then becomes one file.

@@ -144,10 +144,6 @@ impl Partition {
             .filter(|(key, _)| bounds.contains(key))
     }
 
-    pub fn count_versions(&self) -> usize {
-        self.versions.len() + self.unsorted_versions.len()
-    }
-
     pub fn iterate_versions(
         &self,
         bounds: &Bounds,

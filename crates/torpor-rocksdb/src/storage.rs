@@ -1,13 +1,15 @@
 //! The layers of the engine, and the operations that move or remove data across them.
 
+use std::collections::HashSet;
 use std::path::Path;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{iter, thread};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use rocksdb::BottommostLevelCompaction;
 use torpor_engine::WriteBatch;
 use torpor_proto::{Key, KeyRange, Timestamp, cpu_cache};
 
@@ -17,11 +19,12 @@ use crate::database::{Database, Family, Summary, Updater};
 use crate::error::OrAbort;
 use crate::filter::AtomicCollectionPoint;
 use crate::format::{Bounds, RETRY_SPACE, VERSION_SPACE, decode_user_key};
-use crate::garbage::Garbage;
+use crate::garbage::{GarbageLedger, Sampler, initialize_ledger};
 use crate::marker::{Marker, write_marker};
 use crate::options::MemoryBudget;
 use crate::pack::{get_first_live_bucket, remove_entries};
 use crate::row_cache::RowCache;
+use crate::scrubber::ScrubProgress;
 use crate::span_points::SharedSpanPoints;
 use crate::view::View;
 
@@ -32,6 +35,8 @@ pub struct Storage {
     pub row_cache: RowCache,
     layers: RwLock<Arc<Layers>>,
     pub database: Database,
+    pub garbage: GarbageLedger,
+    pub scrub_progress: Mutex<ScrubProgress>,
     pub collection_point: AtomicCollectionPoint,
     pub span_points: SharedSpanPoints,
     /// The available bytes of the disk, while that counts as full.
@@ -58,8 +63,6 @@ pub struct Layers {
 /// No flush runs while this is locked.
 #[derive(Default)]
 pub struct FlushState {
-    /// For the collector: the versions that can be garbage once the point reaches a timestamp.
-    pub future_garbage: Vec<(Timestamp, Garbage)>,
     /// Flushed buffers that an open view may still read.
     pub retired_buffers: Vec<Weak<WriteBuffer>>,
     pub is_closing: bool,
@@ -68,6 +71,7 @@ pub struct FlushState {
 impl Storage {
     pub fn open(directory: &Path, budget: MemoryBudget) -> Result<Self, OpenError> {
         let (database, summary) = Database::open(directory, budget)?;
+        initialize_ledger(&database, summary.flush_number == 0);
         let buffer = WriteBuffer::new(summary.flush_number + 1, Vec::new());
         let layers = Layers { buffers: vec![Arc::new(buffer)], summary };
         let collection_point = AtomicCollectionPoint::default();
@@ -77,6 +81,8 @@ impl Storage {
         Ok(Self {
             row_cache: RowCache::new(budget.row_cache_bytes, summary.max_commit_ts),
             layers: RwLock::new(Arc::new(layers)),
+            garbage: GarbageLedger::load(&database),
+            scrub_progress: Mutex::default(),
             database,
             collection_point,
             span_points,
@@ -162,8 +168,69 @@ impl Storage {
         }
     }
 
+    /// Announces the collector's first write of a pass.
+    pub fn request_space(&self) {
+        if !self.is_collecting.swap(true, Relaxed) {
+            self.wait_for_reserve();
+        }
+    }
+
+    /// Applies the updates of `add_updates`, unless the engine is closing. Returns whether it did.
+    pub fn update_between_flushes(&self, add_updates: impl FnOnce(&mut Updater)) -> bool {
+        let state = self.pause_flushes();
+        if !state.is_closing {
+            let mut updater = self.database.start_updates();
+            add_updates(&mut updater);
+            updater.apply_batch();
+        }
+        !state.is_closing
+    }
+
+    /// Compacts `[start, end]` with all earlier tombstones. Returns the size of the files that were
+    /// replaced meanwhile, or `None` after a failure or if the engine is closing.
+    pub fn compact_range(
+        &self,
+        family: Family,
+        start: &[u8],
+        end: &[u8],
+        last_level: BottommostLevelCompaction,
+    ) -> Option<u64> {
+        let database = &self.database;
+        self.request_space();
+        let state = self.pause_flushes();
+        if state.is_closing {
+            return None;
+        }
+        // The compaction's own flush of the tombstones can return before it has ended.
+        if database.has_unflushed_updates(family) {
+            database.flush_memtables();
+        }
+        drop(state);
+        let (error_count, files) =
+            (database.count_background_errors(), database.list_files(family));
+        database.compact_range(family, Some((start, end)), last_level);
+        let kept_names =
+            HashSet::<_>::from_iter(database.list_files(family).into_iter().map(|it| it.name));
+        let replaced_files = files.iter().filter(|file| !kept_names.contains(&file.name));
+        let replaced_bytes = replaced_files.map(|file| file.size as u64).sum();
+        database.filter_state.counters.collector_bytes.fetch_add(replaced_bytes, Relaxed);
+        (database.count_background_errors() == error_count).then_some(replaced_bytes)
+    }
+
     pub fn pause_flushes(&self) -> MutexGuard<'_, FlushState> {
         self.flush_state.lock()
+    }
+
+    /// Flushes the active buffer whenever it has `min_bytes`, until the deleted spans are complete.
+    pub fn run_flusher(&self, min_bytes: usize) {
+        loop {
+            self.flush_buffer(min_bytes);
+            let state = self.pause_flushes();
+            if state.is_closing || !self.database.deleted_spans.run_step(&self.database) {
+                return;
+            }
+            MutexGuard::unlock_fair(state);
+        }
     }
 
     /// Waits for a flush in progress, and then flushes the active buffer if it has `min_bytes`.
@@ -185,7 +252,6 @@ impl Storage {
         self.deleted_page_count.fetch_add(frozen.log_pages.count_deletions(), SeqCst);
         *self.layers.write() = Arc::new(Layers { buffers: vec![active], summary });
         self.store_marker(&state);
-        state.future_garbage.push((summary.max_commit_ts, frozen.estimate_garbage()));
         state.retired_buffers.retain(|buffer| buffer.strong_count() > 0);
         state.retired_buffers.push(Arc::downgrade(&frozen));
         // Freeing a buffer takes milliseconds, so this thread should be the one that does it. Short
@@ -227,24 +293,26 @@ impl Storage {
         }
         let bounds = Bounds::from_range(VERSION_SPACE, range);
         // The cursor still sees the versions after their removal.
-        let mut cursor = self.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
+        let mut cursor =
+            self.database.open_bulk_cursor(Family::Versions, &bounds.start, &bounds.end);
         cursor.iterator.seek_to_first();
         if cursor.get_entry().is_none() {
             return updater.apply_batch();
         }
         // The versions go last, so that a crash leaves no change index entry without its version.
         updater.delete_range(Family::Versions, &bounds.start, &bounds.end);
-        let mut garbage = Garbage::new(0, bounds);
+        let (sampler, mut samples) = (Sampler::for_versions(&self.database), Vec::new());
         let take_key = || {
-            let key = decode_user_key(cursor.get_entry()?.0).or_abort(cursor.directory);
-            garbage.version_count += 1;
+            let (key, version) = cursor.get_entry()?;
+            samples.extend(sampler.select_version(key, key.len() + version.len(), None));
+            let key = decode_user_key(key).or_abort(cursor.directory);
             cursor.iterator.next();
             Some(key)
         };
         self.apply_removal(updater, iter::from_fn(take_key));
-        let mut state = self.pause_flushes();
-        self.database.deleted_version_count.fetch_add(garbage.version_count, SeqCst);
-        state.future_garbage.push((Timestamp::ZERO, garbage));
+        let mut updater = self.database.start_updates();
+        self.garbage.add_samples(&mut updater, samples);
+        updater.apply_batch();
     }
 }
 

@@ -1,13 +1,12 @@
 //! Reads that combine the write buffers with the database.
 
 use std::collections::BTreeMap;
-use std::iter;
 use std::sync::Arc;
 
 use rocksdb::ReadTier;
 use torpor_engine::{CacheMiss, HistoryReader, Version};
 use torpor_proto::txn::RetryRecord;
-use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
+use torpor_proto::{KeyRange, RegionId, Timestamp};
 
 use crate::buffer::WriteBuffer;
 use crate::cursor::Cursor;
@@ -15,18 +14,12 @@ use crate::database::{Database, Family};
 use crate::error::OrAbort;
 use crate::filter::AtomicCollectionPoint;
 use crate::format::{
-    Bounds, EngineKey, REGION_SPACE, RETRY_SPACE, VERSION_SPACE, decode_region_key,
-    decode_retry_record, decode_row_key, decode_version, encode_version_key, get_first_try_ms,
-    get_row_prefix,
+    Bounds, REGION_SPACE, RETRY_SPACE, VERSION_SPACE, append_timestamp, decode_region_key,
+    decode_retry_record, decode_version, encode_version_key, get_first_try_ms,
 };
 use crate::pack::{PackReader, get_bucket};
-use crate::read_tracker::TrackedRead;
 use crate::span_points::SharedSpanPoints;
 use crate::storage::Layers;
-
-const MIN_CHUNK_ROWS: usize = 16;
-const MAX_CHUNK_ROWS: usize = 1024;
-const MAX_CHUNK_BYTES: usize = 256 << 10;
 
 /// Holds every write that ended before its creation: a buffer leaves the layers only when all its
 /// data is in the database. It can hold a version twice, and a newer layer can hold older versions.
@@ -37,10 +30,7 @@ pub struct View<'a> {
     pub span_points: &'a SharedSpanPoints,
 }
 
-/// A row prefix, and the row's newest visible version in one layer.
-type LayerRow = (EngineKey, Option<Version>);
-
-fn pick_newest(versions: impl IntoIterator<Item = Option<Version>>) -> Option<Version> {
+pub fn pick_newest(versions: impl IntoIterator<Item = Option<Version>>) -> Option<Version> {
     versions.into_iter().flatten().max_by_key(|version| version.commit_ts)
 }
 
@@ -87,79 +77,9 @@ impl<'a> View<'a> {
         })
     }
 
-    /// Lists the visible rows of `buffer`. They are copied in chunks of growing length, so that a short
-    /// scan copies few that it does not return, and a long one rarely searches or locks.
-    fn iterate_buffered_rows(
-        &self,
-        buffer: &WriteBuffer,
-        mut remaining: Bounds,
-        read_ts: Timestamp,
-        is_reverse: bool,
-    ) -> impl Iterator<Item = LayerRow> {
-        let mut row_limit = MIN_CHUNK_ROWS;
-        let mut has_more = true;
-        let read_chunk = move || {
-            std::mem::take(&mut has_more).then(|| {
-                let (mut rows, mut row_count, mut byte_count) = (Vec::new(), 0, 0);
-                buffer.take_rows(&mut remaining, read_ts, is_reverse, |newest| {
-                    if let Some((key, version)) = newest {
-                        byte_count += version.len();
-                        let version =
-                            decode_version(key, version).or_abort(self.database.get_directory());
-                        rows.push((EngineKey::from_slice(get_row_prefix(key)), Some(version)));
-                    }
-                    row_count += 1;
-                    has_more = row_count >= row_limit || byte_count >= MAX_CHUNK_BYTES;
-                    !has_more
-                });
-                row_limit = (row_limit * 4).min(MAX_CHUNK_ROWS);
-                rows
-            })
-        };
-        iter::from_fn(read_chunk).flatten()
-    }
-
-    pub fn scan_rows(
-        &self,
-        bounds: &Bounds,
-        read_ts: Timestamp,
-        is_reverse: bool,
-        mut read: TrackedRead,
-        visit: &mut dyn FnMut(Key, Version) -> bool,
-    ) {
-        let mut cursor = self.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
-        if is_reverse {
-            cursor.iterator.seek_to_last();
-        } else {
-            cursor.iterator.seek_to_first();
-        }
-        let mut layers: Vec<Box<dyn Iterator<Item = LayerRow>>> =
-            vec![Box::new(iter::from_fn(|| cursor.take_row(read_ts, is_reverse)))];
-        for buffer in self.iterate_buffers() {
-            layers.push(Box::new(self.iterate_buffered_rows(
-                buffer,
-                bounds.clone(),
-                read_ts,
-                is_reverse,
-            )));
-        }
-        let mut layers = Vec::from_iter(layers.into_iter().map(Iterator::peekable));
-        loop {
-            read.record_progress();
-            let heads = layers.iter_mut().filter_map(|layer| Some(&layer.peek()?.0[..]));
-            let Some(row_prefix) = (if is_reverse { heads.max() } else { heads.min() }) else {
-                return;
-            };
-            let row_prefix = EngineKey::from_slice(row_prefix);
-            let rows =
-                layers.iter_mut().filter_map(|layer| layer.next_if(|row| row.0 == row_prefix));
-            if let Some(version) = pick_newest(rows.map(|row| row.1)) {
-                let key = decode_row_key(&row_prefix).or_abort(self.database.get_directory());
-                if !visit(key, version) {
-                    return;
-                }
-            }
-        }
+    pub fn has_buffered_row(&self, row_prefix: &[u8]) -> bool {
+        let version_key = append_timestamp(row_prefix, Timestamp::MAX);
+        self.iterate_buffers().any(|buffer| buffer.find_version(&version_key, |_, _| ()).is_some())
     }
 
     pub fn find_retry_record(&self, key: &[u8]) -> Option<RetryRecord> {

@@ -88,9 +88,14 @@ fn flipped_bit_stops_the_process_and_names_the_file() {
 #[test]
 fn verification_finds_a_flipped_bit_in_rows_that_nothing_reads() {
     if let Some(directory) = env::var_os(DIRECTORY_VARIABLE) {
-        return RocksEngine::open(directory.as_ref(), MEMORY_BYTES)
-            .unwrap()
-            .verify_checksums(1000, || ());
+        let engine = RocksEngine::open(directory.as_ref(), MEMORY_BYTES).unwrap();
+        let mut scrubber = torpor_rocksdb::Scrubber::new(&engine, std::time::Duration::ZERO);
+        loop {
+            scrubber.run_step(std::time::SystemTime::now());
+            if !scrubber.is_in_pass() {
+                return;
+            }
+        }
     }
     let directory = tempfile::tempdir().unwrap();
     create_engine(directory.path());

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
+use torpor_engine::Engine;
 use torpor_node::{CheckpointPhase, CheckpointProgress};
 use torpor_store::WorkerInput;
 

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, io, mem, thread};
 
+use torpor_engine::Engine;
 use torpor_files::{RESERVE_FILE, Volume, release_reserve, resize_reserve};
 use torpor_log::SEGMENT_SUFFIX;
 use torpor_proto::check::DiskState;

@@ -225,11 +225,16 @@ impl Core for StoreCore {
     }
 
     fn collect_gauges(&self) -> Vec<Gauge> {
-        self.store.collect_gauges()
+        let engine_gauges = self.store.engine.collect_gauges().into_iter();
+        let mut gauges = self.store.collect_gauges();
+        gauges.extend(engine_gauges.map(|(name, help, value)| Gauge(name, help, value as f64)));
+        gauges
     }
 
     fn collect_samples(&self) -> Vec<Sample> {
         let mut samples = self.store.control.collect_samples();
+        let engine_counters = self.store.engine.collect_counters().into_iter();
+        samples.extend(engine_counters.map(|(name, help, value)| Sample::new(name, help, value)));
         for worker in &self.store.workers {
             samples.extend_from_slice(&worker.samples.lock());
         }

@@ -23,8 +23,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
-use torpor_engine::Engine;
 use torpor_node::QueueLimits;
+use torpor_rocksdb::RocksEngine;
 use torpor_store::{Counters, StoreConfig};
 
 use self::checkpoint::Checkpointer;
@@ -46,7 +46,7 @@ struct Store {
     process: Arc<Process>,
     node: Arc<Node>,
     config: StoreConfig,
-    engine: Arc<dyn Engine>,
+    engine: Arc<RocksEngine>,
     workers: Vec<WorkerHandle>,
     control: ControlDriver,
     checkpointer: Checkpointer,

@@ -125,7 +125,7 @@ async fn start_store(
     let store = Arc::new(Store {
         process: process.clone(),
         config,
-        engine,
+        engine: rocks_engine.clone(),
         workers: workers.iter().map(|_| WorkerHandle::new()).collect(),
         control: ControlDriver::new(control, node.create_outbox()),
         checkpointer: Checkpointer::new(checkpoint_bytes, workers.len()),

@@ -89,6 +89,32 @@ impl Engine for RecordingEngine {
         });
     }
 
+    fn scan_live_rows(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    ) {
+        self.inner.scan_live_rows(range, read_ts, is_reverse, &mut |key, version| {
+            self.cpu_time.lock().add_keys(1, 0);
+            visit(key, version)
+        });
+    }
+
+    fn scan_cached(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    ) -> Result<(), CacheMiss> {
+        self.inner.scan_cached(range, read_ts, is_reverse, &mut |key, version| {
+            self.cpu_time.lock().add_keys(1, 0);
+            visit(key, version)
+        })
+    }
+
     fn get_partition_hash(&self, key: &[u8], commit_ts: Timestamp) -> Option<u32> {
         self.inner.get_partition_hash(key, commit_ts)
     }

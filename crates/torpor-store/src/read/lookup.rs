@@ -174,7 +174,7 @@ impl Lookup {
             overlay.reverse();
         }
         let shard = self.get_shard();
-        engine.scan(range, self.get_upper_ts(), is_reverse, &mut |key, mut version| {
+        engine.scan_live_rows(range, self.get_upper_ts(), is_reverse, &mut |key, mut version| {
             if shard != Shard::ALL {
                 let get_hash = || {
                     page.visited_count += SHARD_LOOKUP_COST;

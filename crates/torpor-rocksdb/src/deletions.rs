@@ -1,0 +1,127 @@
+//! Removes each expired deletion together with its row's older versions. A compaction cannot, because
+//! those can be in any other file.
+
+use std::sync::{Arc, Weak};
+
+use torpor_proto::Timestamp;
+
+use crate::buffer::WriteBuffer;
+use crate::database::{Family, Updater};
+use crate::error::OrAbort;
+use crate::format::{Bounds, decode_user_key, get_deleted_version_key};
+use crate::garbage::{KeyedSample, Sampler};
+use crate::storage::Storage;
+
+/// Flushes wait for at most this many deletions.
+const DELETIONS_PER_BATCH: usize = 1000;
+
+#[derive(Default)]
+pub struct DeletionRemover {
+    /// The latest pass left a deletion below the point, because a buffer held its row or space was short.
+    has_postponed_deletions: bool,
+    /// The space that the tombstones of the current pass may still take.
+    remaining_bytes: u64,
+    /// The size of the entries that were removed from the index since its last compaction.
+    pub removed_index_bytes: u64,
+}
+
+/// The removals between two flushes.
+struct Batch<'a> {
+    storage: &'a Storage,
+    /// Every buffer that a read can still see.
+    buffers: Vec<Arc<WriteBuffer>>,
+    updater: Updater<'a>,
+    sampler: Sampler,
+    samples: Vec<KeyedSample>,
+}
+
+impl DeletionRemover {
+    pub fn has_postponed_deletions(&self) -> bool {
+        self.has_postponed_deletions
+    }
+
+    /// Removes the deletions at or below `history_ts`, with at most `limit_bytes` of tombstones.
+    pub fn remove_expired(&mut self, storage: &Storage, history_ts: Timestamp, limit_bytes: u64) {
+        (self.has_postponed_deletions, self.remaining_bytes) = (false, limit_bytes);
+        let mut position = Some(Vec::new());
+        while let Some(start) = position.take_if(|_| self.remaining_bytes > 0) {
+            position = self.remove_batch(storage, &start, history_ts);
+        }
+        self.has_postponed_deletions |= position.is_some();
+    }
+
+    /// Returns the next position.
+    fn remove_batch(
+        &mut self,
+        storage: &Storage,
+        start: &[u8],
+        end_ts: Timestamp,
+    ) -> Option<Vec<u8>> {
+        // A flush in between could write a deletion again, together with an older version. This
+        // batch would then remove only the deletion.
+        let state = storage.pause_flushes();
+        if state.is_closing {
+            return None;
+        }
+        let database = &storage.database;
+        let end = end_ts.next().0.to_be_bytes();
+        let mut cursor = database.open_bulk_cursor(Family::Deletions, start, &end);
+        cursor.iterator.seek_to_first();
+        let mut buffers = storage.open_view().layers.buffers.clone();
+        buffers.extend(state.retired_buffers.iter().filter_map(Weak::upgrade));
+        let (updater, sampler) = (database.start_updates(), Sampler::for_versions(database));
+        let mut batch = Batch { storage, buffers, updater, sampler, samples: Vec::new() };
+        let mut removed_keys = Vec::new();
+        for _ in 0..DELETIONS_PER_BATCH {
+            let Some((key, _)) = cursor.get_entry().filter(|_| self.remaining_bytes > 0) else {
+                break;
+            };
+            storage.request_space();
+            let bounds = Bounds::from_version(get_deleted_version_key(key));
+            match batch.remove_history(&bounds) {
+                Some(version_count) => {
+                    batch.updater.delete_key(Family::Deletions, key);
+                    let tombstone_bytes = (version_count + 1) * key.len() as u64;
+                    self.remaining_bytes = self.remaining_bytes.saturating_sub(tombstone_bytes);
+                    self.removed_index_bytes += key.len() as u64;
+                    removed_keys.push(decode_user_key(&bounds.start).or_abort(cursor.directory));
+                }
+                None => self.has_postponed_deletions = true,
+            }
+            cursor.iterator.next();
+        }
+        storage.garbage.add_samples(&mut batch.updater, batch.samples);
+        storage.apply_removal(batch.updater, removed_keys);
+        cursor.get_entry().map(|(key, _)| key.to_vec())
+    }
+}
+
+impl Batch<'_> {
+    /// Removes the deletion at the start of `bounds` together with its row's older versions, and
+    /// returns their number. Returns `None` if that must wait, because a buffer holds one of them.
+    fn remove_history(&mut self, bounds: &Bounds) -> Option<u64> {
+        if self.buffers.iter().any(|buffer| buffer.find_first_key(bounds).is_some()) {
+            return None;
+        }
+        let mut cursor =
+            self.storage.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
+        cursor.iterator.seek_to_first();
+        if cursor.get_entry().is_none_or(|(key, _)| *key != *bounds.start) {
+            // A filter or a range deletion has already removed it.
+            return Some(0);
+        }
+        let mut version_count = 0;
+        while let Some((key, version)) = cursor.get_entry() {
+            self.updater.delete_key(Family::Versions, key);
+            // The tombstone repeats the key.
+            self.samples.extend(self.sampler.select_version(
+                key,
+                2 * key.len() + version.len(),
+                None,
+            ));
+            version_count += 1;
+            cursor.iterator.next();
+        }
+        Some(version_count)
+    }
+}
