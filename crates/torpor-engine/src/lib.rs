@@ -4,6 +4,7 @@
 //! harmless, and so is holding versions beyond a replica's applied index. Recovery and snapshots
 //! both rest on this. Locks are not in the engine: they are part of a region's state.
 
+mod cached;
 mod memory;
 
 use std::collections::BTreeSet;
@@ -15,9 +16,10 @@ use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
-use torpor_proto::txn::{CommittedWrite, RecordedOutcome, RetryKey, RetryRecord};
+use torpor_proto::txn::{CommittedWrite, Mutation, RecordedOutcome, RetryKey, RetryRecord};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, Value};
 
+pub use self::cached::{CachedEngine, HistoryBounds};
 pub use self::memory::MemoryEngine;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,6 +32,11 @@ pub struct Version {
 /// Names an immutable page of Raft entries that a replica keeps outside its memory. It is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogPageId(pub u128);
+impl Version {
+    pub fn from_mutation(mutation: &Mutation, commit_ts: Timestamp) -> Self {
+        Self { commit_ts, value: mutation.value().cloned() }
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct WriteBatch {
@@ -174,6 +181,9 @@ pub trait Engine: Send + Sync {
     ) -> ChangePage;
 
     fn get_outcome(&self, key: &RetryKey) -> Option<RecordedOutcome>;
+
+    /// Is [`Self::get_outcome`] without disk I/O.
+    fn get_cached_outcome(&self, key: &RetryKey) -> Result<Option<RecordedOutcome>, CacheMiss>;
 
     /// Returns about `byte_limit` of the versions and retry records in `range` with timestamps in
     /// `(since, until]`. Following `next_cursor` from an empty cursor returns all that were written before

@@ -69,6 +69,14 @@ impl State {
 }
 
 impl MemoryEngine {
+    fn draw_cache_hit(&self) -> Result<(), CacheMiss> {
+        if self.miss_rng.lock().random_ratio(self.miss_percent, 100) {
+            Err(CacheMiss)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Returns an empty engine whose [`Engine::get_cached`] never misses.
     pub fn new() -> Self {
         Self::with_cache_misses(0, 0)
@@ -344,10 +352,7 @@ impl Engine for MemoryEngine {
     }
 
     fn get_cached(&self, key: &[u8], read_ts: Timestamp) -> Result<Option<Version>, CacheMiss> {
-        if self.miss_rng.lock().random_ratio(self.miss_percent, 100) {
-            return Err(CacheMiss);
-        }
-        Ok(self.get(key, read_ts))
+        self.draw_cache_hit().map(|()| self.get(key, read_ts))
     }
 
     fn scan(
@@ -438,6 +443,10 @@ impl Engine for MemoryEngine {
 
     fn get_outcome(&self, key: &RetryKey) -> Option<RecordedOutcome> {
         self.state.read().visible.retry_records.get(key).map(|record| record.outcome.clone())
+    }
+
+    fn get_cached_outcome(&self, key: &RetryKey) -> Result<Option<RecordedOutcome>, CacheMiss> {
+        self.draw_cache_hit().map(|()| self.get_outcome(key))
     }
 
     fn export_chunk(

@@ -308,6 +308,14 @@ pub struct LockRequest {
     pub query_interval: Duration,
 }
 
+impl LockRequest {
+    /// Returns `None` if the retry record is in another region.
+    pub fn get_retry_key(&self) -> Option<RetryKey> {
+        let (id, first_try_ms) = (self.part.header.id, self.part.first_try_ms);
+        Some(RetryKey { anchor_key: self.anchor_key.clone()?, id, first_try_ms })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockResponse {
     Reserved,

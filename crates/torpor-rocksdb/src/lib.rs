@@ -381,6 +381,11 @@ impl Engine for RocksEngine {
         Some(self.storage.open_view().find_retry_record(&encode_retry_key(key))?.outcome)
     }
 
+    fn get_cached_outcome(&self, key: &RetryKey) -> Result<Option<RecordedOutcome>, CacheMiss> {
+        let record = self.storage.open_view().find_buffered_retry_record(&encode_retry_key(key))?;
+        Ok(record.map(|record| record.outcome))
+    }
+
     fn export_chunk(
         &self,
         range: &KeyRange,

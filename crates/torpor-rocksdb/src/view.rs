@@ -82,21 +82,30 @@ impl<'a> View<'a> {
         self.iterate_buffers().any(|buffer| buffer.find_version(&version_key, |_, _| ()).is_some())
     }
 
+    fn decode_record(&self, key: &[u8], value: &[u8]) -> RetryRecord {
+        decode_retry_record(key, value).or_abort(self.database.get_directory())
+    }
+
+    /// Misses if no buffer has the record and the database may have it.
+    pub fn find_buffered_retry_record(&self, key: &[u8]) -> Result<Option<RetryRecord>, CacheMiss> {
+        let decode = |value: &[u8]| self.decode_record(key, value);
+        match self.iterate_buffers().find_map(|buffer| buffer.find_retry_record(key, decode)) {
+            None if get_first_try_ms(key) <= self.layers.summary.max_first_try_ms => Err(CacheMiss),
+            record => Ok(record),
+        }
+    }
+
     pub fn find_retry_record(&self, key: &[u8]) -> Option<RetryRecord> {
-        let decode =
-            |value: &[u8]| decode_retry_record(key, value).or_abort(self.database.get_directory());
-        let mut record =
-            self.iterate_buffers().find_map(|buffer| buffer.find_retry_record(key, decode));
-        let first_try_ms = get_first_try_ms(key);
-        if record.is_none() && first_try_ms <= self.layers.summary.max_first_try_ms {
+        self.find_buffered_retry_record(key).unwrap_or_else(|CacheMiss| {
             let bounds = Bounds { start: key.into(), end: [key, &[0]].concat().into() };
-            let bucket = get_bucket(first_try_ms);
+            let (bucket, mut record) = (get_bucket(get_first_try_ms(key)), None);
             let mut reader = PackReader::new(self.database, Family::RetryRecords, bucket..=bucket);
             while reader.get_group().is_some() {
-                reader.read_group(&bounds, |_, value| record = Some(decode(value)));
+                reader
+                    .read_group(&bounds, |_, value| record = Some(self.decode_record(key, value)));
             }
-        }
-        record
+            record
+        })
     }
 
     pub fn has_buffered_data(&self, range: &KeyRange) -> bool {

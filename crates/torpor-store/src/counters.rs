@@ -67,6 +67,8 @@ pub enum Counter {
     Commits,
     /// Locks proposed.
     Locks,
+    /// Validations that continued on another thread, because they needed the disk or many lookups.
+    Prefetches,
     /// Requests that found a key in use by another transaction.
     LockWaits,
     /// Requests whose transaction had to release its other keys before it could wait.

@@ -13,7 +13,7 @@ use torpor_proto::{Error, KeyRange, MonotonicTime, NodeId, Timestamp};
 use crate::admin::{MeasureJob, MeasureResult};
 use crate::feed::{CatchUp, CatchUpResult, count_history_bytes};
 use crate::io::Token;
-use crate::lifecycle::{Export, Import, ImportResult};
+use crate::lifecycle::{BlockedOffer, Export, Import, ImportResult};
 use crate::read::{Lookup, compute_checksum};
 use crate::txn::Prefetch;
 use crate::worker::AdmittedWork;
@@ -49,6 +49,8 @@ pub(crate) enum Job {
     Import(Import),
     Measure(MeasureJob),
     Prefetch(Prefetch),
+    /// Looks for data in the range of an offer. The worker holds the range until it gets the result.
+    InspectRange(Box<BlockedOffer>),
     /// Deletes the ranges durably. The worker holds them until it gets the result.
     Delete(Vec<KeyRange>),
 }
@@ -62,6 +64,7 @@ pub(crate) enum JobResult {
     Import(ImportResult),
     Measure(MeasureResult),
     Prefetched(Prefetch, Result<(), Error>),
+    RangeInspected { offer: Box<BlockedOffer>, has_data: bool },
     Deleted(Vec<KeyRange>),
 }
 
@@ -134,6 +137,9 @@ impl Task {
                 let result = prefetch.run(engine);
                 JobResult::Prefetched(prefetch, result)
             }
+            Job::InspectRange(offer) => {
+                JobResult::RangeInspected { has_data: engine.has_data(offer.get_range()), offer }
+            }
             Job::Delete(ranges) => {
                 ranges.iter().for_each(|range| engine.delete_range(range));
                 engine.flush();
@@ -148,16 +154,20 @@ impl Task {
         self.job.get_token()
     }
 
-    /// Returns whether a client waits for the task. The others can take long, and should not hold
+    /// Returns whether a client can be waiting for the task. The others can take long, and should not hold
     /// up these.
     pub fn is_client_read(&self) -> bool {
-        matches!(self.job, Job::Read { .. } | Job::Prefetch(_) | Job::MeasureHistory { .. })
+        matches!(
+            self.job,
+            Job::Read { .. } | Job::Prefetch(_) | Job::MeasureHistory { .. } | Job::InspectRange(_)
+        )
     }
 
     /// Returns whether the task reads keys that the worker could not take from the engine's caches.
     pub fn is_cache_miss(&self) -> bool {
         match &self.job {
             Job::Read { lookup, .. } => matches!(lookup.target, ReadTarget::Keys(_)),
+            Job::InspectRange(_) => true,
             job => matches!(job, Job::Prefetch(prefetch) if prefetch.is_small()),
         }
     }

@@ -31,8 +31,9 @@ impl Store {
         let (mut ranges, mut retry_interval) = (vec![KeyRange::default()], MIN_RETRY_INTERVAL);
         // A range leaves the list once its deletion, or a new replica, holds it.
         while !ranges.is_empty() {
-            let finder = finder.clone();
-            let find_ranges = move || ranges.iter().flat_map(|it| finder.find_ranges(it)).collect();
+            let (finder, engine) = (finder.clone(), self.engine.clone());
+            let find_ranges =
+                move || ranges.iter().flat_map(|it| finder.find_ranges(&*engine, it)).collect();
             ranges = spawn_blocking(find_ranges).await.expect("a panic ends the process");
             for range in &ranges {
                 self.delete_foreign_regions(range.clone(), &router).await;

@@ -148,6 +148,10 @@ impl Engine for RecordingEngine {
         self.inner.get_outcome(key)
     }
 
+    fn get_cached_outcome(&self, key: &RetryKey) -> Result<Option<RecordedOutcome>, CacheMiss> {
+        self.inner.get_cached_outcome(key)
+    }
+
     fn export_chunk(
         &self,
         range: &KeyRange,

@@ -175,7 +175,7 @@ impl Worker {
         }
         match self.context.feeds.admit_poll(&mut poll, self.context.env.now) {
             Ok(subscription) => {
-                subscription.apply_poll(poll, &self.replicas, &*self.context.env.engine);
+                subscription.apply_poll(poll, &self.replicas, &self.context.env.engine);
                 subscription.poll_state = PollState::AwaitingRound(token);
             }
             Err(error) => return self.context.output.reply(token, Err(error)),

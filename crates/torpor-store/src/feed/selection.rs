@@ -6,7 +6,7 @@ use torpor_proto::feed::{FeedFilter, ShardBy};
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Error, KeyRange, Timestamp, cpu_cache};
 
-use torpor_engine::Engine;
+use torpor_engine::HistoryBounds;
 
 #[derive(Debug)]
 pub(super) struct Selection {
@@ -22,10 +22,11 @@ impl Selection {
         &self,
         region_range: &KeyRange,
         from: Timestamp,
-        engine: &dyn Engine,
+        engine: &(impl HistoryBounds + ?Sized),
     ) -> Result<(), Error> {
-        engine.get_collection_point().check_history(from)?;
-        let Some(points) = engine.get_span_points_above(from) else { return Ok(()) };
+        let (collection_point, span_points) = engine.get_history_bounds(from);
+        collection_point.check_history(from)?;
+        let Some(points) = span_points else { return Ok(()) };
         let ranges = self.get_overlapping_ranges(region_range).iter();
         ranges
             .filter_map(|range| range.intersect(region_range))

@@ -20,7 +20,7 @@ use crate::leader_check::{Attachment, SessionViews};
 use crate::replica::Replica;
 use crate::worker::Replicas;
 use crate::{StoreConfig, Tuning};
-use torpor_engine::Engine;
+use torpor_engine::CachedEngine;
 
 /// A feed gets one frame for each batch of its worker, and a batch can apply several frames of writes.
 /// So the frames of a live feed are larger by this factor. Those of a feed that is less than
@@ -232,7 +232,7 @@ impl Subscription {
             .clamp(base_bytes.div_ceil(4), factor * base_bytes)
     }
 
-    pub fn apply_poll(&mut self, poll: FeedPoll, replicas: &Replicas, engine: &dyn Engine) {
+    pub fn apply_poll(&mut self, poll: FeedPoll, replicas: &Replicas, engine: &CachedEngine) {
         self.ceiling = poll.ceiling;
         for regions in poll.removed.chunks(BATCH_LENGTH) {
             prefetch_replicas(replicas, regions.iter());

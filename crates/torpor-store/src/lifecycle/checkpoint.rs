@@ -77,7 +77,7 @@ impl Worker {
             }
             Phase::AwaitingHandoffs(records) if checkpoints.pending_children.is_empty() => {
                 context.output.engine_batch.region_records = mem::take(records);
-                context.output.flush_engine_batch(&*context.env.engine);
+                context.output.flush_engine_batch(&context.env.engine);
                 checkpoints.phase = Phase::AwaitingFinish;
                 context.output.actions.push(WorkerAction::CheckpointReady);
             }

@@ -30,8 +30,8 @@ pub(crate) use self::log_only_followers::LogOnlyFollowers;
 pub(crate) use self::ranges::Ranges;
 pub(crate) use self::retained_copies::RetainedCopies;
 pub(crate) use self::snapshot::{
-    BlockedOffers, Export, Exports, Import, ImportBounds, ImportResult, Offer, Pulls, RateLimit,
-    build_offer, is_offer_urgent,
+    BlockedOffer, BlockedOffers, Export, Exports, Import, ImportBounds, ImportResult, Offer, Pulls,
+    RateLimit, build_offer, is_offer_urgent,
 };
 pub(crate) use self::task_guards::TaskGuards;
 pub use self::unowned_data::UnownedDataFinder;

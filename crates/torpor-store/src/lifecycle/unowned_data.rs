@@ -3,8 +3,6 @@
 //! No replica can come to need them. A split or a merge takes its keys from a holder, and a pull starts
 //! only in an empty range.
 
-use std::sync::Arc;
-
 use torpor_proto::{KeyRange, Timestamp};
 
 use super::Coverage;
@@ -14,17 +12,16 @@ use torpor_engine::Engine;
 #[derive(Clone)]
 pub struct UnownedDataFinder {
     coverage: Coverage,
-    engine: Arc<dyn Engine>,
 }
 
 impl UnownedDataFinder {
     /// Lists the parts of `range` that have a version and no holder. It blocks for one seek in each
     /// part without a holder.
-    pub fn find_ranges(&self, range: &KeyRange) -> Vec<KeyRange> {
+    pub fn find_ranges(&self, engine: &dyn Engine, range: &KeyRange) -> Vec<KeyRange> {
         let mut parts = self.coverage.list_vacant_parts(range);
         parts.retain(|part| {
             let mut has_version = false;
-            self.engine.scan(part, Timestamp::MAX, false, &mut |_, _| {
+            engine.scan(part, Timestamp::MAX, false, &mut |_, _| {
                 has_version = true;
                 false
             });
@@ -36,8 +33,7 @@ impl UnownedDataFinder {
 
 impl Worker {
     pub fn create_unowned_data_finder(&self) -> UnownedDataFinder {
-        let coverage = self.context.ranges.coverage.clone();
-        UnownedDataFinder { coverage, engine: self.context.env.engine.clone() }
+        UnownedDataFinder { coverage: self.context.ranges.coverage.clone() }
     }
 
     /// Deletes the data in those parts of `range` that have no holder now, as that of a removed replica.

@@ -10,7 +10,7 @@ use torpor_proto::read::{ReadResponse, ReadTarget, Row};
 use torpor_proto::txn::{Mutation, TxnHeader};
 use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp};
 
-use torpor_engine::{Engine, Version};
+use torpor_engine::{CachedEngine, Engine, HistoryBounds, Version};
 
 /// A scan returns after this many keys, so that deleted keys cannot make one page slow.
 const MAX_VISITED_KEYS: usize = 100_000;
@@ -60,12 +60,13 @@ fn pick_newer(left: Option<Version>, right: Option<Version>) -> Option<Version> 
 /// Refuses a read of `ranges` whose history may have been collected. The collection points never fall,
 /// so a check after the read also covers the read.
 pub(crate) fn check_history(
-    engine: &dyn Engine,
+    engine: &(impl HistoryBounds + ?Sized),
     read_ts: Timestamp,
     ranges: impl IntoIterator<Item = impl Borrow<KeyRange>>,
 ) -> Result<(), Error> {
-    engine.get_collection_point().check_history(read_ts)?;
-    let Some(points) = engine.get_span_points_above(read_ts) else { return Ok(()) };
+    let (collection_point, span_points) = engine.get_history_bounds(read_ts);
+    collection_point.check_history(read_ts)?;
+    let Some(points) = span_points else { return Ok(()) };
     ranges.into_iter().try_for_each(|range| points.check_history(range.borrow(), read_ts))
 }
 
@@ -97,7 +98,7 @@ impl Lookup {
         }
     }
 
-    pub fn try_run_cached(&self, engine: &dyn Engine) -> Option<Result<ReadResponse, Error>> {
+    pub fn try_run_cached(&self, engine: &CachedEngine) -> Option<Result<ReadResponse, Error>> {
         match &self.target {
             ReadTarget::Keys(keys) if keys.len() <= MAX_INLINE_KEYS => {
                 let response =
@@ -126,7 +127,7 @@ impl Lookup {
     fn check_response(
         &self,
         response: ReadResponse,
-        engine: &dyn Engine,
+        engine: &(impl HistoryBounds + ?Sized),
     ) -> Result<ReadResponse, Error> {
         let Some(read_ts) = self.read_ts else { return Ok(response) };
         match &self.target {

@@ -132,7 +132,7 @@ impl Reader<'_> {
     /// Answers from memory, or hands the read to a thread that may block.
     fn run_lookup(&mut self, tokens: &[Token], lookup: Lookup) {
         tokens.iter().for_each(|_| self.output.counters.increment(Counter::Reads));
-        match lookup.try_run_cached(&*self.env.engine) {
+        match lookup.try_run_cached(&self.env.engine) {
             Some(result) => self.reply_to_all(tokens, result.map(Response::Read)),
             None => {
                 for (&token, lookup) in tokens.iter().zip(repeat_n(lookup, tokens.len())) {

@@ -18,7 +18,7 @@ const MIN_WAITERS_PER_KEY: usize = 4;
 impl Proposal {
     fn get_hold(&self) -> Hold {
         match self {
-            Self::Commit(_) | Self::RecordOutcome(_) => Hold::Nothing,
+            Self::Commit(_) | Self::RecordOutcome(_) | Self::FindOutcome { .. } => Hold::Nothing,
             Self::Lock(request) if request.holds_other_keys => Hold::Lock(request.attempt),
             Self::Lock(_) | Self::Reserve(_) => Hold::Reservation,
         }
@@ -40,7 +40,7 @@ impl Proposal {
 
     fn holds_other_keys(&self) -> bool {
         match self {
-            Self::Commit(_) | Self::RecordOutcome(_) => false,
+            Self::Commit(_) | Self::RecordOutcome(_) | Self::FindOutcome { .. } => false,
             Self::Lock(request) => request.holds_other_keys,
             Self::Reserve(request) => request.holds_other_keys,
         }
@@ -66,6 +66,9 @@ impl Proposer<'_> {
             Proposal::Lock(it) if !it.holds_other_keys && !it.part.read_set.spans.is_empty() => {
                 Hold::Nothing
             }
+            Proposal::FindOutcome { .. } => {
+                return self.execute(submission, self.context.env.newest_ts);
+            }
             proposal => proposal.get_hold(),
         };
         self.request_keys(submission, hold);
@@ -80,7 +83,7 @@ impl Proposer<'_> {
         // Validation will refuse the attempt whatever the holders do, so it does not wait for them.
         if let Proposal::Lock(request) = proposal
             && !is_table_empty
-            && self.has_conflict(&request.part, request.attempt)
+            && self.has_conflict(&request.part, request.attempt, submission.prefetched.as_deref())
         {
             self.context.output.counters.increment(Counter::Conflicts);
             self.release_reservation(owner.id);

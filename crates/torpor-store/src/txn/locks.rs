@@ -9,12 +9,14 @@ use std::time::Duration;
 use torpor_proto::limits::LOCK_TIMEOUT;
 use torpor_proto::placement::{Decision, DecisionIntent};
 use torpor_proto::request::Response;
-use torpor_proto::txn::{AttemptId, LockRequest, LockResponse, Outcome, RetryKey, TxnIdentity};
+use torpor_proto::txn::{AttemptId, LockRequest, LockResponse, Outcome, TxnIdentity};
 use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp, TxnId};
 
 use super::lock_table::{Footprint, Hold, LockTable};
 use super::pipeline::{Pipeline, Waiter};
-use super::proposer::Proposer;
+use super::prefetch::Prefetched;
+use super::proposer::{Admission, Proposer, make_late_try_error};
+use super::validation::Interruption;
 use crate::Counter;
 use crate::internal::{Asker, DecisionAnswer};
 use crate::io::Token;
@@ -89,13 +91,6 @@ impl Proposer<'_> {
 
     pub fn append_lock(&mut self, token: Token, request: LockRequest) {
         let (owner, attempt) = (request.part.header.id, request.attempt);
-        // The coordinator can end the attempt while this request waits behind queued writes.
-        if !self.pipeline.table.is_granted(owner, attempt) {
-            return self.context.output.reply(token, Err(Error::Busy(self.descriptor.id)));
-        }
-        if !self.admit_lock(token, &request) {
-            return self.pipeline.table.release(owner, Hold::Lock(attempt), self.context.env.now);
-        }
         // Both timestamps are issued, and the commit timestamp is requested after this lock.
         let floor_ts = self.context.env.newest_ts.max(self.pipeline.newest_commit_ts);
         let query_interval = request.query_interval;
@@ -112,33 +107,49 @@ impl Proposer<'_> {
         });
     }
 
-    /// Returns whether the lock may be appended. If not, the request has been dealt with.
-    fn admit_lock(&mut self, token: Token, request: &LockRequest) -> bool {
-        if let Some(anchor_key) = request.anchor_key.clone() {
-            let (id, first_try_ms) = (request.part.header.id, request.part.first_try_ms);
-            let key = RetryKey { anchor_key, id, first_try_ms };
+    /// Releases the request's keys unless it is admitted.
+    pub fn admit_lock(
+        &mut self,
+        token: Token,
+        request: &LockRequest,
+        prefetched: Option<&Prefetched>,
+    ) -> Result<Admission, Interruption> {
+        let (owner, attempt) = (request.part.header.id, request.attempt);
+        // The coordinator can end the attempt while this request waits behind queued writes.
+        if !self.pipeline.table.is_granted(owner, attempt) {
+            return Err(Error::Busy(self.descriptor.id).into());
+        }
+        let admission = self.validate_lock(token, request, prefetched);
+        if !matches!(admission, Ok(Admission::Admitted(_))) {
+            self.pipeline.table.release(owner, Hold::Lock(attempt), self.context.env.now);
+        }
+        admission
+    }
+
+    fn validate_lock(
+        &mut self,
+        token: Token,
+        request: &LockRequest,
+        prefetched: Option<&Prefetched>,
+    ) -> Result<Admission, Interruption> {
+        if let Some(key) = request.get_retry_key() {
+            let (query, current_ts) = ((&key, request.content_hash), self.context.env.newest_ts);
             let make_response = |outcome| Response::Lock(LockResponse::Finished(outcome));
-            if !self.admit_first_try(
-                token,
-                &key,
-                request.content_hash,
-                self.context.env.newest_ts,
-                make_response,
-            ) {
-                return false;
+            let admission =
+                self.admit_first_try(token, query, current_ts, prefetched, make_response)?;
+            if admission == Admission::Answered {
+                return Ok(admission);
             }
             // The decision would be an abort. The coordinator now records the expiry.
-            if self.is_expired(&key, self.context.env.newest_ts) {
-                self.refuse_late_try(token, &key, self.context.env.newest_ts);
-                return false;
+            if self.is_expired(&key, current_ts) {
+                return Err(make_late_try_error(&key, current_ts).into());
             }
         }
-        match self.validate(&request.part, Some(request.attempt)) {
-            Ok(None) => return true,
-            Ok(Some(outcome)) => self.refuse_lock(token, outcome),
-            Err(error) => self.context.output.reply(token, Err(error)),
-        }
-        false
+        let Some(outcome) = self.validate(&request.part, Some(request.attempt), prefetched)? else {
+            return Ok(Admission::Admitted(request.content_hash));
+        };
+        self.refuse_lock(token, outcome);
+        Ok(Admission::Answered)
     }
 
     /// Resolves the decided locks, and raises `min_commit_ts` of all the others with one entry.

@@ -29,13 +29,13 @@ pub(crate) use self::contention::ContentionCounts;
 pub(crate) use self::pipeline::Pipeline;
 use self::pipeline::Waiter;
 pub(crate) use self::prefetch::Prefetch;
+use self::prefetch::Prefetched;
 use self::proposer::Proposer;
 pub(crate) use self::validation_budget::ValidationBudget;
 use crate::internal::DecisionAnswer;
 use crate::io::Token;
 use crate::region::RegionState;
 use crate::replica::{Activity, Replica};
-use crate::task::Job;
 use crate::worker::{Context, Ticket};
 
 pub(crate) enum Proposal {
@@ -43,6 +43,7 @@ pub(crate) enum Proposal {
     Lock(Box<LockRequest>),
     RecordOutcome(Box<OutcomeRequest>),
     Reserve(Box<ReserveRequest>),
+    FindOutcome { query: Box<(RetryKey, ContentHash)>, confirms_absence: bool },
 }
 
 pub(crate) struct Submission {
@@ -52,6 +53,7 @@ pub(crate) struct Submission {
     pub deadline: MonotonicTime,
     pub proposal: Proposal,
     pub required_grant: Option<GrantId>,
+    pub prefetched: Option<Box<Prefetched>>,
 }
 
 impl Proposal {
@@ -63,6 +65,20 @@ impl Proposal {
                 TxnIdentity { first_try_ms: it.key.first_try_ms, id: it.key.id }
             }
             Self::Reserve(request) => request.owner,
+            Self::FindOutcome { query, .. } => {
+                TxnIdentity { first_try_ms: query.0.first_try_ms, id: query.0.id }
+            }
+        }
+    }
+
+    /// Returns the key of the retry record that the proposal looks up.
+    fn get_retry_key(&self) -> Option<RetryKey> {
+        match self {
+            Self::Commit(txn) => Some(txn.get_retry_key()),
+            Self::Lock(request) => request.get_retry_key(),
+            Self::RecordOutcome(request) => Some(request.key.clone()),
+            Self::FindOutcome { query, .. } => Some(query.0.clone()),
+            Self::Reserve(_) => None,
         }
     }
 
@@ -70,7 +86,7 @@ impl Proposal {
         match self {
             Self::Commit(txn) => Some(txn),
             Self::Lock(request) => Some(&request.part),
-            Self::RecordOutcome(_) | Self::Reserve(_) => None,
+            Self::RecordOutcome(_) | Self::Reserve(_) | Self::FindOutcome { .. } => None,
         }
     }
 
@@ -83,6 +99,7 @@ impl Proposal {
                 state.has_range_of(request.epoch) && request.part.is_within(range)
             }
             Self::RecordOutcome(request) => range.contains(&request.key.anchor_key),
+            Self::FindOutcome { query, .. } => range.contains(&query.0.anchor_key),
             Self::Reserve(request) => request.keys.iter().all(|key| range.contains(key)),
         }
     }
@@ -108,6 +125,7 @@ impl Replica {
         {
             let mut proposer = Proposer {
                 descriptor: &self.state.descriptor,
+                applied_state: &self.state,
                 group: &mut awake.group,
                 recent_writes: &awake.recent_writes,
                 pipeline,
@@ -151,7 +169,7 @@ impl Replica {
         match proposal {
             Proposal::Commit(txn) => txn.validate()?,
             Proposal::Reserve(request) => ReadTarget::Keys(request.keys.clone()).validate()?,
-            Proposal::Lock(_) | Proposal::RecordOutcome(_) => {}
+            Proposal::Lock(_) | Proposal::RecordOutcome(_) | Proposal::FindOutcome { .. } => {}
         }
         let is_routed_here = proposal.is_routed_to(&self.state);
         if is_routed_here && let Some(max_state) = proposal.get_max_disk_state() {
@@ -185,40 +203,22 @@ impl Replica {
     }
 
     pub(crate) fn submit(&mut self, submission: Submission, context: &mut Context) {
-        if self.is_leader() && submission.proposal.needs_prefetch(&*context.env.engine) {
-            let meter = context.validation_budget.create_meter(match &submission.proposal {
-                Proposal::Lock(request) => Some(request.attempt),
-                _ => None,
-            });
-            let region = self.get_region_id();
-            return context
-                .output
-                .run_task(Job::Prefetch(Prefetch { region, submission, meter }), context.env.now);
+        if let Err(error) = self.admit(&submission.proposal, context) {
+            return context.output.reply(submission.token, Err(error));
         }
-        self.submit_prefetched(submission, context);
+        self.with_proposer(context, |proposer| {
+            let validator = proposer.create_validator(submission.prefetched.as_deref());
+            match validator.needs_prefetch(&submission.proposal) {
+                true => proposer.start_prefetch(submission),
+                false => proposer.submit(submission),
+            }
+        });
     }
 
-    pub(crate) fn submit_prefetched(&mut self, submission: Submission, context: &mut Context) {
-        match self.admit(&submission.proposal, context) {
-            Ok(()) => self.with_proposer(context, |proposer| proposer.submit(submission)),
-            Err(error) => context.output.reply(submission.token, Err(error)),
-        }
-    }
-
-    pub(crate) fn find_outcome(
-        &mut self,
-        token: Token,
-        key: &RetryKey,
-        content_hash: ContentHash,
-        confirms_absence: bool,
-        context: &mut Context,
-    ) {
-        match self.check_admission(self.state.descriptor.range.contains(&key.anchor_key), context) {
-            Ok(()) => self.with_proposer(context, |it| {
-                it.report_outcome(token, key, content_hash, confirms_absence)
-            }),
-            Err(error) => context.output.reply(token, Err(error)),
-        }
+    pub(crate) fn finish_prefetch(&mut self, prefetch: Prefetch, context: &mut Context) {
+        let Prefetch { submission, results, meter, .. } = prefetch;
+        context.validation_budget.charge_meter(meter);
+        self.submit(Submission { prefetched: Some(results), ..submission }, context);
     }
 
     pub(crate) fn release_reservation(
@@ -321,6 +321,7 @@ impl Replica {
         let Some(pipeline) = self.get_pipeline().filter(|pipeline| !pipeline.is_idle()) else {
             return;
         };
+        pipeline.prefetch_guards.remove_unused();
         if pipeline.unanswered_query_count == 0 {
             pipeline.query_locks(region, context.env.get_rounds(3) / 2, context);
         }

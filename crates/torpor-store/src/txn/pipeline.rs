@@ -12,6 +12,7 @@ use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp, TxnId, cpu_cache};
 
 use super::lock_table::{Hold, LockTable};
 use super::locks::LeaderLock;
+use super::prefetch::PrefetchGuards;
 use super::{Proposal, Submission};
 use crate::admin::Administration;
 use crate::io::Token;
@@ -103,6 +104,7 @@ pub(crate) struct Pipeline {
     /// Ascending by index.
     pub(super) waiters: VecDeque<(LogIndex, Waiter)>,
     pub(super) keys: KeyCounts,
+    pub(super) prefetch_guards: PrefetchGuards,
     /// The locks as of the end of the log.
     pub(super) locks: BTreeMap<AttemptId, LeaderLock>,
     /// The locks are asked about together, and not again until every answer has arrived.
@@ -125,6 +127,7 @@ impl Pipeline {
             unapplied: VecDeque::new(),
             waiters: VecDeque::new(),
             keys: KeyCounts::default(),
+            prefetch_guards: PrefetchGuards::default(),
             locks: BTreeMap::new(),
             unanswered_query_count: 0,
             newest_commit_ts: state.summary.newest_commit_ts,
@@ -140,6 +143,7 @@ impl Pipeline {
         self.set_locks(&state.locks, now);
         self.newest_commit_ts = state.summary.newest_commit_ts;
         self.has_term_timestamp = false;
+        self.prefetch_guards = PrefetchGuards::default();
     }
 
     pub fn prefetch(&self) {
@@ -188,6 +192,7 @@ impl Pipeline {
         self.queue.is_empty()
             && self.table.is_empty()
             && self.waiters.is_empty()
+            && self.prefetch_guards.is_empty()
             && self.administration.is_idle()
     }
 
@@ -225,6 +230,9 @@ impl Pipeline {
     }
 
     pub(super) fn add_unapplied(&mut self, unapplied: Unapplied) {
+        if let Some(record) = &unapplied.record {
+            self.prefetch_guards.invalidate_results(record.key.id);
+        }
         self.keys.add(unapplied.list_keys());
         self.unapplied.push_back(unapplied);
     }

@@ -13,23 +13,44 @@ use torpor_proto::txn::{
     CommittedWrite, ContentHash, Outcome, OutcomeRequest, RecordedOutcome, RetryKey, RetryRecord,
     Txn, is_after_retry_window,
 };
-use torpor_proto::{Error, Key, LogIndex, Timestamp, codec};
+use torpor_proto::{Error, Key, LogIndex, Timestamp, TxnId, codec};
 use torpor_raft::RaftGroup;
 
 use super::pipeline::{Pipeline, Queued, Unapplied, Waiter};
+use super::prefetch::{Prefetch, Prefetched};
+use super::validation::Interruption;
 use super::{Proposal, Submission};
 use crate::Counter;
 use crate::feed::RecentWrites;
 use crate::io::Token;
-use crate::region::{Command, Effects};
+use crate::region::{Command, Effects, RegionState};
+use crate::task::Job;
 use crate::worker::{Context, Ticket, TicketHolder};
 
 /// A failed condition stores no more on a full disk than the deletion of one key could.
 const MAX_FULL_DISK_VALUE_BYTES: usize = MAX_KEY_BYTES;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Admission {
+    /// The proposal may be appended. The hash is that of its whole transaction.
+    Admitted(ContentHash),
+    /// The proposal has its answer, which may still wait for the log.
+    Answered,
+}
+
+pub(super) fn make_late_try_error(key: &RetryKey, current_ts: Timestamp) -> Error {
+    let (first_try_ms, current_ms) = (key.first_try_ms, current_ts.physical_ms());
+    Error::LateTry(format!(
+        "first_try_ms {first_try_ms} is outside the retry window at the cluster's time \
+         {current_ms}, so this try was not executed; take a new transaction's first_try_ms from \
+         GetTimestamp"
+    ))
+}
+
 /// A leader that has applied an entry of its term, borrowed for one input.
 pub(super) struct Proposer<'a> {
     pub descriptor: &'a RegionDescriptor,
+    pub applied_state: &'a RegionState,
     pub group: &'a mut RaftGroup,
     pub recent_writes: &'a RecentWrites,
     pub pipeline: &'a mut Pipeline,
@@ -43,11 +64,11 @@ impl Proposer<'_> {
     pub fn sequence(&mut self, submission: Submission) {
         let needs_timestamp =
             !matches!(submission.proposal, Proposal::Lock(_)) || !self.pipeline.has_term_timestamp;
-        match submission.proposal {
+        match &submission.proposal {
             Proposal::Lock(request)
                 if !needs_timestamp && !self.may_block_queued_write(&request.part) =>
             {
-                self.append_lock(submission.token, *request);
+                self.execute(submission, self.context.env.newest_ts);
             }
             _ => {
                 let holder = TicketHolder::Leader(self.descriptor.id);
@@ -86,116 +107,142 @@ impl Proposer<'_> {
             Queued::Proposal { submission, .. } => submission,
             Queued::Read(requester) => return self.wait_for_log(Waiter::Read(requester)),
         };
-        let token = submission.token;
         // The round's barrier has promised that no write at or below `round_ts` follows.
         let is_usable = timestamp > self.context.env.round_ts.max(self.pipeline.newest_commit_ts);
         match submission.proposal {
-            Proposal::Lock(request) => self.append_lock(token, *request),
-            Proposal::Reserve(_) => unreachable!("a reservation appends nothing"),
+            Proposal::Lock(_) => self.execute(submission, timestamp),
             _ if self.has_logged_conflict(&submission.proposal) => self.submit(submission),
             _ if !is_usable => {
                 self.context.output.counters.increment(Counter::TimestampsDiscarded);
                 self.submit(submission);
             }
-            Proposal::Commit(txn) => self.append_commit(token, *txn, timestamp),
-            Proposal::RecordOutcome(request) => {
-                if self.admit_first_try(
-                    token,
-                    &request.key,
-                    request.content_hash,
-                    timestamp,
-                    Response::Outcome,
-                ) {
-                    self.append_record(token, *request, timestamp);
-                }
-            }
+            _ => self.execute(submission, timestamp),
         }
     }
 
-    /// Returns whether the transaction may execute. If not, the request has been dealt with.
+    /// Validates the proposal and appends it, or starts it again after a prefetch.
+    pub fn execute(&mut self, submission: Submission, timestamp: Timestamp) {
+        let (token, prefetched) = (submission.token, submission.prefetched.as_deref());
+        let admission = match &submission.proposal {
+            Proposal::Commit(txn) => self.admit_commit(token, txn, timestamp, prefetched),
+            Proposal::Lock(request) => self.admit_lock(token, request, prefetched),
+            Proposal::RecordOutcome(request) => {
+                let query = (&request.key, request.content_hash);
+                self.admit_first_try(token, query, timestamp, prefetched, Response::Outcome)
+            }
+            Proposal::FindOutcome { query, .. } => {
+                let query = (&query.0, query.1);
+                self.admit_first_try(token, query, timestamp, prefetched, Response::Outcome)
+            }
+            Proposal::Reserve(_) => unreachable!("a reservation appends nothing"),
+        };
+        let content_hash = match admission {
+            Ok(Admission::Admitted(content_hash)) => content_hash,
+            Ok(Admission::Answered) => return,
+            Err(Interruption::CacheMiss) => return self.start_prefetch(submission),
+            Err(Interruption::Refused(error)) => {
+                return self.context.output.reply(token, Err(error));
+            }
+        };
+        match submission.proposal {
+            Proposal::Commit(txn) => self.append_commit(token, *txn, content_hash, timestamp),
+            Proposal::Lock(request) => self.append_lock(token, *request),
+            Proposal::RecordOutcome(request) => self.append_record(token, *request, timestamp),
+            Proposal::FindOutcome { query, confirms_absence } => {
+                self.report_absent_outcome(token, query.0.id, confirms_absence)
+            }
+            Proposal::Reserve(_) => unreachable!("a reservation appends nothing"),
+        }
+    }
+
+    pub fn start_prefetch(&mut self, submission: Submission) {
+        let meter = self.context.validation_budget.create_meter(match &submission.proposal {
+            Proposal::Lock(request) => Some(request.attempt),
+            _ => None,
+        });
+        let (guards, id) =
+            (&mut self.pipeline.prefetch_guards, submission.proposal.get_identity().id);
+        let results = Prefetched::new(guards, id, self.applied_state.get_complete_ts()).into();
+        let prefetch = Prefetch { region: self.descriptor.id, submission, results, meter };
+        self.context.output.counters.increment(Counter::Prefetches);
+        self.context.output.run_task(Job::Prefetch(prefetch), self.context.env.now);
+    }
+
+    /// Admits a transaction that has no recorded outcome.
     pub fn admit_first_try(
         &mut self,
         token: Token,
-        key: &RetryKey,
-        content_hash: ContentHash,
+        (key, content_hash): (&RetryKey, ContentHash),
         current_ts: Timestamp,
+        prefetched: Option<&Prefetched>,
         make_response: fn(Outcome) -> Response,
-    ) -> bool {
-        if let Some(recorded) = self.find_outcome(key) {
+    ) -> Result<Admission, Interruption> {
+        if let Some(recorded) = self.create_validator(prefetched).find_outcome(key)? {
             self.context.output.counters.increment(Counter::RetriesDeduplicated);
             self.append_empty_entry(token, recorded.answer_retry(content_hash).map(make_response));
-            return false;
+            return Ok(Admission::Answered);
         }
         // An earlier try's record may have been collected, so its absence proves nothing.
         let is_collected =
             key.first_try_ms < self.context.env.engine.get_collection_point().first_try_ms;
         if !is_collected {
-            return true;
+            return Ok(Admission::Admitted(content_hash));
         }
-        self.refuse_late_try(token, key, current_ts);
-        false
+        Err(make_late_try_error(key, current_ts).into())
     }
 
     pub fn is_expired(&self, key: &RetryKey, commit_ts: Timestamp) -> bool {
         is_after_retry_window(commit_ts, key.first_try_ms, self.context.env.retry_window)
     }
 
-    pub fn refuse_late_try(&mut self, token: Token, key: &RetryKey, current_ts: Timestamp) {
-        let (first_try_ms, current_ms) = (key.first_try_ms, current_ts.physical_ms());
-        let message = format!(
-            "first_try_ms {first_try_ms} is outside the retry window at the cluster's time \
-             {current_ms}, so this try was not executed; take a new transaction's first_try_ms from \
-             GetTimestamp"
-        );
-        self.context.output.reply(token, Err(Error::LateTry(message)));
-    }
-
-    /// Serves [`RegionOperation::FindOutcome`](torpor_proto::request::RegionOperation::FindOutcome).
-    pub fn report_outcome(
-        &mut self,
-        token: Token,
-        key: &RetryKey,
-        content_hash: ContentHash,
-        confirms_absence: bool,
-    ) {
-        let current_ts = self.context.env.newest_ts;
-        if !self.admit_first_try(token, key, content_hash, current_ts, Response::Outcome) {
-            return;
-        }
-        match self.pipeline.has_try_in_progress(key.id) {
+    fn report_absent_outcome(&mut self, token: Token, id: TxnId, confirms_absence: bool) {
+        match self.pipeline.has_try_in_progress(id) {
             true => self.context.output.reply(token, Err(Error::Busy(self.descriptor.id))),
             false if confirms_absence => self.append_empty_entry(token, Ok(Response::Done)),
             false => self.context.output.reply(token, Ok(Response::Done)),
         }
     }
 
-    fn append_commit(&mut self, token: Token, txn: Txn, commit_ts: Timestamp) {
-        let key = txn.get_retry_key();
-        if let Err(error) = txn.read_set.check_issued(commit_ts) {
-            return self.context.output.reply(token, Err(error));
+    fn admit_commit(
+        &mut self,
+        token: Token,
+        txn: &Txn,
+        commit_ts: Timestamp,
+        prefetched: Option<&Prefetched>,
+    ) -> Result<Admission, Interruption> {
+        txn.read_set.check_issued(commit_ts)?;
+        let (key, content_hash) = (txn.get_retry_key(), txn.hash_content());
+        let query = (&key, content_hash);
+        let admission =
+            self.admit_first_try(token, query, commit_ts, prefetched, Response::Outcome)?;
+        if admission == Admission::Answered {
+            return Ok(admission);
         }
-        let content_hash = txn.hash_content();
-        if !self.admit_first_try(token, &key, content_hash, commit_ts, Response::Outcome) {
-            return;
+        // The expiry is recorded, because a longer retry window would let a delayed try commit. A
+        // failure is recorded too: otherwise a delayed copy of this try could still commit.
+        let mut outcome = None;
+        if !self.is_expired(&key, commit_ts) {
+            outcome = self.validate(txn, None, prefetched)?;
+            if outcome.is_none() {
+                return Ok(admission);
+            }
         }
-        // The expiry is recorded, because a longer retry window would let a delayed try commit.
-        if self.is_expired(&key, commit_ts) {
-            let request = OutcomeRequest { key, content_hash, outcome: None };
-            return self.append_record(token, request, commit_ts);
-        }
-        // A failure is recorded too: otherwise a delayed copy of this try could still commit.
-        let failure = match self.validate(&txn, None) {
-            Ok(failure) => failure,
-            Err(error) => return self.context.output.reply(token, Err(error)),
-        };
-        if failure.is_some() {
-            let request = OutcomeRequest { key, content_hash, outcome: failure };
-            return self.append_record(token, request, commit_ts);
-        }
+        self.append_record(token, OutcomeRequest { key, content_hash, outcome }, commit_ts);
+        Ok(Admission::Answered)
+    }
+
+    fn append_commit(
+        &mut self,
+        token: Token,
+        txn: Txn,
+        content_hash: ContentHash,
+        commit_ts: Timestamp,
+    ) {
         self.context.output.counters.increment(Counter::Commits);
         let outcome = Outcome::Committed(commit_ts);
         if txn.mutations.is_empty() {
-            let request = OutcomeRequest { key, content_hash, outcome: Some(outcome) };
+            let request =
+                OutcomeRequest { key: txn.get_retry_key(), content_hash, outcome: Some(outcome) };
             return self.append_record(token, request, commit_ts);
         }
         let Txn { header, first_try_ms, mutations, .. } = txn;

@@ -17,7 +17,7 @@ use crate::read::{IndexRequester, check_checksum_request};
 use crate::region::{LogOnlyFollower, Tombstone};
 use crate::replica::Replica;
 use crate::task::{Job, JobResult};
-use crate::txn::{Prefetch, Proposal, Submission};
+use crate::txn::{Proposal, Submission};
 
 impl Worker {
     pub(super) fn start_request(
@@ -38,8 +38,14 @@ impl Worker {
             return context.output.reply(token, reply);
         };
         let (client, required_grant) = (request.client, request.required_grant);
-        let create_submission =
-            |proposal| Submission { token, client, deadline, proposal, required_grant };
+        let create_submission = |proposal| Submission {
+            token,
+            client,
+            deadline,
+            proposal,
+            required_grant,
+            prefetched: None,
+        };
         match request.operation {
             RegionOperation::Read(read) => context.borrow_reader().start_read(replica, token, read),
             RegionOperation::Checksum(request) => {
@@ -72,9 +78,10 @@ impl Worker {
             RegionOperation::Reserve(request) => {
                 replica.submit(create_submission(Proposal::Reserve(request)), context)
             }
-            RegionOperation::FindOutcome { query, confirms_absence } => {
-                replica.find_outcome(token, &query.0, query.1, confirms_absence, context)
-            }
+            RegionOperation::FindOutcome { query, confirms_absence } => replica.submit(
+                create_submission(Proposal::FindOutcome { query, confirms_absence }),
+                context,
+            ),
             RegionOperation::Release(owner) => replica.release_reservation(token, owner, context),
             RegionOperation::Resolve { txn, attempt, epoch, commit_ts } => {
                 replica.resolve_lock(token, txn, attempt, epoch, commit_ts, context);
@@ -199,13 +206,17 @@ impl Worker {
             JobResult::Prefetched(prefetch, Err(error)) => {
                 self.context.output.reply(prefetch.submission.token, Err(error))
             }
-            JobResult::Prefetched(Prefetch { region, submission, .. }, Ok(())) => {
-                match self.replicas.get_mut(&region) {
-                    Some(replica) => replica.submit_prefetched(submission, &mut self.context),
+            JobResult::Prefetched(prefetch, Ok(())) => {
+                match self.replicas.get_mut(&prefetch.region) {
+                    Some(replica) => replica.finish_prefetch(prefetch, &mut self.context),
                     None => {
-                        self.context.output.reply(submission.token, Err(Error::StaleRoute(region)))
+                        let error = Error::StaleRoute(prefetch.region);
+                        self.context.output.reply(prefetch.submission.token, Err(error))
                     }
                 }
+            }
+            JobResult::RangeInspected { offer, has_data } => {
+                self.finish_range_inspection(*offer, has_data)
             }
             JobResult::Deleted(ranges) => {
                 ranges.iter().for_each(|range| self.context.ranges.coverage.remove_deleted(range));

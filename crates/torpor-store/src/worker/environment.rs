@@ -10,11 +10,11 @@ use crate::internal::RoundInput;
 use crate::liveness::Liveness;
 use crate::read::PlacementContact;
 use crate::{StoreConfig, VoteFloors};
-use torpor_engine::Engine;
+use torpor_engine::{CachedEngine, Engine};
 
 pub(crate) struct Environment {
     pub config: StoreConfig,
-    pub engine: Arc<dyn Engine>,
+    pub engine: CachedEngine,
     pub liveness: Arc<Liveness>,
     pub vote_floors: Arc<VoteFloors>,
     pub now: MonotonicTime,
@@ -44,7 +44,7 @@ impl Environment {
     ) -> Self {
         Self {
             config,
-            engine,
+            engine: CachedEngine::new(engine),
             liveness,
             vote_floors: Arc::default(),
             now,

@@ -220,7 +220,7 @@ impl Worker {
                 self.remove_replica(region);
             }
         }
-        self.context.output.flush_engine_batch(&*self.context.env.engine);
+        self.context.output.flush_engine_batch(&self.context.env.engine);
     }
 
     fn handle_log_synced(&mut self, sequence: u64) {

@@ -19,7 +19,7 @@ use crate::io::{Token, WorkerAction};
 use crate::read::ReadId;
 use crate::task::{Job, Task};
 use crate::{Counter, Counters, StoreConfig};
-use torpor_engine::{Engine, WriteBatch};
+use torpor_engine::{CachedEngine, WriteBatch};
 
 /// Numbers a worker's timestamp requests. They are answered in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -147,7 +147,7 @@ impl Output {
         self.decision_requests.push((asker, DecisionRequest { attempt, intent }));
     }
 
-    pub fn flush_engine_batch(&mut self, engine: &dyn Engine) {
+    pub fn flush_engine_batch(&mut self, engine: &CachedEngine) {
         if !self.engine_batch.is_empty() {
             engine.write(mem::take(&mut self.engine_batch));
         }

@@ -1,13 +1,15 @@
 //! Starts the pull of a replica that does not exist, once its range is vacant.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use torpor_proto::message::RegionBody;
-use torpor_proto::{MonotonicTime, RegionId};
+use torpor_proto::{KeyRange, MonotonicTime, RegionId};
 
 use super::Offer;
 use crate::Counter;
 use crate::region::{HeldData, LogItem};
+use crate::task::Job;
 use crate::worker::Worker;
 
 /// The most offers that one worker keeps until their ranges are vacant.
@@ -17,66 +19,110 @@ const URGENT_VACANCY_ROUNDS: u32 = 3;
 /// The same for any other offer to a voter, whose leader repeats it meanwhile.
 const VACANCY_ROUNDS: u32 = 20;
 
-struct BlockedOffer {
+pub(crate) struct BlockedOffer {
     offer: Offer,
     /// When the region's first offer was blocked.
     blocked_at: MonotonicTime,
     received_at: MonotonicTime,
 }
 
+impl BlockedOffer {
+    pub fn get_range(&self) -> &KeyRange {
+        &self.offer.state.descriptor.range
+    }
+}
+
+impl fmt::Debug for BlockedOffer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "BlockedOffer({})", self.offer.get_region_id())
+    }
+}
+
 /// The offers that wait for a vacant range.
 #[derive(Default)]
-pub(crate) struct BlockedOffers(BTreeMap<RegionId, BlockedOffer>);
+pub(crate) struct BlockedOffers {
+    offers: BTreeMap<RegionId, BlockedOffer>,
+    /// The regions whose offer holds its range while a task looks for data in it.
+    inspected_regions: BTreeSet<RegionId>,
+}
 
 impl BlockedOffers {
     pub fn contains(&self, region: RegionId) -> bool {
-        self.0.contains_key(&region)
+        self.offers.contains_key(&region) || self.inspected_regions.contains(&region)
     }
 }
 
 impl Worker {
     pub(super) fn start_creation(&mut self, offer: Offer) {
         let received_at = self.context.env.now;
-        let previous = self.blocked_offers.0.get(&offer.get_region_id());
+        let previous = self.blocked_offers.offers.get(&offer.get_region_id());
         let blocked_at = previous.map_or(received_at, |previous| previous.blocked_at);
         self.try_creation(BlockedOffer { offer, blocked_at, received_at });
     }
 
     /// If the range is not vacant, it tries again in every round.
     fn try_creation(&mut self, blocked: BlockedOffer) {
-        let BlockedOffer { offer, blocked_at, received_at } = blocked;
-        let (context, descriptor) = (&mut self.context, &offer.state.descriptor);
-        let tombstone = self.tombstones.get(&descriptor.id);
+        let region = blocked.offer.get_region_id();
+        if self.blocked_offers.inspected_regions.contains(&region) {
+            self.blocked_offers.offers.insert(region, blocked);
+        } else if self.admit_creation(&blocked.offer) {
+            if !self.context.ranges.coverage.try_add_exclusive(blocked.get_range()) {
+                return self.block_offer(blocked);
+            }
+            self.blocked_offers.inspected_regions.insert(region);
+            self.context.output.run_task(Job::InspectRange(blocked.into()), self.context.env.now);
+        }
+    }
+
+    fn admit_creation(&mut self, offer: &Offer) -> bool {
+        let tombstone = self.tombstones.get(&offer.get_region_id());
         if let Some(tombstone) =
             tombstone.filter(|it| !it.admits(offer.recipient, offer.applied, &offer.state))
         {
             if let Some(body) = offer.explain_refusal(tombstone) {
-                context.output.send(offer.source.store, offer.address_reply(body));
+                self.context.output.send(offer.source.store, offer.address_reply(body));
             }
-            return;
+            return false;
         }
+        offer.is_for_voter() || !self.is_creation_deferred(offer)
+    }
+
+    /// A log-only replica cannot hibernate, so its pull is not deferred.
+    fn is_creation_deferred(&self, offer: &Offer) -> bool {
+        let liveness = &self.context.env.liveness;
+        liveness.disk_state.is_full()
+            && !offer.is_needed_for_majority(liveness)
+            && !self.replicas.contains_key(&offer.get_region_id())
+    }
+
+    pub(crate) fn finish_range_inspection(&mut self, blocked: BlockedOffer, has_data: bool) {
+        let offer = &blocked.offer;
+        self.blocked_offers.inspected_regions.remove(&offer.get_region_id());
+        let is_admitted = self.can_retry_offer(&blocked) && self.admit_creation(offer);
+        if has_data {
+            // A crash interrupted an earlier pull or deletion. A full store vacates the range too,
+            // since no deletion would reach its old rows.
+            self.context.release_range(blocked.get_range());
+            if is_admitted {
+                self.block_offer(blocked);
+            }
+        } else if is_admitted && !self.is_creation_deferred(offer) {
+            self.create_log_only_if_needed(offer);
+            self.context.pulls.start_pull(blocked.offer, None, self.context.env.now);
+        } else {
+            self.context.ranges.coverage.remove(blocked.get_range());
+            if is_admitted {
+                let reply = offer.address_reply(RegionBody::CreationDeferred);
+                self.context.output.send(offer.source.store, reply);
+            }
+        }
+    }
+
+    fn block_offer(&mut self, blocked: BlockedOffer) {
+        let BlockedOffer { offer, blocked_at, received_at } = blocked;
+        let (context, descriptor) = (&self.context, &offer.state.descriptor);
         let is_urgent = offer.is_needed_for_majority(&context.env.liveness);
-        // A log-only replica cannot hibernate, so its pull is not deferred.
-        let is_deferred = context.env.liveness.disk_state.is_full()
-            && !is_urgent
-            && !self.replicas.contains_key(&descriptor.id);
-        if is_deferred && !offer.is_for_voter() {
-            return;
-        }
-        if context.ranges.coverage.try_add_exclusive(&descriptor.range) {
-            if !context.env.engine.has_data(&descriptor.range) {
-                // A full store vacates the range too, since no deletion would reach its old rows.
-                if is_deferred {
-                    context.ranges.coverage.remove(&descriptor.range);
-                    let reply = offer.address_reply(RegionBody::CreationDeferred);
-                    return context.output.send(offer.source.store, reply);
-                }
-                self.create_log_only_if_needed(&offer);
-                return self.context.pulls.start_pull(offer, None, self.context.env.now);
-            }
-            // A crash interrupted an earlier pull or deletion.
-            context.release_range(&descriptor.range);
-        }
+        let is_deferred = self.is_creation_deferred(&offer);
         // No replica holds the key at which a split would create this one. Only the pull has to wait.
         if !is_deferred && context.ranges.coverage.is_released(&descriptor.range.start) {
             self.create_log_only_if_needed(&offer);
@@ -92,9 +138,9 @@ impl Worker {
             let (epoch, range) = (descriptor.epoch, descriptor.range.clone());
             self.vacancy_request.add_urgent_region(descriptor.id, epoch, range);
         }
-        if self.blocked_offers.0.len() < MAX_BLOCKED_OFFERS {
+        if self.blocked_offers.offers.len() < MAX_BLOCKED_OFFERS {
             let blocked = BlockedOffer { offer, blocked_at, received_at };
-            self.blocked_offers.0.insert(blocked.offer.get_region_id(), blocked);
+            self.blocked_offers.offers.insert(blocked.offer.get_region_id(), blocked);
         }
     }
 
@@ -102,18 +148,22 @@ impl Worker {
     pub(super) fn retry_blocked_offers(&mut self) {
         // By then a source that still runs has repeated its offer.
         let lifetime = 2 * self.context.env.config.tuning.get_response_timeout();
-        for (region, blocked) in std::mem::take(&mut self.blocked_offers.0) {
-            let is_missing = self.replicas.get(&region).is_none_or(|replica| {
-                replica.id == blocked.offer.recipient && replica.find_held_range().is_none()
-            });
-            if is_missing
-                && !self.context.pulls.contains(region)
-                && self.context.env.now - blocked.received_at < lifetime
+        for blocked in std::mem::take(&mut self.blocked_offers.offers).into_values() {
+            if self.context.env.now - blocked.received_at < lifetime
                 && self.context.env.liveness.can_replicate_to(blocked.offer.source.store)
+                && self.can_retry_offer(&blocked)
             {
                 self.try_creation(blocked);
             }
         }
+    }
+
+    fn can_retry_offer(&self, BlockedOffer { offer, .. }: &BlockedOffer) -> bool {
+        let region = offer.get_region_id();
+        let is_missing = self.replicas.get(&region).is_none_or(|replica| {
+            replica.id == offer.recipient && replica.find_held_range().is_none()
+        });
+        is_missing && !self.context.pulls.contains(region)
     }
 
     /// The caller has checked that no local split can create the replica.

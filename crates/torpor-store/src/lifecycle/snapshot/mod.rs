@@ -21,7 +21,7 @@ mod pull;
 mod pulls;
 mod rate_limit;
 
-pub(crate) use self::creation::BlockedOffers;
+pub(crate) use self::creation::{BlockedOffer, BlockedOffers};
 pub(super) use self::export::build_refusal;
 pub(crate) use self::export::{Export, Exports};
 pub(crate) use self::import::{Import, ImportResult};

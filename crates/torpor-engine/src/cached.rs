@@ -1,0 +1,73 @@
+//! The part of an engine that a thread may use if it must not wait for a disk read.
+
+use std::sync::Arc;
+
+use torpor_proto::Timestamp;
+use torpor_proto::placement::CollectionPoint;
+use torpor_proto::span_points::SpanPoints;
+use torpor_proto::txn::{RecordedOutcome, RetryKey};
+
+use crate::{CacheMiss, Engine, FlushBacklog, Version, WriteBatch};
+
+/// A worker's only handle of the engine. Each method is that of [`Engine`], and none reads the disk.
+pub struct CachedEngine(Arc<dyn Engine>);
+
+impl CachedEngine {
+    pub fn new(engine: Arc<dyn Engine>) -> Self {
+        Self(engine)
+    }
+
+    pub fn write(&self, batch: WriteBatch) {
+        self.0.write(batch);
+    }
+
+    pub fn get_flush_backlog(&self) -> FlushBacklog {
+        self.0.get_flush_backlog()
+    }
+
+    pub fn get_cached(&self, key: &[u8], read_ts: Timestamp) -> Result<Option<Version>, CacheMiss> {
+        self.0.get_cached(key, read_ts)
+    }
+
+    pub fn get_cached_outcome(&self, key: &RetryKey) -> Result<Option<RecordedOutcome>, CacheMiss> {
+        self.0.get_cached_outcome(key)
+    }
+
+    pub fn prefetch_keys(&self, keys: &mut dyn Iterator<Item = &[u8]>) {
+        self.0.prefetch_keys(keys);
+    }
+
+    pub fn raise_collection_point(&self, point: CollectionPoint) {
+        self.0.raise_collection_point(point);
+    }
+
+    pub fn raise_span_points(&self, points: &SpanPoints) {
+        self.0.raise_span_points(points);
+    }
+
+    pub fn get_collection_point(&self) -> CollectionPoint {
+        self.0.get_collection_point()
+    }
+
+    pub fn get_span_points_above(&self, timestamp: Timestamp) -> Option<SpanPoints> {
+        self.0.get_span_points_above(timestamp)
+    }
+}
+
+/// What a check for collected history reads, through either handle.
+pub trait HistoryBounds {
+    /// Returns the collection point, and the span points unless they are all at or below `timestamp`.
+    fn get_history_bounds(&self, timestamp: Timestamp) -> (CollectionPoint, Option<SpanPoints>);
+}
+
+impl HistoryBounds for dyn Engine + '_ {
+    fn get_history_bounds(&self, timestamp: Timestamp) -> (CollectionPoint, Option<SpanPoints>) {
+        (self.get_collection_point(), self.get_span_points_above(timestamp))
+    }
+}
+
+impl HistoryBounds for CachedEngine {
+    fn get_history_bounds(&self, timestamp: Timestamp) -> (CollectionPoint, Option<SpanPoints>) {
+        self.0.get_history_bounds(timestamp)
+    }
+}
