@@ -237,7 +237,7 @@ mod tests {
     use crate::txn::Proposal;
     use torpor_engine::{MemoryEngine, WriteBatch};
 
-    /// Prefetches the keys of 20 conditions, whose stored values have `value_bytes` each.
+    /// Prefetches the keys of 20 true conditions, whose stored values have `value_bytes` each.
     fn run_prefetch(budget: &ValidationBudget, value_bytes: usize) -> Result<(), Error> {
         let keys = (0..20).map(|index| Key::from(vec![index]));
         let puts =
@@ -245,7 +245,8 @@ mod tests {
         let write = CommittedWrite::new(Timestamp(1), Default::default(), puts.collect());
         let engine = MemoryEngine::new();
         engine.write(WriteBatch { writes: vec![write.into()], ..WriteBatch::default() });
-        let conditions = keys.map(|key| Condition { key, expected: Expected::Absent }).collect();
+        let conditions =
+            keys.map(|key| Condition { key, expected: Expected::CommitTs(Timestamp(1)) }).collect();
         let submission = Submission {
             token: Token(1),
             client: ClientId(1),
