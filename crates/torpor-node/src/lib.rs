@@ -6,12 +6,18 @@
 mod checkpoint;
 mod destination;
 mod flush;
+mod group_commit;
+mod peer_admission;
 mod queue_set;
 mod worker_queue;
 
 pub use checkpoint::{CheckpointPhase, CheckpointProgress};
 pub use destination::{Destination, RequestDestination, route_message, route_request};
 pub use flush::{BatchKind, FlushPolicy, LoadCounts, SendDecision, SendInterval, WorkerPacer};
+pub use group_commit::{
+    AppendPosition, CompletedSync, GroupCommit, LogCommand, LogEvent, SyncedAppends,
+};
+pub use peer_admission::{FrameAdmission, PeerAdmission, TopologyView};
 pub use queue_set::{Backlog, QueueItem, QueueSet};
 pub use worker_queue::{
     QueueKind, QueueLimits, WORKER_QUEUE_COUNT, WorkerBacklogs, WorkerQueue, estimate_request_bytes,

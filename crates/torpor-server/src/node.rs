@@ -10,9 +10,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
-use torpor_log::{FileDisk, Log, ReplayError, Stream, SyncPosition};
+use torpor_log::{FileDisk, Log, ReplayError, Stream};
+use torpor_node::{
+    AppendPosition, CompletedSync, FrameAdmission, GroupCommit, LogCommand, PeerAdmission,
+    SyncedAppends,
+};
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::raft::LogPosition;
@@ -28,8 +32,8 @@ use crate::bootstrap::disaster::CoreExport;
 use crate::clock::{self, Timer};
 use crate::data_directory::Membership;
 use crate::inbox::{Backlog, Inbox};
-use crate::log_writer::{AppendPosition, LogCommand, LogWriter};
-use crate::metrics::{Gauge, Metrics, Sample};
+use crate::log_writer::LogWriter;
+use crate::metrics::{Gauge, Metric, Metrics, Sample};
 use crate::outbox::{Outbox, ReplyTarget};
 use crate::process::Process;
 use crate::shutdown::StopMode;
@@ -166,14 +170,12 @@ pub struct Node {
     pub topology: Arc<TopologyCache>,
     pub transport: Arc<Transport>,
     pub log_commands: Inbox<LogCommand>,
-    witness: Mutex<Witness>,
+    admission: Mutex<PeerAdmission>,
     witness_timer: Timer,
     confirmed: Notify,
     fenced: Notify,
-    /// The generation of the peer that has reported this node's removal.
-    fencing_generation: OnceLock<u32>,
-    /// The generation of the placement service, which changes only with a restart.
-    generation: u32,
+    /// A copy of [`PeerAdmission::is_serving`] that is read without the lock.
+    is_serving: AtomicBool,
     is_stale: AtomicBool,
     core: OnceLock<Arc<dyn Core>>,
 }
@@ -218,12 +220,11 @@ impl Node {
             metrics,
             topology,
             log_commands: Inbox::new(),
-            witness: Mutex::new(witness),
+            admission: Mutex::new(PeerAdmission::new(witness, generation)),
             witness_timer: Timer::new(),
             confirmed: Notify::new(),
             fenced: Notify::new(),
-            fencing_generation: OnceLock::new(),
-            generation,
+            is_serving: AtomicBool::new(false),
             is_stale: AtomicBool::new(false),
             core: OnceLock::new(),
         });
@@ -256,20 +257,12 @@ impl Node {
         self.fenced.notified().await;
     }
 
-    /// Tells the other replaced nodes, which may reach no survivor and still form majorities.
     pub async fn relay_fence(&self) {
-        let Some(&generation) = self.fencing_generation.get().filter(|it| **it > self.generation)
-        else {
-            return;
-        };
+        let Some(message) = self.admission.lock().create_fence_relay() else { return };
         let mut outbox = self.create_outbox();
         for info in self.topology.get_topology().nodes {
             if info.id != self.membership.node {
-                outbox.add_message(
-                    info.id,
-                    Lane::Interactive,
-                    &NodeMessage::Superseded { generation },
-                );
+                outbox.add_message(info.id, Lane::Interactive, &message);
             }
         }
         outbox.send_output();
@@ -278,12 +271,12 @@ impl Node {
 
     pub fn set_core(&self, core: Arc<dyn Core>) {
         assert!(self.core.set(core).is_ok(), "the core is started twice");
+        self.update_admission(PeerAdmission::handle_core_started);
     }
 
     /// Returns `None` unless the node serves.
     pub fn get_core(&self) -> Option<&dyn Core> {
-        let core = self.core.get().filter(|_| !self.is_stale.load(Ordering::Acquire))?;
-        self.fencing_generation.get().is_none().then_some(&**core)
+        self.core.get().filter(|_| self.is_serving.load(Ordering::Acquire)).map(Arc::as_ref)
     }
 
     pub fn create_outbox(&self) -> Outbox {
@@ -295,13 +288,13 @@ impl Node {
         self.log_commands.push_items([(LogCommand::AppendData { position, record }, record_bytes)]);
     }
 
-    /// Takes the commands of the next batch, which ends with the stamps of every frame that they
-    /// depend on: no frame is admitted while the witness is locked.
-    pub fn take_log_commands(&self, commands: &mut Vec<LogCommand>) {
-        let mut witness = self.witness.lock();
-        self.log_commands.take_items(commands, [Backlog::MAX]);
-        let record = witness.take_stamp_record();
-        commands.extend(record.map(|record| LogCommand::AppendWitness { record }));
+    /// No frame is admitted, and the witness appends no record, while the batch is taken.
+    pub fn start_log_batch(&self, group_commit: &mut GroupCommit<FileDisk>) {
+        let (mut admission, mut commands) = (self.admission.lock(), Vec::new());
+        self.log_commands.take_items(&mut commands, [Backlog::MAX]);
+        let record_bytes = commands.iter().map(|it| it.get_record().len() as u64).sum();
+        self.metrics.add(Metric::LogRecordBytes, record_bytes);
+        group_commit.start_batch(commands, admission.get_witness_mut());
     }
 
     pub fn request_certification(&self, writer_index: usize, sequence: u64, stores: Vec<NodeId>) {
@@ -339,21 +332,16 @@ impl Node {
         self.update_witness(|witness| witness.adopt_sets(sets));
     }
 
-    pub fn advance_stamp(&self, synced_position: SyncPosition, ends_batch: bool) {
-        self.update_witness(|witness| {
-            witness.handle_log_synced(synced_position);
-            if ends_batch {
-                witness.handle_batch_synced();
-            }
-        });
+    pub fn advance_stamp(&self, sync: CompletedSync) -> SyncedAppends {
+        self.update_witness(|witness| sync.advance_stamp(witness))
     }
 
     /// Starts the log segment of a checkpoint. It takes every append queued after this call.
     pub fn start_log_segment(&self) {
         // The lock orders the snapshot among the witness's other records.
-        let witness = self.witness.lock();
-        let snapshot = LogCommand::AppendWitness { record: witness.create_snapshot() };
-        self.log_commands.push_items([(LogCommand::StartSegment, 0), (snapshot, 0)]);
+        let admission = self.admission.lock();
+        let witness_snapshot = admission.get_witness().create_snapshot();
+        self.log_commands.push_items([(LogCommand::StartSegment { witness_snapshot }, 0)]);
     }
 
     /// Ends a checkpoint, once every earlier append is synced.
@@ -379,10 +367,24 @@ impl Node {
         }
     }
 
-    /// Runs `update`, then carries out the witness's actions and applies its status.
-    fn update_witness(&self, update: impl FnOnce(&mut Witness)) {
-        let mut witness = self.witness.lock();
-        update(&mut witness);
+    fn update_witness<T>(&self, update: impl FnOnce(&mut Witness) -> T) -> T {
+        self.update_admission(|admission| update(admission.get_witness_mut()))
+    }
+
+    fn update_admission<T>(&self, update: impl FnOnce(&mut PeerAdmission) -> T) -> T {
+        let mut admission = self.admission.lock();
+        let result = update(&mut admission);
+        self.apply_admission(admission);
+        result
+    }
+
+    /// Carries out the witness's actions, and applies its status and any fence.
+    fn apply_admission(&self, mut admission: MutexGuard<'_, PeerAdmission>) {
+        self.is_serving.store(admission.is_serving(), Ordering::Release);
+        if admission.is_fenced() {
+            self.fenced.notify_one();
+        }
+        let witness = admission.get_witness_mut();
         self.transport.set_stamp(witness.get_stamp());
         let (mut outbox, mut core_actions) = (self.create_outbox(), Vec::new());
         for action in witness.drain_actions() {
@@ -429,7 +431,7 @@ impl Node {
             }
         }
         self.witness_timer.schedule(Some(witness.poll_timeout()));
-        drop(witness);
+        drop(admission);
         outbox.send_output();
         // A member locks the witness while it holds its own lock.
         let Some(core) = self.get_core() else { return };
@@ -445,53 +447,40 @@ impl Node {
         }
     }
 
-    /// Members of an earlier generation could form their old majority, and a lost store could hold a
-    /// commit that the recovery has rolled back.
-    fn is_peer_fenced(&self, peer: NodeId) -> bool {
-        peer.get_generation() < self.generation && self.topology.is_removed(peer)
+    /// Returns whether the frame's messages are delivered, and otherwise answers it.
+    fn admit_frame(&self, from: NodeId, lane: Lane, frame: &Frame) -> bool {
+        let (now, mut has_consumed_message) = (clock::get_time(), false);
+        let messages = (frame.messages.iter().map(|(message, _)| message))
+            .inspect(|message| has_consumed_message |= PeerAdmission::consumes_message(message));
+        let mut admission = self.admission.lock();
+        let result = admission.admit_frame(now, from, frame.stamp, messages, &mut &*self.topology);
+        match has_consumed_message || admission.get_witness().has_actions() {
+            true => self.apply_admission(admission),
+            false => drop(admission),
+        }
+        match result {
+            FrameAdmission::Unverified => self.refuse_calls(from, lane, frame),
+            FrameAdmission::SenderFenced { generation: Some(generation) } => {
+                let message = NodeMessage::Fenced { generation };
+                self.transport.send_message(from, Lane::Interactive, &message);
+            }
+            _ => {}
+        }
+        result == FrameAdmission::Admitted
     }
 
-    /// Passes the frame's witness messages to the witness. Returns whether it admits the others.
-    fn admit_frame(&self, from: NodeId, lane: Lane, frame: &Frame) -> bool {
-        let now = clock::get_time();
+    fn refuse_calls(&self, from: NodeId, lane: Lane, frame: &Frame) {
+        let mut targets = Vec::new();
         for (message, _) in &frame.messages {
-            if let NodeMessage::Witness(payload) = message {
-                self.topology.record_contact(from);
-                // After a rollback of every node, a store that joined later belongs to the abandoned
-                // history. One that is only newer than this topology objects again once it is listed.
-                let is_outsider =
-                    |node| self.get_core().is_some() && self.topology.is_unknown(node);
-                self.update_witness(|witness| {
-                    if witness.find_objector(from, payload).is_some_and(is_outsider) {
-                        return self.topology.request_refresh();
-                    }
-                    if let Err(error) = witness.handle_message(now, from, frame.stamp, payload) {
-                        tracing::warn!(%from, %error, "ignoring a malformed witness message");
-                    }
-                });
-            }
-        }
-        let (is_admitted, has_actions) = {
-            let mut witness = self.witness.lock();
-            (witness.admit(now, from, frame.stamp), witness.has_actions())
-        };
-        if has_actions {
-            self.update_witness(|_| {});
-        }
-        if !is_admitted {
-            let mut targets = Vec::new();
-            for (message, _) in &frame.messages {
-                match *message {
-                    NodeMessage::Reply { id, .. } => self.transport.fail_call(id),
-                    NodeMessage::Request { id, .. } => {
-                        targets.push(ReplyTarget::Peer { node: from, lane, id });
-                    }
-                    _ => {}
+            match *message {
+                NodeMessage::Reply { id, .. } => self.transport.fail_call(id),
+                NodeMessage::Request { id, .. } => {
+                    targets.push(ReplyTarget::Peer { node: from, lane, id });
                 }
+                _ => {}
             }
-            self.refuse_requests(targets, "has not verified the sender's disk yet");
         }
-        is_admitted
+        self.refuse_requests(targets, "has not verified the sender's disk yet");
     }
 
     /// No call is dropped silently. This node can answer pings a moment later, and its caller would
@@ -513,12 +502,11 @@ fn list_member_zones(topology: &Topology) -> BTreeMap<NodeId, ZoneId> {
 
 impl FrameHandler for Node {
     fn create_greeting(&self, peer: NodeId) -> NodeMessage {
-        NodeMessage::Witness(self.witness.lock().create_greeting(peer))
+        NodeMessage::Witness(self.admission.lock().get_witness().create_greeting(peer))
     }
 
     fn find_fencing_generation(&self, peer: NodeId) -> Option<u32> {
-        // Until this node serves, the recovery may still need the peer's state.
-        (self.is_peer_fenced(peer) && self.get_core().is_some()).then_some(self.generation)
+        self.admission.lock().find_fencing_generation(peer, &&*self.topology)
     }
 
     fn handle_refused_connection(&self, peer: NodeId) {
@@ -528,34 +516,17 @@ impl FrameHandler for Node {
     }
 
     fn handle_fence(&self, generation: u32) {
-        self.fencing_generation.get_or_init(|| generation);
-        self.fenced.notify_one();
+        self.update_admission(|admission| admission.handle_fence(generation));
     }
 
     fn handle_frames(&self, from: NodeId, lane: Lane, frames: Vec<Frame>) {
-        // Without frames, a fenced node completes no majority while it relays the fence.
-        if self.fencing_generation.get().is_some() {
-            return;
-        }
-        if self.is_peer_fenced(from) {
-            let mut outbox = self.create_outbox();
-            if let Some(generation) = self.find_fencing_generation(from) {
-                outbox.add_message(from, Lane::Interactive, &NodeMessage::Fenced { generation });
-            }
-            return outbox.send_output();
-        }
         let message_count = frames.iter().map(|frame| frame.messages.len()).sum();
         let (mut messages, mut requests) = (Vec::with_capacity(message_count), Vec::new());
         let admitted_frames =
             frames.into_iter().filter(|frame| self.admit_frame(from, lane, frame));
         for (message, encoded_bytes) in admitted_frames.flat_map(|frame| frame.messages) {
             match message {
-                NodeMessage::Witness(_) => {}
-                // Every store that a recovery keeps has restarted before the new generation serves.
-                NodeMessage::Superseded { generation } if generation <= self.generation => {}
-                NodeMessage::Fenced { generation } | NodeMessage::Superseded { generation } => {
-                    return self.handle_fence(generation);
-                }
+                message if PeerAdmission::consumes_message(&message) => {}
                 NodeMessage::Reply { id, reply } => self.transport.complete_call(id, *reply),
                 NodeMessage::Request { id, request } => {
                     let target = ReplyTarget::Peer { node: from, lane, id };

@@ -11,6 +11,7 @@ use anyhow::{Result, ensure};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
+use torpor_node::AppendPosition;
 use torpor_placement::{
     Action, Input, Member, MemberConfig, Recovery, SchedulerTuning, Token, Tuning,
 };
@@ -27,7 +28,6 @@ use crate::bootstrap::disaster::CoreExport;
 use crate::bootstrap::{join, membership};
 use crate::clock::{self, Timer};
 use crate::data_directory::Membership;
-use crate::log_writer::AppendPosition;
 use crate::metrics::{Gauge, Sample};
 use crate::node::{Core, Node, NodeConfig, ReceivedMessage, ReceivedRequest, RecoveredLog};
 use crate::options::NodeOptions;

@@ -1,6 +1,7 @@
 //! The addresses of the other nodes, as far as this node knows them.
 
 use tokio::sync::{Notify, watch};
+use torpor_node::TopologyView;
 use torpor_proto::NodeId;
 use torpor_proto::placement::{NodeRole, Topology};
 
@@ -66,17 +67,31 @@ impl TopologyCache {
         self.refresh_requested.notify_one();
     }
 
-    pub fn record_contact(&self, peer: NodeId) {
-        if self.is_unknown(peer) {
-            self.unknown_peer.send_replace(peer);
-        }
-    }
-
     pub fn watch_unknown_peers(&self) -> watch::Receiver<NodeId> {
         self.unknown_peer.subscribe()
     }
 
     pub async fn wait_for_refresh_request(&self) {
         self.refresh_requested.notified().await;
+    }
+}
+
+impl TopologyView for &TopologyCache {
+    fn is_removed(&self, node: NodeId) -> bool {
+        TopologyCache::is_removed(self, node)
+    }
+
+    fn is_unknown(&self, node: NodeId) -> bool {
+        TopologyCache::is_unknown(self, node)
+    }
+
+    fn record_contact(&mut self, peer: NodeId) {
+        if TopologyCache::is_unknown(self, peer) {
+            self.unknown_peer.send_replace(peer);
+        }
+    }
+
+    fn request_refresh(&mut self) {
+        TopologyCache::request_refresh(self)
     }
 }

@@ -5,12 +5,11 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 use torpor_engine::Engine;
-use torpor_node::{CheckpointPhase, CheckpointProgress};
+use torpor_node::{AppendPosition, CheckpointPhase, CheckpointProgress};
 use torpor_store::WorkerInput;
 
 use super::Store;
 use crate::fatal;
-use crate::log_writer::AppendPosition;
 
 /// A log of this age is truncated below `checkpoint_bytes` too, so that a restart replays little.
 const MAX_LOG_AGE: Duration = Duration::from_secs(20);

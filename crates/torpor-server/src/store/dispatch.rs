@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
-use torpor_node::{Destination, RequestDestination, WorkerBacklogs, route_message, route_request};
+use torpor_node::{
+    AppendPosition, Destination, RequestDestination, WorkerBacklogs, route_message, route_request,
+};
 use torpor_proto::check::Health;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::PlacementResponse;
@@ -19,7 +21,6 @@ use super::host::StoreHost;
 use super::worker::WorkerItem;
 use crate::bootstrap::disaster::CoreExport;
 use crate::clock;
-use crate::log_writer::AppendPosition;
 use crate::metrics::{Gauge, Metric, Sample};
 use crate::node::{Core, ReceivedMessage, ReceivedRequest};
 use crate::outbox::{Outbox, ReplyTarget};

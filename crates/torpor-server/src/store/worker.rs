@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::{Mutex, MutexGuard};
-use torpor_node::{QueueItem, QueueKind, QueueLimits, WORKER_QUEUE_COUNT, WorkerPacer};
+use torpor_node::{
+    AppendPosition, QueueItem, QueueKind, QueueLimits, WORKER_QUEUE_COUNT, WorkerPacer,
+};
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply};
@@ -18,7 +20,6 @@ use crate::batching::BatchKind;
 use crate::clock;
 use crate::inbox::Inbox;
 use crate::latency::RequestKind;
-use crate::log_writer::AppendPosition;
 use crate::metrics::{Metric, Sample};
 use crate::outbox::{Outbox, ReplyTarget, TokenTable};
 
