@@ -3,12 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_log::SegmentId;
-use torpor_node::{CheckpointPhase, CheckpointProgress};
+use torpor_node::{AppendPosition, CheckpointPhase, CheckpointProgress, LogCommand};
 use torpor_store::WorkerInput;
 
 use super::context::Context;
-use super::log_writer::SyncedBatch;
 use super::{LocalEvent, StoreStep};
 use crate::environment::Environment;
 
@@ -20,9 +18,6 @@ struct LateWorker {
 
 pub(super) struct Checkpointer {
     progress: CheckpointProgress,
-    worker_count: usize,
-    /// The segment that the running checkpoint began with.
-    segment: Option<SegmentId>,
     /// The workers that have not begun their part yet.
     late_workers: BTreeMap<usize, LateWorker>,
     /// A worker has asked for the next checkpoint.
@@ -34,8 +29,6 @@ impl Checkpointer {
         schedule_periodic_checkpoint(context);
         Self {
             progress: CheckpointProgress::new(worker_count),
-            worker_count,
-            segment: None,
             late_workers: BTreeMap::new(),
             is_urgent: false,
         }
@@ -75,51 +68,41 @@ impl Checkpointer {
         Some(self.late_workers.remove(&worker_index)?.input)
     }
 
-    /// Returns the inputs that `batch` causes, each with the index of its worker.
-    pub fn handle_synced_batch(
+    /// Returns the inputs of the workers that start at once, each with the index of its worker.
+    pub fn handle_started_segment(
         &mut self,
         context: &mut Context<'_>,
-        batch: SyncedBatch,
     ) -> Vec<(usize, WorkerInput)> {
         let mut inputs = Vec::new();
-        let start_inputs = batch.new_segment.map(|_| self.progress.handle_segment_started());
-        let mut start_inputs = start_inputs.into_iter().flatten();
-        for worker_index in 0..self.worker_count {
-            if let Some(input) = start_inputs.next() {
-                let scripted_skew = context
-                    .environment
-                    .checkpoint_skews
-                    .remove(&(context.machine.node, worker_index));
-                if let Some(delay) =
-                    scripted_skew.or_else(|| draw_skew(context).filter(|_| !self.is_urgent))
-                {
-                    let worker = LateWorker { input, is_scripted: scripted_skew.is_some() };
-                    self.late_workers.insert(worker_index, worker);
-                    context.schedule_after(delay, LocalEvent::StartLateWorker { worker_index });
-                } else {
-                    inputs.push((worker_index, input));
-                }
-            }
-            let last = batch.sequences.iter().rfind(|(index, _)| *index == worker_index);
-            if let Some(&(_, sequence)) = last {
-                self.progress.handle_log_synced(worker_index, sequence);
-                inputs.push((worker_index, WorkerInput::LogSynced { sequence }));
-            }
-            if batch.has_deleted_segments {
-                inputs.push((worker_index, WorkerInput::CheckpointFinished));
+        for (worker_index, input) in self.progress.handle_segment_started().into_iter().enumerate()
+        {
+            let scripted_skew =
+                context.environment.checkpoint_skews.remove(&(context.machine.node, worker_index));
+            if let Some(delay) =
+                scripted_skew.or_else(|| draw_skew(context).filter(|_| !self.is_urgent))
+            {
+                let worker = LateWorker { input, is_scripted: scripted_skew.is_some() };
+                self.late_workers.insert(worker_index, worker);
+                context.schedule_after(delay, LocalEvent::StartLateWorker { worker_index });
+            } else {
+                inputs.push((worker_index, input));
             }
         }
-        if batch.new_segment.is_some() {
-            (self.is_urgent, self.segment) = (false, batch.new_segment);
-        }
-        if batch.has_deleted_segments {
-            context.environment.count_branch("store_checkpoints");
-            context.report_step(StoreStep::TruncatedLog);
-            self.progress.handle_segments_deleted();
-            self.progress.handle_workers_notified();
-            self.start_requested_checkpoint(context);
-        }
+        self.is_urgent = false;
         inputs
+    }
+
+    pub fn handle_synced_append(&mut self, position: AppendPosition) {
+        self.progress.handle_log_synced(position.writer_index, position.sequence);
+    }
+
+    /// The driver has sent [`WorkerInput::CheckpointFinished`] to every worker.
+    pub fn handle_deleted_segments(&mut self, context: &mut Context<'_>) {
+        context.environment.count_branch("store_checkpoints");
+        context.report_step(StoreStep::TruncatedLog);
+        self.progress.handle_segments_deleted();
+        self.progress.handle_workers_notified();
+        self.start_requested_checkpoint(context);
     }
 
     pub fn handle_ready_worker(&mut self, context: &mut Context<'_>) {
@@ -133,8 +116,7 @@ impl Checkpointer {
     pub fn handle_flushed_engine(&mut self, context: &mut Context<'_>) {
         context.report_step(StoreStep::FlushedEngine);
         self.progress.handle_engine_flushed();
-        let segment = self.segment.take().expect("a checkpoint has started");
-        context.get_server().log_writer.request_deletion(segment);
+        context.get_server().log_writer.push_command(LogCommand::DeleteOldSegments);
     }
 }
 

@@ -3,8 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use torpor_log::Stream;
-use torpor_node::SendDecision;
+use torpor_node::{AppendPosition, LogCommand, PeerAdmission, SendDecision};
 use torpor_proto::cluster_clock::ClusterClock;
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
@@ -36,17 +35,21 @@ pub(super) struct Machine {
 
 pub(super) struct ServerState {
     pub log_writer: LogWriter,
-    pub witness: Witness,
+    pub admission: PeerAdmission,
     /// The members that this process knows of.
     pub members: Members,
 }
 
 impl ServerState {
+    pub fn get_witness(&mut self) -> &mut Witness {
+        self.admission.get_witness_mut()
+    }
+
     /// Returns whether `members` differ from the known ones.
     pub fn set_members(&mut self, members: Members) -> bool {
         let is_changed = std::mem::replace(&mut self.members, members) != members;
         if is_changed {
-            self.witness.set_placement_members(members.list_zones());
+            self.get_witness().set_placement_members(members.list_zones());
         }
         is_changed
     }
@@ -108,7 +111,7 @@ impl Context<'_> {
             history.old_disk_messages.push((self.environment.now, from));
         }
         let server = self.machine.server.as_ref().filter(|_| !is_client(to));
-        let Some(stamp) = server.map(|server| server.witness.get_stamp()) else {
+        let Some(stamp) = server.map(|server| server.admission.get_witness().get_stamp()) else {
             return self.write_message(to, None, message);
         };
         let (now, lane) = (self.get_now(), message.get_lane());
@@ -141,7 +144,7 @@ impl Context<'_> {
         let greeted_peers = &mut self.environment.greeted_peers[from.0 as usize];
         if let Some(server) = server.filter(|_| !greeted_peers.contains(to)) {
             *greeted_peers = *greeted_peers | to;
-            let message = NodeMessage::Witness(server.witness.create_greeting(to));
+            let message = NodeMessage::Witness(server.admission.get_witness().create_greeting(to));
             self.environment.send_payload(
                 from,
                 to,
@@ -155,19 +158,21 @@ impl Context<'_> {
 
     /// The log reports `sequence` to the writer with this index once the record is durable.
     pub fn append_log(&mut self, writer_index: usize, sequence: u64, record: Vec<u8>) {
-        self.get_server().log_writer.append(Stream::Data, record, Some((writer_index, sequence)));
+        let position = AppendPosition { writer_index, sequence };
+        self.get_server().log_writer.push_command(LogCommand::AppendData { position, record });
     }
 
-    /// Writes the log's next batch, if that is ready and due.
-    pub fn write_log_batch(&mut self) {
-        if !self.machine.server.as_ref().is_some_and(|it| it.log_writer.is_batch_ready()) {
-            return;
+    /// Starts the log's next batch if that is ready and due, and returns whether it did.
+    pub fn start_log_batch(&mut self) -> bool {
+        if !self.get_server().log_writer.is_batch_ready() {
+            return false;
         }
         let now = self.get_now();
         match (self.get_pacing().decide_log_write(now), &mut self.machine.server) {
-            (SendDecision::WriteNow, Some(ServerState { log_writer, witness, .. })) => {
-                log_writer.write_batch(witness, self.environment.digest.as_mut());
-                self.schedule_disk_operation(LocalEvent::SyncLog);
+            (SendDecision::WriteNow, Some(ServerState { log_writer, admission, .. })) => {
+                log_writer
+                    .start_batch(admission.get_witness_mut(), self.environment.digest.as_mut());
+                return true;
             }
             (SendDecision::DeferUntil(time), _) => {
                 self.environment.count_branch("deferred_log_writes");
@@ -175,6 +180,7 @@ impl Context<'_> {
             }
             _ => {}
         }
+        false
     }
 
     pub fn report_step(&mut self, step: StoreStep) {

@@ -1,6 +1,7 @@
-//! The thread that writes a node's log, with group commit.
+//! The thread that runs a node's [`GroupCommit`], and its queue.
 
-use torpor_log::{Log, MemoryDisk, SegmentId, Stream};
+use torpor_log::{Log, MemoryDisk};
+use torpor_node::{GroupCommit, LogCommand, LogEvent};
 use torpor_witness::Witness;
 
 use crate::digest::Digest;
@@ -8,91 +9,71 @@ use crate::digest::Digest;
 const DISK_NEVER_FAILS: &str = "the simulated disk returns no errors";
 
 pub(super) struct LogWriter {
-    log: Log<MemoryDisk>,
-    next_batch: Batch,
-    /// Written, and not yet synced. A power loss can tear it.
-    written_batch: Option<SyncedBatch>,
-}
-
-#[derive(Default)]
-struct Batch {
-    records: Vec<(Stream, Vec<u8>)>,
-    sequences: Vec<(usize, u64)>,
-    record_bytes: usize,
-    starts_segment: bool,
-    deletes_before: Option<SegmentId>,
-}
-
-pub(super) struct SyncedBatch {
-    /// The writer index and the sequence number of each record that has them.
-    pub sequences: Vec<(usize, u64)>,
-    /// The batch is the first in this segment.
-    pub new_segment: Option<SegmentId>,
-    pub has_deleted_segments: bool,
+    group_commit: GroupCommit<MemoryDisk>,
+    commands: Vec<LogCommand>,
+    queued_bytes: usize,
+    is_segment_requested: bool,
+    is_restart_due: bool,
 }
 
 impl LogWriter {
     pub fn new(log: Log<MemoryDisk>) -> Self {
-        Self { log, next_batch: Batch::default(), written_batch: None }
+        Self {
+            group_commit: GroupCommit::new(log),
+            commands: Vec::new(),
+            queued_bytes: 0,
+            is_segment_requested: false,
+            is_restart_due: false,
+        }
     }
 
-    pub fn append(&mut self, stream: Stream, record: Vec<u8>, sequence: Option<(usize, u64)>) {
-        self.next_batch.record_bytes += record.len();
-        self.next_batch.records.push((stream, record));
-        self.next_batch.sequences.extend(sequence);
+    pub fn push_command(&mut self, command: LogCommand) {
+        self.queued_bytes += command.get_record().len();
+        self.commands.push(command);
     }
 
     pub fn request_segment(&mut self) {
-        self.next_batch.starts_segment = true;
+        self.is_segment_requested = true;
     }
 
-    pub fn request_deletion(&mut self, first_kept_segment: SegmentId) {
-        self.next_batch.deletes_before = Some(first_kept_segment);
+    /// The records of all of the witness's actions must be queued, since the snapshot replaces them.
+    pub fn queue_requested_segment(&mut self, witness: &Witness) {
+        if std::mem::take(&mut self.is_segment_requested) {
+            let witness_snapshot = witness.create_snapshot();
+            self.push_command(LogCommand::StartSegment { witness_snapshot });
+        }
     }
 
     /// Requires [`Self::is_batch_ready`].
-    pub fn write_batch(&mut self, witness: &mut Witness, mut digest: Option<&mut Digest>) {
-        let batch = std::mem::take(&mut self.next_batch);
-        if let Some(segment) = batch.deletes_before {
-            self.log.delete_segments_before(segment).expect(DISK_NEVER_FAILS);
+    pub fn start_batch(&mut self, witness: &mut Witness, digest: Option<&mut Digest>) {
+        if let Some(digest) = digest {
+            self.commands.iter().for_each(|command| digest.add_log_record(command.get_record()));
         }
-        let new_segment =
-            batch.starts_segment.then(|| self.log.start_segment().expect(DISK_NEVER_FAILS));
-        let witness_records =
-            [witness.take_stamp_record(), new_segment.map(|_| witness.create_snapshot())];
-        let witness_records = witness_records.into_iter().flatten().map(|it| (Stream::Witness, it));
-        for (stream, record) in batch.records.into_iter().chain(witness_records) {
-            self.log.append(stream, &record);
-            if let Some(digest) = &mut digest {
-                digest.add_log_record(&record);
-            }
-        }
-        self.log.write_batch().expect(DISK_NEVER_FAILS);
-        self.written_batch = Some(SyncedBatch {
-            sequences: batch.sequences,
-            new_segment,
-            has_deleted_segments: batch.deletes_before.is_some(),
-        });
+        self.queued_bytes = 0;
+        self.group_commit.start_batch(self.commands.drain(..), witness);
     }
 
-    pub fn sync_batch(&mut self, witness: &mut Witness) -> SyncedBatch {
-        witness.handle_log_synced(self.log.sync().expect(DISK_NEVER_FAILS));
-        witness.handle_batch_synced();
-        self.written_batch.take().expect("a batch has been written")
+    /// After [`LogEvent::SyncStarting`] the records are written, so a power loss can tear them.
+    pub fn poll_event(&mut self) -> Option<LogEvent> {
+        let event = self.group_commit.poll_event().expect(DISK_NEVER_FAILS)?;
+        match event {
+            LogEvent::SyncStarting => self.group_commit.write_records().expect(DISK_NEVER_FAILS),
+            LogEvent::RestartDue => self.is_restart_due = true,
+            _ => {}
+        }
+        Some(event)
     }
 
     /// Returns whether there is a next batch, and the disk is free.
     pub fn is_batch_ready(&self) -> bool {
-        let next = &self.next_batch;
-        self.written_batch.is_none()
-            && (!next.records.is_empty() || next.starts_segment || next.deletes_before.is_some())
+        self.group_commit.is_idle() && !self.commands.is_empty() && !self.is_restart_due
     }
 
     pub fn is_idle(&self) -> bool {
-        self.written_batch.is_none() && !self.is_batch_ready()
+        self.group_commit.is_idle() && !self.is_batch_ready()
     }
 
     pub fn count_queued_bytes(&self) -> usize {
-        self.next_batch.record_bytes
+        self.queued_bytes
     }
 }

@@ -1,7 +1,7 @@
 //! Drives a placement member.
 
 use rustc_hash::FxHashMap;
-use torpor_log::SegmentId;
+use torpor_node::{AppendPosition, LogCommand};
 use torpor_placement::{Action, Input, Member, MemberConfig, Recovery, Token};
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::Topology;
@@ -10,7 +10,6 @@ use torpor_proto::{Error, NodeId};
 
 use super::LocalEvent;
 use super::context::Context;
-use super::log_writer::SyncedBatch;
 use super::thread::{Thread, ThreadId};
 use crate::cluster::create_initial_topology;
 use crate::coverage::Coverage;
@@ -19,11 +18,10 @@ use crate::members::Members;
 pub(super) struct MemberDriver {
     pub member: Member,
     /// What the process was told at its start, and what the member has applied since.
-    topology: Topology,
+    pub topology: Topology,
     thread: Thread<Input>,
     /// The caller of each unanswered request, by call ID.
     callers: FxHashMap<u64, NodeId>,
-    checkpoint_segment: Option<SegmentId>,
 }
 
 impl MemberDriver {
@@ -34,7 +32,7 @@ impl MemberDriver {
             cluster,
             members: founders.try_into().expect("the service has three founders"),
             id: context.machine.node,
-            incarnation: context.get_server().witness.get_incarnation().counter,
+            incarnation: context.get_server().get_witness().get_incarnation().counter,
             seed: context.environment.random.draw_u64(),
             tuning: context.environment.config.member_tuning.clone(),
         };
@@ -44,7 +42,6 @@ impl MemberDriver {
             topology: context.environment.topology.clone(),
             thread: Thread::start(context, ThreadId::Main),
             callers: FxHashMap::default(),
-            checkpoint_segment: None,
         };
         driver.publish_topology(context);
         driver
@@ -102,13 +99,13 @@ impl MemberDriver {
         self.thread.push_input(context, Input::HandOver);
     }
 
-    pub fn handle_synced_batch(&mut self, context: &mut Context<'_>, batch: SyncedBatch) {
-        if let Some(&(_, sequence)) = batch.sequences.last() {
+    pub fn handle_synced_appends(
+        &mut self,
+        context: &mut Context<'_>,
+        positions: &[AppendPosition],
+    ) {
+        if let Some(&AppendPosition { sequence, .. }) = positions.last() {
             self.thread.push_input(context, Input::LogSynced { sequence });
-        }
-        if batch.new_segment.is_some() {
-            self.checkpoint_segment = batch.new_segment;
-            self.thread.push_input(context, Input::Checkpoint);
         }
     }
 
@@ -140,7 +137,7 @@ impl MemberDriver {
                     context.schedule_at(now, LocalEvent::CertifyMemberLog { leader, position });
                 }
                 Action::StoreRegistered { store, incarnation, result } => {
-                    context.get_server().witness.handle_registered_store(
+                    context.get_server().get_witness().handle_registered_store(
                         store,
                         incarnation,
                         result,
@@ -148,13 +145,15 @@ impl MemberDriver {
                     context.schedule_at(now, LocalEvent::DriveWitness);
                 }
                 Action::PublishWitnesses(sets) => {
-                    context.get_server().witness.adopt_sets(sets);
+                    context.get_server().get_witness().adopt_sets(sets);
                     context.schedule_at(now, LocalEvent::DriveWitness);
                 }
-                Action::RequestCheckpoint => context.get_server().log_writer.request_segment(),
+                Action::RequestCheckpoint => {
+                    context.get_server().log_writer.request_segment();
+                    self.thread.push_input(context, Input::Checkpoint);
+                }
                 Action::CheckpointReady => {
-                    let segment = self.checkpoint_segment.take().expect("a checkpoint has started");
-                    context.get_server().log_writer.request_deletion(segment);
+                    context.get_server().log_writer.push_command(LogCommand::DeleteOldSegments)
                 }
                 Action::TopologyChanged => is_topology_changed = true,
             }

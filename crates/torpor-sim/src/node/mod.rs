@@ -13,6 +13,7 @@ mod process;
 mod runtime;
 mod store;
 mod thread;
+mod topology_view;
 
 use std::sync::Arc;
 use std::time::Duration;

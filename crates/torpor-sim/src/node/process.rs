@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::LocalBoxFuture;
 use torpor_log::{Log, Stream};
+use torpor_node::{FrameAdmission, LogCommand, LogEvent, PeerAdmission};
 use torpor_placement::Input;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::{Error, MonotonicTime, NodeId, Term};
@@ -33,7 +34,7 @@ pub(crate) struct Process {
     witness_timer: Option<MonotonicTime>,
 }
 
-enum Role {
+pub(super) enum Role {
     /// Waits for the witnesses.
     Starting(Recovery),
     Store(Box<StoreDriver>),
@@ -43,7 +44,7 @@ enum Role {
     Exiting,
 }
 
-enum Recovery {
+pub(super) enum Recovery {
     Store {
         recovery: Box<torpor_store::Recovery>,
         engine: Arc<RecordingEngine>,
@@ -173,16 +174,16 @@ impl Process {
                         context.get_server().set_members(members);
                         for node in context.environment.stale_nodes.iter() {
                             let zone = get_zone(context.environment, node);
-                            context.get_server().witness.record_old_disk(now, node, zone);
+                            context.get_server().get_witness().record_old_disk(now, node, zone);
                         }
                     }
-                    context.get_server().witness.flush(now);
+                    context.get_server().get_witness().flush(now);
                     self.drive_witness(environment);
                 }
             }
             (LocalEvent::WitnessPositions { worker_index, sequence, stores }, _) => {
                 let now = context.get_now();
-                context.get_server().witness.request_certification(
+                context.get_server().get_witness().request_certification(
                     now,
                     worker_index,
                     sequence,
@@ -192,27 +193,17 @@ impl Process {
             }
             (LocalEvent::CertifyMemberLog { leader, position }, _) => {
                 let now = context.get_now();
-                context.get_server().witness.certify_member_log(now, leader, position);
+                context.get_server().get_witness().certify_member_log(now, leader, position);
                 self.drive_witness(environment);
             }
             (LocalEvent::DriveWitness, _) => self.drive_witness(environment),
             (LocalEvent::AttestDisk, _) => {
                 let now = context.get_now();
-                context.get_server().witness.attest_disk(now);
+                context.get_server().get_witness().attest_disk(now);
                 self.drive_witness(environment);
             }
-            (LocalEvent::SyncLog, _) => {
-                let ServerState { log_writer, witness, .. } = context.get_server();
-                let batch = log_writer.sync_batch(witness);
-                self.drive_witness(environment);
-                let context = &mut Context { environment, machine: &mut self.machine };
-                match &mut self.role {
-                    Role::Store(driver) => driver.handle_synced_batch(context, batch),
-                    Role::Member(driver) => driver.handle_synced_batch(context, batch),
-                    _ => {}
-                }
-            }
-            (LocalEvent::WriteLog, _) => context.write_log_batch(),
+            (LocalEvent::SyncLog, _) => self.run_log_batch(environment),
+            (LocalEvent::WriteLog, _) => {}
             (LocalEvent::WriteLink(to, lane), _) => context.write_deferred_messages(to, lane),
             (LocalEvent::RuntimeTimer(id), _) => {
                 if let Some(driver) = self.get_runtime_driver() {
@@ -274,20 +265,53 @@ impl Process {
     ) -> bool {
         let mut context = Context { environment, machine: &mut self.machine };
         let now = context.get_now();
-        let witness = &mut context.get_server().witness;
-        if let NodeMessage::Witness(payload) = message {
-            witness.handle_message(now, from, stamp, payload).expect("a witness message decodes");
-            if let Role::Store(driver) = &mut self.role {
-                driver.record_contact(from);
-            }
-        } else if witness.admit(now, from, stamp) {
-            if witness.has_actions() {
-                self.drive_witness(environment);
-            }
-            return true;
+        let admission = &mut context.get_server().admission;
+        let result = admission.admit_frame(now, from, stamp, [message], &mut self.role);
+        let is_consumed = PeerAdmission::consumes_message(message);
+        if is_consumed || admission.get_witness().has_actions() {
+            self.drive_witness(environment);
         }
-        self.drive_witness(environment);
-        false
+        match result {
+            FrameAdmission::Admitted => !is_consumed,
+            FrameAdmission::Unverified => false,
+            FrameAdmission::SenderFenced { .. } | FrameAdmission::ReceiverFenced => {
+                panic!("{result:?} for node {from}, without a recovery of the placement service")
+            }
+        }
+    }
+
+    /// Runs the log's batch until it ends, or waits for the disk.
+    fn run_log_batch(&mut self, environment: &mut Environment) {
+        loop {
+            let context = &mut Context { environment, machine: &mut self.machine };
+            match (context.get_server().log_writer.poll_event(), &mut self.role) {
+                (None, _) => return,
+                (Some(LogEvent::SyncStarting), _) => {
+                    return context.schedule_disk_operation(LocalEvent::SyncLog);
+                }
+                (Some(LogEvent::Synced(sync)), _) => {
+                    let positions =
+                        sync.advance_stamp(context.get_server().get_witness()).positions;
+                    self.drive_witness(environment);
+                    let context = &mut Context { environment, machine: &mut self.machine };
+                    match &mut self.role {
+                        Role::Store(driver) => driver.handle_synced_appends(context, &positions),
+                        Role::Member(driver) => driver.handle_synced_appends(context, &positions),
+                        _ => {}
+                    }
+                }
+                (Some(LogEvent::RestartDue), _) => {
+                    context.schedule_at(MonotonicTime(0), LocalEvent::Restart)
+                }
+                (Some(LogEvent::SegmentStarted), Role::Store(driver)) => {
+                    driver.handle_started_segment(context)
+                }
+                (Some(LogEvent::SegmentsDeleted), Role::Store(driver)) => {
+                    driver.handle_deleted_segments(context)
+                }
+                (Some(LogEvent::SegmentStarted | LogEvent::SegmentsDeleted), _) => {}
+            }
+        }
     }
 
     fn handle_message(
@@ -316,11 +340,11 @@ impl Process {
     /// Carries out the witness's actions, and starts or stops the role as its status demands.
     fn drive_witness(&mut self, environment: &mut Environment) {
         let Some(server) = &mut self.machine.server else { return };
-        let actions: Vec<_> = server.witness.drain_actions().collect();
-        let timeout = server.witness.poll_timeout();
-        let is_serving = matches!(server.witness.get_status(), Status::Serving);
-        let status = server.witness.get_status();
-        let is_stale = matches!(server.witness.get_status(), Status::Stale(_));
+        let actions: Vec<_> = server.get_witness().drain_actions().collect();
+        let timeout = server.get_witness().poll_timeout();
+        let is_serving = matches!(server.get_witness().get_status(), Status::Serving);
+        let status = server.get_witness().get_status();
+        let is_stale = matches!(server.get_witness().get_status(), Status::Stale(_));
         let context = &mut Context { environment, machine: &mut self.machine };
         for action in actions {
             match action {
@@ -356,9 +380,14 @@ impl Process {
                         driver.certify_stamps(context, request);
                     }
                 }
-                Action::Restart => context.schedule_at(MonotonicTime(0), LocalEvent::Restart),
+                Action::Restart => {
+                    context.get_server().log_writer.push_command(LogCommand::Restart)
+                }
                 Action::AppendLog { record } => {
-                    context.get_server().log_writer.append(Stream::Witness, record, None);
+                    context
+                        .get_server()
+                        .log_writer
+                        .push_command(LogCommand::AppendWitness { record });
                 }
             }
         }
@@ -423,7 +452,19 @@ impl Process {
             }
             Role::Starting(_) | Role::Member(_) | Role::Exiting => {}
         }
-        context.write_log_batch();
+        while let Some(server) = &self.machine.server {
+            // A server performs the witness's actions before it unlocks the witness.
+            if server.admission.get_witness().has_actions() {
+                self.drive_witness(environment);
+            }
+            let context = &mut Context { environment, machine: &mut self.machine };
+            let ServerState { log_writer, admission, .. } = context.get_server();
+            log_writer.queue_requested_segment(admission.get_witness());
+            if !context.start_log_batch() {
+                return;
+            }
+            self.run_log_batch(environment);
+        }
     }
 }
 
@@ -484,5 +525,6 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
         witness_recovery.finish(config, log.get_synced_position(), MonotonicTime(0));
     log.append(Stream::Witness, &record);
     witness.handle_log_synced(log.sync().expect("the log syncs"));
-    (ServerState { log_writer: LogWriter::new(log), witness, members }, recovery)
+    let admission = PeerAdmission::new(witness, environment.topology.get_generation());
+    (ServerState { log_writer: LogWriter::new(log), admission, members }, recovery)
 }

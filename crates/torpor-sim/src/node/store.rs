@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use torpor_engine::Engine;
 use torpor_node::{
-    Destination, QueueKind, RequestDestination, estimate_request_bytes, route_message,
-    route_request,
+    AppendPosition, Destination, QueueKind, RequestDestination, estimate_request_bytes,
+    route_message, route_request,
 };
 use torpor_proto::check::{DiskState, Health};
 use torpor_proto::message::NodeMessage;
@@ -27,7 +27,6 @@ use super::context::Context;
 use super::cpu::CpuTime;
 use super::engine::RecordingEngine;
 use super::inbox::{QueuedInput, WorkerInbox, get_queue_limits};
-use super::log_writer::SyncedBatch;
 use super::runtime::{Runtime, RuntimeDriver, StoreCommand};
 use super::thread::{Thread, ThreadId};
 use super::{Conditions, LocalEvent, StoreStep};
@@ -76,7 +75,7 @@ impl StoreDriver {
         context.get_server().set_members(members);
         let config = StoreConfig {
             store,
-            incarnation: context.get_server().witness.get_incarnation().counter,
+            incarnation: context.get_server().get_witness().get_incarnation().counter,
             placement_members: list_nearest_members(context),
             worker_count: context.environment.config.get_worker_count(store),
             seed: context.environment.random.draw_u64(),
@@ -247,10 +246,29 @@ impl StoreDriver {
         self.control_thread.push_input(context, ControlInput::CertifyStamps(request));
     }
 
-    pub fn handle_synced_batch(&mut self, context: &mut Context<'_>, batch: SyncedBatch) {
-        for (worker_index, input) in self.checkpointer.handle_synced_batch(context, batch) {
+    pub fn handle_synced_appends(
+        &mut self,
+        context: &mut Context<'_>,
+        positions: &[AppendPosition],
+    ) {
+        for &position in positions {
+            self.checkpointer.handle_synced_append(position);
+            let input = WorkerInput::LogSynced { sequence: position.sequence };
+            self.worker_threads[position.writer_index].push_input(context, input);
+        }
+    }
+
+    pub fn handle_started_segment(&mut self, context: &mut Context<'_>) {
+        for (worker_index, input) in self.checkpointer.handle_started_segment(context) {
             self.worker_threads[worker_index].push_input(context, input);
         }
+    }
+
+    pub fn handle_deleted_segments(&mut self, context: &mut Context<'_>) {
+        for thread in &mut self.worker_threads {
+            thread.push_input(context, WorkerInput::CheckpointFinished);
+        }
+        self.checkpointer.handle_deleted_segments(context);
     }
 
     pub fn handle_event(&mut self, context: &mut Context<'_>, event: LocalEvent) {
@@ -329,7 +347,7 @@ impl StoreDriver {
                 ControlAction::StampsCertified { member, request, result } => {
                     context
                         .get_server()
-                        .witness
+                        .get_witness()
                         .handle_certified_stamps(now, member, request, &result);
                     context.schedule_at(now, LocalEvent::DriveWitness);
                 }
@@ -450,7 +468,13 @@ impl StoreDriver {
     /// causes the first, and the exit of the replaced one the second.
     fn follow_members(&mut self, context: &mut Context<'_>) {
         let members = context.environment.members;
-        if context.get_server().members == members || Rc::strong_count(&self.refresh_guard) > 1 {
+        if context.get_server().members != members {
+            self.refresh_topology();
+        }
+    }
+
+    pub fn refresh_topology(&mut self) {
+        if Rc::strong_count(&self.refresh_guard) > 1 {
             return;
         }
         let (gateway, guard) = (self.gateway.clone(), self.refresh_guard.clone());
