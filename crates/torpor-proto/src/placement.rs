@@ -211,12 +211,22 @@ pub enum Decision {
     Expired,
 }
 
+/// The sum of both fields is the store's capacity. Other programs' files count toward neither.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpace {
+    pub used_bytes: u64,
+    /// What the store can add before it refuses new data.
+    pub free_bytes: u64,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreReport {
     /// Different at every start of the store.
     pub incarnation: u64,
     pub health: Health,
     pub is_disk_full: bool,
+    /// `None` until the store has measured it.
+    pub disk_space: Option<DiskSpace>,
     pub replica_count: u64,
     /// The replicas that are voters by their own descriptors.
     pub voter_count: u64,

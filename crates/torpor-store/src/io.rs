@@ -7,7 +7,7 @@ use torpor_proto::check::{CheckMessage, DiskState, Health};
 use torpor_proto::election::ElectionList;
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{NodeMessage, RegionMessage};
-use torpor_proto::placement::{Decision, DecisionRequest, FromPlacement, ToPlacement};
+use torpor_proto::placement::{Decision, DecisionRequest, DiskSpace, FromPlacement, ToPlacement};
 use torpor_proto::request::{RegionRequest, Reply};
 use torpor_proto::stamp::{CertificationRequest, CertificationResult};
 use torpor_proto::txn::AttemptId;
@@ -137,6 +137,8 @@ pub enum ControlInput {
     SetPlacementMembers(Vec<NodeId>),
     /// While the disk is full, the store's regions refuse new data.
     SetDiskState(DiskState),
+    /// For the scheduler, which gives a small disk fewer replicas.
+    SetDiskSpace(DiskSpace),
     /// Healthy, [`Health::EngineStalled`], or [`Health::DiskStalled`] once the engine takes no more writes.
     SetEngineHealth(Health),
     /// The engine has a disk of its own, which has synced a write from after this timestamp was issued.

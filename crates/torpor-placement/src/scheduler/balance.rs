@@ -1,7 +1,8 @@
 //! Balances replica counts and bytes within each zone.
 //!
-//! A store's *deviation* is its distance from the zone's mean, as a fraction of that mean. Every move
-//! lowers the sum of the squared deviations in both dimensions, so balancing ends.
+//! A store's *deviation* is its distance from its target, as a fraction of that target. The target is
+//! the zone's mean times the store's [weight](super::capacity). Every move
+//! lowers the weighted sum of the squared deviations in both dimensions, so balancing ends.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,6 +11,7 @@ use torpor_proto::NodeId;
 use torpor_proto::region::RegionAction;
 
 use super::Context;
+use super::capacity::SpaceClass;
 use super::pass::Pass;
 use super::view::StoreView;
 use crate::clock::RunningTime;
@@ -26,6 +28,8 @@ const MAX_COUNTERPART_DEVIATION: f64 = 0.07;
 const MIN_GAIN_FACTOR: f64 = 1.25;
 /// Regions that average less than this fraction of the merge size are balanced mostly by count.
 const NEGLIGIBLE_SIZE_FRACTION: f64 = 1.0 / 128.0;
+/// Replaces a weight of 0 as a divisor.
+const MIN_WEIGHT: f64 = 1e-9;
 const MAX_TRIED_ROUTES: usize = 32;
 const SAMPLE_SIZE: usize = 16;
 
@@ -68,12 +72,17 @@ pub(super) struct ZoneMean {
 impl ZoneMean {
     pub fn get_deviations(self, store: &StoreView) -> Dimensions {
         let loads = [store.replica_count as f64, store.size_bytes as f64];
-        [0, 1].map(|index| (loads[index] - self.means[index]) / self.scales[index])
+        let (weight, scales) = (store.condition.allocation.weight, self.get_scales(store));
+        [0, 1].map(|index| (loads[index] - weight * self.means[index]) / scales[index])
+    }
+
+    fn get_scales(self, store: &StoreView) -> Dimensions {
+        self.scales.map(|scale| scale * store.condition.allocation.weight.max(MIN_WEIGHT))
     }
 
     /// Returns how much one replica changes the deviation of the count.
-    pub fn get_replica_share(self) -> f64 {
-        1.0 / self.scales[0]
+    pub fn get_replica_share(self, store: &StoreView) -> f64 {
+        1.0 / self.get_scales(store)[0]
     }
 
     /// Returns a mean from which no store deviates in bytes.
@@ -89,8 +98,10 @@ impl ZoneMean {
 
     /// Returns how much a move lowers the squared deviations, for the amount that it moves.
     fn get_gain(self, region: &Region, from: &StoreView, to: &StoreView) -> f64 {
+        let amounts = [1.0, f64::from(region.record.size_bytes)];
+        let (from_scales, to_scales) = (self.get_scales(from), self.get_scales(to));
         let shares =
-            [self.get_replica_share(), f64::from(region.record.size_bytes) / self.scales[1]];
+            [0, 1].map(|i| f64::midpoint(amounts[i] / from_scales[i], amounts[i] / to_scales[i]));
         let (from, to) = (self.get_deviations(from), self.get_deviations(to));
         let gains = [0, 1].map(|i| shares[i] * (from[i] - to[i] - MIN_GAIN_FACTOR * shares[i]));
         (gains[0] + gains[1]) / (shares[0] * shares[0] + shares[1] * shares[1]).sqrt()
@@ -203,8 +214,6 @@ impl Pass<'_, '_> {
     fn list_routes(&self, store: NodeId, mean: ZoneMean) -> Vec<Route> {
         let (view, limit) = (&self.view, self.context.get_tuning().balance_limit);
         let (dimension, deviation) = mean.get_worst_deviation(view.get_store(store));
-        let min_difference =
-            if dimension == 0 { MIN_GAIN_FACTOR * mean.get_replica_share() } else { 0.0 };
         let mut routes = Vec::new();
         for &other in view.get_zone(store) {
             let (from, to) = if deviation > 0.0 { (store, other) } else { (other, store) };
@@ -213,10 +222,14 @@ impl Pass<'_, '_> {
                 mean.get_deviations(view.get_store(other)).map(|it| it * deviation.signum());
             let other_deviation = other_deviations[dimension];
             let difference = deviation.abs() - other_deviation;
-            let max_deviation = (MAX_COUNTERPART_DEVIATION - mean.get_replica_share()).max(0.0);
+            let [share, other_share] =
+                [store, other].map(|it| mean.get_replica_share(view.get_store(it)));
+            let min_difference =
+                if dimension == 0 { MIN_GAIN_FACTOR * share.midpoint(other_share) } else { 0.0 };
+            let max_deviation = (MAX_COUNTERPART_DEVIATION - other_share).max(0.0);
             if difference <= min_difference
                 || other_deviation > max_deviation
-                || !view.get_store(to).condition.can_receive()
+                || !view.get_store(to).condition.has_space_for(SpaceClass::Balancing)
             {
                 continue;
             }

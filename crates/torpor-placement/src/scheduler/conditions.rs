@@ -6,16 +6,19 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use torpor_proto::NodeId;
 
 use super::Context;
+use super::capacity::{Allocation, SpaceClass, allocate_zone};
 use crate::clock::RunningTime;
 use crate::directory::StoreState;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Condition {
     pub is_up: bool,
     pub is_healthy: bool,
     /// Draining, removed, or down for longer than the timeout. Its replicas must move.
     pub is_leaving: bool,
     pub is_full: bool,
+    /// Its weight is 0 unless the store is in service.
+    pub allocation: Allocation,
 }
 
 impl Condition {
@@ -26,6 +29,11 @@ impl Condition {
 
     pub fn can_receive(self) -> bool {
         self.is_in_service() && !self.is_full
+    }
+
+    /// Returns whether the scheduler may choose the store for a move of the kind `class`.
+    pub fn has_space_for(self, class: SpaceClass) -> bool {
+        self.is_in_service() && self.allocation.space_class <= class
     }
 }
 
@@ -61,7 +69,7 @@ impl StoreConditions {
         let Context { now, directory, liveness, .. } = *context;
         let live_stores = directory.list_stores().filter(|store| liveness.is_up(store.info.id));
         let live_zones: FxHashSet<&str> = live_stores.map(|store| &store.info.zone[..]).collect();
-        let mut has_changed = false;
+        let mut zones = FxHashMap::<&str, Vec<_>>::default();
         for store in directory.list_stores() {
             let (id, is_up) = (store.info.id, liveness.is_up(store.info.id));
             let has_timed_out = if is_up {
@@ -82,9 +90,34 @@ impl StoreConditions {
                 is_healthy: liveness.get_healthy_duration(id).is_some(),
                 is_leaving: has_timed_out || store.state != StoreState::Active,
                 is_full: liveness.get_latest_report(id).is_some_and(|report| report.is_disk_full),
+                allocation: Allocation::default(),
             };
-            has_changed |= self.conditions.insert(id, condition) != Some(condition);
+            zones.entry(&store.info.zone).or_default().push((id, condition));
+        }
+        let mut has_changed = false;
+        for mut stores in zones.into_values() {
+            set_allocations(&mut stores, context);
+            for (id, condition) in stores {
+                has_changed |= self.conditions.insert(id, condition) != Some(condition);
+            }
         }
         has_changed
+    }
+}
+
+/// `stores` are those of one zone.
+fn set_allocations(stores: &mut [(NodeId, Condition)], context: &Context) {
+    let (mut serving, mut leaving) = (Vec::new(), Vec::new());
+    for &(id, condition) in &*stores {
+        let report = context.liveness.get_latest_report(id).unwrap_or_default();
+        if condition.is_in_service() {
+            serving.push(report);
+        } else if condition.is_leaving && context.directory.regions.totals.count_voters(id) > 0 {
+            leaving.push(report);
+        }
+    }
+    let conditions = stores.iter_mut().map(|it| &mut it.1).filter(|it| it.is_in_service());
+    for (condition, allocation) in conditions.zip(allocate_zone(&serving, &leaving)) {
+        condition.allocation = allocation;
     }
 }

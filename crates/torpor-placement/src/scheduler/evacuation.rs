@@ -4,6 +4,7 @@ use torpor_proto::NodeId;
 use torpor_proto::region::RegionAction;
 
 use super::balance::{END_DEVIATION, ZoneMean};
+use super::capacity::SpaceClass;
 use super::pass::Pass;
 use super::view::StoreView;
 use crate::directory::{Copyset, StoreState};
@@ -65,21 +66,25 @@ impl Pass<'_, '_> {
     fn choose_target(&mut self, from: NodeId, copyset: Copyset, mean: ZoneMean) -> Option<NodeId> {
         self.spend_budget(self.view.get_zone(from).len());
         let (view, limit) = (&self.view, self.context.get_tuning().repair_limit);
-        let targets =
-            view.get_zone(from).iter().filter(|it| view.get_store(**it).condition.can_receive());
+        let targets = view
+            .get_zone(from)
+            .iter()
+            .filter(|it| view.get_store(**it).condition.has_space_for(SpaceClass::Repair));
         let loads = targets.map(|store| {
-            let [count, bytes] = mean.get_deviations(view.get_store(*store));
-            (*store, count.max(bytes))
+            let target = view.get_store(*store);
+            let [count, bytes] = mean.get_deviations(target);
+            (*store, count.max(bytes) + mean.get_replica_share(target))
         });
         let lowest_load = loads.clone().map(|(_, load)| load).reduce(f64::min)?;
-        let max_load = lowest_load.max(END_DEVIATION - mean.get_replica_share());
+        let max_load = lowest_load.max(END_DEVIATION);
         let candidates = loads
             .filter(|(store, load)| {
                 *load <= max_load && view.get_store(*store).is_below_limit(limit)
             })
             .map(|(store, load)| {
                 let penalty = view.get_neighbor_penalty(copyset, from, store);
-                ((penalty > 0 && load > -END_DEVIATION, penalty), load, store)
+                let old_load = load - mean.get_replica_share(view.get_store(store));
+                ((penalty > 0 && old_load > -END_DEVIATION, penalty), load, store)
             });
         Some(candidates.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?.2)
     }

@@ -7,6 +7,7 @@ use torpor_proto::placement::RegionStatistics;
 use torpor_proto::region::RegionAction;
 use torpor_proto::{Key, NodeId, RegionId};
 
+use super::capacity::SpaceClass;
 use super::pass::Pass;
 use super::view::StoreView;
 use crate::clock::RunningTime;
@@ -172,7 +173,7 @@ impl Pass<'_, '_> {
         let view = &self.view;
         let targets = view.get_zone(from).iter().copied().filter(|to| {
             let target = view.get_store(*to);
-            target.condition.can_receive()
+            target.condition.has_space_for(SpaceClass::Balancing)
                 && target.is_below_limit(limit)
                 && is_worth_relocating(
                     hot.write_rate,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use torpor_proto::region::RegionAction;
 use torpor_proto::{Key, RegionId};
 
+use super::capacity::SpaceClass;
 use super::pass::Pass;
 use super::{Context, RETRY_INTERVAL};
 use crate::clock::RunningTime;
@@ -215,7 +216,8 @@ impl Pass<'_, '_> {
             return Some(());
         };
         let to = left_stores.into_iter().find(|store| self.view.get_zone(from).contains(store))?;
-        let target = Some(self.view.get_store(to)).filter(|it| it.condition.can_receive())?;
+        let target = Some(self.view.get_store(to))
+            .filter(|it| it.condition.has_space_for(SpaceClass::Repair))?;
         let limit = self.context.get_tuning().balance_limit;
         if target.is_below_limit(limit) && self.view.can_send(right_stores, limit) {
             self.start_operation(&right, RegionAction::Move { from, to });

@@ -6,6 +6,7 @@
 
 mod audits;
 mod balance;
+mod capacity;
 mod conditions;
 mod disaster;
 mod evacuation;

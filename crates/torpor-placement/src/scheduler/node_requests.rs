@@ -12,6 +12,7 @@ use torpor_proto::placement::{NodeInfo, NodeRole};
 use torpor_proto::region::RegionAction;
 use torpor_proto::{Error, NodeId};
 
+use super::capacity::SpaceClass;
 use super::majority::describe_removal_loss;
 use super::operations::describe_stalled_moves;
 use super::view::View;
@@ -188,7 +189,7 @@ impl Scheduler {
         let has_target = context.directory.list_stores().any(|other| {
             other.info.id != id
                 && other.info.zone == *zone
-                && self.conditions.get(other.info.id).can_receive()
+                && self.conditions.get(other.info.id).has_space_for(SpaceClass::Repair)
         });
         let voter_count = totals.count_regions(|it| it.contains(&id));
         if voter_count > 0 && !has_target {

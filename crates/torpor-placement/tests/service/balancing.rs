@@ -191,15 +191,11 @@ fn full_or_unhealthy_store_receives_nothing() {
     assert_balanced(&mut mock, "recovered stores");
 }
 
-/// Balancing knows no capacities, so it stops at the zone's mean.
 #[test]
-#[should_panic(expected = "the full store keeps")]
 fn added_store_takes_every_replica_of_a_store_that_stays_full() {
     let mut mock = start_loaded_cluster(1, 60);
     mock.get_store(4).report.is_disk_full = true;
     mock.add_stores(1);
     mock.run_until_idle();
-    let replica_count = mock.count_replicas(4);
-    assert!(replica_count < 40, "the added store has not taken its share");
-    assert!(replica_count == 0, "the full store keeps {replica_count} replicas");
+    assert_eq!(mock.count_replicas(4), 0);
 }

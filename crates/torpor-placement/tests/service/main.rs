@@ -6,6 +6,7 @@ mod cluster;
 mod collection;
 mod decisions;
 mod directory;
+mod disk_sizes;
 mod failover;
 mod healing;
 mod mock_stores;

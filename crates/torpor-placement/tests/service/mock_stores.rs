@@ -9,8 +9,8 @@ use torpor_placement::{MEMBER_IDS, Tuning};
 use torpor_proto::audit::{CopysetAudit, ReplicaAudit};
 use torpor_proto::operator::{OperatorRequest, OperatorResponse, Progress};
 use torpor_proto::placement::{
-    BatchId, CollectionPoint, FromPlacement, NodeAddresses, PlacementRequest, PlacementResponse,
-    RegionReport, RegionStatistics, StoreReport, ToPlacement,
+    BatchId, CollectionPoint, DiskSpace, FromPlacement, NodeAddresses, PlacementRequest,
+    PlacementResponse, RegionReport, RegionStatistics, StoreReport, ToPlacement,
 };
 use torpor_proto::region::{
     MovePhase, Peer, RegionAction, RegionCommand, RegionDescriptor, ReplicaMove,
@@ -44,6 +44,8 @@ pub struct MockStore {
     pub is_down: bool,
     pub report: StoreReport,
     pub missing_voter_count: u64,
+    /// If set, the store reports the size of its replicas as its disk use.
+    pub capacity_bytes: Option<u64>,
     pub collection_point: CollectionPoint,
     /// Each with the time from which it may be sent.
     queue: Vec<(MonotonicTime, RegionReport)>,
@@ -282,6 +284,14 @@ impl MockCluster {
                 let voters = self.regions.values().flat_map(|it| &it.descriptor.voters);
                 store.report.voter_count = voters.filter(|voter| voter.store == id).count() as u64
                     - store.missing_voter_count;
+                if let Some(capacity_bytes) = store.capacity_bytes {
+                    let regions =
+                        self.regions.values().filter(|it| it.descriptor.find_peer(id).is_some());
+                    let used_bytes = regions.map(|region| region.size_bytes).sum();
+                    let free_bytes =
+                        capacity_bytes.checked_sub(used_bytes).expect("no move overfills a disk");
+                    store.report.disk_space = Some(DiskSpace { used_bytes, free_bytes });
+                }
                 for member in MEMBER_IDS {
                     self.cluster.send_store_message(
                         id,

@@ -1,4 +1,4 @@
-//! Tells the control when the disk becomes full, and when space has returned.
+//! Tells the control how much space the disk has, when it becomes full, and when space has returned.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -8,6 +8,7 @@ use torpor_engine::Engine;
 use torpor_files::{RESERVE_FILE, Volume, release_reserve, resize_reserve};
 use torpor_log::SEGMENT_SUFFIX;
 use torpor_proto::check::DiskState;
+use torpor_proto::placement::DiskSpace;
 use torpor_rocksdb::{RocksEngine, SpaceUse};
 use torpor_store::ControlInput;
 
@@ -38,6 +39,8 @@ pub struct DiskUse {
     engine_available_bytes: u64,
     engine_space: SpaceSample,
     log_bytes: u64,
+    /// Of the engine's file system, or of the capacity limit if that leaves less.
+    space: DiskSpace,
     /// Follows from the available bytes alone, whatever the percentage.
     min_state: DiskState,
 }
@@ -49,6 +52,7 @@ impl Store {
         let mut state = DiskState::Normal;
         let (mut last_space_time, mut checkpoint_time) = (Instant::now(), Instant::now());
         let mut release_timer = ReleaseTimer::new_expired(Instant::now());
+        let mut next_report_time = Instant::now();
         loop {
             let mut engine_use = engine.get_space_use();
             let is_writing = engine_use.is_writing;
@@ -58,6 +62,10 @@ impl Store {
                 fatal::stop_with_error(format!("cannot measure the disk use: {error}"))
             });
             *self.disk_use.lock() = disk;
+            if Instant::now() >= next_report_time {
+                next_report_time = Instant::now() + CHECK_INTERVAL;
+                self.run_control([ControlInput::SetDiskSpace(disk.space)]);
+            }
             let margin = if state.is_full() { RECOVERY_MARGIN_PERCENT } else { 0.0 };
             let previous_state = mem::replace(&mut state, disk.min_state);
             if state < DiskState::OutOfSpace {
@@ -163,21 +171,36 @@ fn update_volumes(
         apply_budget(root_path, root, SpaceBudget::for_metadata(root));
     }
     // A reserve is free space that the store holds.
-    let fractions = [root, log, engine].map(|volume| {
+    let get_used_bytes = |volume: Volume| {
         let directories = [root, log, engine].into_iter().filter(|it| it.device == volume.device);
         let reserve_bytes = directories.map(|it| it.reserve_bytes).sum();
-        volume.used_bytes.saturating_sub(reserve_bytes) as f64 / volume.get_total_bytes() as f64
-    });
-    let capacity_fraction = (limit.capacity_bytes)
-        .map_or(0.0, |bytes| measure_file_bytes(root_path) as f64 / bytes as f64);
+        volume.used_bytes.saturating_sub(reserve_bytes)
+    };
+    let fractions =
+        [root, log, engine].map(|it| get_used_bytes(it) as f64 / it.get_total_bytes() as f64);
+    let get_free_bytes = |used_bytes: u64, total_bytes: u64| {
+        ((total_bytes as f64 * limit.full_percent / 100.0) as u64).saturating_sub(used_bytes)
+    };
+    let mut free_bytes = get_free_bytes(get_used_bytes(engine), engine.get_total_bytes())
+        .min(budget.get_free_bytes(volume));
+    let mut capacity_fraction = 0.0;
+    if let Some(capacity_bytes) = limit.capacity_bytes {
+        let file_bytes = measure_file_bytes(root_path);
+        capacity_fraction = file_bytes as f64 / capacity_bytes as f64;
+        free_bytes = free_bytes.min(get_free_bytes(file_bytes, capacity_bytes));
+    }
+    let shared_log_bytes = if log.device == engine.device { log_bytes } else { 0 };
     Ok(DiskUse {
         percent: 100.0 * fractions.into_iter().fold(capacity_fraction, f64::max),
         available_bytes: log.available_bytes.min(engine.available_bytes),
         engine_available_bytes: budget.get_usable_bytes(volume),
         engine_space: SpaceSample {
             available_bytes: volume.available_bytes,
-            held_bytes: volume.reserve_bytes
-                + if log.device == engine.device { log_bytes } else { 0 },
+            held_bytes: volume.reserve_bytes + shared_log_bytes,
+        },
+        space: DiskSpace {
+            used_bytes: engine_use.table_bytes + engine_use.buffered_bytes + shared_log_bytes,
+            free_bytes: free_bytes.saturating_sub(engine_use.buffered_bytes),
         },
         log_bytes,
         min_state,

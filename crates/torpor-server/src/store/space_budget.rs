@@ -82,6 +82,11 @@ impl SpaceBudget {
         (volume.available_bytes + volume.reserve_bytes).saturating_sub(self.get_emergency_bytes())
     }
 
+    /// Returns what the store can add before its state is [`DiskState::Full`].
+    pub fn get_free_bytes(self, volume: Volume) -> u64 {
+        self.get_usable_bytes(volume).saturating_sub(self.spare_bytes)
+    }
+
     /// Returns the size of the reserve file.
     pub fn get_file_bytes(self, volume: Volume) -> u64 {
         let free_bytes = volume.available_bytes + volume.reserve_bytes;

@@ -1,6 +1,6 @@
 //! The report of the latest round, and the resolved lag that follows from it.
 
-use torpor_proto::placement::StoreReport;
+use torpor_proto::placement::{DiskSpace, StoreReport};
 use torpor_proto::{MonotonicTime, Timestamp};
 
 /// It measures the lag without a wall clock: from the resolved timestamp to the newest round's
@@ -13,6 +13,7 @@ pub(super) struct LatestReport {
     /// The latest round in which every replica had a resolved timestamp, or the store's start.
     resolved_at: MonotonicTime,
     is_catching_up: bool,
+    pub disk_space: Option<DiskSpace>,
 }
 
 impl LatestReport {
@@ -24,6 +25,7 @@ impl LatestReport {
             round_ts_received_at: now,
             resolved_at: now,
             is_catching_up: is_restart,
+            disk_space: None,
         }
     }
 
@@ -47,7 +49,12 @@ impl LatestReport {
                     + get_age_ms(self.round_ts_received_at)
             }
         };
-        StoreReport { resolved_lag_ms: lag_ms, is_catching_up: self.is_catching_up, ..self.report }
+        StoreReport {
+            resolved_lag_ms: lag_ms,
+            is_catching_up: self.is_catching_up,
+            disk_space: self.disk_space,
+            ..self.report
+        }
     }
 }
 

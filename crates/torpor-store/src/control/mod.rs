@@ -264,6 +264,7 @@ impl Control {
             }
             ControlInput::SetPlacementMembers(members) => self.placement.set_members(members),
             ControlInput::SetDiskState(state) => self.detector.disk_state = state,
+            ControlInput::SetDiskSpace(space) => self.latest_report.disk_space = Some(space),
             ControlInput::SetEngineHealth(health) => self.detector.engine_health = health,
             ControlInput::SetEngineSyncedTs(timestamp) => self.engine_synced_ts = timestamp,
             // The store then suspects itself, so its followers campaign by the ordinary rules.
