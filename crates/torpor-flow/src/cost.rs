@@ -29,6 +29,11 @@ impl Cost {
         Self(bytes as u64 / BYTES_PER_COST)
     }
 
+    /// For one replica to log, apply and store entries. A typical one has 700 bytes.
+    pub const fn of_log_bytes(bytes: usize) -> Self {
+        Self::of_bytes(4 * bytes)
+    }
+
     pub const fn convert_to_bytes(self) -> usize {
         self.0.saturating_mul(BYTES_PER_COST) as usize
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::raft::LogPosition;
+use crate::slowness::{Slowness, StoreSpeed};
 use crate::{Epoch, LogIndex, NodeId, RegionId, ReplicaId, Term, Timestamp};
 
 /// One end of a check session. It increases with every restart and every reset.
@@ -46,6 +47,7 @@ pub struct CheckMessage {
     pub probe: Probe,
     pub disk_state: DiskState,
     pub congestion: Congestion,
+    pub speed: StoreSpeed,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -87,6 +89,8 @@ pub struct StoreStatus {
     pub probation: Option<Probation>,
     /// Many of its leaders commit late, so its neighbors count their links to it as slow.
     pub has_late_commits: bool,
+    /// One of [`Slowness::LOCAL`]. It has the same effect.
+    pub slowness: Option<Slowness>,
     /// Its log disk has recently become slow, so it is handed no leadership by a faster neighbor.
     pub has_slow_disk: bool,
     /// A placement member that was paused is about to serve it, so a lack of timestamps will not last.

@@ -67,6 +67,9 @@ pub enum Error {
     /// reports it as `Expired` if there was no other try, and otherwise as `OutcomeUnknown`.
     #[error("{0}")]
     LateTry(String),
+    /// Refuses a read that another replica can serve, before it had any effect.
+    #[error("store {0} is much slower than its neighbors")]
+    SlowStore(NodeId),
 }
 
 /// A gRPC status travels in trailers, which clients limit to 8 KiB.
@@ -100,9 +103,11 @@ impl Error {
         match self {
             Self::Conflict | Self::Superseded(_) => ErrorCode::Conflict,
             Self::OutcomeUnknown(_) => ErrorCode::OutcomeUnknown,
-            Self::Unavailable(_) | Self::NotLeader { .. } | Self::StaleRoute(_) | Self::Busy(_) => {
-                ErrorCode::Unavailable
-            }
+            Self::Unavailable(_)
+            | Self::NotLeader { .. }
+            | Self::StaleRoute(_)
+            | Self::Busy(_)
+            | Self::SlowStore(_) => ErrorCode::Unavailable,
             Self::Overloaded(_) | Self::Contended(_) => ErrorCode::Overloaded,
             Self::DiskFull { .. } => ErrorCode::DiskFull,
             Self::Fenced(_) => ErrorCode::Fenced,

@@ -29,6 +29,7 @@ mod retry_record;
 pub mod route_page;
 pub mod route_request;
 mod shard;
+pub mod slowness;
 pub mod span_points;
 pub mod stamp;
 pub mod time;

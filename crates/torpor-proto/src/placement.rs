@@ -14,6 +14,7 @@ use crate::operator::{OperatorRequest, OperatorResponse, RequestTime};
 use crate::region::{RegionCommand, RegionDescriptor};
 use crate::route_page::RoutePage;
 use crate::route_request::RouteQuery;
+use crate::slowness::Slowness;
 use crate::span_points::SpanPoints;
 use crate::stamp::{CertificationResult, Observation};
 use crate::timeline::{HistoryPosition, TimelineRecord, TimelineStatus};
@@ -224,6 +225,7 @@ pub struct StoreReport {
     /// Different at every start of the store.
     pub incarnation: u64,
     pub health: Health,
+    pub slowness: Option<Slowness>,
     pub is_disk_full: bool,
     /// `None` until the store has measured it.
     pub disk_space: Option<DiskSpace>,
@@ -425,7 +427,7 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
-    /// Returns `up`, `down`, `unknown`, `disk_full`, `catching_up`, or the health of an unhealthy node.
+    /// Returns `up`, `down`, `unknown`, `disk_full`, `catching_up`, or why the node is unhealthy or slow.
     pub fn describe_state(&self) -> String {
         match self.report.unwrap_or_default() {
             _ if self.is_unknown => "unknown".into(),
@@ -434,6 +436,7 @@ impl NodeStatus {
             report if report.health != Health::Healthy => report.health.to_string(),
             report if report.is_disk_full => "disk_full".into(),
             report if report.is_catching_up || self.is_incomplete => "catching_up".into(),
+            StoreReport { slowness: Some(cause), .. } => cause.to_string(),
             _ => "up".into(),
         }
     }

@@ -110,6 +110,8 @@ pub struct RegionRequest {
     /// A `Commit` gives `Error::Conflict` unless its transaction still has this reservation. It then
     /// follows only the writes that the leader received before it granted that.
     pub required_grant: Option<GrantId>,
+    /// The caller can use another replica, so a slow store answers with `Error::SlowStore`.
+    pub has_alternative: bool,
 }
 
 /// Distinguishes a reservation from one that a delayed copy of its request creates later.
@@ -130,6 +132,7 @@ impl RegionRequest {
             timeout_ms: u32::MAX,
             client: ClientId::default(),
             required_grant: None,
+            has_alternative: false,
         }
     }
 }

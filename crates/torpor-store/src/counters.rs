@@ -63,6 +63,8 @@ pub enum Counter {
     ReadsThroughLocks,
     /// Reads refused as unavailable.
     ReadsRefused,
+    /// Reads that this store sent to another replica, because it was slow or stalled.
+    ReadsRedirected,
     /// One-region transactions committed.
     Commits,
     /// Locks proposed.

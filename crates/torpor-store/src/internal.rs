@@ -17,6 +17,7 @@ use torpor_proto::txn::AttemptId;
 use torpor_proto::{Epoch, Key, NodeId, RegionId, ReplicaId, Timestamp};
 
 use crate::admin::MergeQuery;
+use crate::control::SpeedSample;
 use crate::lifecycle::{Handoff, VacancyRequest};
 use crate::liveness::Liveness;
 use crate::read::{PlacementContact, ReadId};
@@ -190,6 +191,7 @@ pub(crate) struct RoundReport {
     pub has_stalled_leader: bool,
     pub has_late_commits: bool,
     pub has_slow_disk: bool,
+    pub speed_sample: SpeedSample,
     /// The stores that hibernated leaders wait to hand over to.
     pub preferred_stores: Vec<NodeId>,
     pub congestion: Congestion,

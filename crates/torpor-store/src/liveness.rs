@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use torpor_proto::check::{Congestion, DiskState, Health, LinkState, Probation, StoreStatus};
 use torpor_proto::region::RegionDescriptor;
+use torpor_proto::slowness::Slowness;
 use torpor_proto::{Error, NodeId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -117,6 +118,29 @@ impl Liveness {
             return self.status.health != Health::Healthy;
         }
         matches!(self.status.find_link(store), None | Some(LinkState::Unhealthy))
+    }
+
+    /// Returns why this store is much slower than its neighbors.
+    pub fn find_slowness(&self) -> Option<Slowness> {
+        self.status.slowness.or_else(|| self.has_slow_network().then_some(Slowness::Network))
+    }
+
+    /// Returns whether most of this store's links are slow, and lead to neighbors whose other links are not.
+    fn has_slow_network(&self) -> bool {
+        let has_fast_links = |status: &StoreStatus| {
+            let links = status.links.iter().filter(|(id, _)| *id != self.store);
+            2 * links.clone().filter(|(_, link)| *link == LinkState::Good).count() > links.count()
+        };
+        let slow_links = self.status.links.iter().filter(|(id, link)| {
+            *link == LinkState::Slow && self.find_status(*id).is_some_and(has_fast_links)
+        });
+        2 * slow_links.count() > self.neighbors.len()
+    }
+
+    /// Returns whether another replica can be expected to serve a read much sooner.
+    pub fn should_redirect_reads(&self) -> bool {
+        let health = self.status.health;
+        !health.can_follow() || health == Health::EngineStalled || self.find_slowness().is_some()
     }
 
     pub fn find_probation(&self, store: NodeId) -> Option<Probation> {

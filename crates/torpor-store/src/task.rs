@@ -28,6 +28,8 @@ pub struct Task {
     pub(crate) created_at: MonotonicTime,
     /// While it exists, no data that the task may read or write is deleted.
     pub(crate) _guard: Arc<()>,
+    /// Its drop shows the worker that a timed disk read has ended.
+    pub(crate) timing_guard: Option<Arc<()>>,
 }
 
 #[derive(strum::IntoStaticStr)]
@@ -169,6 +171,14 @@ impl Task {
             Job::Read { lookup, .. } => matches!(lookup.target, ReadTarget::Keys(_)),
             Job::InspectRange(_) => true,
             job => matches!(job, Job::Prefetch(prefetch) if prefetch.is_small()),
+        }
+    }
+
+    /// Returns whether only a slow disk can make the task last long.
+    pub(crate) fn is_small_cache_miss(&self) -> bool {
+        match &self.job {
+            Job::Read { lookup, .. } => lookup.has_few_keys(),
+            _ => self.is_cache_miss(),
         }
     }
 

@@ -88,7 +88,10 @@ impl<N: Network> Router<N> {
                 }
                 continue;
             };
-            let request = build_request();
+            let mut request = build_request();
+            if let Request::Region(request) = &mut request {
+                request.has_alternative = target == Target::Nearest && retry.is_first_try();
+            }
             // A read has no effect, whatever became of its earlier tries.
             retry.may_have_effect &= retry.is_write;
             let (shedder, cost) = self.shared.nodes.get_health(path.node).get_shedder(&request);
@@ -487,6 +490,9 @@ impl<N: Network> Router<N> {
         }
         if !retry.is_write && (is_unavailable || now - send_time >= SILENCE_TIMEOUT) {
             self.get_preference(path.node).set_ramp_back(now);
+        }
+        if let Err(Error::SlowStore(store)) = reply {
+            self.get_preference(store).start_ramp(now, Duration::MAX);
         }
         match reply {
             // Sending it again would only add to the key's excess.

@@ -29,6 +29,7 @@ impl Caller {
                 timeout_ms: _,
                 client: _,
                 required_grant: _,
+                has_alternative: _,
             }) => self.check_operation(operation),
             Request::Coordinate(request) => self.check_txn(&request.txn),
             Request::Ping => Ok(()),

@@ -59,6 +59,11 @@ impl Store {
                 "1 if the log or the engine is stalled.",
                 matches!(report.health, Health::DiskStalled | Health::EngineStalled),
             ),
+            (
+                "slow",
+                "1 if the store is much slower than its neighbors.",
+                report.slowness.is_some(),
+            ),
             ("disk_full", "1 if the store refuses new data.", report.is_disk_full),
             ("catching_up", "1 from a restart until the lag is known.", report.is_catching_up),
         ];

@@ -43,6 +43,7 @@ mod rollbacks;
 mod routes;
 mod silent_merges;
 mod slow_nodes;
+mod slow_stores;
 mod stop_evidence;
 mod timestamp_service;
 mod unapplied_splits;

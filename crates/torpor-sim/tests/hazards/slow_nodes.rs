@@ -32,7 +32,7 @@ fn start_timestamp_loops(script: &mut Script) -> Vec<Rc<LoopStatistics>> {
     }))
 }
 
-fn measure_max_latency(
+pub fn measure_max_latency(
     script: &mut Script,
     loops: &[Rc<LoopStatistics>],
     duration: Duration,
@@ -101,7 +101,10 @@ fn failed_timestamp_leader_interrupts_every_store_briefly() {
 }
 
 /// Starts a reader in the zone of `store`. Also returns the number of reads that `store` has served.
-fn start_zone_reader(script: &mut Script, store: NodeId) -> (Rc<LoopStatistics>, Rc<Cell<usize>>) {
+pub fn start_zone_reader(
+    script: &mut Script,
+    store: NodeId,
+) -> (Rc<LoopStatistics>, Rc<Cell<usize>>) {
     let local_count = Rc::new(Cell::new(0));
     let shared_count = local_count.clone();
     let statistics = script.start_loop(script.find_client(store), async move |session, _| {

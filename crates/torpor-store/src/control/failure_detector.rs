@@ -10,6 +10,7 @@ use torpor_flow::{SLOW_LATENCY, SlownessDetector};
 use torpor_proto::check::{
     CheckMessage, DiskState, Health, LinkState, Probation, Probe, StoreStatus,
 };
+use torpor_proto::slowness::{Slowness, StoreSpeed};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use crate::liveness::{Liveness, NeighborLiveness};
@@ -42,6 +43,7 @@ struct Neighbor {
     /// A maximum that decays with each sample.
     round_trip: Duration,
     liveness: NeighborLiveness,
+    speed: StoreSpeed,
     /// The sessions that began since the last established one.
     unestablished_session_count: u32,
     session_started_at: Duration,
@@ -98,6 +100,7 @@ pub(super) struct FailureDetector {
     pub disk_state: DiskState,
     pub holding_feed: Option<Box<str>>,
     pub engine_health: Health,
+    pub slowness: Option<Slowness>,
     pub is_stopping: bool,
 }
 
@@ -129,6 +132,7 @@ impl FailureDetector {
             disk_state: DiskState::Normal,
             holding_feed: None,
             engine_health: Health::Healthy,
+            slowness: None,
             is_stopping: false,
         }
     }
@@ -230,6 +234,7 @@ impl FailureDetector {
         neighbor.liveness.status = Some(message.status);
         neighbor.liveness.disk_state = message.disk_state;
         neighbor.liveness.congestion = message.congestion;
+        neighbor.speed = message.speed;
         is_changed
     }
 
@@ -336,6 +341,13 @@ impl FailureDetector {
         })
     }
 
+    /// Has `None` for each neighbor that could take over no work.
+    pub fn list_neighbor_speeds(&self) -> Vec<Option<StoreSpeed>> {
+        let is_serving =
+            |it: &Neighbor| self.is_answering(it) && it.get_health() == Health::Healthy;
+        self.neighbors.values().map(|it| is_serving(it).then_some(it.speed)).collect()
+    }
+
     fn is_answering(&self, neighbor: &Neighbor) -> bool {
         self.running_time < neighbor.get_deadline(&self.tuning)
     }
@@ -374,7 +386,11 @@ impl FailureDetector {
             // Each return restarts `round_trips`, so a link that keeps timing out would count as good.
             let is_slow = neighbor.round_trips.is_slow(self.running_time)
                 || neighbor.slow_return_count > MAX_SLOW_RETURNS
-                || neighbor.liveness.status.as_ref().is_some_and(|it| it.has_late_commits);
+                || neighbor
+                    .liveness
+                    .status
+                    .as_ref()
+                    .is_some_and(|it| it.has_late_commits || it.slowness.is_some());
             match neighbor.get_health() {
                 health if !self.is_answering(neighbor) || !health.can_follow() => None,
                 Health::Healthy if is_slow => Some((id, LinkState::Slow)),
@@ -386,6 +402,7 @@ impl FailureDetector {
             health: self.get_health(),
             probation: self.find_probation(),
             has_late_commits: self.running_time < self.late_commits_end,
+            slowness: self.slowness,
             has_slow_disk: self.running_time < self.slow_disk_end,
             awaits_resuming_member: self.running_time < self.member_resumption_end,
             links: self.neighbors.iter().filter_map(get_link).collect(),

@@ -10,6 +10,7 @@ mod latest_report;
 mod placement_client;
 mod reporter;
 mod session;
+mod slowness;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,7 @@ use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::{CollectionPoint, FromPlacement, StoreReport, ToPlacement};
 use torpor_proto::region::RegionDescriptor;
+use torpor_proto::slowness::Slowness;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp, codec};
 
@@ -33,6 +35,8 @@ use self::latest_report::LatestReport;
 use self::placement_client::{DecisionWaiter, PlacementClient, TimestampWaiter};
 use self::reporter::Reporter;
 use self::session::{RoundSummary, Session};
+use self::slowness::SpeedComparison;
+pub(crate) use self::slowness::SpeedSample;
 use crate::internal::{ControlEvent, RoundInput, RoundReport, ToControl, ToWorker, WorkerEvent};
 use crate::io::{ControlAction, ControlInput};
 use crate::lifecycle::VacancyRequest;
@@ -75,6 +79,7 @@ struct RunningRound {
     remaining_report_count: usize,
     sync_wait: Duration,
     congestion: Congestion,
+    speed_sample: SpeedSample,
     counts: StoreReport,
     /// With the members that have requested it.
     audit: Option<(BTreeSet<NodeId>, ReplicaAudit)>,
@@ -91,6 +96,7 @@ pub struct Control {
     first_nonce: SessionNonce,
     closed_sessions: Vec<NodeId>,
     detector: FailureDetector,
+    speed_comparison: SpeedComparison,
     liveness: Arc<Liveness>,
     placement: PlacementClient,
     placement_contact: PlacementContact,
@@ -160,6 +166,7 @@ impl Control {
             engine_synced_ts: Timestamp::MAX,
             liveness: Arc::new(detector.get_liveness(|_| false)),
             detector,
+            speed_comparison: SpeedComparison::default(),
             placement: PlacementClient::new(&config),
             placement_contact: PlacementContact::default(),
             round: 0,
@@ -204,6 +211,7 @@ impl Control {
             self.liveness.neighbors.keys().copied().filter(|it| self.liveness.is_silent(*it));
         StoreReport {
             health: self.summary.status.health,
+            slowness: self.liveness.find_slowness(),
             silent_neighbors: std::array::from_fn(|_| silent_neighbors.next()),
             outage: self.outage_observer.find_outage(now),
             ..self.latest_report.get_report(now)
@@ -472,6 +480,7 @@ impl Control {
 
     fn request_round_timestamp(&mut self, now: MonotonicTime) {
         let interval = self.config.tuning.round_interval;
+        self.speed_comparison.timer_delay = now - self.next_round_at;
         self.next_round_at = now + interval;
         if mem::replace(&mut self.is_round_timestamp_requested, true) {
             // The previous round's request is still unanswered, so waiting would not help.
@@ -537,6 +546,7 @@ impl Control {
             remaining_report_count: self.config.worker_count,
             sync_wait: Duration::ZERO,
             congestion: Congestion::None,
+            speed_sample: SpeedSample::default(),
             counts: StoreReport {
                 is_disk_full: self.liveness.disk_state.is_full(),
                 ..StoreReport::default()
@@ -595,6 +605,7 @@ impl Control {
         }
         running.preferred_stores.extend(report.preferred_stores);
         running.congestion = running.congestion.max(report.congestion);
+        running.speed_sample.add_sample(report.speed_sample);
         running.neighbors.extend(report.neighbors);
         running.log_only_stores.extend(report.log_only_stores);
         self.placement.lagging_stores.extend(report.lagging_stores);
@@ -653,7 +664,22 @@ impl Control {
         }
     }
 
+    fn compare_speed(&mut self, now: MonotonicTime, running: &RunningRound) {
+        let (comparison, mut sample) = (&mut self.speed_comparison, running.speed_sample);
+        sample.record_delay(
+            Slowness::Cpu,
+            mem::take(&mut comparison.timer_delay) + (now - running.started_at),
+        );
+        self.summary.speed = comparison.record_round(now, sample);
+        // A returning store examines every claim, and catches up.
+        let has_uncounted_work = self.detector.find_probation() == Some(Probation::AfterAbsence)
+            || matches!(running.congestion, Congestion::ManyFeeds | Congestion::Feeds);
+        let neighbors = self.detector.list_neighbor_speeds();
+        self.detector.slowness = comparison.judge_store(now, &neighbors, has_uncounted_work);
+    }
+
     fn finish_round(&mut self, now: MonotonicTime, running: RunningRound) {
+        self.compare_speed(now, &running);
         self.detector.finish_round(running.sync_wait);
         self.slowest = running.slowest;
         if let Some((members, audit)) = running.audit {

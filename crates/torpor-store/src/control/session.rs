@@ -9,6 +9,7 @@ use std::mem;
 use torpor_proto::check::{
     CheckMessage, Congestion, DiskState, Probe, RoundAcknowledgement, SessionNonce, StoreStatus,
 };
+use torpor_proto::slowness::StoreSpeed;
 use torpor_proto::{NodeId, Timestamp};
 
 use crate::StoreConfig;
@@ -26,6 +27,7 @@ pub(super) struct RoundSummary {
     pub status: StoreStatus,
     pub disk_state: DiskState,
     pub congestion: Congestion,
+    pub speed: StoreSpeed,
 }
 
 #[derive(Default)]
@@ -220,6 +222,7 @@ impl Session {
             probe,
             disk_state: summary.disk_state,
             congestion: summary.congestion,
+            speed: summary.speed,
         }
     }
 }

@@ -277,6 +277,7 @@ mod tests {
             health: get_health(store),
             probation: has_fact("probation", store).then_some(Probation::AfterAbsence),
             has_late_commits: false,
+            slowness: None,
             has_slow_disk: false,
             awaits_resuming_member: false,
             links: STORES.into_iter().filter_map(|to| get_link(store, to)).collect(),

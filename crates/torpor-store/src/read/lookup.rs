@@ -98,6 +98,10 @@ impl Lookup {
         }
     }
 
+    pub fn has_few_keys(&self) -> bool {
+        matches!(&self.target, ReadTarget::Keys(keys) if keys.len() <= MAX_INLINE_KEYS)
+    }
+
     pub fn try_run_cached(&self, engine: &CachedEngine) -> Option<Result<ReadResponse, Error>> {
         match &self.target {
             ReadTarget::Keys(keys) if keys.len() <= MAX_INLINE_KEYS => {

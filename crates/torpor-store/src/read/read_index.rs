@@ -5,6 +5,7 @@
 //! carries its own term, and a leader asks a follower for it.
 
 use torpor_proto::Term;
+use torpor_proto::check::LinkState;
 use torpor_proto::message::{QueryId, ReadScope, RegionBody};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::read::ReadTarget;
@@ -85,6 +86,7 @@ impl Reader<'_> {
             let followers = voters.filter(is_answering);
             match followers.max_by_key(|peer| {
                 (
+                    self.env.liveness.status.find_link(peer.store) == Some(LinkState::Good),
                     self.env.liveness.find_probation(peer.store).is_none(),
                     self.sessions.get_watermarks(peer.store).acknowledged,
                 )

@@ -152,6 +152,7 @@ impl Worker {
         let Some((class, cost)) = classify_operation(&pending.request.operation) else {
             return self.start_request(pending);
         };
+        self.context.output.speed_meter.add_cost(cost);
         let (state, now) = (self.get_class_state(class), self.context.env.now);
         // Only writes are ever closed. Their caller must learn of another leader, however long that lasts.
         if state == ClassState::Closed

@@ -15,6 +15,7 @@ mod log_writer;
 mod output;
 mod prefetch;
 mod round;
+mod speed_meter;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,7 +23,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use torpor_proto::inspection::KeySearch;
 use torpor_proto::region::{RegionDescriptor, ReplicaStatus};
-use torpor_proto::{MonotonicTime, RegionId, Timestamp};
+use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
 
 pub(crate) use self::admission::AdmittedWork;
 use self::admission::PendingRequest;
@@ -35,11 +36,11 @@ use self::leader_wait::{LeaderWaits, MAX_LEADER_WAIT};
 pub(crate) use self::output::{Output, Ticket, TicketHolder};
 pub use self::prefetch::PrefetchDepth;
 use self::round::MemoryUse;
-use crate::Counters;
 use crate::io::{WorkerAction, WorkerInput};
 use crate::lifecycle::{BlockedOffers, Checkpoints, Exports, ImportBounds, VacancyRequest};
 use crate::region::Tombstone;
 use crate::replica::Replica;
+use crate::{Counter, Counters};
 
 /// Replicas can overlap, as a merge's target and source do, so a key need not be in the nearest one.
 const EXAMINED_REPLICAS_PER_KEY: usize = 4;
@@ -124,6 +125,14 @@ impl Worker {
     pub fn handle_input(&mut self, now: MonotonicTime, input: WorkerInput) {
         self.context.env.now = now;
         match input {
+            WorkerInput::Request { token, request }
+                if request.has_alternative && self.context.env.liveness.should_redirect_reads() =>
+            {
+                self.context.output.counters.increment(Counter::ReadsRedirected);
+                self.context
+                    .output
+                    .reply(token, Err(Error::SlowStore(self.context.env.config.store)))
+            }
             WorkerInput::Request { token, request } => {
                 let deadline = now + Duration::from_millis(request.timeout_ms.into());
                 // The caller keeps time for another replica.
@@ -179,7 +188,7 @@ impl Worker {
         self.advance_checkpoint();
         self.context.output.held_replies.flush(now, &mut self.context.output.actions);
         self.context.send_election_lists();
-        self.context.output.flush(self.context.env.running_time);
+        self.context.output.flush(now, self.context.env.running_time);
         self.context.output.admission.batch_permits.clear();
         self.context.feeds.expired_writes.drop_some();
     }
@@ -225,6 +234,7 @@ impl Worker {
 
     fn handle_log_synced(&mut self, sequence: u64) {
         self.context.ranges.handle_log_synced(sequence);
+        self.context.output.speed_meter.record_sync(sequence);
         while let Some(mut after_sync) = self.context.output.log.take_synced(sequence) {
             self.visit_prefetched(
                 &after_sync.persisted,

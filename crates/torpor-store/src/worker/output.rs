@@ -14,6 +14,7 @@ use torpor_proto::{MonotonicTime, NodeId, RegionId};
 use super::admission::AdmissionControl;
 use super::held_replies::HeldReplies;
 use super::log_writer::LogWriter;
+use super::speed_meter::SpeedMeter;
 use crate::internal::{Asker, ControlEvent, LocalMessage, ToControl};
 use crate::io::{Token, WorkerAction};
 use crate::read::ReadId;
@@ -54,6 +55,7 @@ impl Tickets {
 
 pub(crate) struct Output {
     pub counters: Counters,
+    pub speed_meter: SpeedMeter,
     pub log: LogWriter,
     pub engine_batch: WriteBatch,
     pub tickets: Tickets,
@@ -75,6 +77,7 @@ impl Output {
     pub fn new(config: &StoreConfig, worker_index: usize) -> Self {
         Self {
             counters: Counters::default(),
+            speed_meter: SpeedMeter::default(),
             log: LogWriter::default(),
             engine_batch: WriteBatch::default(),
             tickets: Tickets::default(),
@@ -139,7 +142,16 @@ impl Output {
 
     pub fn run_task(&mut self, job: Job, now: MonotonicTime) {
         let work = job.get_token().and_then(|token| self.admission.take_work(token));
-        let task = Task { job, work, created_at: now, _guard: Arc::clone(&self.task_guard) };
+        let mut task = Task {
+            job,
+            work,
+            created_at: now,
+            _guard: Arc::clone(&self.task_guard),
+            timing_guard: None,
+        };
+        if task.is_small_cache_miss() {
+            task.timing_guard = self.speed_meter.start_disk_read(now);
+        }
         self.actions.push(WorkerAction::RunTask(task));
     }
 
@@ -154,8 +166,14 @@ impl Output {
     }
 
     /// Turns the log items and the requests to the control into actions.
-    pub(super) fn flush(&mut self, running_time: Duration) {
+    pub(super) fn flush(&mut self, now: MonotonicTime, running_time: Duration) {
+        let action_count = self.actions.len();
         self.log.flush(running_time, &mut self.actions);
+        for action in &self.actions[action_count..] {
+            if let WorkerAction::AppendLog { sequence, record, .. } = action {
+                self.speed_meter.record_append(now, *sequence, record.len());
+            }
+        }
         while self.tickets.unsent_count > 0 {
             let count = self.tickets.unsent_count.min(MAX_BATCH_LENGTH);
             self.tickets.unsent_count -= count;

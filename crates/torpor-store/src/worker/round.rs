@@ -90,6 +90,7 @@ impl Worker {
             vacancy_request: mem::take(&mut self.vacancy_request),
             has_stalled_leader: mem::take(&mut self.context.elections.has_stalled_leader),
             has_slow_disk: self.context.probe_disk(round.needs_disk_probe),
+            speed_sample: self.context.output.speed_meter.take_sample(self.context.env.now),
             preferred_stores: self.context.sessions.list_preferred_stores(),
             has_late_commits: self.context.take_late_commits(),
         };

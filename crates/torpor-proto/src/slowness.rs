@@ -1,0 +1,34 @@
+//! What a store tells its neighbors about its own speed, so that each can compare itself with them.
+
+use serde::{Deserialize, Serialize};
+
+/// What makes a store much slower than its neighbors at the same load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+pub enum Slowness {
+    #[strum(serialize = "slow_cpu")]
+    Cpu,
+    #[strum(serialize = "slow_syncs")]
+    Syncs,
+    #[strum(serialize = "slow_disk_reads")]
+    DiskReads,
+    #[strum(serialize = "slow_network")]
+    Network,
+}
+
+impl Slowness {
+    /// Those that a store measures without a neighbor. A lack of CPU time also lengthens the other
+    /// delays, so it is first.
+    pub const LOCAL: [Self; 3] = [Self::Cpu, Self::Syncs, Self::DiskReads];
+}
+
+/// For each of [`Slowness::LOCAL`], how long work has waited. `None` if there was no such work.
+pub type DelaysMs = [Option<u16>; Slowness::LOCAL.len()];
+
+/// Covers the last two seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreSpeed {
+    /// The medians over the rounds.
+    pub delays_ms: DelaysMs,
+    /// The estimated cost of the work that the store has received, in microseconds per second.
+    pub cost_rate: u32,
+}

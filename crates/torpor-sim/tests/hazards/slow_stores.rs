@@ -1,0 +1,134 @@
+//! A store that is slower than its neighbors loses its reads and leaderships, and the status names it.
+
+use std::time::Duration;
+
+use torpor_proto::NodeId;
+use torpor_routing::Freshness;
+use torpor_sim::{ClusterConfig, Fault, Links, get_key};
+
+use crate::fixture::*;
+use crate::slow_nodes::{measure_max_latency, start_zone_reader};
+
+fn describe_state(script: &mut Script, store: NodeId) -> String {
+    let client = script.find_client(script.followers[0]);
+    let overview =
+        script.execute(client, async |it| it.get_router().get_overview(MAX_LAG).await.unwrap());
+    overview.status.nodes.iter().find(|node| node.info.id == store).unwrap().describe_state()
+}
+
+fn create_slow_disk(node: NodeId) -> Fault {
+    Fault::SlowDisk { node, max_latency: 300 * MILLISECOND }
+}
+
+/// Injects a fault of the leader's store. With `pulse`, the fault stops for a moment after each such time.
+fn assert_work_leaves_and_returns(
+    expected_state: &str,
+    has_writes: bool,
+    pulse: Option<Duration>,
+    create_fault: impl Fn(&Script) -> Fault,
+) {
+    let cache_miss_percent = if has_writes { 0 } else { 100 };
+    run_script_with_config(ClusterConfig { cache_miss_percent, ..Default::default() }, |script| {
+        let store = script.leader;
+        let (reader, local_count) = start_zone_reader(script, store);
+        let mut loops = vec![reader.clone()];
+        loops.extend(script.followers.map(|follower| start_zone_reader(script, follower).0));
+        loops.extend(has_writes.then(|| script.start_writer(get_key(REGION, 1))));
+        script.advance(6 * SECOND);
+
+        let fault = create_fault(script);
+        let mut fault_id = script.inject(fault.clone());
+        let mut run_fault = |script: &mut Script, duration: Duration| {
+            let Some(pulse) = pulse else { return script.advance(duration) };
+            for _ in 0..duration.div_duration_f32(pulse) as u32 {
+                script.advance(pulse);
+                script.repair(fault_id);
+                script.advance(10 * MILLISECOND);
+                fault_id = script.inject(fault.clone());
+            }
+        };
+        run_fault(script, 3 * SECOND);
+        local_count.take();
+        reader.success_count.take();
+        run_fault(script, SECOND);
+        assert!(reader.success_count.get() >= 20, "{} reads", reader.success_count.get());
+        assert_eq!(local_count.get(), 0);
+        assert!(script.followers.contains(&script.find_leader(REGION).unwrap()));
+        if pulse.is_none() {
+            let latency = measure_max_latency(script, &loops[..3], SECOND / 2);
+            assert!(latency < 30 * MILLISECOND, "a read took {latency:?}");
+        }
+        script.repair(fault_id);
+        assert_eq!(describe_state(script, store), expected_state);
+
+        script.wait_until(30 * SECOND, |script| script.find_leader(REGION) == Some(store));
+        // A router returns the reads over 3.5 s.
+        script.advance(4 * SECOND);
+        local_count.take();
+        measure_max_latency(script, &loops, SECOND);
+        assert_eq!(local_count.get(), reader.success_count.get());
+        assert_eq!(describe_state(script, store), "up");
+    });
+}
+
+#[test]
+fn work_leaves_a_store_with_a_hung_disk() {
+    assert_work_leaves_and_returns("disk_stalled", true, None, |it| Fault::HangDisk(it.leader));
+}
+
+#[test]
+fn work_leaves_a_store_with_slow_syncs() {
+    assert_work_leaves_and_returns("slow_syncs", true, None, |it| create_slow_disk(it.leader));
+}
+
+#[test]
+fn work_leaves_a_store_with_slow_disk_reads() {
+    assert_work_leaves_and_returns("slow_disk_reads", false, None, |it| {
+        create_slow_disk(it.leader)
+    });
+}
+
+#[test]
+fn work_leaves_a_store_that_gets_little_cpu_time() {
+    let pulse = Some(150 * MILLISECOND);
+    assert_work_leaves_and_returns("slow_cpu", true, pulse, |it| Fault::PauseProcess(it.leader));
+}
+
+/// Its clients' pings are answered promptly.
+#[test]
+fn work_leaves_a_store_with_slow_links_to_its_neighbors() {
+    assert_work_leaves_and_returns("slow_network", true, None, |script| {
+        Fault::DelayLinks(Links::one_way(script.leader, script.followers), 100 * MILLISECOND)
+    });
+}
+
+#[test]
+fn slow_store_serves_a_read_that_no_other_replica_can() {
+    run_script(|script| {
+        let store = script.followers[1];
+        script.start_writer(get_key(NEXT_REGION, 1));
+        script.inject(create_slow_disk(store));
+        script.advance(4 * SECOND);
+        assert_eq!(describe_state(script, store), "slow_syncs");
+        assert_eq!(script.read_value(store, Freshness::Fresh).unwrap(), "old");
+
+        let client = script.find_client(store);
+        script.cut_links(client, script.get_stores() - store);
+        let (reader, _) = start_zone_reader(script, store);
+        measure_max_latency(script, &[reader], 3 * SECOND);
+    });
+}
+
+#[test]
+fn stores_whose_disks_are_all_slow_keep_their_work() {
+    run_script(|script| {
+        script.start_writer(get_key(REGION, 1));
+        for store in script.get_stores().iter() {
+            start_zone_reader(script, store);
+            script.inject(create_slow_disk(store));
+        }
+        script.advance(20 * SECOND);
+        assert_eq!(script.get_count("reads_redirected"), 0);
+        assert_eq!(script.find_leader(REGION), Some(script.leader));
+    });
+}

@@ -1,0 +1,205 @@
+//! Decides whether this store is slow: much slower than neighbors that carry the same load.
+//!
+//! A store that is late only because it has more work is busy. Moving its work would spread the overload.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use torpor_flow::{Cost, FAST_LATENCY, SLOW_DURATION, SLOW_LATENCY};
+use torpor_proto::MonotonicTime;
+use torpor_proto::slowness::{DelaysMs, Slowness, StoreSpeed};
+
+/// For each of [`Slowness::LOCAL`]. A log record waits for the sync in progress and then for its own.
+const MIN_SLOW_DELAYS: [Duration; 3] = [FAST_LATENCY, SLOW_LATENCY, FAST_LATENCY];
+/// A neighbor is faster if this store's delay is at least this many times its own.
+const MIN_DELAY_RATIO: u16 = 5;
+/// Two stores have the same load up to this ratio.
+const MAX_LOAD_RATIO: f64 = 1.1;
+/// No store is busy at this cost per second.
+const LIGHT_LOAD: Cost = Cost::of_gets(1000);
+const MIN_SAMPLE_COUNT: usize = 5;
+/// The evidence can leave with the load, so a verdict outlasts it. This doubles with each relapse.
+const MIN_VERDICT_DURATION: Duration = Duration::from_secs(4);
+const MAX_DOUBLINGS: u32 = 4;
+
+/// What the workers have measured in one round.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SpeedSample {
+    pub delays_ms: DelaysMs,
+    pub cost: Cost,
+}
+
+impl SpeedSample {
+    pub fn record_delay(&mut self, cause: Slowness, delay: Duration) {
+        self.delays_ms[cause as usize] = Some(delay.as_millis().try_into().unwrap_or(u16::MAX));
+    }
+
+    pub fn add_sample(&mut self, other: Self) {
+        self.delays_ms = std::array::from_fn(|i| self.delays_ms[i].max(other.delays_ms[i]));
+        self.cost.0 += other.cost.0;
+    }
+}
+
+struct Verdict {
+    cause: Slowness,
+    confirmed_at: MonotonicTime,
+    relapse_count: u32,
+}
+
+impl Verdict {
+    fn get_duration(&self) -> Duration {
+        MIN_VERDICT_DURATION * (1 << self.relapse_count.min(MAX_DOUBLINGS))
+    }
+
+    fn is_current(&self, now: MonotonicTime) -> bool {
+        now < self.confirmed_at + self.get_duration()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct SpeedComparison {
+    /// How late the timer of the running round fired.
+    pub timer_delay: Duration,
+    /// The oldest first. That one only marks the start of the interval.
+    samples: VecDeque<(MonotonicTime, SpeedSample)>,
+    speed: StoreSpeed,
+    /// It is kept after its end for as long as another would count as a relapse.
+    verdict: Option<Verdict>,
+}
+
+impl SpeedComparison {
+    /// Returns the speed to tell the neighbors.
+    pub fn record_round(&mut self, now: MonotonicTime, sample: SpeedSample) -> StoreSpeed {
+        self.samples.push_back((now, sample));
+        while self.samples.len() > MIN_SAMPLE_COUNT + 1 && now - self.samples[1].0 >= SLOW_DURATION
+        {
+            self.samples.pop_front();
+        }
+        let interval = now - self.samples[0].0;
+        if interval >= SLOW_DURATION {
+            let samples = || self.samples.iter().skip(1).map(|(_, sample)| sample);
+            let cost: u64 = samples().map(|sample| sample.cost.0).sum();
+            self.speed = StoreSpeed {
+                delays_ms: std::array::from_fn(|index| {
+                    find_median(samples().filter_map(|it| it.delays_ms[index]).collect())
+                }),
+                cost_rate: (cost as f64 / interval.as_secs_f64()) as u32,
+            };
+        }
+        self.speed
+    }
+
+    /// `neighbors` has the speed of each neighbor that could take over work, and `None` for the others.
+    /// `has_uncounted_work` says that the store spends CPU time on work that its cost rate omits.
+    pub fn judge_store(
+        &mut self,
+        now: MonotonicTime,
+        neighbors: &[Option<StoreSpeed>],
+        has_uncounted_work: bool,
+    ) -> Option<Slowness> {
+        self.verdict.take_if(|it| now > it.confirmed_at + 5 * it.get_duration());
+        // While a zone is missing, the remaining one could not take this store's work too.
+        if 2 * neighbors.iter().flatten().count() <= neighbors.len() {
+            return None;
+        }
+        let cause = Slowness::LOCAL.into_iter().find(|it| self.is_slower(*it, neighbors));
+        if let Some(cause) = cause.filter(|it| *it != Slowness::Cpu || !has_uncounted_work) {
+            let relapse_count = self
+                .verdict
+                .as_ref()
+                .map_or(0, |it| it.relapse_count + u32::from(!it.is_current(now)));
+            self.verdict = Some(Verdict { cause, confirmed_at: now, relapse_count });
+        }
+        self.verdict.as_ref().filter(|it| it.is_current(now)).map(|it| it.cause)
+    }
+
+    fn is_slower(&self, cause: Slowness, neighbors: &[Option<StoreSpeed>]) -> bool {
+        let (index, StoreSpeed { delays_ms, cost_rate }) = (cause as usize, self.speed);
+        let Some(delay_ms) = delays_ms[index] else { return false };
+        let measured = neighbors.iter().flatten().filter(|it| it.delays_ms[index].is_some());
+        let mut faster =
+            measured.clone().filter(|it| it.delays_ms[index] <= Some(delay_ms / MIN_DELAY_RATIO));
+        Duration::from_millis(delay_ms.into()) >= MIN_SLOW_DELAYS[index]
+            && faster.clone().count() > (measured.count() / 2).max(1)
+            && (u64::from(cost_rate) <= LIGHT_LOAD.0
+                || faster
+                    .any(|it| f64::from(cost_rate) <= MAX_LOAD_RATIO * f64::from(it.cost_rate)))
+    }
+}
+
+fn find_median(mut values: Vec<u16>) -> Option<u16> {
+    let count = values.len();
+    (count >= MIN_SAMPLE_COUNT).then(|| *values.select_nth_unstable((count - 1) / 2).1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HEAVY_LOAD: u32 = 500_000;
+
+    #[derive(Default)]
+    struct TestStore {
+        comparison: SpeedComparison,
+        now: MonotonicTime,
+    }
+
+    impl TestStore {
+        /// Each speed is a delay in milliseconds and a cost rate.
+        fn run_round(
+            &mut self,
+            cause: Slowness,
+            (delay_ms, cost_rate): (u16, u32),
+            neighbors: &[Option<(u16, u32)>],
+        ) -> Option<Slowness> {
+            let mut sample =
+                SpeedSample { cost: Cost((cost_rate / 10).into()), ..Default::default() };
+            sample.record_delay(cause, Duration::from_millis(delay_ms.into()));
+            let neighbors = Vec::from_iter(neighbors.iter().map(|it| {
+                it.map(|(delay_ms, cost_rate)| StoreSpeed {
+                    delays_ms: [Some(delay_ms); 3],
+                    cost_rate,
+                })
+            }));
+            self.now = self.now + Duration::from_millis(100);
+            self.comparison.record_round(self.now, sample);
+            self.comparison.judge_store(self.now, &neighbors, false)
+        }
+    }
+
+    #[test]
+    fn only_a_store_that_is_slower_at_the_same_load_is_slow() {
+        let (fast, slow, idle) = (Some((2, HEAVY_LOAD)), Some((100, HEAVY_LOAD)), Some((2, 0)));
+        for (name, own_speed, neighbors, is_slow) in [
+            ("same load", (200, HEAVY_LOAD), &[fast, fast][..], true),
+            ("light load", (200, 10_000), &[idle, idle], true),
+            ("one failed neighbor", (200, HEAVY_LOAD), &[fast, idle, fast, None], true),
+            ("busy", (200, HEAVY_LOAD * 5 / 4), &[fast, fast], false),
+            ("short delay", (40, HEAVY_LOAD), &[fast, fast], false),
+            ("slow neighbors", (200, HEAVY_LOAD), &[fast, fast, slow, slow], false),
+            ("failed zone", (200, HEAVY_LOAD), &[fast, fast, None, None], false),
+        ] {
+            for cause in Slowness::LOCAL {
+                let mut store = TestStore::default();
+                let verdicts =
+                    Vec::from_iter((0..30).map(|_| store.run_round(cause, own_speed, neighbors)));
+                assert_eq!(verdicts[29], is_slow.then_some(cause), "{name}");
+            }
+        }
+    }
+
+    #[test]
+    fn verdict_ignores_a_short_delay_and_lasts_longer_after_each_relapse() {
+        let mut store = TestStore::default();
+        let mut run_round =
+            |delay_ms| store.run_round(Slowness::Cpu, (delay_ms, 0), &[Some((2, 0)); 2]);
+        assert!((0..100).all(|round| run_round(if round % 20 < 8 { 500 } else { 2 }).is_none()));
+        for (pause_s, expected_s) in [(0, 4), (5, 8), (5, 16), (100, 4)] {
+            assert!((0..10 * pause_s).all(|_| run_round(2).is_none()));
+            assert!((0..20).any(|_| run_round(500).is_some()));
+            // The median needs up to a second to fall.
+            let round_count = 1 + (0..).take_while(|_| run_round(2).is_some()).count();
+            assert_eq!(round_count / 10, expected_s);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Measures how long a worker's log records and disk reads wait, and how much work it receives.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use torpor_flow::Cost;
+use torpor_proto::MonotonicTime;
+use torpor_proto::slowness::Slowness;
+
+use crate::control::SpeedSample;
+
+/// At most one disk read in this time is timed.
+const READ_SAMPLING_INTERVAL: Duration = Duration::from_millis(1);
+/// It also stands for the disk's own time.
+const DISK_READ_COST: Cost = Cost(100);
+
+#[derive(Default)]
+pub(crate) struct SpeedMeter {
+    /// Since the previous round.
+    sample: SpeedSample,
+    /// Each with its sequence.
+    unsynced_records: VecDeque<(MonotonicTime, u64)>,
+    running_reads: VecDeque<(MonotonicTime, Weak<()>)>,
+}
+
+impl SpeedMeter {
+    pub fn add_cost(&mut self, cost: Cost) {
+        self.sample.cost.0 += cost.0;
+    }
+
+    pub fn record_append(&mut self, now: MonotonicTime, sequence: u64, byte_count: usize) {
+        self.add_cost(Cost::of_log_bytes(byte_count));
+        self.unsynced_records.push_back((now, sequence));
+        self.sample.record_delay(Slowness::Syncs, Duration::ZERO);
+    }
+
+    pub fn record_sync(&mut self, sequence: u64) {
+        while self.unsynced_records.pop_front_if(|record| record.1 <= sequence).is_some() {}
+    }
+
+    /// The read counts as running until the result is dropped.
+    pub fn start_disk_read(&mut self, now: MonotonicTime) -> Option<Arc<()>> {
+        self.add_cost(DISK_READ_COST);
+        let is_due =
+            self.running_reads.back().is_none_or(|it| now - it.0 >= READ_SAMPLING_INTERVAL);
+        is_due.then(Arc::default).inspect(|guard| {
+            self.running_reads.push_back((now, Arc::downgrade(guard)));
+            self.sample.record_delay(Slowness::DiskReads, Duration::ZERO);
+        })
+    }
+
+    /// Once a round. Each delay is the age of the oldest unfinished work, so one that never ends counts too.
+    pub fn take_sample(&mut self, now: MonotonicTime) -> SpeedSample {
+        self.running_reads.retain(|(_, guard)| guard.strong_count() > 0);
+        if let Some((started_at, _)) = self.running_reads.front() {
+            self.sample.record_delay(Slowness::DiskReads, now - *started_at);
+        }
+        if let Some((appended_at, _)) = self.unsynced_records.front() {
+            self.sample.record_delay(Slowness::Syncs, now - *appended_at);
+        }
+        mem::take(&mut self.sample)
+    }
+}
