@@ -54,7 +54,14 @@ failed now answers no fresh get. The model has no reads, so it does not cover th
 We had argued that the gate equals a loss in the network. That is false for claims, since a session loses none, and a claim stands until
 the next one. In seed 31006954, one of 10,000 and with no restore at that time, a listed winner queued its claim, and a follower's refusal then closed the
 gate. The update after a write was dropped, so the follower resolved a timestamp above that write. The gate now sends a withdrawal instead.
-No script covers this yet.
+
+That fix caused a wrong answer of its own, which a review found. The follower dropped the withdrawn claim without a verdict, as it does when a
+leader steps down. This leader still led, and kept counting the follower's rounds, even after the follower had voted for a successor. A follower now
+rejects every claim that it drops. Ignoring a gated follower at the leader would not do: its first verdict can arrive after the gate has opened again.
+
+A leader could also hibernate behind a closed gate, and then ignored the certification. The follower refused every read until the region's next write.
+That matches the one failure of the fault suite's `region-changes`: "no leader answers" for 60 s, after a restart of every process. That run's
+files are lost, so the link is an inference. `gated_followers.rs` has a script for each of the three bugs.
 
 ## The model
 

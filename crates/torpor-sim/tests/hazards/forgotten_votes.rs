@@ -14,7 +14,7 @@ use torpor_sim::{ClusterConfig, Fault, NodeSet, filters, get_key};
 use crate::fixture::*;
 use crate::old_disks::WITNESS_MESSAGES;
 
-fn create_transfer(script: &Script, successor: NodeId) -> NodeMessage {
+pub fn create_transfer(script: &Script, successor: NodeId) -> NodeMessage {
     let leader = script.get_roles().0;
     let (descriptor, status) = script.inspect_replica(REGION, leader).unwrap();
     let [from, to] = [leader, successor].map(|it| descriptor.find_peer(it).unwrap().replica);
@@ -23,7 +23,7 @@ fn create_transfer(script: &Script, successor: NodeId) -> NodeMessage {
 }
 
 /// A leader begins no requested transfer during a move, so this delivers the message itself.
-fn elect_first_follower(script: &mut Script) {
+pub fn elect_first_follower(script: &mut Script) {
     let (voter, [first_leader, _]) = script.get_roles();
     let transfer = create_transfer(script, first_leader);
     script.deliver_message(voter, first_leader, transfer);

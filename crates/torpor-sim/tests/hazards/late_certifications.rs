@@ -3,10 +3,12 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use torpor_proto::{NodeId, Timestamp};
 use torpor_routing::Freshness;
 use torpor_sim::{ClusterConfig, Fault, NodeSet, filters};
 
 use crate::fixture::*;
+use crate::old_disks::WITNESS_MESSAGES;
 
 /// Returns whether the put was acknowledged, and whether a later fresh get returns it.
 fn certify_after_restart(seed: u64, is_disk_old: bool) -> (bool, bool) {
@@ -95,33 +97,63 @@ fn cut_power_after_registration(seed: u64) {
 }
 
 /// The first entry of a term discards the previous leader's tail. If an old disk forgets that entry,
-/// the tail commits after all, with timestamps from before the reads that missed it.
-#[test]
-fn write_that_a_fresh_get_has_missed_does_not_commit_before_that_get() {
-    for seed in 0..8 {
-        let script = &mut Script::new(ClusterConfig { seed, ..ClusterConfig::default() });
-        let (leader, [restored, partner]) = script.get_roles();
-        let (others, key) = (script.get_members() | leader, script.key.clone());
+/// the tail commits after all. `observe` runs at a follower before the restore, and gets a timestamp
+/// above that of the tail's write.
+fn forget_first_entry<T>(
+    seed: u64,
+    is_listed: bool,
+    observe: impl FnOnce(&mut Script, NodeId, Timestamp) -> T,
+) -> T {
+    let script = &mut Script::new(ClusterConfig { seed, ..ClusterConfig::default() });
+    let (leader, [restored, partner]) = script.get_roles();
+    let (members, key) = (script.get_members(), script.key.clone());
+    if !is_listed {
         script.put_value("old");
         script.advance(200 * MILLISECOND);
-        let restored_cut = script.cut_links(restored, others);
-        script.cut_links(partner, others);
-        let old_disk = script.copy_disk(restored);
-        let writer = script.find_client(leader);
-        script.spawn(writer, async move |it| it.put(key, "new").await);
-        script.advance(50 * MILLISECOND);
-        // A retry would take a new timestamp.
-        let writer_loss = script.cut_power(writer);
-        script.repair(writer_loss);
-        script.advance(2 * SECOND);
-        let first_value = script.read_value(partner, Freshness::default());
+    }
+    // `partner` gets timestamps, and no certification.
+    let restored_cut = script.cut_links(restored, members | leader);
+    script.cut_links(partner, leader);
+    script.hold_messages(partner, members, WITNESS_MESSAGES);
+    let old_disk = script.copy_disk(restored);
+    let writer = script.find_client(leader);
+    script.spawn(writer, async move |it| it.put(key, "new").await);
+    script.advance(50 * MILLISECOND);
+    // A retry would take a new timestamp.
+    let writer_loss = script.cut_power(writer);
+    script.repair(writer_loss);
+    let later_ts = script.fetch_timestamp();
+    script.expect_message(filters::GRANTED_VOTES);
+    script.advance(300 * MILLISECOND);
+    let observation = observe(script, partner, later_ts);
 
-        script.cut_power(partner);
-        script.replace_disk(restored, old_disk);
-        script.repair(restored_cut);
-        script.advance(5 * SECOND);
-        let last_value = script.read_value(leader, Freshness::default());
-        assert_eq!(last_value.expect("two replicas serve"), "new", "seed {seed}");
-        assert_eq!(first_value, None, "seed {seed}: a get has missed the earlier write");
+    script.cut_power(partner);
+    script.replace_disk(restored, old_disk);
+    script.repair(restored_cut);
+    script.advance(5 * SECOND);
+    let last_value = script.read_value(leader, Freshness::default());
+    assert_eq!(last_value.expect("two replicas serve"), "new", "seed {seed}");
+    observation
+}
+
+#[test]
+fn write_that_a_fresh_get_has_missed_does_not_commit_before_that_get() {
+    for (seed, is_listed) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let values = forget_first_entry(seed, is_listed, |script, partner, _| {
+            let first_value = script.read_value(partner, Freshness::default());
+            script.advance(SECOND);
+            [first_value, script.read_value(partner, Freshness::default())]
+        });
+        assert_eq!(values, [None, None], "seed {seed}: a get has missed the earlier write");
+    }
+}
+
+#[test]
+fn write_of_a_former_leader_does_not_commit_below_a_resolved_timestamp() {
+    for (seed, is_listed) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let is_resolved = forget_first_entry(seed, is_listed, |script, partner, later_ts| {
+            script.get_resolved_ts(partner) >= later_ts
+        });
+        assert!(!is_resolved, "seed {seed}: resolved_ts has covered the write");
     }
 }

@@ -14,6 +14,7 @@ mod fenced_streams;
 mod fixture;
 mod forgotten_votes;
 mod full_disks;
+mod gated_followers;
 mod health;
 mod held_history;
 mod hibernation;

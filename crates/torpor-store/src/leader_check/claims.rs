@@ -89,7 +89,8 @@ impl Replica {
             if self.get_claimant() == Some(from) {
                 // In this order the former leader has no rank, so it adds no delay.
                 self.postpone_campaign(context.env.config.tuning.election_duration, context);
-                self.set_claim(None, context);
+                // A leader that has closed its gate still leads, and would otherwise count this store's rounds.
+                self.revoke_claim(self.get_term(), context);
             }
             return;
         };

@@ -76,11 +76,6 @@ impl Replica {
             group.handle_certified(position);
             followers.iter().for_each(|follower| group.retransmit(follower.replica));
         });
-        for link in self.get_links() {
-            if link.is_accepting && followers.contains(&link.peer) {
-                self.announce_claim(link.peer.store, context);
-            }
-        }
     }
 
     /// To the protocol, the gate equals a loss in the network.

@@ -157,6 +157,8 @@ impl Replica {
             context.log_only_followers.find_follower(self.get_region_id()).is_some();
         awake.group.is_idle()
             && awake.group.is_term_safe()
+            // Only an awake leader requests and handles the certification that opens the gate.
+            && !self.has_gated_follower()
             // A hibernated candidate would forget its candidacy, and ignore the votes.
             && !context.elections.timers.contains(self.get_region_id())
             && !awake.is_touched
