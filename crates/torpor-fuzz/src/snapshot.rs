@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tempfile::TempDir;
 use torpor_engine::{Engine, MemoryEngine, WriteBatch};
-use torpor_proto::message::{DataChunk, RegionBody, RegionMessage, SnapshotPull};
+use torpor_proto::message::{DataChunk, RegionBody, RegionMessage, SnapshotOffer, SnapshotPull};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::span_points::SpanPoints;
@@ -43,13 +43,15 @@ pub fn offer_state(input: &[u8]) {
         .and_then(|it| it.finish(config, now, false));
     let (_, mut workers) = store.expect("an empty store starts");
     let applied = LogPosition { index: LogIndex(1), term: Term(1) };
-    let body = RegionBody::SnapshotOffer {
+    let body = RegionBody::SnapshotOffer(Box::new(SnapshotOffer {
+        omitted_locks: Vec::new(),
+        log_start: Default::default(),
         leader_term: Some(applied.term),
         applied,
         state: Bytes::copy_from_slice(input),
         is_urgent: true,
         is_data_needed: false,
-    };
+    }));
     let message = RegionMessage::new(descriptor.id, ReplicaId(1), peer.replica, body);
     workers[0].handle_input(now, WorkerInput::Message { from: NodeId(4), message });
     workers[0].flush(now);

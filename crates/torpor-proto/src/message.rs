@@ -10,7 +10,7 @@ use crate::placement::{CollectionPoint, FromPlacement, ToPlacement, is_statistic
 use crate::raft::{Entry, LogPosition, RaftMessage, WonElection};
 use crate::request::{Reply, Request};
 use crate::span_points::SpanPoints;
-use crate::txn::{CommittedWrite, RetryRecord};
+use crate::txn::{AttemptId, CommittedWrite, RetryRecord};
 use crate::{Epoch, Key, KeyRange, LogIndex, RegionId, ReplicaId, Term, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,17 +88,8 @@ pub enum RegionBody {
         id: QueryId,
         term: Term,
     },
-    /// The receiver is behind the leader's log, or does not exist. `state` is the encoded region state
-    /// at `applied`. `leader_term` is `None` if the sender does not lead.
-    SnapshotOffer {
-        leader_term: Option<Term>,
-        applied: LogPosition,
-        state: Bytes,
-        /// The sender's resolved timestamp is late, or it does not reach the third voter.
-        is_urgent: bool,
-        /// The third voter may have only the log, so the receiver must keep its data.
-        is_data_needed: bool,
-    },
+    /// The receiver is behind the leader's log, or does not exist.
+    SnapshotOffer(Box<SnapshotOffer>),
     SnapshotPull(Box<SnapshotPull>),
     /// `chunk` is `None` if the sender cannot serve the pull. The points are the sender's, as of a
     /// moment after it read the chunk. `span_points` is restricted to the pulled range.
@@ -147,7 +138,37 @@ pub enum RegionBody {
     LogSuffix {
         previous: LogPosition,
         entries: Vec<Entry>,
+        /// The candidate can apply them, and so need not hold a long log in memory.
+        is_committed: bool,
     },
+    /// Asks for locks that an offer has omitted. The region has had its range since `range_epoch`.
+    LockPull {
+        range_epoch: Epoch,
+        attempts: Vec<AttemptId>,
+    },
+    /// The encoding of some of those locks.
+    LockChunk {
+        range_epoch: Epoch,
+        locks: Bytes,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotOffer {
+    /// `None` if the sender does not lead.
+    pub leader_term: Option<Term>,
+    pub applied: LogPosition,
+    /// The encoded region state at `applied`.
+    pub state: Bytes,
+    /// The locks of these attempts have no content in `state`.
+    pub omitted_locks: Vec<AttemptId>,
+    /// The sender's resolved timestamp is late, or it does not reach the third voter.
+    pub is_urgent: bool,
+    /// The third voter may have only the log, so the receiver must keep its data.
+    pub is_data_needed: bool,
+    /// The position before the sender's log, and a number of consecutive empty entries that end there.
+    /// A receiver that lacks only those can continue from that log.
+    pub log_start: (LogPosition, u8),
 }
 
 /// Asks for the data in `range` and `(since, until]`, from `cursor` on. An empty cursor starts.
@@ -258,6 +279,7 @@ impl RegionBody {
             Self::SnapshotOffer { .. }
                 | Self::SnapshotChunk { .. }
                 | Self::ChunkProbe { .. }
+                | Self::LockChunk { .. }
                 | Self::ChunkProbeReply { .. }
         )
     }
@@ -270,7 +292,9 @@ impl RegionMessage {
 
     pub fn get_lane(&self) -> Lane {
         match self.body {
-            RegionBody::SnapshotChunk { .. } | RegionBody::ChunkProbeReply { .. } => Lane::Bulk,
+            RegionBody::SnapshotChunk { .. }
+            | RegionBody::LockChunk { .. }
+            | RegionBody::ChunkProbeReply { .. } => Lane::Bulk,
             _ => Lane::Interactive,
         }
     }

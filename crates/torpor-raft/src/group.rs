@@ -1,6 +1,7 @@
 //! One replica's Raft state machine.
 
 mod commit_hold;
+mod stored_entries;
 
 use bytes::Bytes;
 use raft::eraftpb::{self, Message, MessageType};
@@ -68,6 +69,7 @@ impl RaftGroup {
             entries: state.entries.into(),
             applied: state.applied,
             catch_up_limit: Default::default(),
+            stored: None,
         };
         let config = raft::Config {
             id: id.0.into(),
@@ -408,7 +410,7 @@ impl RaftGroup {
             to: follower.0.into(),
             term: self.raft.term,
             index: next_idx - 1,
-            log_term: self.raft.raft_log.term(next_idx - 1).expect("the tail holds first_index"),
+            log_term: self.raft.raft_log.term(next_idx - 1).expect("the log holds first_index"),
             commit: self.raft.raft_log.committed,
             ..Default::default()
         });
@@ -417,7 +419,7 @@ impl RaftGroup {
     /// `raft-rs` stays paused after an acceptance that confirms no new entry, even if it answers a probe,
     /// and after one for a snapshot that is older than the latest offer.
     fn resume_replication(&mut self, follower: ReplicaId, accepted_index: LogIndex) {
-        let held_indexes = self.raft.store().base.index..self.get_last_index();
+        let held_indexes = self.get_log_start().index..self.get_last_index();
         if self.is_leader()
             && held_indexes.contains(&accepted_index)
             && let Some(progress) = self.raft.mut_prs().get_mut(follower.0.into())
@@ -501,7 +503,7 @@ impl RaftGroup {
         self.commit_hold.is_held = is_held;
     }
 
-    /// Returns one append's worth of the entries after `previous`, if the log holds that entry.
+    /// Returns one append's worth of the entries after `previous`, if they are in memory.
     pub fn list_entries_after(&self, previous: LogPosition) -> Vec<Entry> {
         if !self.has_entry(previous) {
             return Vec::new();
@@ -558,11 +560,11 @@ impl RaftGroup {
         Some(append)
     }
 
-    /// Returns every entry after the applied one, so that a checkpoint can write them again. Call it
+    /// Returns the unapplied entries in memory, so that a checkpoint can write them again. Call it
     /// after [`Self::take_log_append`].
     pub fn get_unapplied_append(&self) -> LogAppend {
         let tail = self.raft.store();
-        let first_index = tail.applied.index.next();
+        let first_index = tail.applied.index.max(tail.base.index).next();
         LogAppend {
             hard_state: self.written_hard_state,
             commit: self.get_commit().index,
@@ -636,14 +638,16 @@ impl RaftGroup {
     }
 
     /// Frees the applied and durable entries up to `index`. A follower that lacks one of them then
-    /// needs a snapshot.
+    /// needs a snapshot. Nothing is freed while stored entries precede them.
     pub fn discard_entries_through(&mut self, index: LogIndex) {
         let index = index.min(LogIndex(self.raft.raft_log.applied));
-        self.raft.mut_store().discard_through(index);
+        if self.raft.store().stored.is_none() {
+            self.raft.mut_store().discard_through(index);
+        }
     }
 
     pub fn has_applied_entries(&self) -> bool {
-        self.raft.store().base != self.get_applied()
+        self.get_log_start() != self.get_applied()
     }
 
     pub fn get_applied_entries(&self) -> AppliedEntries {

@@ -13,8 +13,10 @@ mod convert;
 mod gate;
 mod group;
 mod log_tail;
+mod stored_prefix;
 
 pub use configuration::Configuration;
 pub use gate::{Admission, Receiver};
 pub use group::{Outgoing, RaftGroup};
 pub use log_tail::{AppliedEntries, DurableState, HardState, LogAppend, LogGap};
+pub use stored_prefix::ReadRequest;

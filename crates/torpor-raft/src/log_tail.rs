@@ -1,4 +1,4 @@
-//! The end of a group's log, in memory. The log on disk is read only by recovery.
+//! The end of a group's log, in memory.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -11,6 +11,7 @@ use torpor_proto::{LogIndex, ReplicaId, Term};
 
 use crate::Configuration;
 use crate::convert::to_library_entry;
+use crate::stored_prefix::{ReadRequest, StoredPrefix};
 
 /// Of two hard states of one replica, the later is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -123,11 +124,17 @@ pub(crate) struct LogTail {
     pub entry_bytes: usize,
     /// Appends that start at or below this index take their bytes from this budget.
     pub catch_up_limit: (LogIndex, Cell<u64>),
-    /// At least `base`.
+    /// At least [`Self::get_start`].
     pub applied: LogPosition,
+    /// Ends at `base`.
+    pub stored: Option<Box<StoredPrefix>>,
 }
 
 impl LogTail {
+    pub fn get_start(&self) -> LogPosition {
+        self.stored.as_ref().map_or(self.base, |stored| stored.term_ends[0])
+    }
+
     pub fn get_last_index(&self) -> LogIndex {
         LogIndex(self.base.index.0 + self.entries.len() as u64)
     }
@@ -136,14 +143,16 @@ impl LogTail {
         (index.0 - self.base.index.0 - 1) as usize
     }
 
-    /// Returns whether the tail holds the entries from `first_index` on, and they exceed `byte_limit`.
+    /// Returns whether the log holds the entries from `first_index` on, and they may exceed `byte_limit`.
     pub fn exceeds_bytes(&self, first_index: LogIndex, byte_limit: usize) -> bool {
+        if first_index <= self.base.index {
+            return first_index > self.get_start().index;
+        }
         let mut byte_count = 0;
-        first_index > self.base.index
-            && self.entries.iter().skip(self.get_offset(first_index)).any(|entry| {
-                byte_count += entry.data.len();
-                byte_count > byte_limit
-            })
+        self.entries.iter().skip(self.get_offset(first_index)).any(|entry| {
+            byte_count += entry.data.len();
+            byte_count > byte_limit
+        })
     }
 
     pub fn append(&mut self, first_index: LogIndex, entries: &[Entry]) {
@@ -164,6 +173,7 @@ impl LogTail {
     pub fn reset(&mut self, position: LogPosition) {
         self.entries.clear();
         self.entry_bytes = 0;
+        self.stored = None;
         self.base = position;
         self.applied = position;
     }
@@ -190,7 +200,7 @@ impl raft::Storage for LogTail {
         max_size: impl Into<Option<u64>>,
         context: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
-        if low <= self.base.index.0 {
+        if low <= self.get_start().index.0 {
             return Err(StorageError::Compacted.into());
         }
         let mut remaining_bytes = max_size.into().unwrap_or(u64::MAX);
@@ -200,11 +210,24 @@ impl raft::Storage for LogTail {
             return Err(StorageError::LogTemporarilyUnavailable.into());
         } else if is_paced {
             remaining_bytes = remaining_bytes.min(budget.get());
+        }
+        let (first_index, byte_limit) = (LogIndex(low), remaining_bytes as usize);
+        let (loaded, tail_offset) = match self.stored.as_ref().filter(|_| low <= self.base.index.0)
+        {
+            None => (&[][..], self.get_offset(first_index)),
+            Some(_) if !context.can_async() => return Err(StorageError::Compacted.into()),
+            Some(stored) => {
+                let loaded = stored.find_loaded_entries(ReadRequest { first_index, byte_limit });
+                (loaded.ok_or(StorageError::LogTemporarilyUnavailable)?, self.entries.len())
+            }
+        };
+        if is_paced {
             budget.set(budget.get() - remaining_bytes);
         }
         let mut entries = Vec::new();
-        for index in low..high {
-            let entry = &self.entries[self.get_offset(LogIndex(index))];
+        for (index, entry) in
+            (low..high).zip(loaded.iter().chain(self.entries.range(tail_offset..)))
+        {
             entries.push(to_library_entry(index, entry.clone()));
             remaining_bytes = remaining_bytes.saturating_sub(entry.data.len() as u64);
             if remaining_bytes == 0 {
@@ -216,7 +239,10 @@ impl raft::Storage for LogTail {
 
     fn term(&self, index: u64) -> raft::Result<u64> {
         match index.checked_sub(self.base.index.0) {
-            None => Err(StorageError::Compacted.into()),
+            None => {
+                let term = self.stored.as_ref().and_then(|it| it.find_term(LogIndex(index)));
+                Ok(term.ok_or(StorageError::Compacted)?.0)
+            }
             Some(0) => Ok(self.base.term.0),
             Some(distance) => match self.entries.get(distance as usize - 1) {
                 Some(entry) => Ok(entry.term.0),
@@ -226,7 +252,7 @@ impl raft::Storage for LogTail {
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.index.0 + 1)
+        Ok(self.get_start().index.0 + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {

@@ -99,7 +99,9 @@ impl StoreOptions {
         self.checkpoint_bytes.unwrap_or((self.node.memory_bytes / 4).min(max_bytes))
     }
 
-    pub fn get_sized_tuning(&self) -> Tuning {
+    pub fn get_sized_tuning(&self, engine_volume_bytes: u64) -> Tuning {
+        let disk_bytes =
+            engine_volume_bytes.min(self.disk_limit.capacity_bytes.unwrap_or(u64::MAX));
         let memory_bytes = self.node.memory_bytes;
         Tuning {
             recent_write_bytes: self.get_cache_bytes() / 6 / self.get_worker_count(),
@@ -108,6 +110,8 @@ impl StoreOptions {
                 .tuning
                 .max_log_tail_bytes
                 .min(memory_bytes / 16 / self.get_worker_count().max(2)),
+            max_stored_log_bytes: (self.tuning.max_stored_log_bytes)
+                .min(disk_bytes as usize / 100 / self.get_worker_count()),
             max_queued_cost: Cost::of_bytes(self.get_queue_bytes()),
             ..self.tuning.clone()
         }

@@ -244,9 +244,10 @@ fn classify_message(body: &RegionBody) -> TrafficKind {
         | RegionBody::TermRequest { .. }
         | RegionBody::TermReply { .. } => TrafficKind::ReadMessage,
         RegionBody::SnapshotOffer { .. } => TrafficKind::SnapshotOffer,
-        RegionBody::SnapshotPull(_) | RegionBody::SnapshotChunk { .. } => {
-            TrafficKind::SnapshotMessage
-        }
+        RegionBody::SnapshotPull(_)
+        | RegionBody::SnapshotChunk { .. }
+        | RegionBody::LockPull { .. }
+        | RegionBody::LockChunk { .. } => TrafficKind::SnapshotMessage,
         _ => TrafficKind::OtherMessage,
     }
 }

@@ -57,8 +57,10 @@ pub struct Tuning {
     pub admission_window: Cost,
     /// The cost of those that wait for admission, which bounds their memory.
     pub max_queued_cost: Cost,
-    /// The bytes of log entries above which one worker stops keeping them for slow followers.
+    /// The bytes of log entries that one worker keeps in memory.
     pub max_log_tail_bytes: usize,
+    /// The bytes of log entries that one worker keeps on disk for followers that are behind.
+    pub max_stored_log_bytes: usize,
     /// The bytes of recent writes that one worker keeps in memory for feeds and validation.
     pub recent_write_bytes: usize,
     /// The further bytes that it keeps while a live feed has not received them.
@@ -109,6 +111,7 @@ impl Default for Tuning {
             admission_window: Cost::of_gets(1024),
             max_queued_cost: Cost::of_gets(16_384),
             max_log_tail_bytes: 256 << 20,
+            max_stored_log_bytes: 256 << 20,
             recent_write_bytes: 64 << 20,
             unsent_write_bytes: 32 << 20,
             snapshot_chunk_bytes: 1 << 20,

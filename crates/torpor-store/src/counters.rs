@@ -91,6 +91,16 @@ pub enum Counter {
     RetriesDeduplicated,
     /// Requests refused as overloaded.
     Overloads,
+    /// Chunks received of the locks that a snapshot offer has omitted.
+    LockChunks,
+    /// Pages of log entries moved from memory to disk.
+    LogPagesStored,
+    /// Reads of those pages.
+    LogReads,
+    /// Those reads whose entries a log-only replica has applied after its pull.
+    LogReplays,
+    /// Replicas that lost their pages to the budget or to a full disk.
+    StoredLogsEvicted,
     /// Log entries applied.
     EntriesApplied,
     /// Snapshots installed.

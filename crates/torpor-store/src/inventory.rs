@@ -6,7 +6,7 @@ use torpor_proto::feed::Shard;
 use torpor_proto::inventory::{Inventory, LockInventory, ReplicaInventory};
 use torpor_proto::keys::get_successor;
 use torpor_proto::raft::{Entry, LogPosition};
-use torpor_proto::{Epoch, KeyRange, LogIndex, Timestamp, TxnId, codec};
+use torpor_proto::{Epoch, KeyRange, Timestamp, TxnId, codec};
 
 use crate::Worker;
 use crate::region::{Command, Lock, RegionState, RetainedCopy};
@@ -23,7 +23,7 @@ impl Worker {
                 &mut inventory,
                 &replica.state,
                 replica.get_applied(),
-                &[],
+                [],
                 replica.is_log_only(),
             );
             if replica.get_last_position() != replica.get_applied() {
@@ -57,11 +57,16 @@ pub(crate) fn add_replica(
     inventory: &mut Inventory,
     state: &RegionState,
     applied: LogPosition,
-    unapplied_entries: &[Entry],
+    unapplied_entries: impl IntoIterator<Item = Entry>,
     is_log_only: bool,
 ) {
     let (mut locks, mut newest_ts) = (state.locks.clone(), state.summary.newest_commit_ts);
-    for entry in unapplied_entries.iter().filter(|entry| !entry.data.is_empty()) {
+    let mut log_end = applied;
+    for entry in unapplied_entries {
+        log_end = LogPosition { index: log_end.index.next(), term: entry.term };
+        if entry.data.is_empty() {
+            continue;
+        }
         let (_, command): (Epoch, Command) = codec::decode(&entry.data).unwrap_or_else(|error| {
             panic!("an entry of region {} is corrupt: {error}", state.descriptor.id)
         });
@@ -88,10 +93,7 @@ pub(crate) fn add_replica(
     inventory.last_region_id = inventory.last_region_id.max(state.descriptor.id);
     inventory.replicas.push(ReplicaInventory {
         descriptor: state.descriptor.clone(),
-        log_end: LogPosition {
-            index: LogIndex(applied.index.0 + unapplied_entries.len() as u64),
-            term: unapplied_entries.last().map_or(applied.term, |entry| entry.term),
-        },
+        log_end,
         complete_ts: state.get_complete_ts(),
         has_unlogged_versions: false,
         is_log_only,
@@ -136,6 +138,8 @@ mod tests {
     use torpor_proto::region::RegionDescriptor;
     use torpor_proto::txn::{AttemptId, CommittedWrite, Mutation, TxnHeader};
     use torpor_proto::{RegionId, Term};
+
+    use torpor_proto::LogIndex;
 
     use super::*;
     use crate::region::LockContent;
@@ -188,7 +192,7 @@ mod tests {
 
         let mut inventory = Inventory::default();
         let position = LogPosition { index: LogIndex(10), term: Term(2) };
-        add_replica(&mut inventory, &state, position, &entries, false);
+        add_replica(&mut inventory, &state, position, entries, false);
         let replica = &inventory.replicas[0];
         let attempts = Vec::from_iter(replica.locks.iter().map(|lock| lock.attempt));
         assert_eq!(attempts, [applied.attempt, unapplied.attempt]);

@@ -21,6 +21,7 @@ mod read;
 mod recovery;
 mod region;
 mod replica;
+mod stored_log;
 mod task;
 mod txn;
 mod worker;

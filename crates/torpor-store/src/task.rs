@@ -15,6 +15,7 @@ use crate::feed::{CatchUp, CatchUpResult, count_history_bytes};
 use crate::io::Token;
 use crate::lifecycle::{BlockedOffer, Export, Import, ImportResult};
 use crate::read::{Lookup, compute_checksum};
+use crate::stored_log::{LogRead, LogReadResult};
 use crate::txn::Prefetch;
 use crate::worker::AdmittedWork;
 use torpor_engine::Engine;
@@ -50,6 +51,7 @@ pub(crate) enum Job {
     Export(Export),
     Import(Import),
     Measure(MeasureJob),
+    ReadLog(LogRead),
     Prefetch(Prefetch),
     /// Looks for data in the range of an offer. The worker holds the range until it gets the result.
     InspectRange(Box<BlockedOffer>),
@@ -65,6 +67,7 @@ pub(crate) enum JobResult {
     CatchUp(CatchUpResult),
     Import(ImportResult),
     Measure(MeasureResult),
+    LogRead(LogReadResult),
     Prefetched(Prefetch, Result<(), Error>),
     RangeInspected { offer: Box<BlockedOffer>, has_data: bool },
     Deleted(Vec<KeyRange>),
@@ -134,6 +137,7 @@ impl Task {
             Job::Export(export) => return export.run(engine),
             Job::CatchUp(catch_up) => JobResult::CatchUp(catch_up.run(engine)),
             Job::Import(import) => JobResult::Import(import.run(engine)),
+            Job::ReadLog(read) => JobResult::LogRead(read.run(engine)),
             Job::Measure(job) => JobResult::Measure(job.run(engine)),
             Job::Prefetch(mut prefetch) => {
                 let result = prefetch.run(engine);

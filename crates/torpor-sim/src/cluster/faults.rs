@@ -95,6 +95,10 @@ impl Cluster {
         self.nodes[store.0 as usize].storage.engine.flush();
     }
 
+    pub fn count_log_pages(&self, store: NodeId) -> usize {
+        self.nodes[store.0 as usize].storage.engine.count_log_pages()
+    }
+
     /// Adds versions to one store's engine only, so that its replica differs from the others.
     pub fn write_to_engine(
         &mut self,

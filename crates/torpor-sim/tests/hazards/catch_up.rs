@@ -6,6 +6,7 @@ use torpor_proto::RegionId;
 use torpor_sim::{ClusterConfig, Fault, Links, filters, get_key};
 
 use crate::fixture::*;
+use crate::stored_log::enable_stored_log;
 
 const REGION_COUNT: usize = 24;
 const MISSED_WRITE_COUNT: usize = 500;
@@ -69,6 +70,12 @@ fn snapshots_over_a_slow_link_send_each_chunk_once() {
 #[test]
 fn log_over_a_slow_link_sends_each_entry_once() {
     check_catch_up(create_config(3, REGION_COUNT as u64), REGION_COUNT, Duration::ZERO);
+}
+
+#[test]
+fn stored_log_over_a_slow_link_sends_each_entry_once() {
+    let config = enable_stored_log(create_config(3, REGION_COUNT as u64));
+    check_catch_up(config, REGION_COUNT, 3 * SECOND);
 }
 
 #[test]

@@ -50,28 +50,6 @@ fn get_succeeds_without_placement_if_a_write_is_pending_behind_a_broken_link() {
     });
 }
 
-/// The log-only replica ignores appends once it holds 64 MiB, and the majority needs it.
-#[test]
-#[should_panic(expected = "the feed has stalled")]
-fn feed_stays_fresh_if_a_log_only_replica_reaches_its_byte_limit() {
-    let script = &mut Script::new(create_config(3, 1));
-    start_endless_pull(script);
-    script.cut_power(script.followers[1]);
-    script.wait_for_count("log_only_starts", MAX_LAG);
-
-    let (client, value) = (script.get_clients()[0], torpor_proto::Value::from(vec![0; 1 << 20]));
-    let puts = (0..80).take_while(|_| {
-        let (key, value) = (script.key.clone(), value.clone());
-        script.advance(50 * MILLISECOND);
-        script
-            .execute(client, async move |it| it.with_timeout(SECOND).put(key, value).await)
-            .is_ok()
-    });
-    let committed_mib = puts.count();
-    assert!(committed_mib >= 64, "a failure after {committed_mib} MiB has another cause");
-    assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG, "the feed has stalled");
-}
-
 /// Both peers saw a stamp that reached no member, and are unreachable while the old disk registers.
 #[test]
 #[should_panic(expected = "both peers are superseded")]

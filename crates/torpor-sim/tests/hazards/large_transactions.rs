@@ -126,9 +126,8 @@ fn large_attempt_commits_on_slow_processors() {
     result.unwrap();
 }
 
-/// An open bug. The simulator delivers such an offer, but the server's links drop it.
+/// The simulator would deliver a larger offer, but the server's links drop it.
 #[test]
-#[should_panic(expected = "the offer exceeds the frame limit")]
 fn snapshot_offer_of_a_region_with_many_large_locks_fits_a_frame() {
     const DECISION_REQUESTS: MessageFilter = MessageFilter {
         name: "DECISION_REQUESTS",
@@ -141,8 +140,8 @@ fn snapshot_offer_of_a_region_with_many_large_locks_fits_a_frame() {
         name: "OVERSIZED_OFFERS",
         matches: |message| {
             matches!(message, NodeMessage::Region(RegionMessage {
-                body: RegionBody::SnapshotOffer { state, .. }, ..
-            }) if state.len() >= 256 << 20)
+                body: RegionBody::SnapshotOffer(offer), ..
+            }) if offer.state.len() >= 256 << 20)
         },
     };
     let mut config = create_config(3, 2);
@@ -166,4 +165,5 @@ fn snapshot_offer_of_a_region_with_many_large_locks_fits_a_frame() {
     script.repair(crash);
     let offer = script.wait_for_message(OVERSIZED_OFFERS, MAX_LAG);
     assert!(offer.is_none(), "the offer exceeds the frame limit of 256 MiB");
+    assert_eq!(script.get_status(NEXT_REGION, follower).lock_count, 37);
 }

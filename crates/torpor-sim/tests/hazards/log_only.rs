@@ -25,8 +25,8 @@ const LOG_ONLY_ACCEPTANCES: MessageFilter = MessageFilter {
 
 /// Repairing `chunks` completes the first follower, and repairing `absence` brings back the second.
 pub struct Faults {
-    chunks: FaultId,
-    absence: FaultId,
+    pub chunks: FaultId,
+    pub absence: FaultId,
 }
 
 /// The first follower misses "new", and then forms the majority without receiving a chunk.
@@ -45,7 +45,7 @@ fn start_log_only_after_cut(script: &mut Script, cut: FaultId) -> Faults {
 }
 
 /// Also commits "logged", which only the leader and the log-only replica hold.
-fn make_follower_log_only(script: &mut Script) -> Faults {
+pub fn make_follower_log_only(script: &mut Script) -> Faults {
     let faults = start_log_only(script);
     script.put(&get_key(REGION, 1), "logged").unwrap();
     faults
@@ -69,7 +69,7 @@ fn deliver_body(
     script.deliver_message(sender, receiver, NodeMessage::Region(message));
 }
 
-fn restart_after_checkpoint(script: &mut Script, store: NodeId) {
+pub fn restart_after_checkpoint(script: &mut Script, store: NodeId) {
     script.start_checkpoint(store);
     script.advance(200 * MILLISECOND);
     script.restart_node(store);
@@ -416,11 +416,11 @@ fn log_only_replica_reports_no_data_for_a_merge() {
             deliver_body(script, region, follower, leader, RegionBody::ReplicaMissing);
             let (_, mut offer) = script.capture_message(filters::SNAPSHOT_OFFERS, SECOND).unwrap();
             if let NodeMessage::Region(RegionMessage {
-                body: RegionBody::SnapshotOffer { is_urgent, .. },
+                body: RegionBody::SnapshotOffer(offer),
                 ..
             }) = &mut offer
             {
-                *is_urgent = true;
+                offer.is_urgent = true;
             }
             script.deliver_message(leader, follower, offer);
             script.advance(SECOND);

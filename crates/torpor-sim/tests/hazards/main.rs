@@ -46,6 +46,7 @@ mod silent_merges;
 mod slow_nodes;
 mod slow_stores;
 mod stop_evidence;
+mod stored_log;
 mod timestamp_service;
 mod unapplied_splits;
 mod verification;

@@ -144,7 +144,7 @@ mod tests {
         for &(store, descriptor, index) in replicas {
             let (mut inventory, state) =
                 (Inventory::default(), RegionState::new(descriptor.clone()));
-            add_replica(&mut inventory, &state, create_position(index), &[], false);
+            add_replica(&mut inventory, &state, create_position(index), [], false);
             survey.add_inventory(NodeId(store), &inventory);
         }
         survey.into_floors()

@@ -92,14 +92,18 @@ impl Worker {
         self.import_bounds.log_bounds(&self.replicas, &context.pulls, &mut context.output);
         context.log_only_followers.log_followers(&self.replicas, &mut context.output);
         context.log_retained_copies();
+        context.regions.dirty.append(&mut context.stored_logs.start_checkpoint());
         let regions = mem::replace(&mut context.regions.dirty, context.regions.awake.clone());
         let encode_record = |region| {
             let stored = match self.replicas.get(&region) {
                 Some(replica) => {
                     let record = replica.log_unapplied_entries(context);
-                    match replica.find_held_data() {
-                        Some(data) => StoredRegion::LogOnly(record, data),
-                        None => StoredRegion::Replica(record),
+                    let is_pinned = context.is_log_pinned(replica);
+                    let log = is_pinned.then(|| context.stored_logs.record_log(region)).flatten();
+                    match (replica.find_held_data(), log) {
+                        (data, Some(log)) => StoredRegion::WithLog(record, data, log),
+                        (Some(data), None) => StoredRegion::LogOnly(record, data),
+                        (None, None) => StoredRegion::Replica(record),
                     }
                 }
                 None => StoredRegion::Tombstone(self.tombstones[&region]),
@@ -121,6 +125,7 @@ impl Worker {
 
     pub(crate) fn finish_checkpoint(&mut self) {
         self.checkpoints.phase = Phase::Idle;
+        self.context.stored_logs.finish_checkpoint(&mut self.context.output);
         let ranges = mem::take(&mut self.checkpoints.released_ranges);
         if !ranges.is_empty() {
             // Every worker has started this checkpoint, and so has retired its guard after the release.

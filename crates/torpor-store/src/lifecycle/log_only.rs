@@ -5,7 +5,8 @@
 //!
 //! - It lacked the entry at its log's base, so the two other voters hold everything up to there. They
 //!   [keep it](super::log_only_followers).
-//! - Every later entry stays in its log, and any voter's state from the base on completes it.
+//! - Every later entry stays in its log, in memory or [on disk](crate::stored_log), and any voter's
+//!   state from the base on completes it.
 //! - It accepts no change of the range or the voters, so only complete replicas commit one. It also
 //!   reports no data for a merge.
 
@@ -13,13 +14,14 @@ use torpor_proto::message::RegionBody;
 use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::region::Peer;
 use torpor_proto::{KeyRange, MonotonicTime, Term};
+use torpor_raft::ReadRequest;
 
 use crate::region::{AdminCommand, HeldData, LogItem};
 use crate::replica::{Activity, Replica};
+use crate::stored_log::ReadPurpose;
 use crate::worker::Context;
 
-/// The log-only replicas of one worker accept no entry while they hold more than this.
-const MAX_UNAPPLIED_BYTES: usize = 64 << 20;
+const SUFFIX_BYTES: usize = 1 << 20;
 const OFFER_REQUEST_ROUNDS: u32 = 3;
 
 pub(crate) struct LogOnly {
@@ -80,9 +82,7 @@ impl Replica {
             RaftBody::Append { previous, entries, .. }
                 if previous.index >= awake.group.get_commit().index =>
             {
-                if log_only.blocked_term == Some(message.term)
-                    || context.env.log_only_bytes > MAX_UNAPPLIED_BYTES
-                {
+                if log_only.blocked_term == Some(message.term) {
                     return false;
                 }
                 if let Some(offset) = entries
@@ -99,11 +99,22 @@ impl Replica {
                 let previous =
                     if awake.group.has_entry(last) { last } else { awake.group.get_applied() };
                 let entries = awake.group.list_entries_after(previous);
-                if previous.index <= last.index && !entries.is_empty() && self.is_in_doubt(context)
-                {
+                let is_stored = previous.index < awake.group.get_tail_base().index;
+                let is_needed = previous.index <= last.index && self.is_in_doubt(context);
+                if is_needed && is_stored {
+                    let request = ReadRequest {
+                        first_index: previous.index.next(),
+                        byte_limit: SUFFIX_BYTES,
+                    };
+                    context.stored_logs.request_read(
+                        self.get_region_id(),
+                        request,
+                        ReadPurpose::Suffix(from),
+                    );
+                } else if is_needed && !entries.is_empty() {
                     self.send_message(
                         from,
-                        RegionBody::LogSuffix { previous, entries },
+                        RegionBody::LogSuffix { previous, entries, is_committed: false },
                         &mut context.output,
                     );
                 }

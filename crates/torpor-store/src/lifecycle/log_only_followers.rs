@@ -4,7 +4,7 @@
 //! everything up to that entry. That is false if one of them is log-only, so the leader's offers say so.
 //!
 //! The third voter then cannot become log-only or be rebuilt. So that it needs no snapshot, the leader
-//! keeps every entry that it lacks, also across a restart. The log-only voter's own limit bounds them.
+//! keeps every entry that it lacks, also across a restart.
 //! The leader can become that third voter itself, so it commits no entry that it could still lose.
 
 use std::collections::BTreeMap;

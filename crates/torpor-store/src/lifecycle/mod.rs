@@ -30,8 +30,8 @@ pub(crate) use self::log_only_followers::LogOnlyFollowers;
 pub(crate) use self::ranges::Ranges;
 pub(crate) use self::retained_copies::RetainedCopies;
 pub(crate) use self::snapshot::{
-    BlockedOffer, BlockedOffers, Export, Exports, Import, ImportBounds, ImportResult, Offer, Pulls,
-    RateLimit, build_offer, is_offer_urgent,
+    BlockedOffer, BlockedOffers, Export, Exports, Import, ImportBounds, ImportResult,
+    LockTransfers, Offer, Pulls, RateLimit, build_lock_chunk, build_offer, is_offer_urgent,
 };
 pub(crate) use self::task_guards::TaskGuards;
 pub use self::unowned_data::UnownedDataFinder;
@@ -210,6 +210,7 @@ impl Worker {
         replica.revoke_claim(replica.get_term(), context);
         context.unindex_region(&replica.state.descriptor);
         context.elections.timers.cancel(region);
+        context.stored_logs.release_log(region, &mut context.output);
         context.regions.awake.remove(&region);
         context.regions.dirty.insert(region);
         // Recovery must write the same data as this process did: a merge's target relies on it.

@@ -40,8 +40,12 @@ impl Ranges {
         for range in ranges {
             output.log.items.push(LogItem::Release(range.clone()));
             self.released.push((output.log.get_next_sequence(), range));
-            self.checkpoint_at.get_or_insert(now + DELETION_DELAY);
+            self.schedule_checkpoint(now);
         }
+    }
+
+    pub fn schedule_checkpoint(&mut self, now: MonotonicTime) {
+        self.checkpoint_at.get_or_insert(now + DELETION_DELAY);
     }
 
     pub fn handle_log_synced(&mut self, sequence: u64) {

@@ -2,6 +2,7 @@
 
 mod import;
 mod rollback;
+mod stored_logs;
 mod stored_prefix;
 mod unrecorded_children;
 
@@ -26,6 +27,7 @@ use crate::region::{
     HeldData, LogItem, LogOnlyFollower, RegionRecord, RegionState, RetainedCopy, StoredRegion,
     Tombstone,
 };
+use crate::stored_log::StoredLog;
 use crate::worker::{Context, Environment};
 use crate::{Control, StoreConfig, VoteFloors, Worker};
 use torpor_engine::{Engine, WriteBatch};
@@ -102,6 +104,8 @@ pub struct Recovery {
     log_only_replicas: BTreeMap<RegionId, HeldData>,
     log_only_followers: BTreeMap<RegionId, Option<LogOnlyFollower>>,
     retained_entries: BTreeMap<RegionId, AppliedEntries>,
+    /// Those that the engine's records name.
+    stored_logs: BTreeMap<RegionId, StoredLog>,
     /// The log record that is being replayed is in the [stored prefix](stored_prefix).
     is_in_stored_prefix: bool,
     /// The first records of the children that a replayed split has created, and no log item has.
@@ -115,12 +119,21 @@ impl Recovery {
     pub fn new(engine: Arc<dyn Engine>) -> Result<Self, RecoveryError> {
         let (mut records, mut tombstones, mut error) = (Vec::new(), Vec::new(), None);
         let mut log_only_replicas = BTreeMap::new();
+        let (mut logs, mut stored_logs) = (FxHashMap::default(), BTreeMap::new());
         engine.visit_region_records(&mut |region, bytes| match codec::decode(bytes) {
             Ok(StoredRegion::Replica(record)) => records.push((region, Box::new(record))),
             Ok(StoredRegion::Tombstone(tombstone)) => tombstones.push((region, tombstone)),
             Ok(StoredRegion::LogOnly(record, data)) => {
                 records.push((region, Box::new(record)));
                 log_only_replicas.insert(region, data);
+            }
+            Ok(StoredRegion::WithLog(record, held_data, log)) => {
+                if let Some(data) = held_data {
+                    log_only_replicas.insert(region, data);
+                    logs.insert(region, DurableState::new(record.hard_state, log.get_end()));
+                }
+                records.push((region, Box::new(record)));
+                stored_logs.insert(region, log);
             }
             Err(cause) => error = Some(cause),
         });
@@ -131,7 +144,8 @@ impl Recovery {
             engine,
             records: records.into_iter().collect(),
             tombstones: tombstones.into_iter().collect(),
-            logs: FxHashMap::default(),
+            logs,
+            stored_logs,
             logged_tombstones: BTreeSet::new(),
             gaps: BTreeMap::new(),
             released_ranges: Vec::new(),
@@ -166,7 +180,7 @@ impl Recovery {
         let retained_copies = self.retained_copies.values().map(describe_retained_copy).collect();
         let mut inventory = Inventory { last_region_id, retained_copies, ..Inventory::default() };
         for (region, record) in &self.records {
-            let unapplied_entries = self.logs.get(region).map_or(&[][..], |log| &log.entries);
+            let unapplied_entries = self.list_unapplied_entries(*region);
             let is_log_only = self.log_only_replicas.contains_key(region);
             add_replica(
                 &mut inventory,
@@ -446,6 +460,11 @@ impl Recovery {
                 ))
             })
             .collect();
+        let page_ids = self.stored_logs.values().flat_map(StoredLog::list_page_ids);
+        self.engine.retain_log_pages(&page_ids.collect());
+        let regions = self.stored_logs.keys().copied();
+        let unapplied_logs =
+            BTreeSet::from_iter(regions.filter(|it| self.find_unapplied_log(*it).is_some()));
         pack_range_keys(self.records.values_mut().map(|it| &mut it.state.descriptor.range));
         for (region, record) in self.records {
             let descriptor = &record.state.descriptor;
@@ -475,6 +494,10 @@ impl Recovery {
                     });
                 }
             }
+        }
+        for (region, log) in self.stored_logs {
+            let worker = &mut workers[config.get_worker_index(region)];
+            worker.load_stored_log(region, log, unapplied_logs.contains(&region));
         }
         for (region, tombstone) in self.tombstones {
             let is_logged = self.logged_tombstones.contains(&region);

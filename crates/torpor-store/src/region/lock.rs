@@ -29,6 +29,14 @@ pub(crate) struct LockContent {
     pub mutations: Vec<Mutation>,
 }
 
+impl LockContent {
+    /// Stands for a content that is transferred separately.
+    pub fn create_placeholder() -> Self {
+        let (header, first_try_ms, read_spans, mutations) = Default::default();
+        Self { header, first_try_ms, anchor: Anchor::Remote, read_spans, mutations }
+    }
+}
+
 impl Lock {
     pub fn new(request: LockRequest, min_commit_ts: Timestamp) -> Self {
         let Txn { header, first_try_ms, conditions, read_set, mutations } = request.part;

@@ -6,9 +6,7 @@ mod record;
 mod state;
 
 pub(crate) use self::admin::{AdminCommand, Change, MergeSource, MergeState, Shape};
-pub(crate) use self::lock::Lock;
-#[cfg(test)]
-pub(crate) use self::lock::LockContent;
+pub(crate) use self::lock::{Lock, LockContent};
 pub(crate) use self::record::{
     HeldData, LogItem, LogOnlyFollower, RegionRecord, RetainedCopy, StoredRegion, Tombstone,
 };

@@ -9,6 +9,7 @@ use torpor_proto::{Epoch, Key, KeyRange, LogIndex, RegionId, ReplicaId, Term, Ti
 use torpor_raft::{AppliedEntries, HardState, LogAppend};
 
 use super::RegionState;
+use crate::stored_log::StoredLog;
 
 /// The engine's record of a region.
 #[derive(Debug, Serialize, Deserialize)]
@@ -16,6 +17,8 @@ pub(crate) enum StoredRegion {
     Replica(RegionRecord),
     Tombstone(Tombstone),
     LogOnly(RegionRecord, HeldData),
+    /// A log-only replica's stored entries follow the record's position. Those of another precede it.
+    WithLog(RegionRecord, Option<HeldData>, StoredLog),
 }
 
 /// What the engine holds for a log-only replica, which is less than its record's state implies.
@@ -191,7 +194,7 @@ pub(crate) enum LogItem {
         region: RegionId,
         follower: Option<LogOnlyFollower>,
     },
-    /// What a replica with a log-only follower keeps for the third voter, as of a checkpoint.
+    /// What a replica with a log-only follower keeps in memory for the third voter, as of a checkpoint.
     RetainedEntries {
         region: RegionId,
         entries: AppliedEntries,

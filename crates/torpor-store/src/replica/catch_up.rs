@@ -12,18 +12,18 @@ const MIN_BYTES_PER_ROUND: usize = 256 << 10;
 /// Exists from a follower's absence until every follower is current.
 #[derive(Clone, Copy)]
 pub(crate) struct CatchUp {
-    /// The size to which the log tail should have shrunk by now.
+    /// The size to which the retained entries should have shrunk by now.
     tail_bytes: usize,
     bytes_per_round: usize,
 }
 
 impl Replica {
     /// Once a round, after the applied entries were discarded.
-    pub(super) fn pace_catch_up(&mut self, context: &mut Context) {
+    pub fn pace_catch_up(&mut self, context: &mut Context) {
         let (region, links) = (self.get_region_id(), self.role.get_links());
         let Activity::Awake(awake) = &mut self.activity else { return };
-        let (tail_bytes, current_index) =
-            (awake.group.get_tail_bytes(), awake.previous_round_applied_index);
+        let tail_bytes = awake.group.get_tail_bytes() + context.stored_logs.get_cost(region);
+        let current_index = awake.previous_round_applied_index;
         let reachable =
             || links.iter().filter(|it| context.env.liveness.can_replicate_to(it.peer.store));
         if reachable().count() < links.len() {

@@ -88,6 +88,14 @@ impl Replica {
         let applied_index = state.applied.index;
         let mut group = RaftGroup::new(self.id, get_configuration(&self.state.descriptor), state);
         group.hold_commits(Command::is_irreplaceable);
+        let mut empty_prefix = (applied_index, self.get_empty_entry_count());
+        match context.stored_logs.find_log(self.get_region_id()) {
+            Some(log) if log.get_end() == group.get_tail_base() => {
+                group.set_stored_terms(log.list_term_ends());
+                empty_prefix = (log.get_start().index, log.get_empty_entry_count());
+            }
+            _ => context.stored_logs.release_log(self.get_region_id(), &mut context.output),
+        }
         let (mut barriers, mut pipeline) = (Barriers::default(), None);
         if let Role::Leader { links } = &mut self.role {
             // Leadership is held only in memory, so this process led the term when it hibernated.
@@ -114,6 +122,7 @@ impl Replica {
             catch_up: None,
             objecting_voters: ThinVec::new(),
             empty_entry_count: self.get_empty_entry_count(),
+            empty_prefix,
             barriers,
             recent_writes: RecentWrites::new(self.state.summary.newest_commit_ts),
             apply_waiters: Vec::new(),
@@ -195,6 +204,10 @@ impl Replica {
     fn hibernate(&mut self, context: &mut Context) {
         let (region, applied) = (self.get_region_id(), self.get_applied());
         self.index_followers(context);
+        let log_end = context.stored_logs.find_log(region).map(|log| log.get_end());
+        if log_end != Some(applied) || !self.get_links().iter().any(|link| self.is_behind(link)) {
+            context.stored_logs.release_log(region, &mut context.output);
+        }
         self.state.locks = ThinVec::new();
         self.activity = Activity::Hibernated(Hibernated::new(
             self.get_hard_state(),

@@ -167,6 +167,8 @@ pub(crate) struct Awake {
     pub catch_up: Option<CatchUp>,
     /// As in [`Hibernated`].
     pub empty_entry_count: u8,
+    /// An index, and a number of consecutive empty entries that end there.
+    empty_prefix: (LogIndex, u8),
     pub barriers: Barriers,
     pub recent_writes: RecentWrites,
     /// A follower's reads, each waiting until the leader's commit position is applied.

@@ -15,6 +15,7 @@ use super::{Activity, Awake, Replica, Role};
 use crate::Counter;
 use crate::lifecycle::{build_offer, is_offer_urgent};
 use crate::region::LogItem;
+use crate::stored_log::ReadPurpose;
 use crate::worker::{Context, Environment};
 
 /// A leader sends again to a follower that has acknowledged nothing new for this many rounds.
@@ -22,11 +23,14 @@ const RETRANSMIT_ROUNDS: u32 = 3;
 /// The further rounds for a congested follower. The append most likely waits in its queue, which
 /// each copy would lengthen.
 const CONGESTED_RETRANSMIT_ROUNDS: u32 = 6;
-/// Entries stay for absent followers up to this share of the budget, so that a busy region needs no
-/// snapshot after a short outage.
-const MAX_ABSENT_LOG_USE: f64 = 0.5;
 
 impl Awake {
+    /// Returns a lower bound of the number of consecutive empty entries that precede the log.
+    pub fn count_empty_entries_before_log(&self) -> u8 {
+        let (index, count) = self.empty_prefix;
+        if self.group.get_log_start().index == index { count } else { 0 }
+    }
+
     /// Has the worker collect the group's output at its next flush.
     pub fn touch(&mut self, region: RegionId, context: &mut Context) {
         if !mem::replace(&mut self.is_touched, true) {
@@ -164,6 +168,9 @@ impl Replica {
         context.regions.leader_count -= 1;
         self.withdraw_claims(context);
         self.role = Role::Follower { claim: None };
+        if self.get_awake().is_none() {
+            context.stored_logs.release_log(self.get_region_id(), &mut context.output);
+        }
         self.close_pipeline(context);
         context.borrow_reader().resume_deferred_reads(self);
         self.await_claim(context.env.config.tuning.election_duration, context);
@@ -239,6 +246,13 @@ impl Replica {
 
     fn send_outgoing(&mut self, context: &mut Context) {
         let Activity::Awake(awake) = &mut self.activity else { return };
+        if let Some(request) = awake.group.find_read_request() {
+            context.stored_logs.request_read(
+                self.state.descriptor.id,
+                request,
+                ReadPurpose::Append,
+            );
+        }
         awake.group.merge_acceptances();
         // After a crash it would admit another winner of the term, although a follower holds its entries.
         let is_win_unsynced = awake.group.is_win_unsynced();
@@ -261,7 +275,7 @@ impl Replica {
         let is_urgent = is_offer_urgent(self, to.replica, &context.sessions, &context.env);
         let log_only_follower = context.log_only_followers.find_follower(self.get_region_id());
         let is_data_needed = log_only_follower.is_some_and(|follower| follower != to.replica);
-        let offer = build_offer(self, is_urgent, is_data_needed);
+        let offer = build_offer(self, is_urgent, is_data_needed, &context.env);
         match self.has_unconfirmed_recovery() {
             true => self.send_message_after_sync(to, offer, &mut context.output),
             false => self.send_message(to, offer, &mut context.output),
@@ -290,9 +304,8 @@ impl Replica {
         }
     }
 
-    /// Once a round: retransmits to followers without progress, and frees applied entries.
-    /// `log_use` is the used share of the worker's budget for log tails.
-    pub fn check_replication(&mut self, log_use: f64, context: &mut Context) {
+    /// Once a round: retransmits to followers without progress.
+    pub fn check_replication(&mut self, context: &mut Context) {
         self.end_obsolete_deferral(context);
         // In an idle region, a pull that advances needs another offer only to become log-only.
         let pulling_followers = self
@@ -306,10 +319,6 @@ impl Replica {
         let may_be_removed = context.env.liveness.status.probation == Some(Probation::AfterAbsence)
             && self.is_in_doubt(context);
         let Activity::Awake(awake) = &mut self.activity else { return };
-        // One round's entries stay, so that a new leader can serve a follower that is just behind.
-        let applied_index = awake.group.get_applied().index;
-        let mut discard_index =
-            mem::replace(&mut awake.previous_round_applied_index, applied_index);
         let links = match &mut self.role {
             Role::Leader { links } => &mut links[..],
             Role::Follower { .. } => &mut [],
@@ -331,9 +340,6 @@ impl Replica {
             }
             let is_reachable = context.env.liveness.can_replicate_to(link.peer.store)
                 && !link.is_creation_deferred;
-            if log_use <= if is_reachable { 1.0 } else { MAX_ABSENT_LOG_USE } {
-                discard_index = discard_index.min(matched_index);
-            }
             if !is_reachable {
                 awake.group.pause_replication(follower);
                 if self.state.descriptor.has_voter(follower) {
@@ -375,8 +381,5 @@ impl Replica {
             }
             link.retransmit_at = Some(next_retransmit_at);
         }
-        let limit = context.log_only_followers.find_discard_limit(self).unwrap_or(discard_index);
-        self.wake(context).group.discard_entries_through(discard_index.min(limit));
-        self.pace_catch_up(context);
     }
 }

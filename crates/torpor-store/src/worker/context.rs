@@ -16,6 +16,7 @@ use crate::lifecycle::{
 };
 use crate::liveness::Liveness;
 use crate::read::{Reader, Reads};
+use crate::stored_log::StoredLogs;
 use crate::txn::{ContentionCounts, ValidationBudget};
 
 /// The replicas that need the worker's attention, so that no step visits all of them.
@@ -47,6 +48,7 @@ pub(crate) struct Context {
     pub reads: Reads,
     pub feeds: Feeds,
     pub pulls: Pulls,
+    pub stored_logs: StoredLogs,
     pub log_only_followers: LogOnlyFollowers,
     pub ranges: Ranges,
     pub doubts: Doubts,
@@ -76,6 +78,7 @@ impl Context {
             reads: Reads::default(),
             feeds: Feeds::default(),
             pulls: Pulls::new(rate_limit),
+            stored_logs: StoredLogs::default(),
             log_only_followers: LogOnlyFollowers::default(),
             ranges: Ranges::new(coverage, task_guards),
             doubts: Doubts::default(),

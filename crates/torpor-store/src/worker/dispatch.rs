@@ -5,6 +5,7 @@ use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::region::{Peer, RegionAction};
 use torpor_proto::request::{RegionOperation, Response};
 use torpor_proto::{Error, NodeId, RegionId, Timestamp};
+use torpor_raft::AppliedEntries;
 
 use super::admission::PendingRequest;
 use super::deferred_messages::PeerMessage;
@@ -12,7 +13,7 @@ use super::{Context, TicketHolder, Worker};
 
 use crate::internal::{Asker, DecisionAnswer, LocalMessage, WorkerEvent};
 
-use crate::lifecycle::Offer;
+use crate::lifecycle::{Offer, build_lock_chunk};
 use crate::read::{IndexRequester, check_checksum_request};
 use crate::region::{LogOnlyFollower, Tombstone};
 use crate::replica::Replica;
@@ -124,9 +125,21 @@ impl Worker {
         }
         match message.body {
             RegionBody::SnapshotOffer { .. } if !self.admit_offer_at_tombstone(from, &message) => {}
-            RegionBody::SnapshotOffer { .. } => {
-                if let Some(offer) = Offer::decode_message(from, message, &self.context.env) {
+            RegionBody::SnapshotOffer(ref offer) => {
+                let Context { env, output, .. } = &mut self.context;
+                if let Some(state) =
+                    self.lock_transfers.complete_state(from_store, &message, env.now, output)
+                    && let Some(offer) = Offer::from_message(from, message.to, offer, state, env)
+                {
                     self.handle_snapshot_offer(offer);
+                }
+            }
+            RegionBody::LockChunk { range_epoch, locks } => {
+                let Context { env, output, .. } = &mut self.context;
+                if let Some((source, offer)) =
+                    self.lock_transfers.handle_chunk((region, range_epoch), &locks, env.now, output)
+                {
+                    self.handle_message(source, offer);
                 }
             }
             RegionBody::SnapshotChunk { id, chunk, collection_point, span_points } => {
@@ -198,6 +211,7 @@ impl Worker {
         match result {
             JobResult::CatchUp(result) => self.handle_catch_up_result(result),
             JobResult::Import(result) => self.handle_import_result(result),
+            JobResult::LogRead(result) => self.handle_log_read(result),
             JobResult::Measure(result) => {
                 self.with_replica(result.region, |replica, context| {
                     replica.handle_measurement(result, context)
@@ -287,9 +301,18 @@ impl Replica {
                 let message = RaftMessage { term, body: RaftBody::AppendAccepted { index } };
                 self.handle_raft_message(from, message, context);
             }
-            RegionBody::LogSuffix { previous, entries } => {
-                self.update_group(context, |group| group.extend_log(previous, entries));
+            RegionBody::LogSuffix { previous, entries, is_committed } => {
+                let suffix = AppliedEntries { base: previous, entries };
+                let last = suffix.get_last_position();
+                self.update_group(context, |group| group.extend_log(previous, suffix.entries));
                 self.repeat_pre_vote(context);
+                if is_committed {
+                    self.observe_commit(last, context);
+                }
+            }
+            RegionBody::LockPull { range_epoch, attempts } => {
+                let chunk = build_lock_chunk(&self.state, range_epoch, attempts);
+                self.send_message(from, chunk, &mut context.output);
             }
             RegionBody::CommitNotice(commit) => self.handle_commit_notice(commit, context),
             RegionBody::ReadIndexRequest { id, term, scope } => {
@@ -335,6 +358,7 @@ impl Replica {
             | RegionBody::SnapshotPull(_)
             | RegionBody::SnapshotChunk { .. }
             | RegionBody::ChunkProbe { .. }
+            | RegionBody::LockChunk { .. }
             | RegionBody::ChunkProbeReply { .. } => {
                 unreachable!("the worker handles snapshots, which can create a replica")
             }

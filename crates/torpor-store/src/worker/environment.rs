@@ -27,8 +27,6 @@ pub(crate) struct Environment {
     /// Arrives with the timestamps of proposals, so it is set before the first of them is appended.
     pub retry_window: Duration,
     pub placement_contact: PlacementContact,
-    /// The unapplied entries of the log-only replicas, as of the latest round.
-    pub log_only_bytes: usize,
     /// Extra rounds can be milliseconds apart, so only one round in each interval repeats requests.
     pub is_retry_round: bool,
     next_retry_round_at: MonotonicTime,
@@ -53,7 +51,6 @@ impl Environment {
             newest_ts: Timestamp::ZERO,
             retry_window: Duration::MAX,
             placement_contact: PlacementContact::default(),
-            log_only_bytes: 0,
             is_retry_round: false,
             next_retry_round_at: MonotonicTime::default(),
             last_round_at: now,

@@ -37,7 +37,9 @@ pub(crate) use self::output::{Output, Ticket, TicketHolder};
 pub use self::prefetch::PrefetchDepth;
 use self::round::MemoryUse;
 use crate::io::{WorkerAction, WorkerInput};
-use crate::lifecycle::{BlockedOffers, Checkpoints, Exports, ImportBounds, VacancyRequest};
+use crate::lifecycle::{
+    BlockedOffers, Checkpoints, Exports, ImportBounds, LockTransfers, VacancyRequest,
+};
 use crate::region::Tombstone;
 use crate::replica::Replica;
 use crate::{Counter, Counters};
@@ -55,6 +57,7 @@ pub struct Worker {
     pub(crate) exports: Exports,
     pub(crate) blocked_offers: BlockedOffers,
     pub(crate) import_bounds: ImportBounds,
+    pub(crate) lock_transfers: LockTransfers,
     /// Since the previous round.
     pub(crate) vacancy_request: VacancyRequest,
     pub(crate) checkpoints: Checkpoints,
@@ -74,6 +77,7 @@ impl Worker {
             exports: Exports::default(),
             blocked_offers: BlockedOffers::default(),
             import_bounds: ImportBounds::default(),
+            lock_transfers: LockTransfers::default(),
             vacancy_request: VacancyRequest::default(),
             checkpoints: Checkpoints::default(),
             deferred_messages: DeferredMessages::new(),
@@ -185,6 +189,7 @@ impl Worker {
         self.advance_replicas();
         self.context.borrow_reader().run_indexed_reads(&self.replicas);
         self.context.pulls.request_chunks(&self.context.env, &mut self.context.output);
+        self.context.stored_logs.start_reads(&self.context.env, &mut self.context.output);
         self.advance_checkpoint();
         self.context.output.held_replies.flush(now, &mut self.context.output.actions);
         self.context.send_election_lists();

@@ -155,6 +155,12 @@ impl Output {
         self.actions.push(WorkerAction::RunTask(task));
     }
 
+    /// Runs `job` once everything that this worker has logged so far is durable.
+    pub fn run_task_after_sync(&mut self, job: Job, now: MonotonicTime) {
+        self.run_task(job, now);
+        self.log.after_sync.actions.extend(self.actions.pop());
+    }
+
     pub fn request_decision(&mut self, asker: Asker, attempt: AttemptId, intent: DecisionIntent) {
         self.decision_requests.push((asker, DecisionRequest { attempt, intent }));
     }

@@ -12,6 +12,7 @@ use crate::Counter;
 use crate::election::Fitness;
 use crate::internal::{ControlEvent, RoundInput, RoundReport};
 use crate::liveness::Liveness;
+use crate::stored_log::trim_log;
 
 /// The most idle regions per second that one worker of a returning store is brought up to date in.
 /// A read or a write does not wait for this.
@@ -60,6 +61,7 @@ impl Worker {
         self.wake_leaders_with_work(elapsed);
         // Claims carry commit indexes, so applying now lets followers use this round's watermarks.
         self.advance_replicas();
+        self.enforce_stored_log_budget();
         let (counts, log_only_regions) = self.visit_awake_replicas();
         self.announce_unsent_claims();
         self.context.borrow_reader().check_pending_reads(&mut self.replicas);
@@ -137,12 +139,8 @@ impl Worker {
     }
 
     fn check_log_only_replicas(&mut self, regions: Vec<RegionId>) {
-        self.context.env.log_only_bytes = 0;
         for region in regions {
-            self.with_replica(region, |replica, context| {
-                context.env.log_only_bytes += replica.wake(context).group.get_tail_bytes();
-                replica.request_offers(context);
-            });
+            self.with_replica(region, |replica, context| replica.request_offers(context));
         }
         let Context { log_only_followers, env, output, .. } = &mut self.context;
         for (region, follower) in log_only_followers.check_followers(&self.replicas, env, output) {
@@ -184,10 +182,14 @@ impl Worker {
                 }
                 replica.check_pipeline(context);
                 replica.check_changes(context);
-                replica.check_replication(log_use, context);
+                replica.check_replication(context);
+                let is_log_stored = trim_log(replica, log_use, context);
+                replica.pace_catch_up(context);
                 replica.trim_recent_writes(recent_write_use, unsent_floor_ts, context);
                 // Hibernation drops the recent writes, and each feed would read them from the engine.
-                if backlog_ts.is_none_or(|ts| replica.state.summary.newest_commit_ts <= ts) {
+                if is_log_stored
+                    && backlog_ts.is_none_or(|ts| replica.state.summary.newest_commit_ts <= ts)
+                {
                     replica.try_hibernate(context);
                 }
                 if let Some(awake) = replica.get_awake() {

@@ -33,6 +33,7 @@ impl Worker {
     /// Once a round.
     pub(crate) fn check_snapshots(&mut self) {
         self.exports.remove_finished();
+        self.lock_transfers.remove_idle_transfers(self.context.env.now);
         self.context.pulls.probe_sources(&self.context.env, &mut self.context.output);
         self.context.abandon_silent_pulls(SILENT_SOURCE_TIMEOUT);
         self.retry_blocked_offers();
@@ -52,11 +53,29 @@ impl Worker {
         if replica.is_some_and(|it| it.commit_confirmed_splits(epoch, &mut self.context)) {
             return;
         }
+        if let Some(replica) = self.replicas.get_mut(&region)
+            && offer.can_use_log_instead(replica)
+            && !self.context.pulls.contains(region)
+        {
+            let (applied, state) = (offer.log_start.0, replica.state.clone());
+            // A repeated offer finds the replica there already.
+            if applied.index > replica.get_applied().index {
+                replica.rebase_on_offer(
+                    &Offer { applied, state, ..offer },
+                    None,
+                    &mut self.context,
+                );
+            }
+            return;
+        }
         self.take_log_if_needed(&offer);
         if offer.is_urgent && offer.is_for_voter() && !offer.should_precede_data() {
             self.context.pulls.mark_blocking(region);
         }
         if let Some(pull) = self.context.pulls.find_pull(region) {
+            if pull.replay.is_some() && pull.offer.recipient == offer.recipient {
+                return;
+            }
             if pull.should_change_source(&offer, &self.context.env) {
                 let timeout_doublings = pull.timeout_doublings;
                 self.context.abandon_pull(region);
@@ -103,7 +122,8 @@ impl Worker {
             return;
         };
         replica.update_group(&mut self.context, |group| group.observe_term(term));
-        let since = replica.state.get_complete_ts();
+        // An idle region's last commit is older than the source's change index, but this need not be.
+        let since = replica.state.get_complete_ts().max(replica.resolved_ts);
         let is_ahead = offer.applied.index > replica.get_applied().index;
         if is_ahead && !offer.is_within(replica) {
             // The replica missed a merge, and `since` says nothing about the absorbed range.

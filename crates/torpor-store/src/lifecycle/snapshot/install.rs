@@ -1,19 +1,21 @@
 //! Imports each chunk, and gives the replica the offered state after the last.
 
 use std::mem;
+use std::sync::Arc;
 
 use torpor_proto::message::{DataChunk, QueryId, RegionBody};
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
-use torpor_proto::{RegionId, Timestamp};
-use torpor_raft::RaftGroup;
+use torpor_proto::{LogIndex, RegionId, Timestamp};
+use torpor_raft::{AppliedEntries, RaftGroup, ReadRequest};
 
-use super::pull::Pull;
-use super::{Import, ImportResult, Offer};
+use super::pull::{Pull, Replay};
+use super::{Import, ImportResult, MAX_VOTER_CHUNK_BYTES, Offer};
 use crate::Counter;
 use crate::feed::RecentWrites;
 use crate::region::{HeldData, LogItem, RegionState, Shape};
 use crate::replica::{Replica, get_configuration};
+use crate::stored_log::ReadPurpose;
 use crate::task::Job;
 use crate::worker::{Context, Worker};
 
@@ -46,11 +48,60 @@ impl Worker {
         output.run_task(Job::Import(import), env.now);
     }
 
+    /// Imports the versions of `loaded`, which are the stored entries after a log-only replica's offer.
+    pub(crate) fn replay_stored_entries(
+        &mut self,
+        region: RegionId,
+        id: QueryId,
+        loaded: Option<AppliedEntries>,
+    ) {
+        let Context { pulls, env, output, .. } = &mut self.context;
+        let Some(pull) = pulls.find_replaying_pull(region, id) else { return };
+        let loaded =
+            loaded.unwrap_or(AppliedEntries { base: pull.offer.applied, entries: Vec::new() });
+        let (mut state, mut chunk) = (pull.offer.state.clone(), Box::<DataChunk>::default());
+        for (index, entry) in (loaded.base.index.0 + 1..).zip(&loaded.entries) {
+            // A log-only replica has accepted no change of its range.
+            let effects = state.apply_entry(LogIndex(index), &entry.data);
+            chunk.writes.extend(effects.write.map(Arc::unwrap_or_clone));
+            chunk.retry_records.extend(effects.record);
+        }
+        pull.replay = Some(Replay::Importing(loaded.get_last_position(), Box::new(state)));
+        output.counters.increment(Counter::LogReplays);
+        self.import_bounds.raise_bound(region, &chunk, output);
+        let import = Import {
+            region,
+            id,
+            chunk,
+            collection_point: CollectionPoint::default(),
+            span_points: None,
+            // The log has every later deletion.
+            complete_ts: Timestamp::MAX,
+            permit: pulls.start_import(region, id),
+        };
+        output.run_task(Job::Import(import), env.now);
+    }
+
     pub(crate) fn handle_import_result(&mut self, result: ImportResult) {
         let context = &mut self.context;
         let finished_pull = context.pulls.finish_import(result, &context.env, &mut context.output);
-        let Some(Pull { offer, since, .. }) = finished_pull else { return };
-        let region = offer.get_region_id();
+        let Some(pull) = finished_pull else { return };
+        let (region, applied) = (pull.offer.get_region_id(), pull.offer.applied);
+        let log_only = self.replicas.get(&region).filter(|it| it.is_log_only());
+        if let Some(awake) = log_only.and_then(|replica| replica.get_awake())
+            && applied.index < awake.group.get_tail_base().index
+            && awake.group.has_entry(applied)
+        {
+            let id = context.output.take_query_id();
+            let request = ReadRequest {
+                first_index: applied.index.next(),
+                byte_limit: MAX_VOTER_CHUNK_BYTES,
+            };
+            let read = context.stored_logs.create_read(region, request, ReadPurpose::Replay(id));
+            context.output.run_task_after_sync(Job::ReadLog(read), context.env.now);
+            return context.pulls.start_replay(pull, id);
+        }
+        let Pull { offer, since, .. } = pull;
         match self.replicas.get_mut(&region) {
             Some(replica) if replica.is_log_only() => {
                 replica.add_pulled_data(&offer, context);
@@ -74,6 +125,7 @@ impl Replica {
     /// Returns the previous shape.
     fn replace_state(&mut self, state: RegionState, context: &mut Context) -> Shape {
         self.retain_keys(Some(&state.descriptor.range), context);
+        context.stored_logs.release_log(self.get_region_id(), &mut context.output);
         let awake = self.wake(context);
         awake.empty_entry_count = 0;
         awake.recent_writes = RecentWrites::new(state.summary.newest_commit_ts);

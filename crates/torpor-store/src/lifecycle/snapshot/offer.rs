@@ -1,12 +1,13 @@
 //! The first message of a snapshot: a region's state at one applied position, without its data.
 
 use torpor_proto::check::{Health, Probation};
-use torpor_proto::message::{RegionBody, RegionMessage};
+use torpor_proto::message::{RegionBody, RegionMessage, SnapshotOffer};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::Peer;
-use torpor_proto::{Epoch, KeyRange, RegionId, ReplicaId, Term, Timestamp, codec};
+use torpor_proto::{Epoch, KeyRange, RegionId, ReplicaId, Term, Timestamp};
 use torpor_raft::HardState;
 
+use super::lock_transfer::encode_state;
 use super::rate_limit::Urgency;
 use crate::leader_check::SessionViews;
 use crate::liveness::Liveness;
@@ -27,6 +28,7 @@ pub(crate) struct Offer {
     pub is_urgent: bool,
     /// The third voter may be log-only.
     pub is_data_needed: bool,
+    pub log_start: (LogPosition, u8),
 }
 
 /// Returns whether the region's majority may need replica `to`.
@@ -47,23 +49,52 @@ pub(crate) fn is_offer_urgent(
         || other_voters.any(|voter| !env.liveness.can_replicate_to(voter.store))
 }
 
-pub(crate) fn build_offer(source: &Replica, is_urgent: bool, is_data_needed: bool) -> RegionBody {
-    let leader_term = source.is_leader().then(|| source.get_term());
-    let (applied, state) = (source.get_applied(), codec::encode(&source.state).into());
-    RegionBody::SnapshotOffer { leader_term, applied, state, is_urgent, is_data_needed }
+pub(crate) fn build_offer(
+    source: &Replica,
+    is_urgent: bool,
+    is_data_needed: bool,
+    env: &Environment,
+) -> RegionBody {
+    let (leader_term, applied) =
+        (source.is_leader().then(|| source.get_term()), source.get_applied());
+    let (state, omitted_locks) =
+        encode_state(&source.state, env.config.tuning.snapshot_chunk_bytes);
+    let log_start = source
+        .get_awake()
+        .map_or((applied, 0), |it| (it.group.get_log_start(), it.count_empty_entries_before_log()));
+    let offer = SnapshotOffer {
+        leader_term,
+        applied,
+        state,
+        omitted_locks,
+        is_urgent,
+        is_data_needed,
+        log_start,
+    };
+    RegionBody::SnapshotOffer(Box::new(offer))
 }
 
 impl Offer {
-    /// Returns `None` unless `message` is a valid offer for a replica on this store.
-    pub fn decode_message(source: Peer, message: RegionMessage, env: &Environment) -> Option<Self> {
-        let RegionBody::SnapshotOffer { leader_term, applied, state, is_urgent, is_data_needed } =
-            message.body
-        else {
-            return None;
+    /// `state` is that of `offer`. Returns `None` unless the offer is valid, and for a replica on this store.
+    pub fn from_message(
+        source: Peer,
+        recipient: ReplicaId,
+        offer: &SnapshotOffer,
+        state: RegionState,
+        env: &Environment,
+    ) -> Option<Self> {
+        let SnapshotOffer { leader_term, applied, is_urgent, is_data_needed, log_start, .. } =
+            *offer;
+        let offer = Self {
+            source,
+            recipient,
+            leader_term,
+            applied,
+            state,
+            is_urgent,
+            is_data_needed,
+            log_start,
         };
-        let (recipient, state) = (message.to, codec::decode(&state).ok()?);
-        let offer =
-            Self { source, recipient, leader_term, applied, state, is_urgent, is_data_needed };
         let is_local = offer.state.descriptor.find_store(recipient) == Some(env.config.store);
         (is_local && offer.has_valid_range() && offer.has_valid_members()).then_some(offer)
     }
@@ -92,6 +123,16 @@ impl Offer {
     /// Returns `false` if `replica` has missed a merge.
     pub fn is_within(&self, replica: &Replica) -> bool {
         replica.state.descriptor.range.contains_range(self.get_range())
+    }
+
+    /// Returns whether `replica` lacks data, and reaches the source's log by skipping the entries of elections.
+    pub(super) fn can_use_log_instead(&self, replica: &Replica) -> bool {
+        let (start, empty_entry_count) = self.log_start;
+        empty_entry_count > 0
+            && start.index.0 <= replica.get_applied().index.0 + u64::from(empty_entry_count)
+            && self.state.summary.newest_commit_ts > replica.state.get_complete_ts()
+            && self.leader_term >= Some(replica.get_term())
+            && !replica.is_log_only()
     }
 
     /// Returns whether both states are within the same undecided merge, which the source's epoch identifies.

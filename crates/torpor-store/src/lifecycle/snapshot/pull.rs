@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use torpor_proto::message::QueryId;
+use torpor_proto::raft::LogPosition;
 use torpor_proto::{MonotonicTime, Timestamp};
 
 use super::chunk_size::ChunkSize;
@@ -9,6 +10,7 @@ use super::import::ImportPermit;
 use super::rate_limit::Urgency;
 use super::{FIRST_CHUNK_DIVISOR, Offer};
 use crate::liveness::Liveness;
+use crate::region::RegionState;
 use crate::worker::Environment;
 
 /// A chunk is late after this many rounds. Its source is then probed, and may be replaced.
@@ -36,6 +38,16 @@ pub(super) struct Pull {
     pub chunk_size: ChunkSize,
     /// The region commits nothing until this pull ends.
     pub is_blocking: bool,
+    /// Present after the source's last chunk. `import` then names the running task.
+    pub replay: Option<Replay>,
+}
+
+/// A log-only replica applies its stored entries to the offered state, as if the source had offered a
+/// later one. So the engine gets the chunks first, and the entries in their order.
+pub(super) enum Replay {
+    Reading,
+    /// The offer takes on this position and state once the engine has their versions.
+    Importing(LogPosition, Box<RegionState>),
 }
 
 pub(super) struct ChunkRequest {
@@ -58,6 +70,7 @@ impl Pull {
             last_request_at: started_at,
             chunk_size: ChunkSize::default(),
             is_blocking: false,
+            replay: None,
             request: None,
             import: None,
             permit: ImportPermit::default(),
@@ -103,7 +116,8 @@ impl Pull {
 
     /// A new source becomes a neighbor only with its first check message.
     pub fn is_source_silent(&self, env: &Environment) -> bool {
-        env.now - self.started_at >= env.config.tuning.get_response_timeout()
+        self.replay.is_none()
+            && env.now - self.started_at >= env.config.tuning.get_response_timeout()
             && !env.liveness.can_replicate_to(self.offer.source.store)
     }
 }

@@ -8,7 +8,7 @@ use torpor_proto::message::{QueryId, RegionBody, SnapshotPull};
 use torpor_proto::{MonotonicTime, RegionId, Timestamp};
 
 use super::import::{ImportPermit, ImportResult, ImportedChunk};
-use super::pull::{CHUNK_TIMEOUT_ROUNDS, ChunkRequest, Pull};
+use super::pull::{CHUNK_TIMEOUT_ROUNDS, ChunkRequest, Pull, Replay};
 use super::{MAX_LEARNER_CHUNK_BYTES, Offer, RateLimit};
 use crate::Counter;
 use crate::worker::{Environment, Output};
@@ -35,6 +35,24 @@ impl Pulls {
 
     pub fn contains(&self, region: RegionId) -> bool {
         self.pulls.contains_key(&region)
+    }
+
+    pub fn is_replaying(&self, region: RegionId) -> bool {
+        self.pulls.get(&region).is_some_and(|pull| pull.replay.is_some())
+    }
+
+    /// Takes back a finished pull, for which task `id` reads stored entries.
+    pub(super) fn start_replay(&mut self, pull: Pull, id: QueryId) {
+        let pull = Pull { import: Some(id), replay: Some(Replay::Reading), ..pull };
+        self.pulls.insert(pull.offer.get_region_id(), pull);
+    }
+
+    pub(super) fn find_replaying_pull(
+        &mut self,
+        region: RegionId,
+        id: QueryId,
+    ) -> Option<&mut Pull> {
+        self.pulls.get_mut(&region).filter(|pull| pull.import == Some(id))
     }
 
     pub fn find_offer(&self, region: RegionId) -> Option<&Offer> {
@@ -191,9 +209,14 @@ impl Pulls {
             let cost = urgency.get_cost(log_items.iter().map(Vec::len).sum(), &env.config.tuning);
             self.rate_limit.take_tokens(cost - pull.reserved_cost);
             output.log.encoded_items.extend(log_items);
+            if let Some(Replay::Importing(applied, state)) = pull.replay.take() {
+                (pull.offer.applied, pull.offer.state) = (applied, *state);
+            }
             let Some(cursor) = next_cursor else { return self.pulls.remove(&region) };
             pull.cursor = cursor;
             pull.chunk_size.record_chunk(env.now - pull.last_request_at);
+        } else if pull.replay.is_some() {
+            return self.pulls.remove(&region);
         } else {
             // A full disk may still have space for a smaller chunk.
             pull.chunk_size.factor = 1;
@@ -272,6 +295,7 @@ mod tests {
             state,
             is_urgent: false,
             is_data_needed: false,
+            log_start: Default::default(),
         };
         let mut pulls = Pulls::new(RateLimit::default());
         pulls.start_pull(offer, None, now);
