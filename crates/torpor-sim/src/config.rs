@@ -57,7 +57,8 @@ impl Default for ClusterConfig {
             seed: 0,
             worker_counts: vec![2; 3],
             region_count: 3,
-            store_tuning: Default::default(),
+            // Many scripts are about the snapshot that a follower needs once its leader has hibernated.
+            store_tuning: torpor_store::Tuning { max_stored_log_bytes: 0, ..Default::default() },
             member_tuning: Default::default(),
             settings: ClusterSettings {
                 is_balancing_enabled: false,
@@ -117,7 +118,7 @@ impl ClusterConfig {
             true => scale_store_tuning(),
             false => draw_store_tuning(random, region_count as usize),
         };
-        Self {
+        let config = Self {
             seed: random.draw_u64(),
             worker_counts: (0..store_count)
                 .map(|_| random.draw_usize(1, max_worker_count))
@@ -131,7 +132,15 @@ impl ClusterConfig {
             max_checkpoint_skew: Duration::ZERO,
             cache_miss_percent: random.choose(&[0, 10, 50, 100]),
             trace_filter: None,
-        }
+        };
+        config.with_drawn_log_budget()
+    }
+
+    /// Keeps no entry on disk, a few pages, or as many as the default does.
+    fn with_drawn_log_budget(mut self) -> Self {
+        let budgets = [0, 10_000, self.store_tuning.max_stored_log_bytes];
+        self.store_tuning.max_stored_log_bytes = budgets[(self.seed % 3) as usize];
+        self
     }
 
     /// Draws a cluster whose stores often restart with region records from different moments, and
@@ -148,7 +157,7 @@ impl ClusterConfig {
         config.settings.history_retention = Duration::from_secs(1);
         config.checkpoint_interval = random.draw_log_uniform_ms(500, 16_000);
         config.max_checkpoint_skew = Duration::from_millis(random.choose(&[300, 3000, 6000]));
-        config
+        config.with_drawn_log_budget()
     }
 }
 
