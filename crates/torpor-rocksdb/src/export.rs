@@ -4,6 +4,8 @@
 //! the data, so it stays valid across flushes and restarts. Behind a deletion of the same row, it
 //! is `AFTER_DELETION`, that deletion's timestamp, and the engine key.
 
+mod indexed;
+
 use std::{iter, mem};
 
 use bytes::Bytes;
@@ -14,6 +16,7 @@ use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{CommittedWrite, RetryRecord};
 use torpor_proto::{KeyRange, Timestamp};
 
+use self::indexed::iterate_indexed_writes;
 use crate::buffer::WriteBuffer;
 use crate::cursor::Cursor;
 use crate::database::Family;
@@ -192,19 +195,24 @@ impl Export<'_> {
         }
         let mut bounds = Bounds::from_range(VERSION_SPACE, self.range);
         bounds.start = EngineKey::from_slice(position.clamp(&bounds.start, &bounds.end));
-        let mut cursor =
-            view.database.open_bulk_cursor(Family::Versions, &bounds.start, &bounds.end);
-        cursor.iterator.seek_to_first();
-        let (history_ts, remaining_bytes) = (self.point.history_ts, self.get_read_limit());
-        let flushed_writes = FlushedWrites {
-            cursor: Some(cursor),
-            since,
-            until,
-            history_ts,
-            remaining_bytes,
-            row_prefix: EngineKey::new(),
+        let flushed_writes: Box<dyn Iterator<Item = KeyedWrite>> = if self.should_use_index(&bounds)
+        {
+            Box::new(iterate_indexed_writes(view, bounds.clone(), since, until))
+        } else {
+            let mut cursor =
+                view.database.open_bulk_cursor(Family::Versions, &bounds.start, &bounds.end);
+            cursor.iterator.seek_to_first();
+            let (history_ts, remaining_bytes) = (self.point.history_ts, self.get_read_limit());
+            Box::new(FlushedWrites {
+                cursor: Some(cursor),
+                since,
+                until,
+                history_ts,
+                remaining_bytes,
+                row_prefix: EngineKey::new(),
+            })
         };
-        let mut layers: Vec<Box<dyn Iterator<Item = KeyedWrite>>> = vec![Box::new(flushed_writes)];
+        let mut layers = vec![flushed_writes];
         for buffer in view.iterate_buffers() {
             let mut remaining = bounds.clone();
             let take_write =

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use torpor_engine::{Engine, WriteBatch};
 use torpor_proto::message::DataChunk;
+use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{
     CommittedWrite, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord,
 };
@@ -16,7 +17,10 @@ static VALUE: [u8; 100_000] = [1; _];
 
 /// Writes `ITEM_COUNT` items at timestamp 1, flushes a few more at 2, and buffers a few at 3. Returns
 /// the chunks with the items after timestamp 1.
-fn export_recent_items(add_item: fn(&mut WriteBatch, u64, Timestamp)) -> Vec<DataChunk> {
+fn export_recent_items(
+    history_ts: u64,
+    add_item: fn(&mut WriteBatch, u64, Timestamp),
+) -> Vec<DataChunk> {
     let directory = tempfile::tempdir().unwrap();
     let engine = RocksEngine::open(directory.path(), 256 << 20).unwrap();
     for (timestamp, step) in [(1, 1), (2, 50), (3, 10)] {
@@ -25,29 +29,51 @@ fn export_recent_items(add_item: fn(&mut WriteBatch, u64, Timestamp)) -> Vec<Dat
         (0..ITEM_COUNT).step_by(step).for_each(|it| add_item(&mut batch, it, Timestamp(timestamp)));
         engine.write(batch);
     }
+    engine.raise_collection_point(CollectionPoint {
+        history_ts: Timestamp(history_ts),
+        first_try_ms: 0,
+    });
     let export_chunk = |cursor: &Bytes| {
         engine
             .export_chunk(&KeyRange::default(), Timestamp(1), Timestamp(3), cursor, 3 << 20)
             .unwrap()
     };
     let get_next = |chunk: &DataChunk| chunk.next_cursor.as_ref().map(export_chunk);
-    let chunks = Vec::from_iter(std::iter::successors(Some(export_chunk(&Bytes::new())), get_next));
-    assert!(chunks.len() >= 4, "{} chunks have read 20 MB", chunks.len());
-    chunks
+    Vec::from_iter(std::iter::successors(Some(export_chunk(&Bytes::new())), get_next))
+}
+
+fn add_version(batch: &mut WriteBatch, index: u64, timestamp: Timestamp) {
+    let put = Mutation::Put { key: format!("{index:03}").into(), value: VALUE.to_vec().into() };
+    batch.writes.push(Arc::new(CommittedWrite::new(timestamp, Default::default(), vec![put])));
+}
+
+#[test]
+fn export_above_the_collection_point_reads_no_old_version() {
+    let chunks = export_recent_items(0, add_version);
+    assert_eq!(Vec::from_iter(chunks.iter().map(|chunk| chunk.writes.len())), [4 + 20]);
+}
+
+#[test]
+fn export_from_the_change_index_continues_after_each_pass() {
+    let chunks = export_recent_items(0, |batch, index, timestamp| {
+        let put =
+            |row| Mutation::Put { key: format!("{index:03}{row:04}").into(), value: "".into() };
+        let mutations = (0..if timestamp.0 == 2 { 3000 } else { 1 }).map(put).collect();
+        batch.writes.push(Arc::new(CommittedWrite::new(timestamp, Default::default(), mutations)));
+    });
+    assert_eq!(chunks.iter().map(|chunk| chunk.writes.len()).sum::<usize>(), 4 * 3000 + 20);
 }
 
 #[test]
 fn export_through_old_versions_takes_several_chunks_and_misses_nothing() {
-    let chunks = export_recent_items(|batch, index, timestamp| {
-        let put = Mutation::Put { key: format!("{index:03}").into(), value: VALUE.to_vec().into() };
-        batch.writes.push(Arc::new(CommittedWrite::new(timestamp, Default::default(), vec![put])));
-    });
+    let chunks = export_recent_items(1, add_version);
+    assert!(chunks.len() >= 4, "{} chunks have read 20 MB", chunks.len());
     assert_eq!(chunks.iter().map(|chunk| chunk.writes.len()).sum::<usize>(), 4 + 20);
 }
 
 #[test]
 fn export_through_old_retry_records_takes_several_chunks_and_misses_nothing() {
-    let chunks = export_recent_items(|batch, index, recorded_ts| {
+    let chunks = export_recent_items(0, |batch, index, recorded_ts| {
         let id = TxnId([recorded_ts.0 as u8; _]);
         let key = RetryKey { anchor_key: "\0".into(), id, first_try_ms: index << 10 };
         let actual = Some((VALUE.to_vec().into(), recorded_ts));
@@ -55,5 +81,6 @@ fn export_through_old_retry_records_takes_several_chunks_and_misses_nothing() {
             RecordedOutcome::new(Outcome::ConditionFailed { condition_index: 0, actual }, None);
         batch.retry_records.push(RetryRecord { key, recorded_ts, outcome });
     });
+    assert!(chunks.len() >= 4, "{} chunks have read 20 MB", chunks.len());
     assert_eq!(chunks.iter().map(|chunk| chunk.retry_records.len()).sum::<usize>(), 4 + 20);
 }
