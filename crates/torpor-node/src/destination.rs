@@ -4,6 +4,7 @@ use torpor_proto::NodeId;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::{RegionRequest, Request};
+use torpor_proto::routed::RoutedPayload;
 use torpor_store::{ControlInput, StoreConfig, WorkerInput};
 
 pub enum Destination {
@@ -27,9 +28,19 @@ pub fn route_message(config: &StoreConfig, from: NodeId, message: NodeMessage) -
             };
         }
         NodeMessage::Elections(list) => ControlInput::Elections { from, list },
-        NodeMessage::ToPlacement(message) => ControlInput::RelayToPlacement { from, message },
+        NodeMessage::Routed(routed) => match (routed.origin, routed.payload) {
+            (Some(origin), RoutedPayload::ToPlacement(message)) => {
+                ControlInput::RelayToPlacement { origin, message }
+            }
+            (Some(origin), RoutedPayload::FromPlacement(message)) => {
+                ControlInput::FromPlacement { from: origin.node, relay: Some(from), message }
+            }
+            (_, payload) => return Destination::Driver(payload.into()),
+        },
         NodeMessage::Check(message) => ControlInput::Check { from, message },
-        NodeMessage::FromPlacement(message) => ControlInput::FromPlacement { from, message },
+        NodeMessage::FromPlacement(message) => {
+            ControlInput::FromPlacement { from, relay: None, message }
+        }
         message => return Destination::Driver(message),
     })
 }

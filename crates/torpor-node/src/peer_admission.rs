@@ -4,6 +4,7 @@
 //! node that a recovery of the placement service has removed, and stops that node once it is told.
 
 use torpor_proto::message::NodeMessage;
+use torpor_proto::routed::{Routed, RoutedPayload};
 use torpor_proto::{MonotonicTime, NodeId};
 use torpor_witness::{Stamp, Status, Witness};
 
@@ -84,13 +85,8 @@ impl PeerAdmission {
     /// Returns this node's generation, if `peer` must be told that it was removed. Until this node
     /// serves, the recovery may still need the peer's state.
     pub fn find_fencing_generation(&self, peer: NodeId, view: &impl TopologyView) -> Option<u32> {
-        (self.is_peer_fenced(peer, view) && self.is_serving()).then_some(self.generation)
-    }
-
-    /// Members of an earlier generation could form their old majority, and a lost store could hold a
-    /// commit that the recovery has rolled back.
-    fn is_peer_fenced(&self, peer: NodeId, view: &impl TopologyView) -> bool {
-        peer.get_generation() < self.generation && view.is_removed(peer)
+        (is_peer_fenced(peer, self.generation, view) && self.is_serving())
+            .then_some(self.generation)
     }
 
     pub fn consumes_message(message: &NodeMessage) -> bool {
@@ -98,19 +94,20 @@ impl PeerAdmission {
         matches!(message, Witness(_) | Fenced { .. } | Superseded { .. })
     }
 
-    /// Handles the frame's witness messages and fences, and decides about its other messages.
+    /// Handles the frame's witness messages and fences, and decides about its other messages. A routed
+    /// message that is forwarded or refused is replaced by one that [`Self::consumes_message`].
     pub fn admit_frame<'a>(
         &mut self,
         now: MonotonicTime,
         from: NodeId,
         stamp: Stamp,
-        messages: impl IntoIterator<Item = &'a NodeMessage>,
+        messages: impl IntoIterator<Item = &'a mut NodeMessage>,
         view: &mut impl TopologyView,
     ) -> FrameAdmission {
         if self.is_fenced() {
             return FrameAdmission::ReceiverFenced;
         }
-        if self.is_peer_fenced(from, view) {
+        if is_peer_fenced(from, self.generation, view) {
             let generation = self.find_fencing_generation(from, view);
             return FrameAdmission::SenderFenced { generation };
         }
@@ -119,6 +116,12 @@ impl PeerAdmission {
             match *message {
                 NodeMessage::Witness(ref payload) => {
                     self.handle_witness_message(now, from, stamp, payload, view)
+                }
+                NodeMessage::Routed(ref mut routed) => {
+                    let is_delivered = self.handle_routed_message(now, from, stamp, routed, view);
+                    if !is_delivered {
+                        *message = NodeMessage::Witness(Default::default());
+                    }
                 }
                 // Every store that a recovery keeps has restarted before the new generation serves.
                 NodeMessage::Superseded { generation } if generation <= self.generation => {}
@@ -144,15 +147,57 @@ impl PeerAdmission {
         view: &mut impl TopologyView,
     ) {
         view.record_contact(from);
-        // After a rollback of every node, a store that joined later belongs to the abandoned
-        // history. One that is only newer than this topology objects again once it is listed.
-        let is_outsider = |node| self.is_serving() && view.is_unknown(node);
-        if self.witness.find_objector(from, payload).is_some_and(is_outsider) {
+        if self.is_serving() && is_outsider_objection(&self.witness, from, payload, view) {
             view.request_refresh();
         } else if let Err(error) = self.witness.handle_message(now, from, stamp, payload) {
             tracing::warn!(%from, %error, "ignoring a malformed witness message");
         }
     }
+
+    /// Returns whether the core gets the message. Its origin passes the same checks as a frame's sender.
+    fn handle_routed_message(
+        &mut self,
+        now: MonotonicTime,
+        from: NodeId,
+        stamp: Stamp,
+        routed: &mut Routed,
+        view: &mut impl TopologyView,
+    ) -> bool {
+        let (generation, is_serving) = (self.generation, self.is_serving());
+        if matches!(routed.payload, RoutedPayload::Witness(_)) {
+            view.record_contact(from);
+        }
+        let is_refused = |witness: &Witness, origin, payload: &RoutedPayload| match payload {
+            RoutedPayload::Witness(payload)
+                if is_serving && is_outsider_objection(witness, origin, payload, view) =>
+            {
+                view.request_refresh();
+                true
+            }
+            _ => is_peer_fenced(origin, generation, view),
+        };
+        self.witness.handle_routed(now, from, stamp, routed, is_refused).unwrap_or_else(|error| {
+            tracing::warn!(%from, %error, "ignoring a malformed routed message");
+            false
+        })
+    }
+}
+
+/// Members of an earlier generation could form their old majority, and a lost store could hold a
+/// commit that the recovery has rolled back.
+fn is_peer_fenced(peer: NodeId, generation: u32, view: &impl TopologyView) -> bool {
+    peer.get_generation() < generation && view.is_removed(peer)
+}
+
+/// After a rollback of every node, a store that joined later belongs to the abandoned history. One that
+/// is only newer than this topology objects again once it is listed.
+fn is_outsider_objection(
+    witness: &Witness,
+    origin: NodeId,
+    payload: &[u8],
+    view: &impl TopologyView,
+) -> bool {
+    view.is_unknown(origin) && witness.is_objection(origin, payload)
 }
 
 #[cfg(test)]
@@ -160,6 +205,8 @@ pub(crate) mod tests {
     use std::time::Duration;
 
     use torpor_log::SyncPosition;
+    use torpor_proto::placement::FromPlacement;
+    use torpor_proto::routed::Origin;
     use torpor_witness::{Recovery, WitnessConfig, ZoneId};
 
     use super::FrameAdmission::{Admitted, ReceiverFenced, SenderFenced, Unverified};
@@ -199,9 +246,9 @@ pub(crate) mod tests {
     }
 
     fn admit_fence(admission: &mut PeerAdmission, from: NodeId) -> FrameAdmission {
-        let (stamp, fence) =
+        let (stamp, mut fence) =
             (create_witness(from).get_stamp(), NodeMessage::Fenced { generation: 2 });
-        admission.admit_frame(NOW, from, stamp, [&fence], &mut FixedView)
+        admission.admit_frame(NOW, from, stamp, [&mut fence], &mut FixedView)
     }
 
     #[test]
@@ -214,6 +261,20 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn removed_node_of_an_earlier_generation_reaches_no_core_through_a_relay() {
+        for (origin, is_delivered) in [(REMOVED_PEER, false), (NodeId(7), true)] {
+            let mut admission = PeerAdmission::new(create_witness(NodeId(4)), 1);
+            admission.get_witness_mut().attest_disk(NOW);
+            let origin = Origin::from_frame(origin, create_witness(origin).get_stamp());
+            let payload = RoutedPayload::FromPlacement(FromPlacement::Resuming);
+            let mut message = Routed::from_relay(LISTED_PEER, origin, payload).into();
+            let stamp = create_witness(LISTED_PEER).get_stamp();
+            admission.admit_frame(NOW, LISTED_PEER, stamp, [&mut message], &mut FixedView);
+            assert_eq!(!PeerAdmission::consumes_message(&message), is_delivered);
+        }
+    }
+
+    #[test]
     fn fence_counts_only_in_a_verified_frame() {
         let mut admission = PeerAdmission::new(create_witness(NodeId(4)), 1);
         let stamp = Stamp { position: SyncPosition(9), ..create_witness(LISTED_PEER).get_stamp() };
@@ -221,8 +282,8 @@ pub(crate) mod tests {
         restarted_stamp.incarnation.counter += 1;
         let results = [(stamp, 1), (restarted_stamp, 2), (stamp, 1), (stamp, 2)].map(
             |(stamp, generation)| {
-                let message = NodeMessage::Superseded { generation };
-                admission.admit_frame(NOW, LISTED_PEER, stamp, [&message], &mut FixedView)
+                let mut message = NodeMessage::Superseded { generation };
+                admission.admit_frame(NOW, LISTED_PEER, stamp, [&mut message], &mut FixedView)
             },
         );
         assert_eq!(results, [Admitted, Unverified, Admitted, ReceiverFenced]);

@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::message::Lane;
 use torpor_proto::placement::{
     BatchId, DecisionIntent, FromPlacement, RegionReport, is_statistics_batch,
 };
 use torpor_proto::request::Response;
+use torpor_proto::routed::RoutedPayload;
 use torpor_proto::stamp::{Incarnation, Observation};
 use torpor_proto::{Error, NodeId, Term, Timestamp, codec};
 
@@ -39,7 +40,7 @@ pub(crate) enum Requester {
     Store {
         store: NodeId,
         id: BatchId,
-        /// The neighbor that the answer passes through.
+        /// The store that the answer passes through.
         relay: Option<NodeId>,
     },
     /// A follower that is cut from the leader.
@@ -375,16 +376,18 @@ impl BatchResult {
     }
 }
 
+pub(crate) fn create_store_answer(
+    store: NodeId,
+    relay: Option<NodeId>,
+    message: FromPlacement,
+) -> Action {
+    let (to, message) =
+        RoutedPayload::FromPlacement(message).address_through(relay.as_slice(), store);
+    Action::Send { to, lane: Lane::Interactive, message }
+}
+
 fn make_answer(requester: Requester, result: BatchResult) -> Action {
-    let send = |origin, relay, message| {
-        let (to, message) = match relay {
-            Some(relay) => {
-                (relay, FromPlacement::Relayed { origin, payload: codec::encode(&message) })
-            }
-            None => (origin, message),
-        };
-        Action::Send { to, lane: Lane::Interactive, message: NodeMessage::FromPlacement(message) }
-    };
+    let send = create_store_answer;
     match (requester, result) {
         (
             Requester::Store { store, id, relay },

@@ -8,6 +8,7 @@ use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{PlacementRequest, ToPlacement};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::request::Reply;
+use torpor_proto::routed::{Routed, RoutedPayload};
 use torpor_proto::stamp::{CertificationResult, Incarnation, WitnessEpoch};
 use torpor_witness::{StoreRegistration, WitnessSets};
 
@@ -19,8 +20,8 @@ pub struct Token(pub u64);
 
 #[derive(Debug)]
 pub enum Input {
-    /// The content of a [`NodeMessage::ToPlacement`].
-    FromStore { from: NodeId, message: ToPlacement },
+    /// The answer passes through `relay`, as `message` has.
+    FromStore { from: NodeId, relay: Option<NodeId>, message: ToPlacement },
     /// The content of a [`NodeMessage::Member`].
     FromMember { from: NodeId, payload: Bytes },
     /// Gives `Response::Placement`.
@@ -39,6 +40,29 @@ pub enum Input {
     ConnectionRefused(NodeId),
     /// The process is about to stop. The member never campaigns again, and hands over leadership.
     HandOver,
+}
+
+impl Input {
+    /// Converts an admitted message of node `from`. Returns `None` if it is not for a member.
+    pub fn from_message(from: NodeId, message: NodeMessage) -> Option<Self> {
+        Some(match message {
+            NodeMessage::ToPlacement(message) => Self::FromStore { from, relay: None, message },
+            NodeMessage::Member(payload) => Self::FromMember { from, payload },
+            NodeMessage::Routed(routed) => match *routed {
+                Routed {
+                    origin: Some(origin),
+                    payload: RoutedPayload::ToPlacement(message),
+                    ..
+                } => Self::FromStore {
+                    from: origin.node,
+                    relay: origin.return_route.first().copied(),
+                    message,
+                },
+                _ => return None,
+            },
+            _ => return None,
+        })
+    }
 }
 
 #[derive(Debug)]

@@ -28,6 +28,7 @@ pub mod request;
 mod retry_record;
 pub mod route_page;
 pub mod route_request;
+pub mod routed;
 mod shard;
 pub mod slowness;
 pub mod span_points;

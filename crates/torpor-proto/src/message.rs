@@ -9,6 +9,7 @@ use crate::limits::{MAX_ORIGIN_BYTES, check_key};
 use crate::placement::{CollectionPoint, FromPlacement, ToPlacement, is_statistics_batch};
 use crate::raft::{Entry, LogPosition, RaftMessage, WonElection};
 use crate::request::{Reply, Request};
+use crate::routed::Routed;
 use crate::span_points::SpanPoints;
 use crate::txn::{AttemptId, CommittedWrite, RetryRecord};
 use crate::{Epoch, Key, KeyRange, LogIndex, RegionId, ReplicaId, Term, Timestamp};
@@ -45,6 +46,8 @@ pub enum NodeMessage {
     },
     /// Between stores, for the receiver's control.
     Elections(ElectionList),
+    /// Between any nodes.
+    Routed(Box<Routed>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -257,6 +260,7 @@ impl NodeMessage {
         match self {
             Self::Region(message) => message.get_lane(),
             Self::ToPlacement(message) => message.get_lane(),
+            Self::Routed(routed) => routed.get_lane(),
             Self::Check(_) | Self::Elections(_) => Lane::Control,
             _ => Lane::Interactive,
         }

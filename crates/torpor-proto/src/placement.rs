@@ -35,8 +35,6 @@ pub enum ToPlacement {
     /// Precedes a report if the sender's leaders have had lagging voters since the previous one.
     /// It holds each such voter's store.
     LaggingStores(Vec<NodeId>),
-    /// An encoded batch of the sender's neighbor `origin`, which reaches no member.
-    Relayed { origin: NodeId, payload: Vec<u8> },
     /// Answers [`FromPlacement::AuditRequest`].
     Audit(ReplicaAudit),
     /// Asks the placement log to certify `stamps`.
@@ -144,11 +142,6 @@ pub enum FromPlacement {
     SpanPoints(SpanPoints),
     /// Follows every collection point: the named feed that holds it back, if any.
     HoldingFeed(Option<Box<str>>),
-    /// An encoded message to pass on to `origin`, such as the answer to a [`ToPlacement::Relayed`].
-    Relayed {
-        origin: NodeId,
-        payload: Vec<u8>,
-    },
     /// Its cost follows the store's replica count.
     AuditRequest,
     /// Refuses a request for timestamps. The sender was paused, has a leader, and serves within a second.

@@ -389,8 +389,8 @@ impl Node {
         let (mut outbox, mut core_actions) = (self.create_outbox(), Vec::new());
         for action in witness.drain_actions() {
             match action {
-                Action::Send { to, payload } => {
-                    outbox.add_message(to, Lane::Interactive, &NodeMessage::Witness(payload));
+                Action::Send { to, message } => {
+                    outbox.add_message(to, Lane::Interactive, &message);
                 }
                 // The bulk lane carries only what a message of another lane has started.
                 Action::Announce { to, payload } => {
@@ -448,12 +448,13 @@ impl Node {
     }
 
     /// Returns whether the frame's messages are delivered, and otherwise answers it.
-    fn admit_frame(&self, from: NodeId, lane: Lane, frame: &Frame) -> bool {
-        let (now, mut has_consumed_message) = (clock::get_time(), false);
-        let messages = (frame.messages.iter().map(|(message, _)| message))
-            .inspect(|message| has_consumed_message |= PeerAdmission::consumes_message(message));
+    fn admit_frame(&self, from: NodeId, lane: Lane, frame: &mut Frame) -> bool {
+        let (now, messages) =
+            (clock::get_time(), frame.messages.iter_mut().map(|(message, _)| message));
         let mut admission = self.admission.lock();
         let result = admission.admit_frame(now, from, frame.stamp, messages, &mut &*self.topology);
+        let has_consumed_message =
+            frame.messages.iter().any(|(message, _)| PeerAdmission::consumes_message(message));
         match has_consumed_message || admission.get_witness().has_actions() {
             true => self.apply_admission(admission),
             false => drop(admission),
@@ -522,8 +523,9 @@ impl FrameHandler for Node {
     fn handle_frames(&self, from: NodeId, lane: Lane, frames: Vec<Frame>) {
         let message_count = frames.iter().map(|frame| frame.messages.len()).sum();
         let (mut messages, mut requests) = (Vec::with_capacity(message_count), Vec::new());
-        let admitted_frames =
-            frames.into_iter().filter(|frame| self.admit_frame(from, lane, frame));
+        let admitted_frames = frames
+            .into_iter()
+            .filter_map(|mut frame| self.admit_frame(from, lane, &mut frame).then_some(frame));
         for (message, encoded_bytes) in admitted_frames.flat_map(|frame| frame.messages) {
             match message {
                 message if PeerAdmission::consumes_message(&message) => {}

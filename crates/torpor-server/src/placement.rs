@@ -15,7 +15,7 @@ use torpor_node::AppendPosition;
 use torpor_placement::{
     Action, Input, Member, MemberConfig, Recovery, SchedulerTuning, Token, Tuning,
 };
-use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::message::Lane;
 use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::request::{Request, Response};
@@ -361,14 +361,8 @@ impl Core for MemberDriver {
     fn handle_batch(&self, messages: Vec<ReceivedMessage>, requests: Vec<ReceivedRequest>) {
         self.run_member(|state, (now, unix_ms)| {
             for ReceivedMessage { from, message, .. } in messages {
-                let input = match message {
-                    NodeMessage::ToPlacement(message) => {
-                        state.has_heard_store = true;
-                        Input::FromStore { from, message }
-                    }
-                    NodeMessage::Member(payload) => Input::FromMember { from, payload },
-                    _ => continue,
-                };
+                let Some(input) = Input::from_message(from, message) else { continue };
+                state.has_heard_store |= matches!(input, Input::FromStore { .. });
                 state.member.handle_input(now, unix_ms, input);
             }
             for ReceivedRequest { target, request, .. } in requests {

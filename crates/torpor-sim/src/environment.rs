@@ -205,7 +205,7 @@ impl Environment {
             }
             _ => {}
         }
-        if self.awaited_filter.take_if(|filter| (filter.matches)(message)).is_some() {
+        if self.awaited_filter.take_if(|filter| filter.is_match(message)).is_some() {
             let region = match find_topic(message) {
                 Topic::Regions(regions) => regions.first().copied(),
                 Topic::Fault | Topic::Round => None,

@@ -124,6 +124,16 @@ pub struct MessageFilter {
     pub matches: fn(&NodeMessage) -> bool,
 }
 
+impl MessageFilter {
+    /// A routed message counts as its payload at every hop.
+    pub(crate) fn is_match(&self, message: &NodeMessage) -> bool {
+        match message {
+            NodeMessage::Routed(routed) => (self.matches)(&routed.payload.clone().into()),
+            message => (self.matches)(message),
+        }
+    }
+}
+
 impl fmt::Debug for MessageFilter {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(self.name)

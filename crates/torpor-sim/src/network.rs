@@ -121,7 +121,7 @@ impl SimulatedNetwork {
             match *fault {
                 _ if !fault.get_links().is_some_and(|links| links.contains(from, to)) => {}
                 Fault::HoldMessages(_, filter) => {
-                    if packet.get_message().is_some_and(filter.matches) {
+                    if packet.get_message().is_some_and(|message| filter.is_match(message)) {
                         self.held_packets.push_back(packet);
                         return Transit::Held;
                     }

@@ -9,6 +9,7 @@ use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{NodeMessage, RegionMessage};
 use torpor_proto::placement::{Decision, DecisionRequest, DiskSpace, FromPlacement, ToPlacement};
 use torpor_proto::request::{RegionRequest, Reply};
+use torpor_proto::routed::Origin;
 use torpor_proto::stamp::{CertificationRequest, CertificationResult};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{KeyRange, NodeId, Timestamp};
@@ -106,11 +107,13 @@ pub enum ControlInput {
     },
     FromPlacement {
         from: NodeId,
+        /// The store that has forwarded `message`.
+        relay: Option<NodeId>,
         message: FromPlacement,
     },
-    /// From a neighbor that reaches no placement member.
+    /// From a store that uses this one as its relay.
     RelayToPlacement {
-        from: NodeId,
+        origin: Origin,
         message: ToPlacement,
     },
     Elections {

@@ -38,7 +38,8 @@
 //! # Driving it
 //!
 //! [`Recovery`] creates the [`Witness`]. The driver then calls [`Witness::handle_message`] for
-//! every `NodeMessage::Witness`, [`Witness::admit`] for every other frame,
+//! every `NodeMessage::Witness`, [`Witness::handle_routed`] for every `NodeMessage::Routed`,
+//! [`Witness::admit`] for every other frame,
 //! [`Witness::handle_log_synced`] after every sync, and [`Witness::flush`] at [`Witness::poll_timeout`], and
 //! performs the resulting [`Action`]s. It runs the store or the placement member only while the status is
 //! [`Status::Serving`].
@@ -58,6 +59,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_proto::NodeId;
+use torpor_proto::message::NodeMessage;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::stamp::{CertificationRequest, Observation, SyncPosition, WitnessEpoch};
 pub use torpor_proto::stamp::{Incarnation, Stamp};
@@ -176,9 +178,9 @@ pub struct StoreRegistration {
 
 #[derive(Clone, Debug)]
 pub enum Action {
-    /// Sends `NodeMessage::Witness(payload)`. It may be lost.
-    Send { to: NodeId, payload: Bytes },
-    /// Is `Send` on each lane that is in use with `to`, ahead of that lane's later frames.
+    /// The message may be lost.
+    Send { to: NodeId, message: NodeMessage },
+    /// Sends `NodeMessage::Witness(payload)` on each lane that is in use with `to`, ahead of that lane's later frames.
     Announce { to: NodeId, payload: Bytes },
     /// Answers [`Witness::request_certification`].
     PositionsWitnessed { writer_index: usize, sequence: u64 },

@@ -24,7 +24,6 @@ pub(crate) struct Message {
     pub epoch: WitnessEpoch,
     /// Those sets, if the receiver may lack them.
     pub sets: Option<Arc<WitnessSets>>,
-    pub relay: Option<Relay>,
     pub body: Body,
 }
 
@@ -78,28 +77,4 @@ pub(crate) struct MemberLogEnd {
     pub position: LogPosition,
     /// Only a quorum of this epoch certifies the position.
     pub epoch: WitnessEpoch,
-}
-
-/// The nodes that forward a message, in order. It is empty for a direct message.
-pub(crate) type Route = Vec<NodeId>;
-
-/// Carries a message between two nodes that do not reach each other.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Relay {
-    pub origin: NodeId,
-    pub origin_stamp: Stamp,
-    /// Leads from the receiver of this frame back to `origin`.
-    pub return_route: Route,
-    /// The nodes after the receiver of this frame, up to and including the destination.
-    pub remaining_nodes: Vec<NodeId>,
-}
-
-impl Relay {
-    /// Returns the node to which `receiver` forwards the message, unless it is the destination.
-    pub fn take_next_hop(&mut self, receiver: NodeId) -> Option<NodeId> {
-        (!self.remaining_nodes.is_empty()).then(|| {
-            self.return_route.insert(0, receiver);
-            self.remaining_nodes.remove(0)
-        })
-    }
 }

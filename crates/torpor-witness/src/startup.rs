@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use torpor_proto::routed::Route;
 use torpor_proto::{MonotonicTime, NodeId};
 
-use crate::message::{Answer, Route};
+use crate::message::Answer;
 use crate::{RETRY_INTERVAL, Stamp, WitnessConfig, WitnessSets};
 
 /// Longer than a round trip between zones, so a start with working links relays nothing.
@@ -151,7 +152,7 @@ impl Startup {
         let relay_count = self.relays.len();
         let start_index = (self.round_count * count).checked_rem(relay_count).unwrap_or_default();
         let relays = self.relays.iter().cycle().skip(start_index).take(count.min(relay_count));
-        (relays.map(|relay| [&self.answered[relay][..], &[*relay]].concat()))
+        (relays.map(|relay| Route::from_vec([&self.answered[relay][..], &[*relay]].concat())))
             .filter(move |route| !route.contains(&witness))
     }
 

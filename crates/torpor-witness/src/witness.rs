@@ -4,6 +4,7 @@ mod certification;
 mod divergence;
 mod member_certification;
 mod registration;
+mod routing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,13 +12,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use torpor_proto::codec::{self, DecodeError};
+use torpor_proto::routed::{Origin, Route, RoutedPayload};
 use torpor_proto::stamp::{Observation, SyncPosition, WitnessEpoch};
 use torpor_proto::{MonotonicTime, NodeId};
 
 use self::certification::Certification;
 use self::member_certification::MemberCertification;
 use crate::history::History;
-use crate::message::{Answer, Body, MemberLogEnd, Message, Probe, Relay, Route};
+use crate::message::{Answer, Body, MemberLogEnd, Message, Probe};
 use crate::peers::Peers;
 use crate::record::{Record, Verdict};
 use crate::startup::Startup;
@@ -152,13 +154,19 @@ impl Witness {
     /// Returns whether a frame may be delivered. The driver first performs the actions, which are
     /// rare: a request for the proof that verifies the sender, or the announcement of its lineage.
     pub fn admit(&mut self, now: MonotonicTime, from: NodeId, stamp: Stamp) -> bool {
+        self.admit_origin(now, &Origin::from_frame(from, stamp))
+    }
+
+    /// Is [`Witness::admit`] for a message that may have passed through other nodes.
+    fn admit_origin(&mut self, now: MonotonicTime, origin: &Origin) -> bool {
+        let &Origin { node: from, stamp, ref return_route } = origin;
         if self.verdict.stale_reason.is_some() {
             return false;
         }
         let peer = self.peers.get_or_insert(from);
         let is_verified = peer.admit_stamp(now, stamp);
         if !is_verified && peer.try_start_request(now) {
-            self.send_probe(&[], from, Body::Empty);
+            self.send_probe(return_route, from, Body::Empty);
         } else if peer.try_start_announcement(now) {
             self.announce_lineage(from);
         }
@@ -173,18 +181,20 @@ impl Witness {
         stamp: Stamp,
         payload: &[u8],
     ) -> Result<(), DecodeError> {
-        let mut message: Message = codec::decode(payload)?;
+        self.handle_payload(now, Origin::from_frame(from, stamp), payload)
+    }
+
+    fn handle_payload(
+        &mut self,
+        now: MonotonicTime,
+        origin: Origin,
+        payload: &[u8],
+    ) -> Result<(), DecodeError> {
+        let message: Message = codec::decode(payload)?;
         if self.verdict.stale_reason.is_some() {
             return Ok(());
         }
-        if let Some(to) = message.relay.as_mut().and_then(|it| it.take_next_hop(self.config.node)) {
-            self.send_message(to, &message);
-            return Ok(());
-        }
-        let (node, stamp, route) = match message.relay {
-            None => (from, stamp, Route::new()),
-            Some(relay) => (relay.origin, relay.origin_stamp, relay.return_route),
-        };
+        let Origin { node, stamp, return_route: route } = origin;
         let sender = Sender { node, stamp, zone: message.zone, route };
         if let Some(remembered) = message.remembered
             && let Err(reason) = self.check_own_stamp(node, remembered)
@@ -320,16 +330,15 @@ impl Witness {
         Observation { node: self.config.node, stamp: self.get_stamp(), ends }
     }
 
-    /// Returns the origin of `payload`, if [`Witness::handle_message`] would stop this node for it.
-    pub fn find_objector(&self, from: NodeId, payload: &[u8]) -> Option<NodeId> {
-        let message: Message = codec::decode(payload).ok()?;
-        let origin = message.relay.map_or(from, |relay| relay.origin);
+    /// Returns whether [`Witness::handle_message`] would stop this node for the `payload` of `origin`.
+    pub fn is_objection(&self, origin: NodeId, payload: &[u8]) -> bool {
+        let Ok(message) = codec::decode::<Message>(payload) else { return false };
         let is_behind = (message.remembered).is_some_and(|it| {
             self.check_own_stamp(origin, it).is_err() && !self.is_stamp_excluded(it)
         });
         let has_diverged = matches!(&message.body, Body::Observations(observations)
             if observations.iter().any(|it| self.proves_divergence(it)));
-        (is_behind || has_diverged).then_some(origin)
+        is_behind || has_diverged
     }
 
     /// Returns a `NodeMessage::Witness` payload to send first on a new connection. It lets `to`
@@ -379,7 +388,7 @@ impl Witness {
         if self.unbatched_answers.is_empty() {
             self.append_record();
         }
-        self.unbatched_answers.insert((to, route.to_vec()), answer);
+        self.unbatched_answers.insert((to, route.into()), answer);
     }
 
     /// Follows the sync of the batch that ends with [`Witness::take_stamp_record`].
@@ -504,20 +513,8 @@ impl Witness {
     }
 
     fn send_through(&mut self, route: &[NodeId], to: NodeId, message: Message) {
-        let message = self.complete_message(to, message);
-        let Some((first_relay, later_relays)) = route.split_first() else {
-            return self.send_message(to, &message);
-        };
-        let relay = Some(Relay {
-            origin: self.config.node,
-            origin_stamp: self.get_stamp(),
-            return_route: Route::new(),
-            remaining_nodes: [later_relays, &[to]].concat(),
-        });
-        self.send_message(*first_relay, &Message { relay, ..message });
-    }
-
-    fn send_message(&mut self, to: NodeId, message: &Message) {
-        self.actions.push(Action::Send { to, payload: codec::encode(message).into() });
+        let payload = codec::encode(&self.complete_message(to, message)).into();
+        let (to, message) = RoutedPayload::Witness(payload).address_through(route, to);
+        self.actions.push(Action::Send { to, message });
     }
 }

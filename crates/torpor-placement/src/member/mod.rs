@@ -160,7 +160,9 @@ impl Member {
     pub fn handle_input(&mut self, now: MonotonicTime, unix_ms: u64, input: Input) {
         self.clock.advance(now, unix_ms);
         match input {
-            Input::FromStore { from, message } => self.handle_store_message(from, message),
+            Input::FromStore { from, relay, message } => {
+                self.handle_store_message(from, relay, message)
+            }
             Input::FromMember { from, payload } => self.handle_member_message(from, &payload),
             Input::Request { token, request } => self.handle_request(token, request),
             Input::GetTimestamp { token } => self.handle_timestamp_request(token),

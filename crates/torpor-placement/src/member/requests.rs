@@ -7,11 +7,11 @@ use torpor_proto::placement::{
     BatchId, ClusterStatus, FromPlacement, MAX_BATCH_LENGTH, NodeStatus, PlacementRequest,
     PlacementResponse, RegionReport, StoreReport, ToPlacement, Topology,
 };
-use torpor_proto::{Error, NodeId, Timestamp, codec};
+use torpor_proto::{Error, NodeId, Timestamp};
 use torpor_witness::StoreRegistration;
 
 use super::Member;
-use crate::batcher::Requester;
+use crate::batcher::{Requester, create_store_answer};
 use crate::counters::Counter;
 use crate::directory::{DirectoryRequest, JoinRequest};
 use crate::io::{Action, Token};
@@ -27,28 +27,18 @@ impl Member {
         self.state.directory.get_topology(&self.config)
     }
 
-    pub(super) fn handle_store_message(&mut self, from: NodeId, message: ToPlacement) {
-        // The request counts as its origin's, so a store that was declared lost gets nothing by a relay.
-        let (store, relay, message) = match message {
-            ToPlacement::Relayed { origin, payload } => match codec::decode(&payload) {
-                Ok(
-                    message @ (ToPlacement::Timestamps { .. }
-                    | ToPlacement::Decisions { .. }
-                    | ToPlacement::Stamps { .. }
-                    | ToPlacement::Regions { .. }),
-                ) => (origin, Some(from), message),
-                _ => return self.counters.add(Counter::InvalidMessages, 1),
-            },
-            message => (from, None, message),
-        };
+    /// A request counts as its origin's, so a store that was declared lost gets nothing through a relay.
+    pub(super) fn handle_store_message(
+        &mut self,
+        store: NodeId,
+        relay: Option<NodeId>,
+        message: ToPlacement,
+    ) {
         let (id, request) = match message {
             _ if self.state.directory.is_store_fenced(store) => return,
             _ if self.clock.is_resuming() => {
-                if matches!(message, ToPlacement::Timestamps { .. })
-                    && relay.is_none()
-                    && self.is_leader_answering()
-                {
-                    self.send_to_store(store, FromPlacement::Resuming, false);
+                if matches!(message, ToPlacement::Timestamps { .. }) && self.is_leader_answering() {
+                    self.actions.push(create_store_answer(store, relay, FromPlacement::Resuming));
                 }
                 return;
             }

@@ -15,6 +15,7 @@ use torpor_proto::placement::{
     ToPlacement,
 };
 use torpor_proto::request::{Reply, Response};
+use torpor_proto::routed::Routed;
 use torpor_proto::{ClusterId, Error, MonotonicTime, NodeId};
 
 const START_UNIX_MS: u64 = 1_800_000_000_000;
@@ -61,6 +62,8 @@ pub struct Cluster {
     pub answers: BTreeMap<u64, FromPlacement>,
     /// Every other message to a store.
     pub store_messages: Vec<(NodeId, FromPlacement)>,
+    /// Each with its first hop.
+    pub routed_messages: Vec<(NodeId, Routed)>,
     replies: BTreeMap<Token, Reply>,
     pub deferred_read_count: usize,
     nodes: BTreeMap<NodeId, Node>,
@@ -83,6 +86,7 @@ impl Cluster {
             mean_jitter: Duration::ZERO,
             cut_links: BTreeSet::new(),
             answers: BTreeMap::new(),
+            routed_messages: Vec::new(),
             store_messages: Vec::new(),
             replies: BTreeMap::new(),
             deferred_read_count: 0,
@@ -209,7 +213,7 @@ impl Cluster {
     }
 
     pub fn send_store_message(&mut self, from: NodeId, to: NodeId, message: ToPlacement) {
-        self.step_member(to, vec![Input::FromStore { from, message }]);
+        self.step_member(to, vec![Input::FromStore { from, relay: None, message }]);
     }
 
     /// Returns `None` after `timeout_ms`.
@@ -334,6 +338,9 @@ impl Cluster {
                     self.answers.insert(id.sequence, answer).is_none(),
                     "{id:?} answered twice"
                 );
+            }
+            Action::Send { to, message: NodeMessage::Routed(routed), .. } => {
+                self.routed_messages.push((to, *routed))
             }
             Action::Send { message, .. } => panic!("unexpected message {message:?}"),
             Action::Reply { token, reply } => {

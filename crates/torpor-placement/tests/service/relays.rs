@@ -1,12 +1,10 @@
 //! Requests that a store sends through a neighbor.
 
-use torpor_placement::MEMBER_IDS;
+use torpor_placement::{Input, MEMBER_IDS};
 use torpor_proto::disaster::{Gap, GapSpan, RecoveryStep};
 use torpor_proto::operator::OperatorRequest;
-use torpor_proto::placement::{
-    BatchId, FromPlacement, PlacementRequest, PlacementResponse, ToPlacement,
-};
-use torpor_proto::{Error, KeyRange, NodeId, Timestamp, codec};
+use torpor_proto::placement::{BatchId, PlacementRequest, PlacementResponse, ToPlacement};
+use torpor_proto::{Error, KeyRange, NodeId, Timestamp};
 
 use crate::balancing::start_loaded_cluster;
 use crate::cluster::Cluster;
@@ -18,16 +16,14 @@ const RELAY: NodeId = NodeId(5);
 
 fn is_relayed_request_answered(cluster: &mut Cluster, sequence: u64) -> bool {
     let id = BatchId { incarnation: 1, sequence };
-    let payload = codec::encode(&ToPlacement::Timestamps { id, count: 1 });
-    cluster.store_messages.clear();
-    cluster.send_store_message(
-        RELAY,
+    let message = ToPlacement::Timestamps { id, count: 1 };
+    cluster.step_member(
         MEMBER_IDS[0],
-        ToPlacement::Relayed { origin: ORIGIN, payload },
+        vec![Input::FromStore { from: ORIGIN, relay: Some(RELAY), message }],
     );
     cluster.run_for_ms(100);
-    let mut messages = cluster.store_messages.drain(..);
-    messages.any(|it| matches!(it, (RELAY, FromPlacement::Relayed { origin: ORIGIN, .. })))
+    let mut messages = cluster.routed_messages.drain(..);
+    messages.any(|(to, routed)| to == RELAY && routed.remaining_nodes[..] == [ORIGIN])
 }
 
 #[test]

@@ -327,20 +327,9 @@ impl<N: Network> Router<N> {
         deadline: MonotonicTime,
     ) -> Result<FeedResponse, Error> {
         request.validate()?;
-        // A consumer waits for these.
-        let is_hedged = matches!(
-            request,
-            FeedRequest::Consume { .. }
-                | FeedRequest::Report { .. }
-                | FeedRequest::GetShard { .. }
-                | FeedRequest::Update { update: FeedUpdate::Acknowledge { .. }, .. }
-        );
         let (request, network) = (PlacementRequest::Feed(request), self.get_network());
         loop {
-            let response = match is_hedged {
-                true => self.send_consumer_request(&request, deadline).await?,
-                false => self.call_placement(request.clone(), deadline - network.now()).await?,
-            };
+            let response = self.send_feed_request(&request, deadline).await?;
             match expect_response!(response, PlacementResponse::Feed)? {
                 FeedResponse::Deferred => {}
                 response => return Ok(response),

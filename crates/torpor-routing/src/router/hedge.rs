@@ -57,10 +57,10 @@ impl<N: Network> Router<N> {
         select(primary, Box::pin(self.send_hedges(request, deadline))).await.factor_first().0
     }
 
-    /// Sends `request` for a named feed's consumer. A store's own tries pass at most one proxy, and a
+    /// Sends `request` about a named feed. A store's own tries pass at most one proxy, and a
     /// relay adds another hop. The hedges start only once a retry is due, and the leader treats both
     /// alike. A client's own tries already include a relay.
-    pub(crate) async fn send_consumer_request(
+    pub(crate) async fn send_feed_request(
         &self,
         request: &PlacementRequest,
         deadline: MonotonicTime,

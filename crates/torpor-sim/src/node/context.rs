@@ -6,6 +6,7 @@ use std::time::Duration;
 use torpor_node::{AppendPosition, LogCommand, PeerAdmission, SendDecision};
 use torpor_proto::cluster_clock::ClusterClock;
 use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::routed::RoutedPayload;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 use torpor_witness::{Stamp, Witness};
 
@@ -200,6 +201,7 @@ impl Context<'_> {
 fn is_serving_message(message: &NodeMessage) -> bool {
     match message {
         NodeMessage::Witness(_) => false,
+        NodeMessage::Routed(routed) => !matches!(routed.payload, RoutedPayload::Witness(_)),
         NodeMessage::Reply { reply, .. } => reply.is_ok(),
         _ => true,
     }

@@ -64,8 +64,6 @@ impl MemberDriver {
         message: NodeMessage,
     ) {
         let input = match message {
-            NodeMessage::ToPlacement(message) => Input::FromStore { from, message },
-            NodeMessage::Member(payload) => Input::FromMember { from, payload },
             NodeMessage::Request { id, request } => {
                 let input = match *request {
                     Request::Placement(request) => {
@@ -82,7 +80,9 @@ impl MemberDriver {
                 self.callers.insert(id, from);
                 input
             }
-            message => panic!("node {from} sent {message:?} to a placement member"),
+            message => Input::from_message(from, message).unwrap_or_else(|| {
+                panic!("node {from} sent a message for a store to a placement member")
+            }),
         };
         self.thread.push_input(context, input);
     }

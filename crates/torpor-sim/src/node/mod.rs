@@ -23,6 +23,7 @@ use torpor_log::{Log, MemoryDisk, Stream};
 use torpor_proto::NodeId;
 use torpor_proto::inventory::Inventory;
 use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::routed::RoutedPayload;
 use torpor_store::Recovery;
 use torpor_store::Task;
 
@@ -282,6 +283,11 @@ impl Node {
                         | NodeMessage::Member(_)
                         | NodeMessage::ToPlacement(_),
                     ) => None,
+                    Some(NodeMessage::Routed(routed))
+                        if matches!(routed.payload, RoutedPayload::ToPlacement(_)) =>
+                    {
+                        None
+                    }
                     _ => return,
                 };
                 environment.send_payload(self.id, packet.from, Payload::Refused { call_id });

@@ -219,13 +219,15 @@ impl Process {
 
     pub fn handle_packet(&mut self, environment: &mut Environment, packet: Packet) {
         match (packet.payload, self.get_runtime_driver()) {
-            (Payload::Message { stamp, message, cluster_ms }, _) => {
+            (Payload::Message { stamp, mut message, cluster_ms }, _) => {
                 if let Some(cluster_ms) = cluster_ms {
                     let context = Context { environment, machine: &mut self.machine };
                     let (now, unix_ms) = (context.get_now(), context.get_unix_ms());
                     self.machine.cluster_clock.record_time(cluster_ms, now, unix_ms);
                 }
-                if stamp.is_none_or(|stamp| self.admit(environment, packet.from, stamp, &message)) {
+                if stamp
+                    .is_none_or(|stamp| self.admit(environment, packet.from, stamp, &mut message))
+                {
                     self.handle_message(environment, packet.from, message);
                 } else if let NodeMessage::Request { id, .. } = message {
                     let error = Error::Unavailable("the sender's disk is not verified".into());
@@ -261,12 +263,12 @@ impl Process {
         environment: &mut Environment,
         from: NodeId,
         stamp: Stamp,
-        message: &NodeMessage,
+        message: &mut NodeMessage,
     ) -> bool {
         let mut context = Context { environment, machine: &mut self.machine };
         let now = context.get_now();
         let admission = &mut context.get_server().admission;
-        let result = admission.admit_frame(now, from, stamp, [message], &mut self.role);
+        let result = admission.admit_frame(now, from, stamp, [&mut *message], &mut self.role);
         let is_consumed = PeerAdmission::consumes_message(message);
         if is_consumed || admission.get_witness().has_actions() {
             self.drive_witness(environment);
@@ -348,9 +350,7 @@ impl Process {
         let context = &mut Context { environment, machine: &mut self.machine };
         for action in actions {
             match action {
-                Action::Send { to, payload } => {
-                    context.send_message(to, NodeMessage::Witness(payload))
-                }
+                Action::Send { to, message } => context.send_message(to, message),
                 Action::Announce { to, payload } => {
                     let node_index = context.machine.node.0 as usize;
                     if context.environment.greeted_peers[node_index].contains(to) {

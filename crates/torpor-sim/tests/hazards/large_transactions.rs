@@ -132,8 +132,7 @@ fn snapshot_offer_of_a_region_with_many_large_locks_fits_a_frame() {
     const DECISION_REQUESTS: MessageFilter = MessageFilter {
         name: "DECISION_REQUESTS",
         matches: |message| {
-            use ToPlacement::{Decisions, Relayed};
-            matches!(message, NodeMessage::ToPlacement(Decisions { .. } | Relayed { .. }))
+            matches!(message, NodeMessage::ToPlacement(ToPlacement::Decisions { .. }))
         },
     };
     const OVERSIZED_OFFERS: MessageFilter = MessageFilter {

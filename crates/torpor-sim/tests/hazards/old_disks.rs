@@ -11,12 +11,11 @@ use crate::fixture::*;
 
 pub const WITNESS_MESSAGES: MessageFilter = MessageFilter {
     name: "WITNESS_MESSAGES",
-    matches: |message| match message {
-        NodeMessage::Witness(_) | NodeMessage::ToPlacement(ToPlacement::Stamps { .. }) => true,
-        NodeMessage::ToPlacement(ToPlacement::Relayed { payload, .. }) => {
-            matches!(torpor_proto::codec::decode(payload), Ok(ToPlacement::Stamps { .. }))
-        }
-        _ => false,
+    matches: |message| {
+        matches!(
+            message,
+            NodeMessage::Witness(_) | NodeMessage::ToPlacement(ToPlacement::Stamps { .. })
+        )
     },
 };
 

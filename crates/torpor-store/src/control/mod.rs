@@ -28,7 +28,7 @@ use torpor_proto::placement::{CollectionPoint, FromPlacement, StoreReport, ToPla
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::slowness::Slowness;
 use torpor_proto::span_points::SpanPoints;
-use torpor_proto::{MonotonicTime, NodeId, Timestamp, codec};
+use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use self::failure_detector::FailureDetector;
 use self::latest_report::LatestReport;
@@ -240,19 +240,16 @@ impl Control {
                 }
             }
             ControlInput::Check { from, message } => self.handle_check(now, from, *message),
-            ControlInput::FromPlacement { from, message } => {
-                self.handle_placement_message(now, from, message);
+            ControlInput::FromPlacement { from, relay, message } => {
+                self.handle_placement_message(now, from, relay, message);
             }
             // It was sent before the probation began, and this store may have missed writes since.
             ControlInput::Elections { list, .. }
                 if list.step == ElectionStep::HandOver
                     && self.detector.find_probation().is_some() => {}
             ControlInput::Elections { from, list } => self.split_election_list(from, list),
-            ControlInput::RelayToPlacement { from, message } => {
-                let message =
-                    ToPlacement::Relayed { origin: from, payload: codec::encode(&message) };
-                self.output
-                    .send(self.placement.get_current_member(), NodeMessage::ToPlacement(message));
+            ControlInput::RelayToPlacement { origin, message } => {
+                self.placement.relay_request(origin, message, &mut self.output)
             }
             ControlInput::FromWorker(message) => self.handle_worker_message(now, message),
             ControlInput::GetTimestamp { token } => {
@@ -394,6 +391,7 @@ impl Control {
         &mut self,
         now: MonotonicTime,
         from: NodeId,
+        relay: Option<NodeId>,
         message: FromPlacement,
     ) {
         match message {
@@ -414,11 +412,6 @@ impl Control {
                         .send_to_worker(worker_index, WorkerEvent::Command(Box::new(command)));
                 }
             }
-            FromPlacement::Relayed { origin, payload } => {
-                if let Ok(message) = codec::decode(&payload) {
-                    self.output.send(origin, NodeMessage::FromPlacement(message));
-                }
-            }
             FromPlacement::CollectionPoint(point) => self.new_collection_point = Some(point),
             FromPlacement::Resuming => self.detector.record_resuming_member(),
             FromPlacement::AuditRequest => _ = self.audit_requesters.insert(from),
@@ -427,7 +420,7 @@ impl Control {
             FromPlacement::Timestamps { id, first, retry_window } => {
                 let served = self.placement.handle_timestamps(
                     now,
-                    from,
+                    relay.unwrap_or(from),
                     id,
                     first,
                     retry_window,

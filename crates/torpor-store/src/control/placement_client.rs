@@ -8,6 +8,7 @@ use torpor_proto::message::{NodeMessage, QueryId};
 use torpor_proto::placement::{
     BatchId, Decision, DecisionRequest, MAX_BATCH_LENGTH, StoreReport, ToPlacement,
 };
+use torpor_proto::routed::{Origin, Routed, RoutedPayload};
 use torpor_proto::stamp::{CertificationRequest, CertificationResult};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
@@ -134,7 +135,7 @@ impl MemberChoice {
         // A whole cycle would take most of the time after which the store gives up its leaderships.
         let is_broadcast = is_timestamp_batch && now - batch.created_at >= MEMBER_TIMEOUT;
         for &relay in self.relays.iter().filter(|_| batch.try_count > 1) {
-            output.send(relay, NodeMessage::ToPlacement(batch.message.clone()));
+            output.send(relay, wrap_for_relay(batch.message.clone()));
         }
         for (index, &member) in self.members.iter().enumerate() {
             if is_broadcast || index == batch.member_index || Some(index) == probe_index {
@@ -181,6 +182,7 @@ impl MemberChoice {
 }
 
 pub(super) struct PlacementClient {
+    store: NodeId,
     choice: MemberChoice,
     last_batch_id: BatchId,
     timestamp_queue: VecDeque<TimestampWaiter>,
@@ -201,6 +203,7 @@ impl PlacementClient {
     pub fn new(config: &StoreConfig) -> Self {
         let members = config.placement_members.clone();
         Self {
+            store: config.store,
             choice: MemberChoice { members, ..MemberChoice::default() },
             last_batch_id: QueryId { incarnation: config.incarnation, sequence: 0 },
             timestamp_queue: VecDeque::new(),
@@ -236,6 +239,11 @@ impl PlacementClient {
         }
         self.timestamp_batch.iter_mut().for_each(|batch| batch.handle_refusal(now, index));
         self.decision_batches.iter_mut().for_each(|batch| batch.handle_refusal(now, index));
+    }
+
+    pub fn relay_request(&mut self, origin: Origin, message: ToPlacement, output: &mut Output) {
+        let routed = Routed::from_relay(self.store, origin, RoutedPayload::ToPlacement(message));
+        output.send(self.get_current_member(), routed.into());
     }
 
     pub fn request_timestamp(&mut self, waiter: TimestampWaiter) {
@@ -304,10 +312,7 @@ impl PlacementClient {
             let first_index =
                 (batch.id.sequence as usize + batch.try_count) * CERTIFICATION_RELAY_COUNT;
             for index in (first_index..).take(CERTIFICATION_RELAY_COUNT.min(relays.len())) {
-                output.send(
-                    relays[index % relays.len()],
-                    NodeMessage::ToPlacement(batch.message.clone()),
-                );
+                output.send(relays[index % relays.len()], wrap_for_relay(batch.message.clone()));
             }
         }
         self.choice.send(batch, now, output);
@@ -471,6 +476,10 @@ impl PlacementClient {
         self.last_batch_id.sequence += 1;
         self.last_batch_id
     }
+}
+
+pub(super) fn wrap_for_relay(message: ToPlacement) -> NodeMessage {
+    Routed::new(RoutedPayload::ToPlacement(message)).into()
 }
 
 fn answer_decisions(

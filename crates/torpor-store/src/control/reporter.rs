@@ -10,7 +10,7 @@ use torpor_proto::placement::{BatchId, RegionReport, ToPlacement};
 use torpor_proto::{Key, MonotonicTime, RegionId};
 
 use super::Output;
-use super::placement_client::PlacementClient;
+use super::placement_client::{PlacementClient, wrap_for_relay};
 use crate::StoreConfig;
 use crate::internal::{ReportAnswer, WorkerEvent};
 
@@ -89,7 +89,7 @@ impl ReportQueue {
             let message = ToPlacement::Regions { id: batch.id, reports: batch.reports.clone() };
             if std::mem::replace(&mut batch.is_sent, true) && policy.is_retry_relayed {
                 for relay in placement.list_relays() {
-                    output.send(relay, NodeMessage::ToPlacement(message.clone()));
+                    output.send(relay, wrap_for_relay(message.clone()));
                 }
             }
             // This member serves the timestamps, and takes every other request on the same path.

@@ -9,11 +9,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use torpor_proto::routed::Route;
 use torpor_proto::stamp::{CertificationRequest, CertificationResult, Observation};
 use torpor_proto::{MonotonicTime, NodeId};
 
 use super::{Sender, Witness};
-use crate::message::{Body, Route};
+use crate::message::Body;
 use crate::{Action, DIRECT_ANSWER_TIMEOUT, Stamp, Status};
 
 /// A later request of the same writer stands in for a dropped one.
@@ -153,7 +154,9 @@ impl Witness {
         let direct_count = if is_late { stores.len() } else { 2 - receivers.len() };
         receivers.extend(stores.iter().take(direct_count).map(|store| (*store, Route::new())));
         for store in stores.into_iter().take(if is_late { RELAYED_STORE_COUNT } else { 0 }) {
-            receivers.extend(self.config.get_other_members().map(|member| (store, vec![member])));
+            receivers.extend(
+                self.config.get_other_members().map(|member| (store, Route::from_slice(&[member]))),
+            );
         }
         if !receivers.is_empty() {
             state.peer_deadline.get_or_insert(now + DIRECT_ANSWER_TIMEOUT);
@@ -194,8 +197,7 @@ impl Witness {
         if store == self.config.node {
             state.own_synced_number = number;
         } else if number > state.peer_synced_number {
-            (state.peer_synced_number, state.fastest_peer) =
-                (number, Some((store, route.to_vec())));
+            (state.peer_synced_number, state.fastest_peer) = (number, Some((store, route.into())));
             state.peer_deadline =
                 (number < state.sent_number).then_some(state.send_time + DIRECT_ANSWER_TIMEOUT);
         }

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_proto::raft::LogPosition;
+use torpor_proto::routed::{Origin, Routed, RoutedPayload};
 use torpor_proto::stamp::WitnessEpoch;
-use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term};
+use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, codec};
 
 use super::{Sender, Witness};
-use crate::message::{Body, MemberLogEnd, Message, Relay};
+use crate::message::{Body, MemberLogEnd, Message};
 use crate::{Action, DIRECT_ANSWER_TIMEOUT, WitnessConfig, WitnessSets};
 
 /// Both intervals are multiplied by the number of certifying stores in a zone.
@@ -174,15 +175,16 @@ impl Witness {
             if to != member.node && !member.route.contains(&to) {
                 // A region must advance if one of its stores reaches one member, so one store may relay.
                 let body = Body::MemberPosition { end, needs_relays: self.is_member() };
-                let relay = Some(Relay {
-                    origin: member.node,
-                    origin_stamp: member.stamp,
-                    return_route: [&[self.config.node], &member.route[..]].concat(),
-                    remaining_nodes: Vec::new(),
-                });
-                let message =
-                    self.complete_message(to, Message { body, relay, ..Message::default() });
-                self.send_message(to, &Message { zone: member.zone, ..message });
+                let message = self.complete_message(to, Message { body, ..Message::default() });
+                let payload = codec::encode(&Message { zone: member.zone, ..message }).into();
+                let origin = Origin {
+                    node: member.node,
+                    stamp: member.stamp,
+                    return_route: member.route.clone(),
+                };
+                let routed =
+                    Routed::from_relay(self.config.node, origin, RoutedPayload::Witness(payload));
+                self.actions.push(Action::Send { to, message: routed.into() });
             }
         }
     }

@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use torpor_log::{Log, MemoryDisk, Stream};
+use torpor_proto::message::NodeMessage;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::stamp::{CertificationResult, Observation, WitnessEpoch};
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term};
@@ -63,7 +63,7 @@ struct Frame {
     to: NodeId,
     stamp: Stamp,
     /// `None` for a frame of the store or placement protocols.
-    payload: Option<Bytes>,
+    payload: Option<NodeMessage>,
     delivery_time: MonotonicTime,
 }
 
@@ -226,7 +226,11 @@ impl Cluster {
 
     /// Sends the greeting of a new connection.
     pub fn connect_nodes(&mut self, from: NodeId, to: NodeId) {
-        self.send_frame(from, to, Some(self.get_witness(from).create_greeting(to)));
+        self.send_frame(
+            from,
+            to,
+            Some(NodeMessage::Witness(self.get_witness(from).create_greeting(to))),
+        );
     }
 
     pub fn discard_frames(&mut self) {
@@ -297,7 +301,7 @@ impl Cluster {
         assert!(!self.processes[&node].has_served, "node {node} served");
     }
 
-    pub fn send_frame(&mut self, from: NodeId, to: NodeId, payload: Option<Bytes>) {
+    pub fn send_frame(&mut self, from: NodeId, to: NodeId, payload: Option<NodeMessage>) {
         let is_held = payload.is_some() && self.held_links.contains(&(from, to));
         let is_cut = self.cut_links.contains(&(from, to)) && !is_held;
         if is_cut || self.random.random_bool(self.loss_probability) {
@@ -326,7 +330,9 @@ impl Cluster {
 
     fn deliver_frame(&mut self, Frame { from, to, stamp, payload, .. }: Frame) {
         let Some(Process { witness, .. }) = self.processes.get_mut(&to) else { return };
-        if let Some(payload) = payload {
+        if let Some(NodeMessage::Routed(mut routed)) = payload {
+            witness.handle_routed(self.now, from, stamp, &mut routed, |_, _, _| false).unwrap();
+        } else if let Some(NodeMessage::Witness(payload)) = payload {
             witness.handle_message(self.now, from, stamp, &payload).unwrap();
         } else if witness.admit(self.now, from, stamp) {
             *self.admitted_counts.entry((from, to)).or_default() += 1;
@@ -357,8 +363,9 @@ impl Cluster {
         process.has_served |= process.witness.get_status() == Status::Serving;
         for action in Vec::from_iter(process.witness.drain_actions()) {
             match action {
-                Action::Send { to, payload } | Action::Announce { to, payload } => {
-                    self.send_frame(node, to, Some(payload))
+                Action::Send { to, message } => self.send_frame(node, to, Some(message)),
+                Action::Announce { to, payload } => {
+                    self.send_frame(node, to, Some(NodeMessage::Witness(payload)))
                 }
                 Action::PositionsWitnessed { .. } => _ = self.certified_nodes.insert(node),
                 Action::MemberWitnessed { member, .. } => _ = self.certified_nodes.insert(member),

@@ -3,6 +3,7 @@
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use torpor_proto::message::NodeMessage;
 use torpor_witness::Status;
 
 use crate::cluster::{
@@ -123,7 +124,7 @@ fn restart_coordinator(restart_count: usize) -> Cluster {
 fn greeting_admits_the_first_frame_after_restarts() {
     let mut cluster = restart_coordinator(5);
     let greeting = cluster.get_witness(COORDINATOR).create_greeting(STORES[0]);
-    cluster.send_frame(COORDINATOR, STORES[0], Some(greeting));
+    cluster.send_frame(COORDINATOR, STORES[0], Some(NodeMessage::Witness(greeting)));
     cluster.send_frame(COORDINATOR, STORES[0], None);
     cluster.run_for(LATENCY_MS);
     assert_eq!(cluster.admitted_counts[&(COORDINATOR, STORES[0])], 1);

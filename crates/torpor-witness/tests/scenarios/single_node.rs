@@ -6,6 +6,9 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use torpor_log::SyncPosition;
+use torpor_proto::message::NodeMessage;
+use torpor_proto::placement::ToPlacement;
+use torpor_proto::routed::{Origin, Routed, RoutedPayload};
 use torpor_proto::stamp::Observation;
 use torpor_proto::{MonotonicTime, NodeId};
 use torpor_witness::{
@@ -40,7 +43,7 @@ fn flush_record(witness: &mut Witness, second: u64) -> Option<Vec<u8>> {
 
 fn take_payload(witness: &mut Witness) -> Bytes {
     match witness.drain_actions().next() {
-        Some(Action::Send { payload, .. }) => payload,
+        Some(Action::Send { message: NodeMessage::Witness(payload), .. }) => payload,
         action => panic!("expected a message, got {action:?}"),
     }
 }
@@ -101,6 +104,33 @@ fn delayed_frame_of_the_previous_incarnation_revokes_verification() {
     let request = take_payload(&mut member);
     store.handle_message(START, MEMBERS[0], member.get_stamp(), &request).unwrap();
     assert!(matches!(store.get_status(), Status::Stale(StaleReason::PositionBehind { .. })));
+}
+
+#[test]
+fn routed_message_needs_an_origin_that_is_verified_and_not_refused() {
+    let (mut member, _) = start_witness(MEMBERS[0], &[]);
+    member.attest_disk(START);
+    let relay = NodeId(COORDINATOR.0 + 1);
+    let relay_stamp = start_witness(relay, &[]).0.get_stamp();
+    let mut is_delivered = |random_id, refused_node| {
+        let stamp =
+            Stamp { incarnation: Incarnation { counter: 1, random_id }, position: SyncPosition(1) };
+        let payload = RoutedPayload::ToPlacement(ToPlacement::LaggingStores(Vec::new()));
+        let mut routed = Routed::from_relay(relay, Origin::from_frame(COORDINATOR, stamp), payload);
+        let result =
+            member.handle_routed(START, relay, relay_stamp, &mut routed, |_, origin, _| {
+                Some(origin) == refused_node
+            });
+        result.unwrap()
+    };
+    assert!(is_delivered(1, None));
+    assert!(!is_delivered(1, Some(COORDINATOR)));
+    assert!(!is_delivered(2, None), "another copy of the origin's disk is admitted");
+    let actions = Vec::from_iter(member.drain_actions());
+    let [Action::Send { to, message: NodeMessage::Routed(probe) }] = &actions[..] else {
+        panic!("expected a routed probe, got {actions:?}");
+    };
+    assert_eq!((*to, &probe.remaining_nodes[..]), (relay, &[COORDINATOR][..]));
 }
 
 #[test]
