@@ -1,6 +1,7 @@
 //! Flow control, free of I/O. `journal/internals/flow-control.md` shows where each part is used.
 
 mod cost;
+mod frame_rate;
 mod latency;
 mod memory;
 mod rate_limit;
@@ -9,6 +10,7 @@ mod shedding;
 mod window;
 
 pub use cost::{Cost, WorkClass, classify_operation, estimate_coordination_cost};
+pub use frame_rate::FrameRateLimit;
 pub use latency::{FAST_LATENCY, SLOW_DURATION, SLOW_LATENCY, SlownessDetector};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryCharge, measure_response};
 pub use rate_limit::AdaptiveRateLimit;

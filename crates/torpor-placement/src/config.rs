@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torpor_proto::placement::NodeInfo;
+use torpor_proto::placement::{NodeInfo, PLACEMENT_FRAME_COST};
 use torpor_proto::{ClusterId, NodeId, ReplicaId};
 
 /// The node IDs of the three founding members. Stores and later members get the IDs that follow.
@@ -42,6 +42,8 @@ pub struct Tuning {
     pub chunk_bytes: usize,
     /// The least step of the collection point that stores get.
     pub collection_interval: Duration,
+    /// The stores' setting of the same name.
+    pub placement_frame_cost: Duration,
     pub scheduling: SchedulerTuning,
 }
 
@@ -107,6 +109,7 @@ impl Default for Tuning {
             log_tail_bytes: 32 << 20,
             chunk_bytes: 256 << 10,
             collection_interval: Duration::from_secs(3),
+            placement_frame_cost: PLACEMENT_FRAME_COST,
             scheduling: SchedulerTuning::default(),
         }
     }

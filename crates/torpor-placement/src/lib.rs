@@ -19,6 +19,7 @@ mod links;
 mod log;
 mod member;
 mod message;
+mod pacing;
 mod rebuild;
 mod recovery;
 mod scheduler;

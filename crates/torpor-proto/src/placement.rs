@@ -160,6 +160,16 @@ pub fn describe_holding_feed(name: &str) -> String {
     )
 }
 
+/// The default for [`compute_frame_interval`]: a member or a relay receives 2,500 frames a second.
+pub const PLACEMENT_FRAME_COST: Duration = Duration::from_micros(400);
+
+/// Returns the time between two frames of each of `sender_count` senders, so that their receiver gets one
+/// in each `frame_cost`. It is zero where a timer's resolution would cost more than the batching saves.
+pub fn compute_frame_interval(frame_cost: Duration, sender_count: usize) -> Duration {
+    const MIN_INTERVAL: Duration = Duration::from_micros(1500);
+    Some(frame_cost * sender_count as u32).filter(|it| *it >= MIN_INTERVAL).unwrap_or_default()
+}
+
 /// Never reused by one store, also across restarts.
 pub type BatchId = crate::message::QueryId;
 

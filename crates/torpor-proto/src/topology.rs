@@ -13,6 +13,13 @@ impl Topology {
         self.nodes.iter().filter(move |info| info.role == role)
     }
 
+    /// Lists the stores in the zone of `node`, in ascending order.
+    pub fn list_zone_stores(&self, node: NodeId) -> Vec<NodeId> {
+        let zone = self.find_node(node).map(|info| &info.zone);
+        let stores = self.list_nodes(NodeRole::Store).filter(|info| Some(&info.zone) == zone);
+        stores.map(|info| info.id).collect()
+    }
+
     /// A node above the highest listed ID may be removed too, or newer than this topology.
     pub fn is_removed(&self, node: NodeId) -> bool {
         self.nodes.last().is_some_and(|last| node < last.id) && self.find_node(node).is_none()

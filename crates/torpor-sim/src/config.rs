@@ -85,6 +85,15 @@ impl ClusterConfig {
         Self { store_tuning: scale_store_tuning(), ..Self::default() }
     }
 
+    /// Gives every zone of two or more stores a relay, and the frame intervals of a large cluster.
+    pub fn with_placement_relays(mut self) -> Self {
+        const FRAME_COST: Duration = Duration::from_millis(2);
+        (self.store_tuning.max_direct_stores, self.store_tuning.placement_frame_cost) =
+            (1, FRAME_COST);
+        self.member_tuning.placement_frame_cost = FRAME_COST;
+        self
+    }
+
     pub(crate) fn has_scaled_limits(&self) -> bool {
         self.store_tuning.max_queued_cost == scale_store_tuning().max_queued_cost
     }

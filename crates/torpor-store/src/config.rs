@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torpor_flow::Cost;
+use torpor_proto::placement::PLACEMENT_FRAME_COST;
 use torpor_proto::{NodeId, RegionId};
 
 #[derive(Clone, Debug)]
@@ -80,6 +81,10 @@ pub struct Tuning {
     pub leader_return_delay: Duration,
     /// The most leaderships per second that move back to one worker.
     pub leader_returns_per_second: u32,
+    /// The stores of a larger zone reach the placement service through relays. At least 1.
+    pub max_direct_stores: usize,
+    /// All senders to one member or relay together send one frame in this time.
+    pub placement_frame_cost: Duration,
 }
 
 impl Tuning {
@@ -122,6 +127,8 @@ impl Default for Tuning {
             split_write_rate: 10_000,
             leader_return_delay: Duration::from_secs(5),
             leader_returns_per_second: 250,
+            max_direct_stores: 24,
+            placement_frame_cost: PLACEMENT_FRAME_COST,
         }
     }
 }

@@ -45,6 +45,10 @@ pub enum Counter {
     TimestampRequests,
     /// Decision batches sent to the placement service, retries included.
     DecisionRequests,
+    /// Batches of other stores passed on to the placement service.
+    RelayedRequests,
+    /// Relays abandoned because another path to the placement service answered first.
+    RelayFailovers,
     /// Commit timestamps discarded and requested again.
     TimestampsDiscarded,
     /// Reads answered with data.

@@ -138,6 +138,8 @@ pub enum ControlInput {
     CertifyStamps(CertificationRequest),
     /// The placement members have changed. The nearest comes first.
     SetPlacementMembers(Vec<NodeId>),
+    /// The stores of this store's zone, in ascending order.
+    SetZoneStores(Vec<NodeId>),
     /// While the disk is full, the store's regions refuse new data.
     SetDiskState(DiskState),
     /// For the scheduler, which gives a small disk fewer replicas.

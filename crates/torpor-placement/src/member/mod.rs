@@ -34,6 +34,7 @@ use crate::leader::{BOUND_LEAD, Leadership, LogSyncs};
 use crate::links::Links;
 use crate::log::{LogWriter, Record};
 use crate::message::{Body, ForwardedMessage, Outbox};
+use crate::pacing::OutputPacer;
 use crate::recovery::RecoveredState;
 use crate::scheduler::{COMMAND_LIFETIME, CommandPath, Context};
 use crate::state::State;
@@ -65,6 +66,7 @@ pub struct Member {
     /// Present exactly while `raft` is the leader.
     leadership: Option<Leadership>,
     batcher: Batcher,
+    pacer: OutputPacer,
     reads: Reads,
     safe_points: SafePoints,
     peer_samples: PeerSamples,
@@ -126,6 +128,7 @@ impl Member {
             refusal_deadline: None,
             leadership: None,
             batcher: Batcher::new(config.incarnation),
+            pacer: OutputPacer::new(config.tuning.placement_frame_cost),
             reads: Reads::default(),
             safe_points: SafePoints::default(),
             peer_samples: PeerSamples::default(),
@@ -182,6 +185,13 @@ impl Member {
 
     pub fn flush(&mut self, now: MonotonicTime, unix_ms: u64) {
         self.clock.advance(now, unix_ms);
+        if self.pacer.try_start_step(now) {
+            self.run_step();
+        }
+        self.pacer.pace_answers(now, &mut self.actions);
+    }
+
+    fn run_step(&mut self) {
         self.check_leadership();
         self.write_raft_log();
         let has_unapplied_entries = self.apply_committed_entries();
@@ -222,7 +232,7 @@ impl Member {
             None => self.election.get_deadline(self.get_election_latencies()),
         };
         let send_time = self.batcher.find_send_time().unwrap_or(RunningTime::MAX);
-        Some(self.clock.get_poll_time(deadline.min(send_time)))
+        Some(self.pacer.adjust_timeout(self.clock.get_poll_time(deadline.min(send_time))))
     }
 
     pub fn get_counters(&self) -> &Counters {

@@ -60,6 +60,7 @@ impl Member {
                 (id, BatchRequest::Regions(reports))
             }
             ToPlacement::Timestamps { id, count: count @ 1..=MAX_BATCH_LENGTH } => {
+                self.pacer.record_timestamp_request(self.clock.monotonic, relay.unwrap_or(store));
                 (id, BatchRequest::Timestamps { count })
             }
             ToPlacement::Stamps { id, stamps } if stamps.len() <= MAX_BATCH_LENGTH as usize => {

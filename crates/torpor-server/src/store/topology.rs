@@ -74,7 +74,11 @@ impl Store {
         let mut members = self.config.placement_members.clone();
         let mut changes = self.node.topology.watch_changes();
         loop {
-            let current_members = list_nearest_members(&changes.borrow_and_update(), &zone);
+            let topology = changes.borrow_and_update().clone();
+            let current_members = list_nearest_members(&topology, &zone);
+            self.run_control([ControlInput::SetZoneStores(
+                topology.list_zone_stores(self.config.store),
+            )]);
             if current_members != members {
                 members = current_members;
                 tracing::info!(?members, "the placement members have changed");

@@ -65,6 +65,19 @@ impl Cluster {
         self.wait_for_task(pending).expect("the client outlives its task")
     }
 
+    /// Is [`Self::execute`] with the router that serves the public API of `store`.
+    pub fn execute_at_store<T: 'static>(
+        &mut self,
+        store: NodeId,
+        task: impl AsyncFnOnce(Session<torpor_routing::GatewayNetwork<Runtime>>) -> T + 'static,
+    ) -> T {
+        let Some(AnySession::Store(session)) = self.create_session(store) else {
+            panic!("node {store} is not a running store")
+        };
+        let pending = self.spawn_future(store, task(session));
+        self.wait_for_task(pending).expect("the store outlives its task")
+    }
+
     /// Writes from the first client, and returns the commit timestamp.
     pub fn put(&mut self, key: &Key, value: &'static str) -> Result<Timestamp, Error> {
         let key = key.clone();

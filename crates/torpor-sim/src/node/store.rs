@@ -108,7 +108,13 @@ impl StoreDriver {
             config,
         };
         driver.handle_conditions(context, Conditions::default());
+        driver.update_zone_stores(context);
         driver
+    }
+
+    fn update_zone_stores(&mut self, context: &mut Context<'_>) {
+        let stores = self.gateway.get_router().get_topology().list_zone_stores(self.config.store);
+        self.control.handle_input(context.get_now(), ControlInput::SetZoneStores(stores));
     }
 
     pub fn handle_conditions(&mut self, context: &mut Context<'_>, previous: Conditions) {
@@ -536,6 +542,7 @@ impl StoreDriver {
                     self.control_thread.push_input(context, ControlInput::Finalize(attempt));
                 }
                 StoreCommand::SetMembers(members) => {
+                    self.update_zone_stores(context);
                     if context.get_server().set_members(members) {
                         let input =
                             ControlInput::SetPlacementMembers(list_nearest_members(context));

@@ -79,13 +79,16 @@ pub struct RunReport {
 
 pub fn run_seed(seed: u64, options: &RunOptions) -> RunReport {
     let (mut random, profile) = (Random::new(seed), Profile::from_seed(seed));
-    let config = ClusterConfig {
+    let mut config = ClusterConfig {
         trace_filter: options.trace_filter.clone(),
         ..match profile {
             Profile::General | Profile::Restores => ClusterConfig::draw(&mut random),
             Profile::Restarts => ClusterConfig::draw_for_restarts(&mut random),
         }
     };
+    if config.seed.is_multiple_of(2) {
+        config = config.with_placement_relays();
+    }
     let mut cluster = Cluster::create_stopped(config.clone());
     cluster.environment.digest = options.needs_digest.then(Digest::default);
     // After a panic the cluster is only read, for the report.

@@ -51,3 +51,4 @@ mod timestamp_service;
 mod unapplied_splits;
 mod verification;
 mod witness_sets;
+mod zone_relays;

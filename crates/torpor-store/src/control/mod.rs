@@ -249,7 +249,7 @@ impl Control {
                     && self.detector.find_probation().is_some() => {}
             ControlInput::Elections { from, list } => self.split_election_list(from, list),
             ControlInput::RelayToPlacement { origin, message } => {
-                self.placement.relay_request(origin, message, &mut self.output)
+                self.placement.relay_request(origin, message)
             }
             ControlInput::FromWorker(message) => self.handle_worker_message(now, message),
             ControlInput::GetTimestamp { token } => {
@@ -268,6 +268,9 @@ impl Control {
                 self.placement.request_certification(now, request)
             }
             ControlInput::SetPlacementMembers(members) => self.placement.set_members(members),
+            ControlInput::SetZoneStores(stores) => {
+                self.placement.set_zone_stores(&stores, &self.config)
+            }
             ControlInput::SetDiskState(state) => self.detector.disk_state = state,
             ControlInput::SetDiskSpace(space) => self.latest_report.disk_space = Some(space),
             ControlInput::SetEngineHealth(health) => self.detector.engine_health = health,

@@ -1,9 +1,17 @@
 //! Batches a store's requests for timestamps, decisions and certifications, and fails over between members.
+//!
+//! In a zone of more than a few stores, the new batches of all kinds leave together, in one frame for each
+//! tick. A relay adds the batches of other stores to its own frame. It forwards each as it is and keeps no
+//! state for it, so it can neither fetch a timestamp early nor add to a batch that has been sent.
+
+mod batch;
+mod member_choice;
+mod relay_choice;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use torpor_flow::{SLOW_LATENCY, SlownessDetector};
+use torpor_flow::FrameRateLimit;
 use torpor_proto::message::{NodeMessage, QueryId};
 use torpor_proto::placement::{
     BatchId, Decision, DecisionRequest, MAX_BATCH_LENGTH, StoreReport, ToPlacement,
@@ -13,16 +21,13 @@ use torpor_proto::stamp::{CertificationRequest, CertificationResult};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
+use self::batch::Batch;
+use self::member_choice::MemberChoice;
 use super::Output;
 use crate::internal::{Asker, DecisionAnswer, WorkerEvent};
 use crate::io::{ControlAction, Token};
 use crate::{Counter, StoreConfig};
 
-/// A batch without an answer for this long goes to the next member, or to all if it asks for timestamps.
-const MEMBER_TIMEOUT: Duration = Duration::from_millis(150);
-/// How often a batch also goes to the nearest member, while another one is in use, or to another one
-/// while the current member is slow.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const DECISION_TIMEOUT: Duration = Duration::from_secs(2);
 /// While fewer batches of decisions are in flight, the next one is sent at once.
 const IMMEDIATE_DECISION_BATCHES: usize = 2;
@@ -66,124 +71,12 @@ pub(super) enum DecisionWaiter {
     Driver(Token),
 }
 
-struct Batch<Waiter> {
-    id: BatchId,
-    message: ToPlacement,
-    waiters: Vec<Waiter>,
-    created_at: MonotonicTime,
-    retry_at: MonotonicTime,
-    try_count: usize,
-    /// The member of the latest try.
-    member_index: usize,
-}
-
-impl<Waiter> Batch<Waiter> {
-    fn new(id: BatchId, message: ToPlacement, waiters: Vec<Waiter>, now: MonotonicTime) -> Self {
-        Self { id, message, waiters, created_at: now, retry_at: now, try_count: 0, member_index: 0 }
-    }
-
-    /// Only the first try ends early, so that a batch does not cycle fast when all members refuse.
-    fn handle_refusal(&mut self, now: MonotonicTime, member_index: usize) {
-        if self.try_count == 1 && self.member_index == member_index {
-            self.retry_at = now;
-        }
-    }
-}
-
-/// A batch of timestamps that went to a second member too.
-struct MemberProbe {
-    id: BatchId,
-    sent_at: MonotonicTime,
-    first_latency: Option<Duration>,
-}
-
-/// Chooses the member that batches go to.
-#[derive(Default)]
-struct MemberChoice {
-    members: Vec<NodeId>,
-    current_index: usize,
-    relays: BTreeSet<NodeId>,
-    probe: Option<MemberProbe>,
-    probe_count: usize,
-    /// Of the batches of timestamps, whichever member answered.
-    slowness: SlownessDetector,
-}
-
-impl MemberChoice {
-    fn send<Waiter>(&mut self, batch: &mut Batch<Waiter>, now: MonotonicTime, output: &mut Output) {
-        if now < batch.retry_at {
-            return;
-        }
-        // A batch tries the members in its own cycle. The answers to other batches reset the current
-        // member, and could otherwise send every retry to the same failed one.
-        batch.member_index = match batch.try_count {
-            0 => self.current_index,
-            _ => (batch.member_index + 1) % self.members.len(),
-        };
-        batch.try_count += 1;
-        batch.retry_at = now + MEMBER_TIMEOUT;
-        let is_timestamp_batch = matches!(batch.message, ToPlacement::Timestamps { .. });
-        let (counter, probe_index) = if is_timestamp_batch {
-            // A long round trip outlasts a few tries, and must not send the decisions to a failed member.
-            if batch.try_count > self.members.len() {
-                self.current_index = batch.member_index;
-            }
-            (Counter::TimestampRequests, self.start_probe(now, batch.id))
-        } else {
-            (Counter::DecisionRequests, None)
-        };
-        // A whole cycle would take most of the time after which the store gives up its leaderships.
-        let is_broadcast = is_timestamp_batch && now - batch.created_at >= MEMBER_TIMEOUT;
-        for &relay in self.relays.iter().filter(|_| batch.try_count > 1) {
-            output.send(relay, wrap_for_relay(batch.message.clone()));
-        }
-        for (index, &member) in self.members.iter().enumerate() {
-            if is_broadcast || index == batch.member_index || Some(index) == probe_index {
-                output.counters.increment(counter);
-                output.send(member, NodeMessage::ToPlacement(batch.message.clone()));
-            }
-        }
-    }
-
-    /// Returns the index of the member that also gets the batch `id`, if a probe is due.
-    fn start_probe(&mut self, now: MonotonicTime, id: BatchId) -> Option<usize> {
-        if self.probe.as_ref().is_some_and(|probe| now - probe.sent_at < PROBE_INTERVAL) {
-            return None;
-        }
-        let index = match self.slowness.is_slow(now - MonotonicTime(0)) {
-            true => (self.current_index + 1 + self.probe_count % 2) % self.members.len(),
-            false => 0,
-        };
-        (index != self.current_index).then(|| {
-            self.probe = Some(MemberProbe { id, sent_at: now, first_latency: None });
-            self.probe_count += 1;
-            index
-        })
-    }
-
-    /// Prefers the nearest member unless it answers a probe much later than the other member, and
-    /// otherwise the first to answer.
-    fn handle_answer(&mut self, now: MonotonicTime, from: NodeId, id: BatchId, is_first: bool) {
-        let is_timely_probe = self.probe.as_mut().filter(|it| it.id == id).is_some_and(|probe| {
-            let latency = now - probe.sent_at;
-            latency < SLOW_LATENCY.max(*probe.first_latency.get_or_insert(latency) * 5 / 4)
-        });
-        match self.find_index(from) {
-            Some(index) if is_first || (index == 0 && is_timely_probe) => {
-                self.current_index = index
-            }
-            _ => {}
-        }
-    }
-
-    fn find_index(&self, node: NodeId) -> Option<usize> {
-        self.members.iter().position(|member| *member == node)
-    }
-}
-
 pub(super) struct PlacementClient {
     store: NodeId,
     choice: MemberChoice,
+    frame_limit: FrameRateLimit,
+    /// The requests of other stores, for the next frame.
+    relayed_requests: Vec<NodeMessage>,
     last_batch_id: BatchId,
     timestamp_queue: VecDeque<TimestampWaiter>,
     /// One at a time, so that each worker receives its timestamps in the order of its requests.
@@ -204,7 +97,9 @@ impl PlacementClient {
         let members = config.placement_members.clone();
         Self {
             store: config.store,
-            choice: MemberChoice { members, ..MemberChoice::default() },
+            choice: MemberChoice::new(members),
+            frame_limit: FrameRateLimit::default(),
+            relayed_requests: Vec::new(),
             last_batch_id: QueryId { incarnation: config.incarnation, sequence: 0 },
             timestamp_queue: VecDeque::new(),
             timestamp_batch: None,
@@ -225,14 +120,24 @@ impl PlacementClient {
         }
     }
 
+    pub fn set_zone_stores(&mut self, stores: &[NodeId], config: &StoreConfig) {
+        self.choice.relay_choice.set_zone_stores(stores, config);
+    }
+
     /// Has unanswered batches also go through `stores`. They hold log-only followers, which cannot take
     /// over from a leader without timestamps.
     pub fn set_relays(&mut self, stores: BTreeSet<NodeId>) {
-        self.choice.relays = stores;
+        self.choice.retry_relays = stores;
     }
 
     /// No process listens at the address of `peer`, which need not be a member.
     pub fn handle_refusal(&mut self, now: MonotonicTime, peer: NodeId) {
+        if self.choice.relay_choice.find_relay() == Some(peer) {
+            self.choice.relay_choice.abandon_relay();
+            self.timestamp_batch.iter_mut().for_each(|it| it.handle_refusal(now, it.member_index));
+            self.decision_batches.iter_mut().for_each(|it| it.handle_refusal(now, it.member_index));
+            self.certifications.iter_mut().for_each(|it| it.handle_refusal(now, it.member_index));
+        }
         let Some(index) = self.choice.find_index(peer) else { return };
         if index == self.choice.current_index {
             self.choice.current_index = (index + 1) % self.choice.members.len();
@@ -241,9 +146,9 @@ impl PlacementClient {
         self.decision_batches.iter_mut().for_each(|batch| batch.handle_refusal(now, index));
     }
 
-    pub fn relay_request(&mut self, origin: Origin, message: ToPlacement, output: &mut Output) {
+    pub fn relay_request(&mut self, origin: Origin, message: ToPlacement) {
         let routed = Routed::from_relay(self.store, origin, RoutedPayload::ToPlacement(message));
-        output.send(self.get_current_member(), routed.into());
+        self.relayed_requests.push(routed.into());
     }
 
     pub fn request_timestamp(&mut self, waiter: TimestampWaiter) {
@@ -325,6 +230,22 @@ impl PlacementClient {
         }
     }
 
+    /// Sends `message` on the path that serves the timestamps.
+    pub fn send_region_reports(
+        &self,
+        message: ToPlacement,
+        needs_retry_relays: bool,
+        output: &mut Output,
+    ) {
+        for &relay in self.choice.retry_relays.iter().filter(|_| needs_retry_relays) {
+            output.send(relay, wrap_for_relay(message.clone()));
+        }
+        match self.choice.relay_choice.find_relay() {
+            Some(relay) => output.send(relay, wrap_for_relay(message)),
+            None => output.send(self.get_current_member(), NodeMessage::ToPlacement(message)),
+        }
+    }
+
     pub fn send_report(&mut self, report: StoreReport, output: &mut Output) {
         self.is_finalized_due = !self.finalized.is_empty();
         let report = StoreReport { incarnation: self.last_batch_id.incarnation, ..report };
@@ -366,6 +287,9 @@ impl PlacementClient {
     ) -> Option<(Vec<TimestampWaiter>, Duration)> {
         let batch = self.timestamp_batch.take_if(|batch| batch.id == id);
         self.choice.handle_answer(now, from, id, batch.is_some());
+        if self.choice.relay_choice.handle_answer(now, from, id, batch.is_some()) {
+            output.counters.increment(Counter::RelayFailovers);
+        }
         let Batch { waiters, created_at, .. } = batch?;
         self.choice.slowness.record_latency(now - MonotonicTime(0), now - created_at);
         for &waiter in &waiters {
@@ -397,13 +321,21 @@ impl PlacementClient {
         let decision_retries = self.decision_batches.iter().map(|batch| batch.retry_at);
         let retries =
             self.timestamp_batch.iter().map(|batch| batch.retry_at).chain(decision_retries);
-        let certification_time = self.certifications.back().map(|batch| batch.retry_at);
-        retries.chain(certification_time).chain(self.find_decision_batch_time()).min()
+        let frame_time = self.frame_limit.get_next_frame_time();
+        let certification_time = self.certifications.back().map(|batch| match batch.try_count {
+            0 => batch.retry_at.max(frame_time),
+            _ => batch.retry_at,
+        });
+        let has_content = self.is_timestamp_batch_due() || !self.relayed_requests.is_empty();
+        let batch_time =
+            if has_content { Some(frame_time) } else { self.find_decision_batch_time() };
+        retries.chain(certification_time).chain(batch_time.map(|time| time.max(frame_time))).min()
     }
 
     pub fn flush(&mut self, now: MonotonicTime, output: &mut Output) {
-        let previous_batch_id = self.last_batch_id;
-        if self.timestamp_batch.is_none() && !self.timestamp_queue.is_empty() {
+        let (previous_batch_id, action_count) = (self.last_batch_id, output.actions.len());
+        let is_frame_due = now >= self.frame_limit.get_next_frame_time();
+        if is_frame_due && self.is_timestamp_batch_due() {
             self.timestamp_batch = Some(self.take_timestamp_batch(now));
         }
         if let Some(batch) = &mut self.timestamp_batch {
@@ -413,14 +345,37 @@ impl PlacementClient {
         for batch in self.decision_batches.extract_if(.., is_expired) {
             answer_decisions(batch.waiters.into_iter().map(|waiter| (waiter, None)), output);
         }
-        if self.find_decision_batch_time().is_some_and(|time| time <= now) {
+        if is_frame_due && self.find_decision_batch_time().is_some_and(|time| time <= now) {
             let batch = self.take_decision_batch(now);
             self.decision_batches.push(batch);
         }
         for batch in &mut self.decision_batches {
             self.choice.send(batch, now, output);
         }
-        self.send_certification(now, self.last_batch_id != previous_batch_id, output);
+        if is_frame_due || self.certifications.back().is_some_and(|batch| batch.try_count > 0) {
+            let has_frame =
+                self.last_batch_id != previous_batch_id || !self.relayed_requests.is_empty();
+            self.send_certification(now, has_frame, output);
+        }
+        if is_frame_due {
+            self.send_relayed_requests(output);
+            if output.actions.len() > action_count {
+                self.frame_limit.record_frame(now, self.choice.relay_choice.get_frame_interval());
+            }
+        }
+    }
+
+    /// They never pass a second relay, so none travels in a cycle.
+    fn send_relayed_requests(&mut self, output: &mut Output) {
+        let member = self.get_current_member();
+        for message in self.relayed_requests.drain(..) {
+            output.counters.increment(Counter::RelayedRequests);
+            output.send(member, message);
+        }
+    }
+
+    fn is_timestamp_batch_due(&self) -> bool {
+        self.timestamp_batch.is_none() && !self.timestamp_queue.is_empty()
     }
 
     /// Returns when the next batch of decisions is due.
@@ -464,12 +419,8 @@ impl PlacementClient {
         Batch::new(id, message, waiters, now)
     }
 
-    pub fn get_current_member(&self) -> NodeId {
+    fn get_current_member(&self) -> NodeId {
         self.choice.members[self.choice.current_index]
-    }
-
-    pub fn list_relays(&self) -> impl Iterator<Item = NodeId> {
-        self.choice.relays.iter().copied()
     }
 
     pub fn take_batch_id(&mut self) -> BatchId {
@@ -478,7 +429,7 @@ impl PlacementClient {
     }
 }
 
-pub(super) fn wrap_for_relay(message: ToPlacement) -> NodeMessage {
+fn wrap_for_relay(message: ToPlacement) -> NodeMessage {
     Routed::new(RoutedPayload::ToPlacement(message)).into()
 }
 
@@ -508,6 +459,7 @@ fn answer_decisions(
 
 #[cfg(test)]
 mod tests {
+    use super::member_choice::MEMBER_TIMEOUT;
     use super::*;
 
     #[test]

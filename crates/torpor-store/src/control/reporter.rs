@@ -5,12 +5,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::{BatchId, RegionReport, ToPlacement};
 use torpor_proto::{Key, MonotonicTime, RegionId};
 
 use super::Output;
-use super::placement_client::{PlacementClient, wrap_for_relay};
+use super::placement_client::PlacementClient;
 use crate::StoreConfig;
 use crate::internal::{ReportAnswer, WorkerEvent};
 
@@ -87,13 +86,8 @@ impl ReportQueue {
             batch.retry_at = now + batch.retry_interval;
             batch.retry_interval = (2 * batch.retry_interval).min(policy.max_retry_interval);
             let message = ToPlacement::Regions { id: batch.id, reports: batch.reports.clone() };
-            if std::mem::replace(&mut batch.is_sent, true) && policy.is_retry_relayed {
-                for relay in placement.list_relays() {
-                    output.send(relay, wrap_for_relay(message.clone()));
-                }
-            }
-            // This member serves the timestamps, and takes every other request on the same path.
-            output.send(placement.get_current_member(), NodeMessage::ToPlacement(message));
+            let is_retry = std::mem::replace(&mut batch.is_sent, true);
+            placement.send_region_reports(message, is_retry && policy.is_retry_relayed, output);
         }
     }
 
@@ -157,7 +151,7 @@ impl Reporter {
 
 #[cfg(test)]
 mod tests {
-    use torpor_proto::message::Lane;
+    use torpor_proto::message::{Lane, NodeMessage};
     use torpor_proto::placement::RegionStatistics;
     use torpor_proto::region::RegionDescriptor;
     use torpor_proto::{Epoch, NodeId, ReplicaId};
@@ -184,7 +178,7 @@ mod tests {
     fn unanswered_descriptor_report_also_goes_through_the_relays() {
         let config = StoreConfig::create_for_test();
         let (mut reporter, mut placement) = (Reporter::default(), PlacementClient::new(&config));
-        let (member, relay) = (placement.get_current_member(), NodeId(9));
+        let (member, relay) = (NodeId(1), NodeId(9));
         placement.set_relays([relay].into());
         reporter.add_report(create_report(1, None));
         let mut output = Output::default();

@@ -1,0 +1,124 @@
+//! Stores that reach the placement service through other stores.
+
+use std::time::Duration;
+
+use torpor_proto::NodeId;
+use torpor_proto::message::NodeMessage;
+use torpor_proto::placement::ToPlacement;
+use torpor_proto::request::Request;
+use torpor_routing::Network;
+use torpor_sim::{Fault, Links, MessageFilter, NodeSet, filters};
+
+use crate::fixture::*;
+
+/// The first zone has six stores in two groups. The others of the first group are 7 and 10.
+const GROUP_RELAY: NodeId = NodeId(4);
+const OTHER_RELAY: NodeId = NodeId(13);
+const STORE: NodeId = NodeId(7);
+/// The timeout of one try, and a few ticks.
+const ONE_RETRY_LATENCY: Duration = Duration::from_millis(200);
+
+const TIMESTAMP_REQUESTS: MessageFilter = MessageFilter {
+    name: "TIMESTAMP_REQUESTS",
+    matches: |message| matches!(message, NodeMessage::ToPlacement(ToPlacement::Timestamps { .. })),
+};
+
+fn create_script() -> Script {
+    Script::new(create_config(16, 6).with_placement_relays())
+}
+
+fn start_timestamp_loop(script: &mut Script, store: NodeId) -> std::rc::Rc<LoopStatistics> {
+    script.start_loop(script.get_clients()[1], async move |session, _| {
+        let network = session.get_router().get_network();
+        matches!(
+            network.call(store, Request::GetTimestamp, network.now() + SECOND).await,
+            Ok(Ok(_))
+        )
+    })
+}
+
+/// Returns whether `STORE` asks one of `nodes` for timestamps within two seconds.
+fn sends_requests_to(script: &mut Script, nodes: impl Into<NodeSet>) -> bool {
+    let (nodes, deadline) = (nodes.into(), script.get_time() + 2 * SECOND);
+    while script.get_time() < deadline {
+        let request = script.expect_message(TIMESTAMP_REQUESTS);
+        if request.from == STORE && nodes.contains(request.to) {
+            return true;
+        }
+    }
+    false
+}
+
+#[test]
+fn failure_of_relays_costs_one_retry_and_the_store_returns_to_its_own() {
+    for failed_relays in [GROUP_RELAY.into(), NodeSet::from(GROUP_RELAY) | OTHER_RELAY] {
+        let mut script = create_script();
+        let (members, statistics) =
+            (script.get_members(), start_timestamp_loop(&mut script, STORE));
+        assert!(!sends_requests_to(&mut script, members | OTHER_RELAY));
+
+        failed_relays.iter().for_each(|relay| _ = script.inject(Fault::PauseProcess(relay)));
+        script.advance(SECOND);
+        let later_statistics = start_timestamp_loop(&mut script, STORE);
+        if failed_relays.contains(OTHER_RELAY) {
+            assert!(sends_requests_to(&mut script, members));
+        } else {
+            assert!(!sends_requests_to(&mut script, members));
+        }
+        script.advance(2 * SECOND);
+        assert!(statistics.max_latency.get() < ONE_RETRY_LATENCY, "{:?}", statistics.max_latency);
+        assert!(
+            later_statistics.max_latency.get() < 40 * MILLISECOND,
+            "{:?}",
+            later_statistics.max_latency
+        );
+
+        script.repair_all();
+        script.advance(2 * SECOND);
+        assert!(!sends_requests_to(&mut script, members | OTHER_RELAY));
+        script.run_checkers();
+    }
+}
+
+#[test]
+fn store_leaves_a_relay_that_is_slow_without_a_timeout() {
+    let mut script = create_script();
+    script.inject(Fault::DelayLinks(Links::between(STORE, GROUP_RELAY), 55 * MILLISECOND));
+    script.advance(5 * SECOND);
+    let statistics = start_timestamp_loop(&mut script, STORE);
+    script.advance(5 * SECOND);
+    assert!(statistics.max_latency.get() < 40 * MILLISECOND, "{:?}", statistics.max_latency);
+    script.run_checkers();
+}
+
+#[test]
+fn relay_gives_no_timestamp_while_the_members_do_not_answer() {
+    let mut script = create_script();
+    let members = script.get_members();
+    let hold = script.hold_messages(members, NodeSet::ALL, filters::TIMESTAMP_REPLIES);
+    let statistics = start_timestamp_loop(&mut script, STORE);
+    script.advance(100 * MILLISECOND);
+    assert_eq!(statistics.success_count.get(), 0, "the timestamp was issued before its request");
+    script.repair(hold);
+    script.wait_until(ONE_RETRY_LATENCY, |_| statistics.success_count.get() > 0);
+    script.run_checkers();
+}
+
+#[test]
+fn feed_is_managed_at_a_store_that_reaches_the_members_only_through_two_others() {
+    let script = &mut Script::new(create_config(3, 1));
+    let (first, [second, third]) = script.get_roles();
+    let members = script.get_members();
+    script.cut_links(first, members | third);
+    script.cut_links(second, members);
+    script.advance(MAX_LAG);
+    let feed_counts = script.execute_at_store(first, async |session| {
+        let (router, timeout) = (session.get_router(), 10 * SECOND);
+        router.create_feed("billing", Default::default(), None, timeout).await?;
+        let created_count = router.list_feeds(timeout).await?.len();
+        router.seek_feed("billing", None, torpor_routing::FeedStart::Now, None, timeout).await?;
+        router.drop_feed("billing", None, timeout).await?;
+        Ok::<_, torpor_proto::Error>([created_count, router.list_feeds(timeout).await?.len()])
+    });
+    assert_eq!(feed_counts, Ok([1, 0]));
+}
