@@ -45,6 +45,8 @@ pub enum Counter {
     TimestampRequests,
     /// Decision batches sent to the placement service, retries included.
     DecisionRequests,
+    /// Certifications sent to the placement service, retries included.
+    CertificationRequests,
     /// Batches of other stores passed on to the placement service.
     RelayedRequests,
     /// Relays abandoned because another path to the placement service answered first.

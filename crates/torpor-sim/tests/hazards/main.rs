@@ -3,6 +3,7 @@
 
 mod blocking_pulls;
 mod catch_up;
+mod commit_latency;
 mod commit_outcomes;
 mod counterexamples;
 mod delayed_messages;

@@ -2,6 +2,9 @@
 //!
 //! That is so once every voter has the entry, or once the placement log has certified the log
 //! positions of the region's stores. None of those can then start from a disk that lacks the entry.
+//!
+//! The two ways race. If a certification has last overtaken the missing voter, the next one starts at once.
+//! Otherwise the voter first gets the time that a certification takes, which saves its packets and syncs.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -16,8 +19,9 @@ use super::{Context, Output};
 use crate::io::{Token, WorkerAction};
 use crate::replica::Replica;
 
-/// A live voter usually answers within this time of the commit, and the members are then not asked.
-const REQUEST_DELAY: Duration = Duration::from_millis(5);
+/// The bounds of the time that the last voter gets before a certification starts.
+const MIN_REQUEST_DELAY: Duration = Duration::from_millis(5);
+const MAX_REQUEST_DELAY: Duration = Duration::from_millis(25);
 /// The caller then gets an unknown outcome, as it does from a region without a majority.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -29,6 +33,8 @@ struct HeldReply {
     /// That of the first [`WorkerAction::WitnessPositions`] after the commit.
     sequence: u64,
     request_time: MonotonicTime,
+    /// The store of a voter that lacked the entry when the hold began.
+    missing_store: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -43,7 +49,7 @@ impl RegionQueue {
     fn release_while(
         &mut self,
         actions: &mut Vec<WorkerAction>,
-        is_safe: impl Fn(&HeldReply) -> bool,
+        mut is_safe: impl FnMut(&HeldReply) -> bool,
     ) -> bool {
         while let Some(held) = self.replies.pop_front_if(|held| is_safe(held)) {
             actions.extend(
@@ -63,6 +69,11 @@ pub(crate) struct HeldReplies {
     requested_stores: BTreeSet<NodeId>,
     next_sequence: u64,
     check_time: MonotonicTime,
+    /// The stores that were later than a certification with their last held entry.
+    late_stores: BTreeSet<NodeId>,
+    /// The sequence and the time of one unanswered request.
+    timed_request: Option<(u64, MonotonicTime)>,
+    certification_latency: Duration,
 }
 
 impl HeldReplies {
@@ -79,12 +90,17 @@ impl HeldReplies {
     /// Returns the last certified entry of each region.
     pub fn release_witnessed(
         &mut self,
+        now: MonotonicTime,
         sequence: u64,
         actions: &mut Vec<WorkerAction>,
     ) -> Vec<(RegionId, LogPosition)> {
+        if let Some((_, sent_at)) = self.timed_request.take_if(|it| it.0 <= sequence) {
+            self.certification_latency = now - sent_at;
+        }
         let mut positions = Vec::new();
         self.queues.retain(|region, queue| {
             let witnessed = queue.replies.iter().take_while(|it| it.sequence <= sequence);
+            self.late_stores.extend(witnessed.clone().filter_map(|it| it.missing_store));
             positions.extend(
                 witnessed
                     .map(|it| (it.term, it.index))
@@ -129,6 +145,7 @@ impl HeldReplies {
             stores.extend(self.queues.values().flat_map(|it| &it.stores));
             let stores = stores.into_iter().collect();
             actions.push(WorkerAction::WitnessPositions { sequence, stores });
+            self.timed_request.get_or_insert((sequence, now));
             (self.next_sequence, self.check_time) = (sequence + 1, expiry_check_time);
         }
     }
@@ -140,11 +157,17 @@ impl Replica {
         let Some(awake) = self.get_awake() else { return LogIndex(0) };
         let descriptor = &self.state.descriptor;
         let index = awake.group.get_safe_index();
-        let queues = &mut output.held_replies.queues;
+        let HeldReplies { queues, late_stores, .. } = &mut output.held_replies;
+        let is_safe = |held: &HeldReply| {
+            if let Some(store) = held.missing_store.filter(|_| held.index <= index) {
+                late_stores.remove(&store);
+            }
+            held.index <= index
+        };
         // Only a certification opens the gate, so its request must stay.
         if !self.has_gated_follower()
             && let Some(queue) = queues.get_mut(&descriptor.id)
-            && !queue.release_while(&mut output.actions, |held| held.index <= index)
+            && !queue.release_while(&mut output.actions, is_safe)
         {
             queues.remove(&descriptor.id);
         }
@@ -194,10 +217,16 @@ impl Replica {
         let (held, descriptor) = (&mut output.held_replies, &self.state.descriptor);
         let is_voter_behind =
             self.get_awake().is_some_and(|it| replicated_index < it.previous_round_applied_index);
+        let missing_store = self.get_awake().and_then(|awake| {
+            let mut voters = descriptor.voters.iter();
+            voters.find(|it| awake.group.get_matched_index(it.replica) < index).map(|it| it.store)
+        });
         let lacks_voter = is_voter_behind
+            || missing_store.is_some_and(|store| held.late_stores.contains(&store))
             || self.has_gated_follower()
             || descriptor.voters.iter().any(|it| env.liveness.is_suspected(it.store));
-        let request_time = if lacks_voter { env.now } else { env.now + REQUEST_DELAY };
+        let delay = held.certification_latency.clamp(MIN_REQUEST_DELAY, MAX_REQUEST_DELAY);
+        let request_time = if lacks_voter { env.now } else { env.now + delay };
         held.check_time = held.poll_timeout().map_or(request_time, |time| time.min(request_time));
         let queue = held.queues.entry(descriptor.id).or_default();
         for link in self.get_links() {
@@ -206,6 +235,13 @@ impl Replica {
             }
         }
         let (term, sequence) = (self.get_term(), held.next_sequence);
-        queue.replies.push_back(HeldReply { reply, term, index, sequence, request_time });
+        queue.replies.push_back(HeldReply {
+            reply,
+            term,
+            index,
+            sequence,
+            request_time,
+            missing_store,
+        });
     }
 }

@@ -162,7 +162,7 @@ impl Worker {
                 self.finish_certified_elections(sequence);
                 let output = &mut self.context.output;
                 for (region, position) in
-                    output.held_replies.release_witnessed(sequence, &mut output.actions)
+                    output.held_replies.release_witnessed(now, sequence, &mut output.actions)
                 {
                     self.with_replica(region, |replica, context| {
                         replica.handle_certified(position, context)

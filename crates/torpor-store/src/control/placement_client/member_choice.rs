@@ -69,6 +69,8 @@ impl MemberChoice {
                 self.current_index = batch.member_index;
             }
             (Counter::TimestampRequests, self.start_probe(now, batch.id))
+        } else if matches!(batch.message, ToPlacement::Stamps { .. }) {
+            (Counter::CertificationRequests, None)
         } else {
             (Counter::DecisionRequests, None)
         };
