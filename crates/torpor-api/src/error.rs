@@ -27,7 +27,7 @@ pub fn to_status(error: Error) -> Status {
         ErrorCode::OutcomeUnknown => Code::Unknown,
         ErrorCode::Unavailable => Code::Unavailable,
         ErrorCode::Overloaded | ErrorCode::DiskFull => Code::ResourceExhausted,
-        ErrorCode::Fenced => Code::FailedPrecondition,
+        ErrorCode::Fenced | ErrorCode::OutOfBounds => Code::FailedPrecondition,
         ErrorCode::PermissionDenied => Code::PermissionDenied,
         ErrorCode::Gap => Code::DataLoss,
         ErrorCode::TooOld => Code::OutOfRange,

@@ -1,9 +1,10 @@
 //! Conversions of writes and their outcomes.
 
+use torpor_proto::add::{AddFailure, Increment};
 use torpor_proto::limits::check_key;
 use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, ReadSet, TryKind, TxnIdentity};
 use torpor_proto::{Error, KeyRange, Timestamp, TxnId};
-use torpor_routing::CommitRequest;
+use torpor_routing::{AddOutcome, CommitRequest};
 
 use crate::error::invalid_argument;
 use crate::v1::{self, condition, mutation, operation};
@@ -32,6 +33,26 @@ impl From<v1::DeleteRequest> for v1::CommitRequest {
             origin,
             partition_key,
             ..Self::default()
+        }
+    }
+}
+
+impl From<v1::AddRequest> for v1::CommitRequest {
+    fn from(request: v1::AddRequest) -> Self {
+        let v1::AddRequest { key, delta, min, max, identity, origin, partition_key } = request;
+        let kind = Some(mutation::Kind::Add(mutation::Add { key, delta, min, max }));
+        let mutations = vec![v1::Mutation { kind }];
+        Self { mutations, identity, origin, partition_key, ..Self::default() }
+    }
+}
+
+impl From<AddOutcome> for v1::AddResponse {
+    fn from(outcome: AddOutcome) -> Self {
+        match outcome {
+            AddOutcome::Committed { commit_ts, value } => {
+                Self { committed: true, commit_ts: commit_ts.0, value }
+            }
+            AddOutcome::OutOfBounds { actual } => Self { value: actual, ..Self::default() },
         }
     }
 }
@@ -68,6 +89,7 @@ impl v1::Operation {
         get_try_kind(match &self.request {
             Some(operation::Request::Put(request)) => request.identity.as_ref(),
             Some(operation::Request::Delete(request)) => request.identity.as_ref(),
+            Some(operation::Request::Add(request)) => request.identity.as_ref(),
             Some(operation::Request::Commit(request)) => request.identity.as_ref(),
             _ => None,
         })
@@ -94,8 +116,11 @@ fn parse_mutation((index, mutation): (usize, v1::Mutation)) -> Result<Mutation, 
     match mutation.kind {
         Some(mutation::Kind::Put(put)) => Ok(Mutation::Put { key: put.key, value: put.value }),
         Some(mutation::Kind::Delete(delete)) => Ok(Mutation::Delete { key: delete.key }),
+        Some(mutation::Kind::Add(mutation::Add { key, delta, min, max })) => {
+            Ok(Mutation::Add { key, increment: Increment { delta, min, max } })
+        }
         None => Err(invalid_argument(format!(
-            "mutations[{index}] has an unknown kind; it must be put or delete"
+            "mutations[{index}] has an unknown kind; it must be put, delete or add"
         ))),
     }
 }
@@ -135,7 +160,7 @@ impl TryFrom<Outcome> for v1::CommitResponse {
     fn try_from(outcome: Outcome) -> Result<Self, Error> {
         match outcome {
             Outcome::Committed(commit_ts) => {
-                Ok(Self { committed: true, commit_ts: commit_ts.0, failed_condition: None })
+                Ok(Self { committed: true, commit_ts: commit_ts.0, ..Self::default() })
             }
             Outcome::ConditionFailed { condition_index, actual } => {
                 let (actual_value, actual_commit_ts) = actual.unzip();
@@ -144,8 +169,13 @@ impl TryFrom<Outcome> for v1::CommitResponse {
                     actual_value,
                     actual_commit_ts: actual_commit_ts.unwrap_or_default().0,
                 });
-                Ok(Self { committed: false, commit_ts: 0, failed_condition })
+                Ok(Self { failed_condition, ..Self::default() })
             }
+            Outcome::AddFailed { key, failure: AddFailure::OutOfBounds { actual } } => {
+                let failed_add = Some(v1::FailedAdd { key, actual_value: actual });
+                Ok(Self { failed_add, ..Self::default() })
+            }
+            Outcome::AddFailed { key, failure } => Err(failure.to_error(&key)),
             Outcome::Conflict => Err(Error::Conflict),
         }
     }

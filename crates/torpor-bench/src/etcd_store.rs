@@ -208,7 +208,7 @@ impl Store for EtcdStore {
     async fn commit(&self, mutations: Vec<Mutation>) -> Result<Timestamp, Error> {
         let convert_mutation = |mutation| match mutation {
             Mutation::Put { key, value } => Ok(messages::PutRequest { key, value }),
-            Mutation::Delete { .. } => refuse_operation(),
+            _ => refuse_operation(),
         };
         let mut puts =
             mutations.into_iter().map(convert_mutation).collect::<Result<Vec<_>, _>>()?;

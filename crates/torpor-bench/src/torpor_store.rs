@@ -101,6 +101,7 @@ impl Store for TorporStore {
                 match mutation {
                     Mutation::Put { key, value } => txn.put(key, value),
                     Mutation::Delete { key } => txn.delete(key),
+                    _ => unreachable!("a workload has only plain puts and deletes"),
                 }
             }
             Ok::<_, Error>(())

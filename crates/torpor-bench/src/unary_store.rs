@@ -71,6 +71,7 @@ fn convert_mutation(mutation: Mutation) -> v1::Mutation {
     let kind = match mutation {
         Mutation::Put { key, value } => mutation::Kind::Put(mutation::Put { key, value }),
         Mutation::Delete { key } => mutation::Kind::Delete(mutation::Delete { key }),
+        _ => unreachable!("a workload has only plain puts and deletes"),
     };
     v1::Mutation { kind: Some(kind) }
 }

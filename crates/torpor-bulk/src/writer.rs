@@ -179,6 +179,6 @@ pub(crate) async fn try_commit(
 ) -> Result<Option<Timestamp>, Error> {
     match client.commit_request(request).await? {
         Outcome::Committed(commit_ts) => Ok(Some(commit_ts)),
-        Outcome::ConditionFailed { .. } | Outcome::Conflict => Ok(None),
+        Outcome::ConditionFailed { .. } | Outcome::Conflict | Outcome::AddFailed { .. } => Ok(None),
     }
 }

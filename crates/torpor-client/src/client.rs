@@ -10,9 +10,10 @@ use torpor_proto::txn::TryKind;
 use torpor_routing::{DeletePrefixOptions, DeletionCounts, Router};
 
 use crate::{
-    Checkpoint, ClientConfig, ClusterStatus, CommitRequest, Condition, DirectNetwork, Error, Feed,
-    FeedOptions, Freshness, GetResult, Key, KeyRange, MultiGetResult, Mutation, Outcome,
-    ReadOptions, RegionInfo, Row, Scan, ScanPage, Timestamp, Topology, Txn, Value, unsent_txns,
+    AddOutcome, Checkpoint, ClientConfig, ClusterStatus, CommitRequest, Condition, DirectNetwork,
+    Error, Feed, FeedOptions, Freshness, GetResult, Increment, Key, KeyRange, MultiGetResult,
+    Mutation, Outcome, ReadOptions, RegionInfo, Row, Scan, ScanPage, Timestamp, Topology, Txn,
+    Value, unsent_txns,
 };
 
 /// Reads at one snapshot, and buffers its writes until it commits.
@@ -170,6 +171,19 @@ impl Client {
         self.write(vec![Mutation::Delete { key: key.into() }]).await
     }
 
+    /// Adds to the counter at `key`, and reads the result. Where that is not needed, [`Self::write`]
+    /// with a [`Mutation::Add`] saves a round trip.
+    pub async fn add(
+        &self,
+        key: impl Into<Key>,
+        increment: impl Into<Increment>,
+    ) -> Result<AddOutcome, Error> {
+        let key = key.into();
+        let mutation = Mutation::Add { key: key.clone(), increment: increment.into() };
+        let outcome = self.commit(Vec::new(), vec![mutation]).await?;
+        AddOutcome::read_result(&self.router, key, outcome, self.timeout).await
+    }
+
     /// Deletes the keys that begin with `prefix`, in many transactions, and yields the key count of
     /// each batch. It advances only while the stream is polled, and keeps the keys that are written
     /// after the first poll. The timeout applies to each request.
@@ -191,10 +205,7 @@ impl Client {
 
     /// Applies `mutations` atomically, and returns the commit timestamp.
     pub async fn write(&self, mutations: Vec<Mutation>) -> Result<Timestamp, Error> {
-        match self.commit(Vec::new(), mutations).await? {
-            Outcome::Committed(commit_ts) => Ok(commit_ts),
-            Outcome::ConditionFailed { .. } | Outcome::Conflict => Err(Error::Conflict),
-        }
+        self.commit(Vec::new(), mutations).await?.into_commit_ts()
     }
 
     /// Applies `mutations` atomically if every condition holds. A failed condition is an

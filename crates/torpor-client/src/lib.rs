@@ -31,6 +31,7 @@ pub use client::{Client, ScanOptions, Transaction};
 pub use config::ClientConfig;
 pub use feed::Feed;
 pub use network::DirectNetwork;
+pub use torpor_proto::add::{AddFailure, Increment};
 pub use torpor_proto::checksum::RowDigest;
 pub use torpor_proto::disaster::{Gap, GapSpan, Survivor};
 pub use torpor_proto::feed::ShardBy;
@@ -46,10 +47,10 @@ pub use torpor_proto::{
     ClusterId, Error, ErrorCode, Key, KeyRange, NodeId, RegionId, Timestamp, TxnId, Value,
 };
 pub use torpor_routing::{
-    BlockingRegion, Checkpoint, ClusterChange, ClusterOverview, CommitRequest, CreateFeedOptions,
-    DeletionCounts, Delivery, Divergence, DivergentKey, FeedEvent, FeedOptions, FeedStart,
-    FeedStatus, Freshness, GetResult, LostRegion, MultiGetResult, NamedShard, ReadOptions,
-    RecoveryReport, RegionInfo, RegionTable, Scan, ScanPage, ScanRow, UncheckedReplica,
-    VerifyOptions, VerifyReport,
+    AddOutcome, BlockingRegion, Checkpoint, ClusterChange, ClusterOverview, CommitRequest,
+    CreateFeedOptions, DeletionCounts, Delivery, Divergence, DivergentKey, FeedEvent, FeedOptions,
+    FeedStart, FeedStatus, Freshness, GetResult, LostRegion, MultiGetResult, NamedShard,
+    ReadOptions, RecoveryReport, RegionInfo, RegionTable, Scan, ScanPage, ScanRow,
+    UncheckedReplica, VerifyOptions, VerifyReport,
 };
 pub use torpor_tls::{Credentials, DestinationRole, SocketWrites, TrafficKind, list_socket_writes};

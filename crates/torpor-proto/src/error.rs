@@ -70,6 +70,9 @@ pub enum Error {
     /// Refuses a read that another replica can serve, before it had any effect.
     #[error("store {0} is much slower than its neighbors")]
     SlowStore(NodeId),
+    /// An add would leave its bounds, so nothing was written. Only a call without an `Outcome` returns this.
+    #[error("{0}")]
+    OutOfBounds(String),
 }
 
 /// A gRPC status travels in trailers, which clients limit to 8 KiB.
@@ -96,6 +99,7 @@ pub enum ErrorCode {
     Fenced,
     PermissionDenied,
     Expired,
+    OutOfBounds,
 }
 
 impl Error {
@@ -114,6 +118,7 @@ impl Error {
             Self::PermissionDenied(_) => ErrorCode::PermissionDenied,
             Self::Expired(_) | Self::LateTry(_) => ErrorCode::Expired,
             Self::TooOld(_) => ErrorCode::TooOld,
+            Self::OutOfBounds(_) => ErrorCode::OutOfBounds,
             Self::Gap(_) => ErrorCode::Gap,
             Self::TooLarge(_) => ErrorCode::TooLarge,
             Self::InvalidArgument(_) => ErrorCode::InvalidArgument,

@@ -1,5 +1,6 @@
 //! Identifiers, requests and wire messages shared by every Torpor crate.
 
+pub mod add;
 pub mod audit;
 pub mod check;
 pub mod checksum;

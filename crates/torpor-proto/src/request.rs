@@ -212,6 +212,8 @@ pub enum Response {
     RemovedReplica(ReplicaId),
     Survivors(Vec<Survivor>),
     Reserved(GrantId),
+    /// Answers a `Commit` that adds to a locked counter, and had no effect. A coordinator can share that lock.
+    NeedsCoordinator,
 }
 
 pub type Reply = Result<Response, Error>;

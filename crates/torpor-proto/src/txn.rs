@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::add::{AddFailure, Increment};
 use crate::codec::deserialize_shared;
 use crate::limits::{
     MAX_ORIGIN_BYTES, MAX_TXN_BYTES, MAX_TXN_KEYS, MAX_VALUE_BYTES, check_key, check_limit,
@@ -27,23 +28,43 @@ pub enum Mutation {
     Delete {
         key: Key,
     },
+    /// Only in a request or a lock. It commits as the put of its result.
+    Add {
+        key: Key,
+        increment: Increment,
+    },
 }
 
 impl Mutation {
     pub fn key(&self) -> &Key {
-        let (Self::Put { key, .. } | Self::Delete { key }) = self;
+        let (Self::Put { key, .. } | Self::Delete { key } | Self::Add { key, .. }) = self;
         key
     }
 
     pub fn value(&self) -> Option<&Value> {
         match self {
             Self::Put { value, .. } => Some(value),
-            Self::Delete { .. } => None,
+            Self::Delete { .. } | Self::Add { .. } => None,
         }
+    }
+
+    pub fn is_deletion(&self) -> bool {
+        matches!(self, Self::Delete { .. })
+    }
+
+    pub fn is_add(&self) -> bool {
+        matches!(self, Self::Add { .. })
     }
 
     pub fn validate(&self) -> Result<(), Error> {
         check_key(self.key())?;
+        if let Self::Add { increment: Increment { min: Some(min), max: Some(max), .. }, .. } = self
+            && min > max
+        {
+            return Err(Error::InvalidArgument(format!(
+                "min {min} of an add is above its max {max}"
+            )));
+        }
         check_limit("value size in bytes", self.value().map_or(0, Bytes::len), MAX_VALUE_BYTES)
     }
 
@@ -56,6 +77,34 @@ impl Mutation {
 pub fn slice_mutations<'a>(mutations: &'a [Mutation], range: &KeyRange) -> &'a [Mutation] {
     let tail = &mutations[mutations.partition_point(|mutation| *mutation.key() < range.start)..];
     &tail[..tail.partition_point(|mutation| range.ends_after(mutation.key()))]
+}
+
+pub fn list_adds(mutations: &[Mutation]) -> impl Iterator<Item = (&Key, Increment)> {
+    mutations.iter().filter_map(|mutation| match mutation {
+        Mutation::Add { key, increment } => Some((key, *increment)),
+        _ => None,
+    })
+}
+
+/// Sorts `mutations` by key, and keeps the last of each key. An add may not share its key.
+pub fn normalize_mutations(mutations: &mut Vec<Mutation>) -> Result<(), Error> {
+    if mutations.is_sorted_by(|left, right| left.key() < right.key()) {
+        return Ok(());
+    }
+    mutations.iter().try_for_each(Mutation::validate)?;
+    // The sort is stable and `dedup_by` keeps the first element, which was written last.
+    mutations.reverse();
+    mutations.sort_by(|left, right| left.key().cmp(right.key()));
+    let is_ambiguous =
+        |pair: &&[Mutation]| pair.iter().any(Mutation::is_add) && pair[0].key() == pair[1].key();
+    if let Some(pair) = mutations.windows(2).find(is_ambiguous) {
+        return Err(Error::InvalidArgument(format!(
+            "key \"{}\" has an add and another mutation; combine them into one",
+            crate::error::abbreviate_key(pair[0].key())
+        )));
+    }
+    mutations.dedup_by(|left, right| left.key() == right.key());
+    Ok(())
 }
 
 /// Returns the mutation of `key` in `mutations`, which are sorted by key.
@@ -182,6 +231,11 @@ impl Txn {
         for mutation in &self.mutations {
             add_field(0, mutation.key());
             mutation.value().inspect(|value| add_field(1, value));
+            if let Mutation::Add { increment: Increment { delta, min, max }, .. } = mutation {
+                add_field(8, &delta.to_le_bytes());
+                min.inspect(|min| add_field(9, &min.to_le_bytes()));
+                max.inspect(|max| add_field(10, &max.to_le_bytes()));
+            }
         }
         for Condition { key, expected } in &self.conditions {
             add_field(2, key);
@@ -230,6 +284,22 @@ pub enum Outcome {
         actual: Option<(Value, Timestamp)>,
     },
     Conflict,
+    /// Every condition holds. `key` is the smallest whose add fails.
+    AddFailed {
+        key: Key,
+        failure: AddFailure,
+    },
+}
+
+impl Outcome {
+    /// For a transaction without conditions.
+    pub fn into_commit_ts(self) -> Result<Timestamp, Error> {
+        match self {
+            Self::Committed(commit_ts) => Ok(commit_ts),
+            Self::ConditionFailed { .. } | Self::Conflict => Err(Error::Conflict),
+            Self::AddFailed { key, failure } => Err(failure.to_error(&key)),
+        }
+    }
 }
 
 /// The versions that one transaction wrote in one key range.

@@ -3,6 +3,7 @@
 //! The Rust client, every store and the simulator run this code. It is async but free of I/O: it
 //! reaches the network, the clock and randomness only through [`Network`] and [`Host`].
 
+mod add;
 mod feed;
 mod gateway;
 mod network;
@@ -12,6 +13,7 @@ mod router;
 mod transaction;
 mod verify;
 
+pub use add::AddOutcome;
 pub use feed::{
     ChangeDigest, Checkpoint, CheckpointTable, CreateFeedOptions, DeliveredSpan, Delivery, Feed,
     FeedEvent, FeedOptions, FeedStart, FeedStatus, NamedShard, RegionTable, is_placeholder,

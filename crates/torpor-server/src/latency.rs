@@ -73,7 +73,7 @@ impl Latencies {
         match reply {
             Err(error) => self.record_failure(&error.get_code().to_string()),
             Ok(Response::Outcome(Outcome::Conflict)) => self.record_failure("conflict"),
-            Ok(Response::Outcome(Outcome::ConditionFailed { .. })) => {
+            Ok(Response::Outcome(Outcome::ConditionFailed { .. } | Outcome::AddFailed { .. })) => {
                 self.record_failure("condition_failed")
             }
             Ok(_) => self.requests[kind as usize].observe(duration.as_secs_f64()),

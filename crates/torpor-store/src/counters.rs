@@ -77,6 +77,10 @@ pub enum Counter {
     Locks,
     /// Validations that continued on another thread, because they needed the disk or many lookups.
     Prefetches,
+    /// Queries of undecided add locks that delay the resolution of a committed one.
+    AddOrderQueries,
+    /// One-region commits sent to a coordinator, because they add to a locked counter.
+    AddRedirects,
     /// Requests that found a key in use by another transaction.
     LockWaits,
     /// Requests whose transaction had to release its other keys before it could wait.

@@ -104,6 +104,8 @@ pub(crate) enum ControlEvent {
 pub(crate) enum Asker {
     Read(ReadId),
     Leader(RegionId),
+    /// A leader that resolves add locks in the order of their commit timestamps.
+    AddOrder(RegionId),
 }
 
 #[derive(Clone, Copy, Debug)]

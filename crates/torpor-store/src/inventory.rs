@@ -85,6 +85,11 @@ pub(crate) fn add_replica(
                 inventory.commits.extend(commit_ts.map(|commit_ts| (attempt, commit_ts)));
                 newest_ts = newest_ts.max(commit_ts.unwrap_or_default());
             }
+            Command::ResolveAdds { attempt, commit_ts, .. } => {
+                locks.retain(|lock| lock.attempt != attempt);
+                inventory.commits.push((attempt, commit_ts));
+                newest_ts = newest_ts.max(commit_ts);
+            }
             Command::Measure(_) | Command::Admin(_) => {}
         }
     }

@@ -16,7 +16,7 @@ use crate::io::Token;
 use crate::lifecycle::{BlockedOffer, Export, Import, ImportResult};
 use crate::read::{Lookup, compute_checksum};
 use crate::stored_log::{LogRead, LogReadResult};
-use crate::txn::Prefetch;
+use crate::txn::{CounterRead, CounterValue, Prefetch};
 use crate::worker::AdmittedWork;
 use torpor_engine::Engine;
 
@@ -53,6 +53,7 @@ pub(crate) enum Job {
     Measure(MeasureJob),
     ReadLog(LogRead),
     Prefetch(Prefetch),
+    ReadCounter(CounterRead),
     /// Looks for data in the range of an offer. The worker holds the range until it gets the result.
     InspectRange(Box<BlockedOffer>),
     /// Deletes the ranges durably. The worker holds them until it gets the result.
@@ -70,6 +71,7 @@ pub(crate) enum JobResult {
     LogRead(LogReadResult),
     Prefetched(Prefetch, Result<(), Error>),
     RangeInspected { offer: Box<BlockedOffer>, has_data: bool },
+    CounterRead(CounterRead, CounterValue),
     Deleted(Vec<KeyRange>),
 }
 
@@ -146,6 +148,10 @@ impl Task {
             Job::InspectRange(offer) => {
                 JobResult::RangeInspected { has_data: engine.has_data(offer.get_range()), offer }
             }
+            Job::ReadCounter(read) => {
+                let value = read.run(engine);
+                JobResult::CounterRead(read, value)
+            }
             Job::Delete(ranges) => {
                 ranges.iter().for_each(|range| engine.delete_range(range));
                 engine.flush();
@@ -165,7 +171,11 @@ impl Task {
     pub fn is_client_read(&self) -> bool {
         matches!(
             self.job,
-            Job::Read { .. } | Job::Prefetch(_) | Job::MeasureHistory { .. } | Job::InspectRange(_)
+            Job::Read { .. }
+                | Job::Prefetch(_)
+                | Job::MeasureHistory { .. }
+                | Job::InspectRange(_)
+                | Job::ReadCounter(_)
         )
     }
 
@@ -173,7 +183,7 @@ impl Task {
     pub fn is_cache_miss(&self) -> bool {
         match &self.job {
             Job::Read { lookup, .. } => matches!(lookup.target, ReadTarget::Keys(_)),
-            Job::InspectRange(_) => true,
+            Job::InspectRange(_) | Job::ReadCounter(_) => true,
             job => matches!(job, Job::Prefetch(prefetch) if prefetch.is_small()),
         }
     }

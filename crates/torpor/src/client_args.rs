@@ -131,9 +131,6 @@ impl WriteArgs {
 
     pub async fn write(self, client: &Client, mutation: Mutation) -> Result<Timestamp, Error> {
         let request = CommitRequest { mutations: vec![mutation], ..CommitRequest::default() };
-        match self.commit(client, request).await? {
-            Outcome::Committed(commit_ts) => Ok(commit_ts),
-            Outcome::ConditionFailed { .. } | Outcome::Conflict => Err(Error::Conflict),
-        }
+        self.commit(client, request).await?.into_commit_ts()
     }
 }

@@ -32,6 +32,8 @@ enum Command {
     Demo(commands::demo::Args),
     /// Write one key
     Put(commands::put::Args),
+    /// Add to a counter atomically
+    Add(commands::add::Args),
     /// Read keys
     Get(commands::get::Args),
     /// Delete one key, or every key with a prefix
@@ -89,6 +91,7 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Demo(args) => block_on(commands::demo::run(args)),
+        Command::Add(args) => block_on_current_thread(commands::add::run(args)),
         Command::Put(args) => block_on_current_thread(commands::put::run(args)),
         Command::Get(args) => block_on_current_thread(commands::get::run(args)),
         Command::Delete(args) => block_on_current_thread(commands::delete::run(args)),

@@ -76,6 +76,7 @@ fn get_remedy(code: ErrorCode) -> &'static str {
         ErrorCode::Expired => {
             "this request wrote nothing; `torpor settings` shows the retry window"
         }
+        ErrorCode::OutOfBounds => "change the delta or the bounds",
         ErrorCode::Gap => "a feed continues with --accept-gap",
         ErrorCode::TooOld => "use a later timestamp; `torpor settings` shows the history retention",
         ErrorCode::Fenced => {

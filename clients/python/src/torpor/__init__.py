@@ -1,5 +1,6 @@
 """The Python client of Torpor. Start with `Client`."""
 
+from torpor._add import Add, AddResult, FailedAdd
 from torpor._client import Client
 from torpor._errors import (
     ConflictError,
@@ -10,6 +11,7 @@ from torpor._errors import (
     GapError,
     InvalidArgumentError,
     OutcomeUnknownError,
+    OutOfBoundsError,
     OverloadedError,
     PermissionDeniedError,
     TooLargeError,
@@ -22,6 +24,8 @@ from torpor._messages import CommitResult, Condition, FailedCondition, Row, Scan
 from torpor._transaction import Transaction
 
 __all__ = [
+    "Add",
+    "AddResult",
     "Change",
     "Client",
     "CommitResult",
@@ -30,6 +34,7 @@ __all__ = [
     "ContendedError",
     "DiskFullError",
     "ExpiredError",
+    "FailedAdd",
     "FailedCondition",
     "Feed",
     "FeedBatch",
@@ -37,6 +42,7 @@ __all__ = [
     "FencedError",
     "GapError",
     "InvalidArgumentError",
+    "OutOfBoundsError",
     "OutcomeUnknownError",
     "OverloadedError",
     "PermissionDeniedError",

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Literal, Self, TypeVar
 
+from torpor._add import Add, AddResult
 from torpor._connection import Connection, raise_outcome_unknown
 from torpor._errors import OutcomeUnknownError, is_final_refusal
 from torpor._feed import Feed
@@ -132,9 +133,32 @@ class Client:
         """Returns the commit timestamp. Deleting an absent key succeeds."""
         return self.commit({key: None}, origin=origin, partition_key=partition_key).commit_ts
 
+    def add(
+        self,
+        key: Data,
+        delta: int,
+        *,
+        min: int | None = None,
+        max: int | None = None,
+        origin: Data = b"",
+        partition_key: Data = b"",
+    ) -> AddResult:
+        """Commits an `Add`, and reads its result. Where that is not needed, `commit` is faster."""
+        writes = {encode_data(key): Add(delta, min, max)}
+        request = build_commit_request(writes, origin, partition_key)
+        response = self._connection.send_commit(request)
+        if not response.committed:
+            return AddResult(False, 0, response.failed_add.actual_value)
+        try:
+            value = self.get(key, at_ts=response.commit_ts)
+        except BaseException as error:
+            # Any other error would tell the caller that nothing was written.
+            raise_outcome_unknown(request, error)
+        return AddResult(True, response.commit_ts, int(value or 0))
+
     def commit(
         self,
-        writes: Mapping[Key, Data | None],
+        writes: Mapping[Key, Data | Add | None],
         *,
         conditions: Iterable[Condition] = (),
         origin: Data = b"",
@@ -145,7 +169,7 @@ class Client:
         Feeds deliver the tag `origin`. Those that are sharded by transaction use `partition_key`.
         """
         encoded_writes = {
-            encode_data(key): None if value is None else encode_data(value)
+            encode_data(key): value if isinstance(value, Add | None) else encode_data(value)
             for key, value in writes.items()
         }
         request = build_commit_request(encoded_writes, origin, partition_key)

@@ -89,6 +89,12 @@ class InvalidArgumentError(TorporError):
     code = "invalid_argument"
 
 
+class OutOfBoundsError(TorporError):
+    """An add of a `run_transaction` body would leave its bounds. Nothing was written."""
+
+    code = "out_of_bounds"
+
+
 class PermissionDeniedError(TorporError):
     """The certificate's role or prefixes do not allow the request."""
 

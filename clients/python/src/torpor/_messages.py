@@ -5,10 +5,13 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple, Self
 
+from torpor._add import Add, FailedAdd
 from torpor.v1 import torpor_pb2
 
 # A `str` is encoded as UTF-8.
 Data = bytes | str
+# None deletes its key.
+Write = bytes | Add | None
 
 
 class Row(NamedTuple):
@@ -54,14 +57,15 @@ class FailedCondition:
 
 @dataclass(frozen=True)
 class CommitResult:
-    """If a condition failed, nothing was written, `commit_ts` is 0 and the result is false."""
+    """If a condition or a bound failed, nothing was written, `commit_ts` is 0 and this is false."""
 
     commit_ts: int
     failed_condition: FailedCondition | None = None
+    failed_add: FailedAdd | None = None
 
     @property
     def committed(self) -> bool:
-        return self.failed_condition is None
+        return self.failed_condition is None and self.failed_add is None
 
     def __bool__(self) -> bool:
         return self.committed
@@ -107,9 +111,9 @@ def build_scan_request(
 
 
 def build_commit_request(
-    writes: Mapping[bytes, bytes | None], origin: Data, partition_key: Data
+    writes: Mapping[bytes, Write], origin: Data, partition_key: Data
 ) -> torpor_pb2.CommitRequest:
-    """Returns a request with a new ID. A value of None in `writes` deletes its key."""
+    """Returns a request with a new ID."""
     request = torpor_pb2.CommitRequest(
         origin=encode_data(origin), partition_key=encode_data(partition_key)
     )
@@ -118,6 +122,8 @@ def build_commit_request(
         mutation = request.mutations.add()
         if value is None:
             mutation.delete.key = key
+        elif isinstance(value, Add):
+            mutation.add.CopyFrom(torpor_pb2.Mutation.Add(key=key, **vars(value)))
         else:
             mutation.put.key, mutation.put.value = key, value
     return request
@@ -125,7 +131,7 @@ def build_commit_request(
 
 def get_record_key(request: torpor_pb2.CommitRequest) -> bytes:
     """Returns the smallest written key or, without mutations, the key of the first condition."""
-    keys = [it.put.key or it.delete.key for it in request.mutations]
+    keys = [it.put.key or it.delete.key or it.add.key for it in request.mutations]
     return min(keys or [it.key for it in request.conditions[:1]], default=b"")
 
 
@@ -140,6 +146,9 @@ def decode_row(row: torpor_pb2.Row) -> Row:
 def decode_commit_response(response: torpor_pb2.CommitResponse) -> CommitResult:
     if response.committed:
         return CommitResult(response.commit_ts)
+    if response.HasField("failed_add"):
+        failed_add = FailedAdd(response.failed_add.key, response.failed_add.actual_value)
+        return CommitResult(0, failed_add=failed_add)
     failure = response.failed_condition
     actual_value = failure.actual_value if failure.HasField("actual_value") else None
     return CommitResult(0, FailedCondition(failure.index, actual_value, failure.actual_commit_ts))

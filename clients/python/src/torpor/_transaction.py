@@ -6,12 +6,14 @@ import time
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Self, TypeVar
 
+from torpor._add import Add, apply_add, combine_adds, create_bounds_error
 from torpor._connection import Connection
 from torpor._deferred import ASYNC_TYPES, find_deferred_work
 from torpor._errors import ContendedError, TorporError
 from torpor._messages import (
     Condition,
     Data,
+    Write,
     build_commit_request,
     build_read_options,
     decode_value,
@@ -50,7 +52,7 @@ class Transaction:
         self._read_ts: int | None = None
         self._read_values: dict[bytes, bytes | None] = {}
         self._read_ranges: list[torpor_pb2.KeyRange] = []
-        self._writes: dict[bytes, bytes | None] = {}
+        self._writes: dict[bytes, Write] = {}
         self._is_finished = False
 
     def get(self, key: Data) -> bytes | None:
@@ -61,12 +63,13 @@ class Transaction:
         self._check_unfinished()
         keys = encode_keys(keys, "keys")
         self._reserve_keys(keys)
-        new_keys = [key for key in keys if key not in self._writes and key not in self._read_values]
+        stored_keys = [k for k in keys if k not in self._writes or isinstance(self._writes[k], Add)]
+        new_keys = [key for key in stored_keys if key not in self._read_values]
         if new_keys:
             options = build_read_options(self._read_ts, None)
             request = torpor_pb2.MultiGetRequest(keys=new_keys, options=options)
             self._record_rows(self._connection.fetch_rows(request))
-        return [self._writes.get(key, self._read_values.get(key)) for key in keys]
+        return [self._apply_write(key, self._read_values.get(key)) for key in keys]
 
     def scan(
         self,
@@ -83,17 +86,22 @@ class Transaction:
         if limit == 0 or (end and start >= end):
             return []
         self._reserve_keys([])
-        writes = {k: v for k, v in self._writes.items() if start <= k and (not end or k < end)}
+        written_keys = [key for key in self._writes if start <= key and (not end or key < end)]
         options = build_read_options(self._read_ts, None)
         request = torpor_pb2.ScanRequest(
             start=start, end=end, reverse=reverse, limit=SCAN_PAGE_SIZE, options=options
         )
         # Each buffered write can hide one stored row.
-        stored_limit = limit if limit is None or limit < 0 else limit + len(writes)
+        stored_limit = limit if limit is None or limit < 0 else limit + len(written_keys)
         stored_values: dict[bytes, bytes | None] = {}
         for page in self._connection.fetch_pages(request, stored_limit):
             self._read_ts = page.read_ts
             stored_values.update((row.key, row.value) for row in page.rows)
+        if len(stored_values) == stored_limit:
+            # The keys beyond the last row have not been read, so their adds cannot be evaluated.
+            first, last = min(stored_values), max(stored_values)
+            written_keys = [k for k in written_keys if (k >= first if reverse else k <= last)]
+        writes = {key: self._apply_write(key, stored_values.get(key)) for key in written_keys}
         rows = [(k, v) for k, v in (stored_values | writes).items() if v is not None]
         rows = sorted(rows, reverse=reverse)[:limit]
         if len(rows) == limit:
@@ -109,6 +117,20 @@ class Transaction:
     def delete(self, key: Data) -> None:
         self._check_unfinished()
         self._writes[encode_data(key)] = None
+
+    def add(self, key: Data, delta: int, *, min: int | None = None, max: int | None = None) -> None:
+        """Buffers an `Add`, which reads nothing. A failed bound raises `OutOfBoundsError`."""
+        self._check_unfinished()
+        key, add = encode_data(key), Add(delta, min, max)
+        earlier = self._writes.get(key, Add(0))
+        if isinstance(earlier, Add):
+            self._writes[key] = combine_adds(earlier, add)
+        else:
+            self._writes[key] = apply_add(add, key, earlier)
+
+    def _apply_write(self, key: bytes, stored_value: bytes | None) -> bytes | None:
+        write = self._writes.get(key, stored_value)
+        return apply_add(write, key, stored_value) if isinstance(write, Add) else write
 
     def _check_unfinished(self) -> None:
         if self._is_finished:
@@ -174,7 +196,9 @@ class Transaction:
         owner, self._owner = self._owner, None
         if owner and time.monotonic() - self._grant_time <= MAX_IDENTITY_AGE_S:
             request.identity.CopyFrom(owner)
-        self._connection.send_commit(request)
+        response = self._connection.send_commit(request)
+        if response.HasField("failed_add"):
+            raise create_bounds_error(response.failed_add.key, response.failed_add.actual_value)
 
     def _release_keys(self) -> None:
         # Readers of a key should not take turns, so they make the client forget it.

@@ -327,12 +327,17 @@ impl<'a, H: Host> Coordinator<'a, H> {
             }
             parts.extend(other_parts);
         }
-        let needs_recheck = !self.txn.conditions.is_empty() && !self.txn.read_set.spans.is_empty();
+        let can_fail =
+            !self.txn.conditions.is_empty() || self.txn.mutations.iter().any(|it| it.is_add());
+        let needs_recheck = can_fail && !self.txn.read_set.spans.is_empty();
         let read_parts =
             parts.iter().filter(|it| needs_recheck && !it.txn.read_set.spans.is_empty());
         let mut read_parts = Vec::from_iter(read_parts.cloned());
         let verdict = self.lock_in_parallel(attempt, parts, true).await;
-        if !matches!(verdict, Some(Verdict::Refused(Outcome::ConditionFailed { .. }))) {
+        if !matches!(
+            verdict,
+            Some(Verdict::Refused(Outcome::ConditionFailed { .. } | Outcome::AddFailed { .. }))
+        ) {
             return verdict;
         }
         // A condition counts as failed only if the read set was unchanged at that moment. A part that was
@@ -342,7 +347,10 @@ impl<'a, H: Host> Coordinator<'a, H> {
         parts
             .extend(read_parts.into_iter().filter(|it| !locked_regions.contains(&it.route.region)));
         match second_verdict {
-            None | Some(Verdict::Refused(Outcome::ConditionFailed { .. })) => verdict,
+            None
+            | Some(Verdict::Refused(Outcome::ConditionFailed { .. } | Outcome::AddFailed { .. })) => {
+                verdict
+            }
             second_verdict => second_verdict,
         }
     }
@@ -407,7 +415,8 @@ impl<'a, H: Host> Coordinator<'a, H> {
         // As in one region, a conflict precedes every failed condition. So it needs no other part's
         // answer, while a failed condition needs them all.
         let refusal = refusals.into_iter().min_by_key(|outcome| match outcome {
-            Outcome::ConditionFailed { condition_index, .. } => Some(*condition_index),
+            Outcome::ConditionFailed { condition_index, .. } => Some((*condition_index, None)),
+            Outcome::AddFailed { key, .. } => Some((u32::MAX, Some(key.clone()))),
             Outcome::Conflict | Outcome::Committed(_) => None,
         });
         match (verdict, refusal) {

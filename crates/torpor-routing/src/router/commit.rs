@@ -7,6 +7,7 @@ use torpor_proto::error::abbreviate_key;
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::txn::{
     Condition, Mutation, Outcome, ReadSet, TryKind, Txn, TxnHeader, TxnIdentity,
+    normalize_mutations,
 };
 use torpor_proto::{Error, ErrorCode, Key, MonotonicTime, TxnId};
 
@@ -111,13 +112,7 @@ impl<N: Network> Router<N> {
     /// Normalizes and validates `request`, and gives it its ID.
     pub fn prepare_txn(&self, request: CommitRequest) -> Result<Txn, Error> {
         let CommitRequest { mut mutations, conditions, read_set, origin, .. } = request;
-        if !mutations.is_sorted_by(|left, right| left.key() < right.key()) {
-            mutations.iter().try_for_each(Mutation::validate)?;
-            // The sort is stable and `dedup_by` keeps the first element, which was written last.
-            mutations.reverse();
-            mutations.sort_by(|left, right| left.key().cmp(right.key()));
-            mutations.dedup_by(|left, right| left.key() == right.key());
-        }
+        normalize_mutations(&mut mutations)?;
         let identity = self.create_identity();
         let id = request.id.unwrap_or(identity.id);
         let partition_key = request.partition_key.as_ref().or(mutations.first().map(Mutation::key));
@@ -232,9 +227,11 @@ impl<N: Network> Router<N> {
         let inspect = |page: &RoutePage, index| {
             (page.routes[index], is_single_key || txn.is_within(&page.get_range(index)))
         };
+        let mut needs_coordinator = false;
         loop {
             let (route, is_one_region) =
                 self.inspect_region(Position::At(anchor_key), retry.deadline, inspect).await?;
+            let is_one_region = is_one_region && !needs_coordinator;
             // The split has ended the reservation, and a coordinator would not check it.
             if self.caller.required_grant.is_some() && !is_one_region {
                 return Err(Error::Conflict);
@@ -250,6 +247,7 @@ impl<N: Network> Router<N> {
             let target = if is_one_region { Target::Leader } else { Target::Coordinator };
             match self.call_region(anchor_key, route, target, retry, build_request).await {
                 Err(Error::StaleRoute(_)) => {}
+                Ok(Response::NeedsCoordinator) => needs_coordinator = true,
                 Err(Error::Unavailable(_)) if permit.is_some() => permit = None,
                 reply => return expect_response!(reply?, Response::Outcome),
             }

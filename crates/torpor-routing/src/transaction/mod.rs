@@ -7,8 +7,10 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
+use torpor_proto::add::{Increment, format_counter, parse_counter};
+use torpor_proto::error::abbreviate_key;
 use torpor_proto::read::Row;
-use torpor_proto::txn::{Mutation, Outcome, ReadSet, TxnIdentity};
+use torpor_proto::txn::{Mutation, ReadSet, TxnIdentity};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, Timestamp, Value};
 
 use self::runner::Reservation;
@@ -24,8 +26,7 @@ pub struct Transaction<N> {
     deadline: MonotonicTime,
     read_ts: Option<Timestamp>,
     read_spans: Vec<KeyRange>,
-    /// `None` is a delete.
-    writes: BTreeMap<Key, Option<Value>>,
+    writes: BTreeMap<Key, Mutation>,
     origin: Bytes,
     partition_key: Option<Key>,
     /// Only the runner reserves keys, because it can release them when the body fails.
@@ -56,14 +57,20 @@ impl<N: Network> Transaction<N> {
 
     /// Returns one value for each of `keys`, in their order.
     pub async fn get_many(&mut self, keys: &[Key]) -> Result<Vec<Option<Value>>, Error> {
-        let unwritten_keys: Vec<Key> =
-            keys.iter().filter(|key| !self.writes.contains_key(*key)).cloned().collect();
+        let unwritten_keys: Vec<Key> = keys
+            .iter()
+            .filter(|key| self.writes.get(*key).is_none_or(Mutation::is_add))
+            .cloned()
+            .collect();
         let mut rows = self.get_stored_rows(&unwritten_keys).await?.into_iter();
         let values = keys.iter().map(|key| match self.writes.get(key) {
-            Some(value) => value.clone(),
-            None => rows.next().flatten().map(|row| row.value),
+            Some(add @ Mutation::Add { .. }) => {
+                apply_mutation(add, rows.next().flatten().map(|row| row.value))
+            }
+            Some(mutation) => Ok(mutation.value().cloned()),
+            None => Ok(rows.next().flatten().map(|row| row.value)),
         });
-        Ok(values.collect())
+        values.collect()
     }
 
     /// Returns the snapshot's row for each of `keys`, without this transaction's own writes.
@@ -100,7 +107,10 @@ impl<N: Network> Transaction<N> {
             let page_range = cut_range(&range, remaining.as_ref(), scan.is_reverse);
             let mut merged: BTreeMap<Key, Option<Value>> =
                 page.rows.into_iter().map(|found| (found.row.key, Some(found.row.value))).collect();
-            merged.extend(self.find_writes(&page_range).map(|(k, v)| (k.clone(), v.clone())));
+            for (key, mutation) in self.find_writes(&page_range) {
+                let value = merged.entry(key.clone()).or_default();
+                *value = apply_mutation(mutation, value.take())?;
+            }
             let present = merged.into_iter().filter_map(|(key, value)| Some((key, value?)));
             if scan.is_reverse {
                 rows.extend(present.rev().take(free_row_count as usize));
@@ -118,11 +128,43 @@ impl<N: Network> Transaction<N> {
     }
 
     pub fn put(&mut self, key: impl Into<Key>, value: impl Into<Value>) {
-        self.writes.insert(key.into(), Some(value.into()));
+        self.buffer_mutation(Mutation::Put { key: key.into(), value: value.into() });
     }
 
     pub fn delete(&mut self, key: impl Into<Key>) {
-        self.writes.insert(key.into(), None);
+        self.buffer_mutation(Mutation::Delete { key: key.into() });
+    }
+
+    /// Adds to the counter at `key` without reading it, so concurrent adds cause no conflict. If a
+    /// bound fails, the commit gives [`Error::OutOfBounds`]. This call fails only because of the
+    /// transaction's own earlier write of `key`.
+    pub fn add(
+        &mut self,
+        key: impl Into<Key>,
+        increment: impl Into<Increment>,
+    ) -> Result<(), Error> {
+        let (key, increment) = (key.into(), increment.into());
+        let mutation = match self.writes.get(&key) {
+            None => Mutation::Add { key, increment },
+            Some(Mutation::Add { increment: earlier, .. }) => {
+                let increment = earlier.combine_with(increment).ok_or_else(|| {
+                    let key = abbreviate_key(&key);
+                    Error::InvalidArgument(format!("the adds to key \"{key}\" overflow 64 bits"))
+                })?;
+                Mutation::Add { key, increment }
+            }
+            Some(earlier) => {
+                let sum = parse_counter(earlier.value()).and_then(|it| increment.apply_to(it));
+                let value = format_counter(sum.map_err(|failure| failure.to_error(&key))?);
+                Mutation::Put { key, value }
+            }
+        };
+        self.buffer_mutation(mutation);
+        Ok(())
+    }
+
+    fn buffer_mutation(&mut self, mutation: Mutation) {
+        self.writes.insert(mutation.key().clone(), mutation);
     }
 
     /// Sets the tag that lets a feed consumer recognize its own writes.
@@ -152,13 +194,9 @@ impl<N: Network> Transaction<N> {
                 None => self.router.get_timestamp(timeout).await,
             };
         }
-        let mutations = self.writes.clone().into_iter().map(|(key, value)| match value {
-            Some(value) => Mutation::Put { key, value },
-            None => Mutation::Delete { key },
-        });
         let spans = merge_ranges(self.read_spans.clone());
         let request = CommitRequest {
-            mutations: mutations.collect(),
+            mutations: self.writes.values().cloned().collect(),
             read_set: ReadSet { read_ts: self.read_ts.unwrap_or_default(), spans },
             origin: self.origin.clone(),
             partition_key: self.partition_key.clone(),
@@ -166,10 +204,7 @@ impl<N: Network> Transaction<N> {
             first_try_ms: identity.map(|it| it.first_try_ms),
             ..CommitRequest::default()
         };
-        match self.router.commit(request, timeout).await? {
-            Outcome::Committed(commit_ts) => Ok(commit_ts),
-            Outcome::Conflict | Outcome::ConditionFailed { .. } => Err(Error::Conflict),
-        }
+        self.router.commit(request, timeout).await?.into_commit_ts()
     }
 
     fn get_read_options(&self) -> ReadOptions {
@@ -181,10 +216,17 @@ impl<N: Network> Transaction<N> {
         self.call_timeout.min(self.deadline - self.router.get_network().now())
     }
 
-    fn find_writes(&self, range: &KeyRange) -> impl Iterator<Item = (&Key, &Option<Value>)> {
+    fn find_writes(&self, range: &KeyRange) -> impl Iterator<Item = (&Key, &Mutation)> {
         let writes = self.writes.range::<Key, _>((Bound::Included(&range.start), Bound::Unbounded));
         writes.take_while(|(key, _)| range.ends_after(key))
     }
+}
+
+/// Returns the value that a buffered mutation gives a key whose snapshot has `stored`.
+fn apply_mutation(mutation: &Mutation, stored: Option<Value>) -> Result<Option<Value>, Error> {
+    let Mutation::Add { key, increment } = mutation else { return Ok(mutation.value().cloned()) };
+    let sum = parse_counter(stored.as_ref()).and_then(|actual| increment.apply_to(actual));
+    sum.map(|sum| Some(format_counter(sum))).map_err(|failure| failure.to_error(key))
 }
 
 /// Returns the part of `range` that a scan passes before it reaches `remaining`.

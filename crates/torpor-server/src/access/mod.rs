@@ -100,7 +100,9 @@ impl Caller {
             return Ok(());
         }
         mutations.iter().try_for_each(|mutation| match mutation {
-            Mutation::Put { key, value: _ } | Mutation::Delete { key } => self.check_key(role, key),
+            Mutation::Put { key, value: _ }
+            | Mutation::Delete { key }
+            | Mutation::Add { key, increment: _ } => self.check_key(role, key),
         })?;
         conditions
             .iter()

@@ -24,7 +24,7 @@ pub(super) fn find_grpc_rule(path: &str) -> Option<Rule> {
         ("torpor.v1.Torpor", method) => match method {
             "Get" | "MultiGet" | "Scan" | "Batch" | "Feed" => Rule::Role(Role::ReadOnly),
             "GetStatus" | "GetRegion" | "GetTimestamp" => Rule::Role(Role::ReadOnly),
-            "Put" | "Delete" | "DeletePrefix" | "Commit" => Rule::Role(Role::ReadWrite),
+            "Put" | "Add" | "Delete" | "DeletePrefix" | "Commit" => Rule::Role(Role::ReadWrite),
             "ListFeeds" | "GetFeedStatus" => Rule::EveryKey(Role::ReadOnly),
             "AcknowledgeFeed" => Rule::NamedFeedConsumer,
             "CreateFeed" | "SeekFeed" | "DropFeed" => Rule::Role(Role::Admin),

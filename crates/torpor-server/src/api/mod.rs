@@ -131,6 +131,11 @@ impl<N: Network> Torpor for PublicService<N> {
         Ok(Response::new(operations.write(request.into()).await?))
     }
 
+    async fn add(&self, request: Request<v1::AddRequest>) -> GrpcResult<v1::AddResponse> {
+        let (operations, request) = self.begin_call(request);
+        Ok(Response::new(operations.add(request).await?))
+    }
+
     type DeletePrefixStream = BoxStream<'static, Result<v1::DeletePrefixResponse, Status>>;
 
     async fn delete_prefix(

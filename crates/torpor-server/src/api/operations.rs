@@ -13,7 +13,7 @@ use torpor_flow::{MemoryCharge, estimate_coordination_cost};
 use torpor_proto::limits::{MAX_READ_KEYS, MAX_TXN_KEYS};
 use torpor_proto::txn::{Outcome, TryKind, Txn};
 use torpor_proto::{Error, ErrorCode, MonotonicTime};
-use torpor_routing::{CommitRequest, Network, ReadOptions, Router};
+use torpor_routing::{AddOutcome, CommitRequest, Network, ReadOptions, Router};
 
 use crate::access::{Caller, Role};
 use crate::grpc::ClientConnection;
@@ -132,6 +132,21 @@ impl<N: Network> Operations<N> {
         &self,
         request: v1::CommitRequest,
     ) -> Result<v1::CommitResponse, WriteError> {
+        self.run_commit(request, async |outcome| outcome.try_into()).await
+    }
+
+    pub async fn add(&self, request: v1::AddRequest) -> Result<v1::AddResponse, WriteError> {
+        let key = request.key.clone();
+        let read_result =
+            |outcome| Box::pin(AddOutcome::read_result(&self.router, key, outcome, self.timeout));
+        Ok(self.run_commit(request.into(), read_result).await?.into())
+    }
+
+    async fn run_commit<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        request: v1::CommitRequest,
+        build_response: impl FnOnce(Outcome) -> F,
+    ) -> Result<T, WriteError> {
         let (try_kind, has_identity) =
             (get_try_kind(request.identity.as_ref()), request.identity.is_some());
         let deadline = self.router.get_network().now() + self.timeout;
@@ -143,11 +158,13 @@ impl<N: Network> Operations<N> {
                     Err(error) if error.get_code() == ErrorCode::Expired && !has_identity => {
                         self.router.restart_txn(&mut txn, deadline).await?;
                     }
-                    outcome => return outcome?.try_into(),
+                    outcome => return outcome,
                 }
             }
         };
-        commit.await.map_err(|error| WriteError::Refused(error, try_kind))
+        let outcome = commit.await.map_err(|error| WriteError::Refused(error, try_kind))?;
+        // A failed add is recorded, so its error holds for every try.
+        build_response(outcome).await.map_err(|error| WriteError::from_validation(error, try_kind))
     }
 
     /// Its `TooLarge` and `InvalidArgument` must depend only on `request`: clients take them as final.
@@ -221,6 +238,7 @@ impl<N: Network> Operations<N> {
             Some(Request::Delete(it)) => {
                 build_result(self.write(it.into()).await, Response::Delete)
             }
+            Some(Request::Add(it)) => build_result(self.add(it).await, Response::Add),
             Some(Request::Commit(it)) => build_result(self.commit(it).await, Response::Commit),
             None => {
                 let error = Error::InvalidArgument("the operation has an unknown kind".into());

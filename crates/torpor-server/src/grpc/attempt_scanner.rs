@@ -13,7 +13,7 @@ const FIXED_32: u64 = 5;
 /// Returns the field number of `identity` if `path` is that of a unary write.
 pub fn find_identity_tag(path: &str) -> Option<u64> {
     match path.strip_prefix("/torpor.v1.Torpor/")? {
-        "Put" => Some(3),
+        "Put" | "Add" => Some(3),
         "Delete" => Some(2),
         "Commit" => Some(4),
         _ => None,

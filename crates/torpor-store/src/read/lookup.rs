@@ -10,6 +10,7 @@ use torpor_proto::read::{ReadResponse, ReadTarget, Row};
 use torpor_proto::txn::{Mutation, TxnHeader};
 use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp};
 
+use crate::txn::CounterValue;
 use torpor_engine::{CachedEngine, Engine, HistoryBounds, Version};
 
 /// A scan returns after this many keys, so that deleted keys cannot make one page slow.
@@ -25,7 +26,9 @@ pub(crate) struct Lookup {
     /// `None` reads the newest version.
     pub read_ts: Option<Timestamp>,
     /// Versions that are committed, but may still be locks.
-    overlay: BTreeMap<Key, Version>,
+    overlay: BTreeMap<Key, Overlay>,
+    /// Those of the transactions in `overlay`, by commit timestamp.
+    partition_hashes: BTreeMap<Timestamp, u32>,
     store: NodeId,
 }
 
@@ -53,8 +56,28 @@ impl Page {
     }
 }
 
-fn pick_newer(left: Option<Version>, right: Option<Version>) -> Option<Version> {
-    left.into_iter().chain(right).max_by_key(|version| version.commit_ts)
+/// What the committed locks do to one key.
+#[derive(Clone, Debug)]
+enum Overlay {
+    Version(Version),
+    /// Deltas by commit timestamp.
+    Adds(BTreeMap<Timestamp, i64>),
+}
+
+fn apply_overlay(stored: Option<Version>, overlay: Option<&Overlay>) -> Option<Version> {
+    let stored_ts = stored.as_ref().map_or(Timestamp::ZERO, |version| version.commit_ts);
+    match overlay {
+        Some(Overlay::Version(version)) if version.commit_ts >= stored_ts => Some(version.clone()),
+        // Adds are resolved in timestamp order, so `stored` includes those up to its own timestamp.
+        Some(Overlay::Adds(adds)) => {
+            let adds = adds.range(stored_ts.next()..);
+            let Some((&commit_ts, _)) = adds.clone().next_back() else { return stored };
+            let base = CounterValue::from_locked_version(stored.as_ref());
+            let sum = adds.fold(base, |sum, (_, delta)| sum.add_delta(*delta));
+            Some(Version::from_mutation(&sum.create_put(Key::new()), commit_ts))
+        }
+        _ => stored,
+    }
 }
 
 /// Refuses a read of `ranges` whose history may have been collected. The collection points never fall,
@@ -72,7 +95,13 @@ pub(crate) fn check_history(
 
 impl Lookup {
     pub fn new(target: ReadTarget, store: NodeId) -> Self {
-        Self { target, read_ts: None, overlay: BTreeMap::new(), store }
+        Self {
+            target,
+            read_ts: None,
+            overlay: BTreeMap::new(),
+            partition_hashes: BTreeMap::new(),
+            store,
+        }
     }
 
     fn get_upper_ts(&self) -> Timestamp {
@@ -86,15 +115,21 @@ impl Lookup {
         }
     }
 
-    /// At most one lock writes a key at a time, so no key is added twice.
+    /// A key has either one lock that writes it, or any number that add to it.
     pub fn add_committed(&mut self, mutation: &Mutation, header: &TxnHeader, commit_ts: Timestamp) {
-        if commit_ts <= self.get_upper_ts() {
-            // Another shard's version reads as a deletion, so that it hides the older ones.
-            let is_in_shard =
-                self.get_shard().contains_change(|| mutation.key(), || header.partition_hash);
-            let value = mutation.value().filter(|_| is_in_shard);
-            let version = Version { commit_ts, value: value.cloned() };
-            self.overlay.insert(mutation.key().clone(), version);
+        if commit_ts > self.get_upper_ts() {
+            return;
+        }
+        self.partition_hashes.insert(commit_ts, header.partition_hash);
+        let overlay =
+            self.overlay.entry(mutation.key().clone()).or_insert(Overlay::Adds(BTreeMap::new()));
+        match (mutation, overlay) {
+            (Mutation::Add { increment, .. }, Overlay::Adds(adds)) => {
+                _ = adds.insert(commit_ts, increment.delta)
+            }
+            (_, overlay) => {
+                *overlay = Overlay::Version(Version::from_mutation(mutation, commit_ts))
+            }
         }
     }
 
@@ -157,7 +192,7 @@ impl Lookup {
     ) -> Result<ReadResponse, E> {
         let mut page = self.start_page(usize::MAX);
         for key in keys {
-            if !page.add(key.clone(), pick_newer(get(key)?, self.overlay.get(key).cloned())) {
+            if !page.add(key.clone(), apply_overlay(get(key)?, self.overlay.get(key))) {
                 break;
             }
         }
@@ -174,34 +209,40 @@ impl Lookup {
     ) -> (ReadResponse, usize) {
         let mut page = self.start_page(row_limit.min(MAX_READ_KEYS));
         // The next key of the overlay is last.
-        let mut overlay = Vec::from_iter(self.overlay.clone());
+        let mut overlay = Vec::from_iter(&self.overlay);
         if !is_reverse {
             overlay.reverse();
         }
         let shard = self.get_shard();
-        engine.scan_live_rows(range, self.get_upper_ts(), is_reverse, &mut |key, mut version| {
-            if shard != Shard::ALL {
+        let add_row = |page: &mut Page, key: Key, mut version: Option<Version>| {
+            if shard != Shard::ALL
+                && let Some(Version { commit_ts, value, .. }) = &mut version
+            {
                 let get_hash = || {
                     page.visited_count += SHARD_LOOKUP_COST;
+                    let hash = self.partition_hashes.get(commit_ts).copied();
                     // A collected version has no hash, and `check_response` then refuses the read.
-                    engine.get_partition_hash(&key, version.commit_ts).unwrap_or_default()
+                    hash.or_else(|| engine.get_partition_hash(&key, *commit_ts)).unwrap_or_default()
                 };
-                version.value.take_if(|_| !shard.contains_change(|| &key, get_hash));
+                value.take_if(|_| !shard.contains_change(|| &key, get_hash));
             }
+            page.add(key, version)
+        };
+        engine.scan(range, self.get_upper_ts(), is_reverse, &mut |key, version| {
             let is_before =
-                |(next, _): &mut (Key, _)| if is_reverse { *next > key } else { *next < key };
-            while let Some((earlier_key, earlier_version)) = overlay.pop_if(is_before) {
-                if !page.add(earlier_key, Some(earlier_version)) {
+                |(next, _): &mut (&Key, _)| if is_reverse { **next > key } else { **next < key };
+            while let Some((earlier_key, locked)) = overlay.pop_if(is_before) {
+                if !add_row(&mut page, earlier_key.clone(), apply_overlay(None, Some(locked))) {
                     return false;
                 }
             }
-            let locked = overlay.pop_if(|(next, _)| *next == key).map(|(_, version)| version);
-            page.add(key, pick_newer(Some(version), locked))
+            let locked = overlay.pop_if(|(next, _)| **next == key).map(|(_, locked)| locked);
+            add_row(&mut page, key, apply_overlay(Some(version), locked))
         });
         while page.response.last_covered_key.is_none()
-            && let Some((key, version)) = overlay.pop()
+            && let Some((key, locked)) = overlay.pop()
         {
-            page.add(key, Some(version));
+            add_row(&mut page, key.clone(), apply_overlay(None, Some(locked)));
         }
         let skipped_count = page.visited_count - page.response.rows.len();
         (page.response, skipped_count)

@@ -242,6 +242,18 @@ impl Reader<'_> {
         if locks.is_empty() {
             return self.run_lookup(&read.tokens, read.lookup);
         }
+        // A later lock can commit below these, so their sum is a value of the key only in a snapshot.
+        let has_add = |lock: &Lock| {
+            select_mutations(&lock.content.mutations, target).iter().any(|it| it.is_add())
+        };
+        if read_ts.is_none() && locks.iter().any(has_add) {
+            // The new ID keeps a late reply to the first request for a read index from answering the second.
+            let id = self.output.take_query_id();
+            (read.awaiting, read.started_at) = (Awaiting::Timestamp, self.env.now);
+            self.reads.pending.insert(id, read);
+            self.output.tickets.request(TicketHolder::Read(id));
+            return;
+        }
         self.output.counters.increment(Counter::ReadLockQueries);
         for lock in &locks {
             self.output.request_decision(Asker::Read(id), lock.attempt, DecisionIntent::Query);

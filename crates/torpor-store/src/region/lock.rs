@@ -51,13 +51,24 @@ impl Lock {
 
     /// Returns what committing this lock writes, or `None` if the attempt committed below
     /// `min_commit_ts`: the lock is then a duplicate, taken after the original was resolved.
-    pub fn get_commit_effects(&self, commit_ts: Timestamp) -> Option<Effects> {
+    /// `add_results` has the put of each add.
+    pub fn get_commit_effects(
+        &self,
+        commit_ts: Timestamp,
+        add_results: &[Mutation],
+    ) -> Option<Effects> {
         if commit_ts < self.min_commit_ts {
             return None;
         }
         let LockContent { header, first_try_ms, anchor, mutations, .. } = &*self.content;
+        let (mut mutations, mut add_results) = (mutations.clone(), add_results.iter());
+        for add in mutations.iter_mut().filter(|mutation| mutation.is_add()) {
+            let result = add_results.next().filter(|result| result.key() == add.key());
+            *add =
+                result.unwrap_or_else(|| panic!("{add:?} is resolved without its result")).clone();
+        }
         let write = (!mutations.is_empty())
-            .then(|| Arc::new(CommittedWrite::new(commit_ts, header.clone(), mutations.clone())));
+            .then(|| Arc::new(CommittedWrite::new(commit_ts, header.clone(), mutations)));
         let record = anchor.get_local().map(|(key, content_hash)| RetryRecord {
             key: RetryKey { anchor_key: key.clone(), id: header.id, first_try_ms: *first_try_ms },
             recorded_ts: commit_ts,

@@ -12,8 +12,8 @@ use thin_vec::ThinVec;
 use torpor_proto::message::DataSummary;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::txn::{
-    AttemptId, CommittedWrite, ContentHash, Outcome, RecordedOutcome, RetryKey, RetryRecord,
-    find_mutation,
+    AttemptId, CommittedWrite, ContentHash, Mutation, Outcome, RecordedOutcome, RetryKey,
+    RetryRecord, find_mutation,
 };
 use torpor_proto::{Epoch, LogIndex, Timestamp, codec};
 
@@ -51,6 +51,12 @@ pub(crate) enum Command {
     },
     /// Raises `min_commit_ts` of each attempt, which had no decision as of the timestamp before it.
     Push(Vec<(AttemptId, Timestamp)>),
+    /// Commits a lock that has adds. `results` has the put of each, in order.
+    ResolveAdds {
+        attempt: AttemptId,
+        commit_ts: Timestamp,
+        results: Vec<Mutation>,
+    },
 }
 
 /// The variants of [`Command`] in the same order, so that only its tag is decoded.
@@ -65,17 +71,18 @@ enum CommandKind {
     Admin,
     Write,
     Push,
+    ResolveAdds,
 }
 
 impl Command {
     /// Returns whether the loss of the applied entry with this `data` could change an answer. A lock
     /// counts only after its reply, and its end follows from a decision that outlasts that reply.
     pub fn is_irreplaceable(data: &Bytes) -> bool {
-        use CommandKind::{Lock, Measure, Push, Record, Resolve, SinglePush};
+        use CommandKind::{Lock, Measure, Push, Record, Resolve, ResolveAdds, SinglePush};
         !data.is_empty()
             && !matches!(
                 codec::decode_prefix::<(Epoch, CommandKind)>(data),
-                Ok((_, Record | Lock | Resolve | SinglePush | Measure | Push))
+                Ok((_, Record | Lock | Resolve | SinglePush | Measure | Push | ResolveAdds))
             )
     }
 }
@@ -186,11 +193,9 @@ impl RegionState {
                 self.locks.push(lock);
                 Effects::default()
             }
-            Command::Resolve { attempt, commit_ts } => {
-                let lock = self.locks.extract_if(.., |lock| lock.attempt == attempt).next();
-                let effects =
-                    lock.zip(commit_ts).and_then(|(lock, ts)| lock.get_commit_effects(ts));
-                effects.unwrap_or_default()
+            Command::Resolve { attempt, commit_ts } => self.resolve_lock(attempt, commit_ts, &[]),
+            Command::ResolveAdds { attempt, commit_ts, results } => {
+                self.resolve_lock(attempt, Some(commit_ts), &results)
             }
             Command::SinglePush { attempt, min_commit_ts } => {
                 self.push_locks([(attempt, min_commit_ts)].into())
@@ -211,6 +216,17 @@ impl RegionState {
         };
         self.summarize(&effects);
         effects
+    }
+
+    fn resolve_lock(
+        &mut self,
+        attempt: AttemptId,
+        commit_ts: Option<Timestamp>,
+        results: &[Mutation],
+    ) -> Effects {
+        let index = self.locks.iter().position(|lock| lock.attempt == attempt);
+        let commit = index.map(|index| self.locks.remove(index)).zip(commit_ts);
+        commit.and_then(|(lock, ts)| lock.get_commit_effects(ts, results)).unwrap_or_default()
     }
 
     fn push_locks(&mut self, pushes: BTreeMap<AttemptId, Timestamp>) -> Effects {

@@ -8,6 +8,7 @@ use torpor_proto::request::Response;
 use torpor_proto::txn::{LockResponse, Outcome};
 use torpor_proto::{Error, TxnId};
 
+use super::add::LockedCounters;
 use super::lock_table::{Footprint, Hold, Refusal, Request};
 use super::proposer::Proposer;
 use super::{Proposal, Submission};
@@ -24,11 +25,15 @@ impl Proposal {
         }
     }
 
-    fn get_footprint(&self) -> Footprint {
-        match self {
+    fn get_footprint(&self, counters: &LockedCounters) -> Footprint {
+        let mut footprint = match self {
             Self::Reserve(request) => Footprint::from_written_keys(&request.keys),
             _ => self.get_txn().map(Footprint::from_txn).unwrap_or_default(),
+        };
+        if !matches!(self, Self::Lock(it) if !counters.needs_exclusive_lock(&it.part.mutations)) {
+            footprint.make_adds_exclusive();
         }
+        footprint
     }
 
     fn get_reservation_lifetime(&self) -> Duration {
@@ -57,6 +62,12 @@ impl Proposer<'_> {
                         != self.pipeline.table.find_grant(txn.header.id) =>
             {
                 return self.context.output.reply(submission.token, Err(Error::Conflict));
+            }
+            Proposal::Commit(txn)
+                if submission.required_grant.is_none() && self.needs_coordinator(txn) =>
+            {
+                self.context.output.counters.increment(Counter::AddRedirects);
+                return self.context.output.reply(submission.token, Ok(Response::NeedsCoordinator));
             }
             Proposal::Lock(request) if self.pipeline.locks.contains_key(&request.attempt) => {
                 return self.confirm_lock(submission.token);
@@ -90,7 +101,7 @@ impl Proposer<'_> {
             return self.refuse_lock(submission.token, Outcome::Conflict);
         }
         let (token, is_commit) = (submission.token, matches!(proposal, Proposal::Commit(_)));
-        let footprint = proposal.get_footprint();
+        let footprint = proposal.get_footprint(&self.pipeline.counters);
         // The waiters of one key can fill the worker's window, which must not fail those of other keys.
         let (admission, table) = (&self.context.output.admission, &self.pipeline.table);
         let count_key_waiters =
@@ -137,7 +148,10 @@ impl Proposer<'_> {
     pub fn has_logged_conflict(&self, proposal: &Proposal) -> bool {
         let table = &self.pipeline.table;
         !table.is_empty()
-            && table.has_logged_conflict(proposal.get_identity().id, &proposal.get_footprint())
+            && table.has_logged_conflict(
+                proposal.get_identity().id,
+                &proposal.get_footprint(&self.pipeline.counters),
+            )
     }
 
     pub fn handle_table_answers(&mut self) {

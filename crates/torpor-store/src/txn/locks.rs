@@ -9,9 +9,10 @@ use std::time::Duration;
 use torpor_proto::limits::LOCK_TIMEOUT;
 use torpor_proto::placement::{Decision, DecisionIntent};
 use torpor_proto::request::Response;
-use torpor_proto::txn::{AttemptId, LockRequest, LockResponse, Outcome, TxnIdentity};
+use torpor_proto::txn::{AttemptId, LockRequest, LockResponse, Mutation, Outcome, TxnIdentity};
 use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp, TxnId};
 
+use super::add::{CounterValue, LockedCounters};
 use super::lock_table::{Footprint, Hold, LockTable};
 use super::pipeline::{Pipeline, Waiter};
 use super::prefetch::Prefetched;
@@ -41,15 +42,17 @@ impl LeaderLock {
 impl Pipeline {
     /// Replaces the locks. Each keeps its age, so that a change of the region does not delay its query.
     pub(super) fn set_locks(&mut self, locks: &[Lock], now: MonotonicTime) {
-        let unanswered_count = self.table.take_unlogged().len();
+        let unanswered_count =
+            self.table.take_unlogged().len() + self.counters.take_waiters().count();
         assert_eq!(unanswered_count, 0, "requests wait for locks that are being replaced");
         let previous_locks = mem::take(&mut self.locks);
-        self.table = LockTable::default();
+        (self.table, self.counters) = (LockTable::default(), LockedCounters::default());
         for lock in locks {
             let (attempt, content) = (lock.attempt, &lock.content);
             let owner = TxnIdentity { first_try_ms: content.first_try_ms, id: content.header.id };
             let footprint = Footprint::new(&content.mutations, &content.read_spans);
             self.table.insert_logged_lock(owner, attempt, footprint);
+            self.counters.insert_lock(lock, &[], false);
             let (first_seen_at, query_interval) = (previous_locks.get(&attempt))
                 .map_or((now, Duration::ZERO), |it| (it.first_seen_at, it.query_interval));
             self.locks
@@ -89,12 +92,15 @@ impl Proposer<'_> {
         self.append_empty_entry(token, Ok(Response::Lock(LockResponse::Refused(outcome))));
     }
 
-    pub fn append_lock(&mut self, token: Token, request: LockRequest) {
+    pub fn append_lock(&mut self, token: Token, request: LockRequest, counters: &[CounterValue]) {
         let (owner, attempt) = (request.part.header.id, request.attempt);
         // Both timestamps are issued, and the commit timestamp is requested after this lock.
         let floor_ts = self.context.env.newest_ts.max(self.pipeline.newest_commit_ts);
         let query_interval = request.query_interval;
-        let lock = Lock::new(request, floor_ts.next());
+        let is_one_region =
+            !counters.is_empty() && request.part.hash_content() == request.content_hash;
+        let lock = Lock::new(request, floor_ts.max(self.pipeline.newest_decided_ts).next());
+        self.pipeline.counters.insert_lock(&lock, counters, is_one_region);
         self.context.output.counters.increment(Counter::Locks);
         self.append(&Command::Lock(lock.clone()));
         self.pipeline.table.mark_logged(owner);
@@ -120,7 +126,7 @@ impl Proposer<'_> {
             return Err(Error::Busy(self.descriptor.id).into());
         }
         let admission = self.validate_lock(token, request, prefetched);
-        if !matches!(admission, Ok(Admission::Admitted(_))) {
+        if !matches!(admission, Ok(Admission::Admitted(..))) {
             self.pipeline.table.release(owner, Hold::Lock(attempt), self.context.env.now);
         }
         admission
@@ -145,8 +151,12 @@ impl Proposer<'_> {
                 return Err(make_late_try_error(&key, current_ts).into());
             }
         }
-        let Some(outcome) = self.validate(&request.part, Some(request.attempt), prefetched)? else {
-            return Ok(Admission::Admitted(request.content_hash));
+        let outcome = match self.validate(&request.part, Some(request.attempt), prefetched)? {
+            Some(failure) => failure,
+            None => match self.validate_adds(&request.part, prefetched)? {
+                Ok(counters) => return Ok(Admission::Admitted(request.content_hash, counters)),
+                Err(failure) => failure,
+            },
         };
         self.refuse_lock(token, outcome);
         Ok(Admission::Answered)
@@ -157,27 +167,30 @@ impl Proposer<'_> {
         // Extra rounds can follow each other within milliseconds, and must not each cost an entry.
         let (mut pushes, min_step) = (Vec::new(), self.context.env.get_rounds(1) / 2);
         for &DecisionAnswer { attempt, decision, .. } in answers {
-            let Some(LeaderLock { lock, .. }) = self.pipeline.locks.get_mut(&attempt) else {
-                continue;
-            };
-            let owner = lock.content.header.id;
-            match decision {
-                Some(Decision::Committed(commit_ts)) => {
-                    self.resolve(owner, attempt, Some(commit_ts))
-                }
-                Some(Decision::Aborted | Decision::Expired) => self.resolve(owner, attempt, None),
-                Some(Decision::Undecided { as_of })
-                    if as_of.saturating_sub(min_step) >= lock.min_commit_ts =>
-                {
-                    self.context.output.counters.increment(Counter::LockPushes);
-                    lock.min_commit_ts = as_of.next();
-                    pushes.push((attempt, as_of.next()));
-                }
-                Some(Decision::Undecided { .. }) | None => {}
+            let Some(decision) = decision else { continue };
+            self.apply_decision(attempt, decision);
+            if let Decision::Undecided { as_of } = decision
+                && let Some(LeaderLock { lock, .. }) = self.pipeline.locks.get_mut(&attempt)
+                && as_of.saturating_sub(min_step) >= lock.min_commit_ts
+            {
+                self.context.output.counters.increment(Counter::LockPushes);
+                lock.min_commit_ts = as_of.next();
+                pushes.push((attempt, as_of.next()));
             }
         }
         if !pushes.is_empty() {
             self.append(&Command::Push(pushes));
+        }
+    }
+
+    pub fn apply_decision(&mut self, attempt: AttemptId, decision: Decision) {
+        match decision {
+            _ if !self.pipeline.locks.contains_key(&attempt) => {}
+            Decision::Committed(commit_ts) => self.resolve(attempt, Some(commit_ts)),
+            Decision::Aborted | Decision::Expired => self.resolve(attempt, None),
+            Decision::Undecided { as_of } => {
+                self.pipeline.counters.record_undecided(attempt, as_of)
+            }
         }
     }
 
@@ -189,26 +202,67 @@ impl Proposer<'_> {
         attempt: AttemptId,
         commit_ts: Option<Timestamp>,
     ) {
-        // Only the answer to a commit is relied on, so only that needs the leader's term confirmed.
-        if commit_ts.is_none() && !self.pipeline.locks.contains_key(&attempt) {
+        if !self.pipeline.locks.contains_key(&attempt) {
             self.pipeline.table.release(owner, Hold::Lock(attempt), self.context.env.now);
-            self.release_reservation(owner);
-            return self.context.output.reply(token, Ok(Response::Done));
+            // Only the answer to a commit is relied on, so only that needs the leader's term confirmed.
+            if commit_ts.is_none() {
+                self.release_reservation(owner);
+                return self.context.output.reply(token, Ok(Response::Done));
+            }
         }
-        self.resolve(owner, attempt, commit_ts);
-        self.wait_for_log(Waiter::Request { token, reply: Ok(Response::Done) });
+        self.resolve(attempt, commit_ts);
+        match self.pipeline.counters.has_lock(attempt) {
+            true => self.pipeline.counters.add_waiter(attempt, token),
+            false => self.wait_for_log(Waiter::Request { token, reply: Ok(Response::Done) }),
+        }
+    }
+
+    /// Ends the attempt's lock, unless it commits adds, which wait for their turn.
+    fn resolve(&mut self, attempt: AttemptId, commit_ts: Option<Timestamp>) {
+        let Pipeline { locks, counters, newest_decided_ts, .. } = self.pipeline;
+        match commit_ts {
+            Some(commit_ts)
+                if counters.has_lock(attempt)
+                    && commit_ts >= locks[&attempt].lock.min_commit_ts =>
+            {
+                counters.record_commit(attempt, commit_ts);
+                *newest_decided_ts = commit_ts.max(*newest_decided_ts);
+            }
+            _ => {
+                counters.abort_lock(attempt);
+                self.append_resolution(attempt, commit_ts, Vec::new());
+            }
+        }
     }
 
     /// Appends the end of the attempt's lock. Its keys are free from then on, because every later
-    /// request is validated against this entry.
-    fn resolve(&mut self, owner: TxnId, attempt: AttemptId, commit_ts: Option<Timestamp>) {
-        let index = self.append(&Command::Resolve { attempt, commit_ts });
-        if let Some((held, commit_ts)) = self.pipeline.locks.remove(&attempt).zip(commit_ts) {
-            match held.lock.get_commit_effects(commit_ts) {
-                Some(effects) => self.add_effects(index, effects),
-                None => self.context.output.counters.increment(Counter::LateLocksDropped),
+    /// request is validated against this entry. `results` has the put of each add.
+    pub fn append_resolution(
+        &mut self,
+        attempt: AttemptId,
+        commit_ts: Option<Timestamp>,
+        results: Vec<Mutation>,
+    ) {
+        let lock = self.pipeline.locks.remove(&attempt).map(|held| held.lock);
+        let effects =
+            lock.as_ref().zip(commit_ts).map(|(lock, ts)| lock.get_commit_effects(ts, &results));
+        let index = self.append(&match commit_ts {
+            Some(commit_ts) if !results.is_empty() => {
+                Command::ResolveAdds { attempt, commit_ts, results }
             }
+            _ => Command::Resolve { attempt, commit_ts },
+        });
+        match effects {
+            Some(Some(effects)) => self.add_effects(index, effects),
+            Some(None) => self.context.output.counters.increment(Counter::LateLocksDropped),
+            None => {}
         }
-        self.pipeline.table.release(owner, Hold::Lock(attempt), self.context.env.now);
+        if let Some(lock) = lock {
+            self.pipeline.table.release(
+                lock.content.header.id,
+                Hold::Lock(attempt),
+                self.context.env.now,
+            );
+        }
     }
 }

@@ -5,6 +5,7 @@
 //! its entry is applied. That holds for a refusal too, since it can rest on entries that are not
 //! committed yet, and since committing an entry confirms the leader's term.
 
+mod add;
 mod admission;
 mod contention;
 mod lock_table;
@@ -25,6 +26,7 @@ use torpor_proto::txn::{
 };
 use torpor_proto::{Epoch, Error, MonotonicTime, Timestamp, TxnId};
 
+pub(crate) use self::add::{CounterRead, CounterValue};
 pub(crate) use self::contention::ContentionCounts;
 pub(crate) use self::pipeline::Pipeline;
 use self::pipeline::Waiter;
@@ -106,7 +108,7 @@ impl Proposal {
 
     /// Returns how full a voter's disk may be, or `None` if the proposal stores no row.
     fn get_max_disk_state(&self) -> Option<DiskState> {
-        let has_puts = self.get_txn()?.mutations.iter().any(|it| it.value().is_some());
+        let has_puts = self.get_txn()?.mutations.iter().any(|it| !it.is_deletion());
         Some(if has_puts { DiskState::Normal } else { DiskState::Full })
     }
 }
@@ -133,6 +135,7 @@ impl Replica {
                 reserved_reads: Vec::new(),
             };
             action(&mut proposer);
+            proposer.resolve_ordered_adds();
             proposer.handle_table_answers();
             let reads = proposer.reserved_reads;
             awake.touch(self.state.descriptor.id, context);

@@ -10,6 +10,7 @@ use torpor_proto::request::{Reply, Response};
 use torpor_proto::txn::{AttemptId, CommittedWrite, Mutation, RetryRecord};
 use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp, TxnId, cpu_cache};
 
+use super::add::LockedCounters;
 use super::lock_table::{Hold, LockTable};
 use super::locks::LeaderLock;
 use super::prefetch::PrefetchGuards;
@@ -107,10 +108,13 @@ pub(crate) struct Pipeline {
     pub(super) prefetch_guards: PrefetchGuards,
     /// The locks as of the end of the log.
     pub(super) locks: BTreeMap<AttemptId, LeaderLock>,
+    pub(super) counters: LockedCounters,
     /// The locks are asked about together, and not again until every answer has arrived.
     pub(super) unanswered_query_count: usize,
     /// The region's newest commit timestamp as of the end of the log.
     pub(super) newest_commit_ts: Timestamp,
+    /// The same for the add locks that await their resolution. A later lock commits above it.
+    pub(super) newest_decided_ts: Timestamp,
     /// A timestamp requested in this term and epoch has arrived. It is above everything that earlier
     /// leaders confirmed, so the worker's newest timestamp is a safe floor for locks.
     pub(super) has_term_timestamp: bool,
@@ -129,8 +133,10 @@ impl Pipeline {
             keys: KeyCounts::default(),
             prefetch_guards: PrefetchGuards::default(),
             locks: BTreeMap::new(),
+            counters: LockedCounters::default(),
             unanswered_query_count: 0,
             newest_commit_ts: state.summary.newest_commit_ts,
+            newest_decided_ts: Timestamp::ZERO,
             has_term_timestamp: false,
             administration: Administration::new(state, applied_index, now),
         };
@@ -249,6 +255,7 @@ impl Pipeline {
         self.waiting_tries.clear();
         let submissions = self.table.take_unlogged().into_iter();
         let mut waiters = Vec::from_iter(submissions.map(|(it, _)| Waiter::for_failure(it.token)));
+        waiters.extend(self.counters.take_waiters().map(Waiter::for_failure));
         for queued in self.queue.drain(..) {
             self.keys.remove(queued.list_keys());
             waiters.push(match queued {

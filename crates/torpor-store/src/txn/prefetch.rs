@@ -9,16 +9,17 @@ use std::sync::{Arc, Weak};
 use rustc_hash::FxHashMap;
 use torpor_engine::{Engine, Version};
 use torpor_flow::Cost;
+use torpor_proto::add::AddFailure;
 use torpor_proto::feed::Shard;
 use torpor_proto::keys::merge_ranges;
-use torpor_proto::txn::{Condition, ReadSet, RecordedOutcome};
+use torpor_proto::txn::{Condition, ReadSet, RecordedOutcome, list_adds};
 use torpor_proto::{Error, KeyRange, RegionId, Timestamp, TxnId};
 
-use super::Submission;
 use super::validation::{
-    MAX_CACHED_READS, estimate_copy_cost, has_few_keys, is_condition_met, is_key_changed,
+    estimate_copy_cost, has_few_keys, has_few_lookups, is_condition_met, is_key_changed,
 };
 use super::validation_budget::CostMeter;
+use super::{CounterValue, Submission};
 use crate::read::check_history;
 
 /// A scan passes one row in the time that the change index needs for this much history.
@@ -58,13 +59,22 @@ pub(crate) struct Prefetched {
     pub(super) conflict: Option<KeyRange>,
     /// The index of the first failed condition, and its key's version.
     pub(super) failed_condition: Option<(u32, Option<Version>)>,
+    /// One element for each add.
+    pub(super) counters: Vec<Result<CounterValue, AddFailure>>,
 }
 
 impl Prefetched {
     /// The log must have no unapplied retry record that the proposal would look up.
     pub(super) fn new(guards: &mut PrefetchGuards, id: TxnId, complete_ts: Timestamp) -> Self {
         let guard = Arc::downgrade(guards.0.entry(id).or_default());
-        Self { guard, complete_ts, outcome: None, conflict: None, failed_condition: None }
+        Self {
+            guard,
+            complete_ts,
+            outcome: None,
+            conflict: None,
+            failed_condition: None,
+            counters: Vec::new(),
+        }
     }
 
     pub(super) fn is_valid(&self) -> bool {
@@ -89,7 +99,7 @@ impl Prefetch {
     /// A larger one mostly takes CPU time, so it must not run on many threads at once.
     pub fn is_small(&self) -> bool {
         let txn = self.submission.proposal.get_txn();
-        txn.is_none_or(|it| it.conditions.len() <= MAX_CACHED_READS && has_few_keys(&it.read_set))
+        txn.is_none_or(|it| has_few_lookups(it) && has_few_keys(&it.read_set))
     }
 
     /// Ends at the first result that decides the validation whatever is written later.
@@ -103,6 +113,11 @@ impl Prefetch {
         results.conflict = reader.find_stored_conflict(&txn.read_set, results.complete_ts)?;
         if results.conflict.is_none() {
             results.failed_condition = reader.find_failed_condition(&txn.conditions)?;
+            for (key, _) in list_adds(&txn.mutations) {
+                results
+                    .counters
+                    .push(CounterValue::parse_version(reader.get_version(key)?.as_ref()));
+            }
         }
         Ok(())
     }

@@ -16,6 +16,7 @@ use torpor_proto::txn::{
 use torpor_proto::{Error, Key, LogIndex, Timestamp, TxnId, codec};
 use torpor_raft::RaftGroup;
 
+use super::add::{CounterValue, replace_adds};
 use super::pipeline::{Pipeline, Queued, Unapplied, Waiter};
 use super::prefetch::{Prefetch, Prefetched};
 use super::validation::Interruption;
@@ -30,10 +31,11 @@ use crate::worker::{Context, Ticket, TicketHolder};
 /// A failed condition stores no more on a full disk than the deletion of one key could.
 const MAX_FULL_DISK_VALUE_BYTES: usize = MAX_KEY_BYTES;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub(super) enum Admission {
-    /// The proposal may be appended. The hash is that of its whole transaction.
-    Admitted(ContentHash),
+    /// The proposal may be appended. The hash is that of its whole transaction, and the values
+    /// are those of the keys that it adds to.
+    Admitted(ContentHash, Vec<CounterValue>),
     /// The proposal has its answer, which may still wait for the log.
     Answered,
 }
@@ -136,8 +138,8 @@ impl Proposer<'_> {
             }
             Proposal::Reserve(_) => unreachable!("a reservation appends nothing"),
         };
-        let content_hash = match admission {
-            Ok(Admission::Admitted(content_hash)) => content_hash,
+        let (content_hash, counters) = match admission {
+            Ok(Admission::Admitted(content_hash, counters)) => (content_hash, counters),
             Ok(Admission::Answered) => return,
             Err(Interruption::CacheMiss) => return self.start_prefetch(submission),
             Err(Interruption::Refused(error)) => {
@@ -145,8 +147,11 @@ impl Proposer<'_> {
             }
         };
         match submission.proposal {
-            Proposal::Commit(txn) => self.append_commit(token, *txn, content_hash, timestamp),
-            Proposal::Lock(request) => self.append_lock(token, *request),
+            Proposal::Commit(mut txn) => {
+                replace_adds(&mut txn.mutations, &counters);
+                self.append_commit(token, *txn, content_hash, timestamp)
+            }
+            Proposal::Lock(request) => self.append_lock(token, *request, &counters),
             Proposal::RecordOutcome(request) => self.append_record(token, *request, timestamp),
             Proposal::FindOutcome { query, confirms_absence } => {
                 self.report_absent_outcome(token, query.0.id, confirms_absence)
@@ -186,7 +191,7 @@ impl Proposer<'_> {
         let is_collected =
             key.first_try_ms < self.context.env.engine.get_collection_point().first_try_ms;
         if !is_collected {
-            return Ok(Admission::Admitted(content_hash));
+            return Ok(Admission::Admitted(content_hash, Vec::new()));
         }
         Err(make_late_try_error(key, current_ts).into())
     }
@@ -224,7 +229,10 @@ impl Proposer<'_> {
         if !self.is_expired(&key, commit_ts) {
             outcome = self.validate(txn, None, prefetched)?;
             if outcome.is_none() {
-                return Ok(admission);
+                match self.validate_adds(txn, prefetched)? {
+                    Ok(counters) => return Ok(Admission::Admitted(content_hash, counters)),
+                    Err(failure) => outcome = Some(failure),
+                }
             }
         }
         self.append_record(token, OutcomeRequest { key, content_hash, outcome }, commit_ts);

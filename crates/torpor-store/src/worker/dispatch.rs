@@ -232,6 +232,10 @@ impl Worker {
             JobResult::RangeInspected { offer, has_data } => {
                 self.finish_range_inspection(*offer, has_data)
             }
+            JobResult::CounterRead(read, value) => self
+                .with_replica(read.region, |replica, context| {
+                    replica.finish_counter_read(read, value, context)
+                }),
             JobResult::Deleted(ranges) => {
                 ranges.iter().for_each(|range| self.context.ranges.coverage.remove_deleted(range));
             }
@@ -270,6 +274,9 @@ impl Worker {
                         );
                     }
                 }
+                Asker::AddOrder(region) => self.with_replica(region, |replica, context| {
+                    replica.handle_add_decisions(answers, context)
+                }),
                 Asker::Leader(region) => self.with_replica(region, |replica, context| {
                     replica.handle_lock_decisions(answers, context)
                 }),

@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+pub mod add;
 pub mod backup;
 pub mod bench;
 pub mod cert;

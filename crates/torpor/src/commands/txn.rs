@@ -7,7 +7,9 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Deserializer};
 use torpor_api::v1;
-use torpor_client::{CommitRequest, Condition, Error, Expected, Key, Mutation, Timestamp};
+use torpor_client::{
+    CommitRequest, Condition, Error, Expected, Increment, Key, Mutation, Timestamp,
+};
 use torpor_proto::limits::MAX_TXN_BYTES;
 
 use crate::client_args::{ClientArgs, WriteArgs};
@@ -18,13 +20,16 @@ use crate::parse::read_bounded;
 /// A JSON escape takes up to six bytes for one, and the rest is room for the syntax.
 const MAX_INPUT_BYTES: usize = 8 * MAX_TXN_BYTES;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+const MUTATION_SYNTAX: &str =
+    r#"expected {"put": KEY, "value": VALUE} or {"delete": KEY} or {"add": KEY, "delta": N}"#;
 
 #[derive(clap::Args)]
 #[command(after_help = r#"Input:
   {"conditions": [{"key": "a", "value": "1"}], "mutations": [{"put": "a", "value": "2"}, {"delete": "b"}]}
 
-A condition tests a key's "value" (null for absent) or its "commit_ts". For binary data, use
-"key_base64", "value_base64", "put_base64" and "delete_base64". The object can also have an "origin"
+A condition tests a key's "value" (null for absent) or its "commit_ts". The mutation
+{"add": "c", "delta": -5, "min": 0} adds to a counter, with an optional "min" and "max". For binary data, use
+"key_base64", "value_base64", "put_base64", "add_base64" and "delete_base64". The object can also have an "origin"
 and a "partition_key". The output is always JSON."#)]
 pub struct Args {
     #[command(flatten)]
@@ -43,9 +48,13 @@ pub async fn run(args: Args) -> Result<()> {
 
     let response = v1::CommitResponse::try_from(outcome)?;
     let result = JsonObject::default().add("committed", response.committed);
-    print_json(&match response.failed_condition {
-        None => result.add_timestamp("commit_ts", response.commit_ts),
-        Some(failed) => {
+    print_json(&match (response.failed_condition, response.failed_add) {
+        (None, None) => result.add_timestamp("commit_ts", response.commit_ts),
+        (None, Some(failed)) => {
+            let actual = JsonObject::default().add("value", failed.actual_value.to_string());
+            result.add_bytes("failed_add", Some(&failed.key[..])).add_object("actual", actual)
+        }
+        (Some(failed), _) => {
             let actual = JsonObject::default()
                 .add_bytes("value", failed.actual_value.as_deref())
                 .add_timestamp("commit_ts", failed.actual_commit_ts);
@@ -54,7 +63,7 @@ pub async fn run(args: Args) -> Result<()> {
     })
     .with_context(|| match response.committed {
         true => format!("the transaction has committed at {}", response.commit_ts),
-        false => "a condition has failed, and nothing was written".into(),
+        false => "a condition or a bound has failed, and nothing was written".into(),
     })
 }
 
@@ -111,6 +120,11 @@ struct MutationJson {
     put_base64: Option<String>,
     delete: Option<String>,
     delete_base64: Option<String>,
+    add: Option<String>,
+    add_base64: Option<String>,
+    delta: Option<i64>,
+    min: Option<i64>,
+    max: Option<i64>,
     value: Option<String>,
     value_base64: Option<String>,
 }
@@ -159,10 +173,17 @@ impl MutationJson {
     fn into_mutation(self) -> Result<Mutation, String> {
         let put = decode_field("put", self.put, self.put_base64)?;
         let delete = decode_field("delete", self.delete, self.delete_base64)?;
-        match (put, delete, decode_field("value", self.value, self.value_base64)?) {
-            (Some(key), None, Some(value)) => Ok(Mutation::Put { key, value }),
-            (None, Some(key), None) => Ok(Mutation::Delete { key }),
-            _ => Err(r#"expected {"put": KEY, "value": VALUE} or {"delete": KEY}"#.into()),
+        let add = decode_field("add", self.add, self.add_base64)?;
+        let value = decode_field("value", self.value, self.value_base64)?;
+        match (put, delete, add, value, (self.delta, self.min, self.max)) {
+            (Some(key), None, None, Some(value), (None, None, None)) => {
+                Ok(Mutation::Put { key, value })
+            }
+            (None, Some(key), None, None, (None, None, None)) => Ok(Mutation::Delete { key }),
+            (None, None, Some(key), None, (Some(delta), min, max)) => {
+                Ok(Mutation::Add { key, increment: Increment { delta, min, max } })
+            }
+            _ => Err(MUTATION_SYNTAX.into()),
         }
     }
 }

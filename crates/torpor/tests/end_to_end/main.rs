@@ -1,6 +1,7 @@
 //! Tests of the binary, the Rust client and the gRPC API against real local clusters.
 
 mod abandoned_calls;
+mod adds;
 mod backup_commands;
 mod bad_input;
 mod benchmark_commands;

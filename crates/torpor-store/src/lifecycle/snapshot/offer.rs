@@ -194,7 +194,7 @@ impl Offer {
         let is_collectable_deletion = |lock: &Lock| {
             since < history_ts
                 && lock.min_commit_ts <= history_ts
-                && lock.content.mutations.iter().any(|mutation| mutation.value().is_none())
+                && lock.content.mutations.iter().any(|mutation| mutation.is_deletion())
         };
         since < history_ts.min(self.state.summary.newest_delete_ts)
             || self.state.locks.iter().any(is_collectable_deletion)

@@ -111,7 +111,7 @@ impl Pull {
             && offer.recipient == self.offer.recipient
             && offer.applied.index >= self.offer.applied.index
             && offer.state.descriptor.epoch == self.offer.state.descriptor.epoch
-            && locked_writes.all(|mutation| mutation.value().is_some())
+            && locked_writes.all(|mutation| !mutation.is_deletion())
     }
 
     /// A new source becomes a neighbor only with its first check message.

@@ -46,6 +46,10 @@ impl FootprintIndex {
         self.keys.get(key).is_some_and(|owners| !owners[Mode::Write as usize].is_empty())
     }
 
+    pub fn count_adders(&self, key: &Key) -> usize {
+        self.keys.get(key).map_or(0, |owners| owners[Mode::Add as usize].len())
+    }
+
     /// Lists each owner at least once, with a key, if it has a conflict for which `is_relevant` holds.
     pub fn list_conflicts<'a>(
         &'a self,
@@ -76,7 +80,8 @@ impl FootprintIndex {
         let range_writers = footprint.ranges.iter().flat_map(|range| {
             let keys = self.keys.range::<Key, _>(&range.start..);
             keys.take_while(|(key, _)| range.ends_after(key)).flat_map(|(key, owners)| {
-                owners[Mode::Write as usize].iter().map(move |owner| (*owner, key))
+                let modes = Mode::Read.list_conflicting_modes().iter();
+                modes.flat_map(|mode| &owners[*mode as usize]).map(move |owner| (*owner, key))
             })
         });
         key_owners

@@ -107,6 +107,11 @@ impl<T> LockTable<T> {
         self.queues.values().map(KeyQueue::count_requests).sum()
     }
 
+    /// Counts the entries that share `key` for adds.
+    pub fn count_adders(&self, key: &Key) -> usize {
+        self.index.count_adders(key)
+    }
+
     /// Returns the next answer. Every submitted request gets one, in the order of the grants.
     pub fn poll_answer(&mut self) -> Option<(T, Result<(), Refusal>)> {
         self.answers.pop_front()

@@ -8,20 +8,22 @@ use torpor_proto::request::ClientId;
 use torpor_proto::txn::{AttemptId, Mutation, Txn, TxnIdentity};
 use torpor_proto::{Key, KeyRange, MonotonicTime};
 
-/// The stronger mode sorts first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Mode {
     Write,
+    /// Shared with other adds.
+    Add,
     Read,
 }
 
 impl Mode {
-    pub const COUNT: usize = 2;
+    pub const COUNT: usize = 3;
 
     pub fn list_conflicting_modes(self) -> &'static [Self] {
         match self {
-            Self::Write => &[Self::Write, Self::Read],
-            Self::Read => &[Self::Write],
+            Self::Write => &[Self::Write, Self::Add, Self::Read],
+            Self::Add => &[Self::Read, Self::Write],
+            Self::Read => &[Self::Write, Self::Add],
         }
     }
 }
@@ -37,7 +39,9 @@ pub(crate) struct Footprint {
 
 impl Footprint {
     pub fn new(mutations: &[Mutation], read_spans: &[KeyRange]) -> Self {
-        let written_keys = mutations.iter().map(|it| (it.key().clone(), Mode::Write));
+        let written_keys = mutations
+            .iter()
+            .map(|it| (it.key().clone(), if it.is_add() { Mode::Add } else { Mode::Write }));
         let read_keys = read_spans.iter().filter_map(KeyRange::as_single_key);
         let ranges = read_spans.iter().filter(|span| span.as_single_key().is_none());
         let mut footprint =
@@ -61,7 +65,18 @@ impl Footprint {
     pub(super) fn add_keys(&mut self, keys: impl IntoIterator<Item = (Key, Mode)>) {
         self.keys.extend(keys);
         self.keys.sort_unstable();
-        self.keys.dedup_by(|weaker, stronger| weaker.0 == stronger.0);
+        // Any two different modes together conflict with every mode.
+        self.keys.dedup_by(|later, earlier| {
+            let is_same_key = later.0 == earlier.0;
+            if is_same_key && later.1 != earlier.1 {
+                earlier.1 = Mode::Write;
+            }
+            is_same_key
+        });
+    }
+
+    pub fn make_adds_exclusive(&mut self) {
+        self.keys.iter_mut().filter(|it| it.1 == Mode::Add).for_each(|it| it.1 = Mode::Write);
     }
 
     pub(super) fn covers_key(&self, key: &Key) -> bool {

@@ -8,24 +8,25 @@ use std::collections::BTreeMap;
 
 use torpor_engine::{CacheMiss, CachedEngine, Version};
 use torpor_flow::Cost;
+use torpor_proto::add::AddFailure;
 use torpor_proto::keys::merge_ranges;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{
-    AttemptId, CommittedWrite, Condition, Expected, Outcome, ReadSet, RecordedOutcome, RetryKey,
-    Txn, find_mutation, slice_mutations,
+    AttemptId, CommittedWrite, Condition, Expected, Mutation, Outcome, ReadSet, RecordedOutcome,
+    RetryKey, Txn, find_mutation, list_adds, slice_mutations,
 };
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
-use super::Proposal;
 use super::pipeline::Pipeline;
 use super::prefetch::Prefetched;
 use super::proposer::Proposer;
 use super::validation_budget::CostMeter;
+use super::{CounterValue, Proposal};
 use crate::Counter;
 use crate::feed::RecentWrites;
 
 /// Looking up more keys takes long enough to belong on another thread, even if all are cached.
-pub(super) const MAX_CACHED_READS: usize = 16;
+const MAX_CACHED_READS: usize = 16;
 /// With more writes since a read, one cached lookup is cheaper than searching them for a key.
 const WRITES_PER_LOOKUP: usize = 8;
 /// With more writes since a read, a prefetch is cheaper than searching them.
@@ -58,6 +59,10 @@ pub(super) fn estimate_copy_cost(version: Option<&Version>) -> Cost {
 pub(super) fn has_few_keys(read_set: &ReadSet) -> bool {
     read_set.spans.len() <= MAX_CACHED_READS
         && read_set.spans.iter().all(|span| span.as_single_key().is_some())
+}
+
+pub(super) fn has_few_lookups(txn: &Txn) -> bool {
+    txn.conditions.len() + list_adds(&txn.mutations).count() <= MAX_CACHED_READS
 }
 
 pub(super) fn is_condition_met(condition: &Condition, version: Option<&Version>) -> bool {
@@ -166,7 +171,8 @@ impl<'a> Validator<'a> {
 
     /// Predicts a cache miss, which would later cost the proposal its timestamp and its turn.
     pub fn needs_prefetch(&self, proposal: &Proposal) -> bool {
-        let Some(Txn { header, conditions, read_set, .. }) = proposal.get_txn() else {
+        let Some(txn @ Txn { header, conditions, read_set, mutations, .. }) = proposal.get_txn()
+        else {
             return false;
         };
         let is_missing = |key: &Key| self.find_newest_version(key).is_err();
@@ -184,7 +190,8 @@ impl<'a> Validator<'a> {
             proposal.get_retry_key().is_some_and(|it| self.find_unapplied_outcome(&it).is_some())
         };
         self.prefetched.is_none()
-            && (conditions.len() > MAX_CACHED_READS
+            && (!has_few_lookups(txn)
+                || self.read_counters(mutations).is_err()
                 || conditions.iter().any(|condition| is_missing(&condition.key))
                 || (!read_set.spans.is_empty() && is_read_set_missing())
                 || is_outcome_missing())
@@ -238,6 +245,29 @@ impl<'a> Validator<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Returns the value of each key that `mutations` add to, without the adds of its locks.
+    pub fn read_counters(
+        &self,
+        mutations: &[Mutation],
+    ) -> Result<Vec<Result<CounterValue, AddFailure>>, CacheMiss> {
+        let mut later_versions = None;
+        let read_counter = |(index, (key, _)): (usize, (&Key, _))| {
+            if let Some(value) = self.pipeline.counters.find_value(key) {
+                return Ok(Ok(value));
+            }
+            let later_versions = later_versions.get_or_insert_with(|| self.index_later_versions());
+            let version =
+                self.find_unapplied_version(key).or_else(|| later_versions.get(key).cloned());
+            let version = match (version, self.prefetched.and_then(|it| it.counters.get(index))) {
+                (None, Some(result)) => return Ok(*result),
+                (None, None) => self.engine.get_cached(key, Timestamp::MAX)?,
+                (version, _) => version,
+            };
+            Ok(CounterValue::parse_version(version.as_ref()))
+        };
+        list_adds(mutations).enumerate().map(read_counter).collect()
     }
 
     /// Returns the newest applied version of each key that the prefetch may have read too early.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use torpor_engine::{Engine, MemoryEngine, WriteBatch};
 use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::request::ClientId;
-use torpor_proto::txn::Mutation;
 use torpor_proto::{LogIndex, NodeId, RegionId, ReplicaId};
 
 use super::*;

@@ -1,0 +1,49 @@
+"""Atomic adds against a healthy cluster."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import torpor
+from torpor import Add, AddResult, FailedAdd
+
+
+def test_concurrent_adds_return_distinct_results_up_to_the_bound(client, prefix):
+    with ThreadPoolExecutor(8) as executor:
+        results = list(executor.map(lambda _: client.add(prefix, 1, max=30), range(40)))
+    assert sorted(result.value for result in results if result) == list(range(1, 31))
+    assert [result for result in results if not result] == [AddResult(False, 0, 30)] * 10
+    assert client.get(prefix) == b"30"
+
+
+def test_failed_add_writes_nothing(client, prefix):
+    counter, other = prefix + b"counter", prefix + b"other"
+    result = client.commit({counter: Add(-1, min=0), other: "value"})
+    assert not result
+    assert result.failed_add == FailedAdd(counter, 0)
+    for value in ("text", str(2**63 - 1)):
+        client.put(counter, value)
+        with pytest.raises(torpor.InvalidArgumentError, match="counter"):
+            client.commit({counter: Add(1), other: "value"})
+    assert client.get(other) is None
+
+
+def test_transaction_reads_its_own_adds(client, prefix):
+    stored, written = prefix + b"stored", prefix + b"written"
+    client.put(stored, "10")
+
+    def add_twice(transaction):
+        transaction.add(stored, -4, min=0)
+        transaction.add(stored, 1)
+        transaction.put(written, "5")
+        transaction.add(written, 2)
+        return transaction.get(stored), transaction.scan(prefix)
+
+    assert client.run_transaction(add_twice) == (b"7", [(stored, b"7"), (written, b"7")])
+
+    def pass_bound(transaction):
+        transaction.add(stored, -8, min=0)
+        transaction.add(stored, 8)
+
+    with pytest.raises(torpor.OutOfBoundsError):
+        client.run_transaction(pass_bound)
+    assert client.get(stored) == b"7"
