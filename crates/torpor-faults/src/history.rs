@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-pub use torpor_client::Timestamp;
+pub use torpor_client::{Increment, Timestamp};
 
 /// Numbers the transactions of one history. It is also the prefix of every written value.
 pub type TxnNumber = u64;
@@ -115,6 +115,15 @@ pub struct Commit {
     pub conditions: Vec<(String, Expected)>,
     pub read_set: Option<ReadSet>,
     pub writes: Writes,
+    /// Their keys are not in `writes`.
+    #[serde(default)]
+    pub adds: BTreeMap<String, Increment>,
+}
+
+impl Commit {
+    pub fn list_keys(&self) -> impl Iterator<Item = &String> {
+        self.writes.keys().chain(self.adds.keys())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,6 +163,10 @@ pub enum Reply {
     ConditionFailed {
         index: usize,
         actual: Option<Row>,
+    },
+    OutOfBounds {
+        key: String,
+        actual: i64,
     },
     Conflict,
     /// An error after which neither this try nor an earlier one has an effect.

@@ -236,6 +236,7 @@ impl History {
                 Some((_, Outcome::Committed(_))) => "txns_committed",
                 Some((_, Outcome::Conflict)) => "txns_conflicted",
                 Some((_, Outcome::ConditionFailed { .. })) => "txns_with_failed_condition",
+                Some((_, Outcome::AddFailed { .. })) => "txns_with_failed_add",
                 None => "txns_without_outcome",
             };
             coverage.add_count("client", branch, 1);

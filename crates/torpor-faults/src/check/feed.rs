@@ -113,7 +113,7 @@ impl<'a> Subscription<'a> {
                 if self.is_ordered {
                     let previous_ts = std::mem::replace(&mut self.last_commit_ts, *commit_ts);
                     ensure!(*commit_ts > previous_ts, "it follows a commit at {previous_ts:?}");
-                    let write_count = self.ledger.txns[&txn].commit.writes.len();
+                    let write_count = self.ledger.txns[&txn].commit.list_keys().count();
                     ensure!(changes.len() == write_count, "it has {write_count} writes");
                 }
                 changes.iter().try_for_each(|(key, value)| {

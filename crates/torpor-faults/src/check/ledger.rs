@@ -54,6 +54,10 @@ pub struct Version<'a> {
     pub value: Option<&'a str>,
 }
 
+pub fn parse_counter(value: Option<&str>) -> Option<i64> {
+    value.unwrap_or("0").parse().ok()
+}
+
 impl<'a> Ledger<'a> {
     pub fn build(
         records: &'a [Record],
@@ -152,14 +156,38 @@ impl<'a> Ledger<'a> {
                 let message = format!("transactions {other} and {txn} committed at {commit_ts:?}");
                 report.add_violation(Checker::Outcomes, message);
             }
-            for (key, value) in &operation.commit.writes {
+            for key in operation.commit.list_keys() {
+                let value = operation.commit.writes.get(key).and_then(Option::as_deref);
                 let index =
                     self.find_key_index(key).with_context(|| format!("Begin lacks {key}"))?;
-                self.versions[index].push(Version { commit_ts, txn, value: value.as_deref() });
+                self.versions[index].push(Version { commit_ts, txn, value });
             }
         }
         self.versions.iter_mut().for_each(|list| list.sort_by_key(|version| version.commit_ts));
+        self.evaluate_adds(report);
         Ok(())
+    }
+
+    fn evaluate_adds(&mut self, report: &mut Report) {
+        for (key, versions) in self.keys.iter().zip(&mut self.versions) {
+            let mut previous_value = None;
+            for version in versions {
+                if let Some(increment) = self.txns[&version.txn].commit.adds.get(key) {
+                    let sum =
+                        parse_counter(previous_value).and_then(|it| increment.apply_to(it).ok());
+                    // The other values borrow from the history, which is larger and lasts as long.
+                    version.value = sum.map(|sum| &*sum.to_string().leak());
+                    report.add_count("adds committed");
+                    if sum.is_none() {
+                        let message = format!(
+                            "{version:?} of {key} applies {increment:?} to {previous_value:?}"
+                        );
+                        report.add_violation(Checker::Serializability, message);
+                    }
+                }
+                previous_value = version.value;
+            }
+        }
     }
 
     pub fn find_key_index(&self, key: &str) -> Option<usize> {
@@ -205,6 +233,7 @@ impl<'a> TxnOperation<'a> {
                         "transactions acknowledged"
                     }
                     Reply::ConditionFailed { .. } => "transactions with a failed condition",
+                    Reply::OutOfBounds { .. } => "transactions with a failed bound",
                     _ => "transactions with a conflict",
                 });
             }

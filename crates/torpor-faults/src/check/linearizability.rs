@@ -131,7 +131,13 @@ fn collect_operations(ledger: &Ledger, points: &SerialPoints) -> Vec<Vec<Operati
             add_access(key, operation.start_us, operation.end_us, access);
         }
     }
-    for (txn, _) in ledger.iter_commits() {
+    for (txn, commit_ts) in ledger.iter_commits() {
+        for key in txn.commit.adds.keys() {
+            let [observed, written] = [commit_ts.previous(), commit_ts].map(|ts| {
+                Some(ledger.find_version(key, ts).and_then(|it| it.value).map(String::from))
+            });
+            add_access(key, txn.start_us, txn.end_us, Access { observed, written });
+        }
         for (key, value) in &txn.commit.writes {
             let condition = txn.commit.conditions.iter().find(|(other, _)| other == key);
             let observed = condition.and_then(|(_, expected)| match expected {

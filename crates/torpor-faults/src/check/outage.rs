@@ -61,7 +61,7 @@ fn check_operations(
     }
     for (txn, _) in ledger.iter_commits() {
         let is_forbidden = outage.is_timestamp_service_down
-            || txn.commit.writes.keys().any(|key| outage.keys_without_majority.contains(key));
+            || txn.commit.list_keys().any(|key| outage.keys_without_majority.contains(key));
         if is_inside(txn.start_us, txn.end_us) && is_forbidden {
             report.add_violation(Checker::Outage, format!("{txn:?} committed during {outage:?}"));
         }

@@ -9,7 +9,7 @@ use std::collections::{BinaryHeap, HashMap};
 
 use anyhow::{Context, Result, ensure};
 
-use super::ledger::{Ledger, ReadOperation, TxnOperation, Version};
+use super::ledger::{Ledger, ReadOperation, TxnOperation, Version, parse_counter};
 use super::{Checker, Report};
 use crate::frontier::find_key_indexes;
 use crate::history::{Expected, Freshness, Reply, Row, Target, Timestamp};
@@ -31,6 +31,12 @@ enum Position<'a> {
         key: &'a str,
         row: Option<&'a Row>,
         /// For a failed condition: from then on, the commit had to get a conflict instead.
+        conflict_ts: Option<Timestamp>,
+    },
+    /// The same for the value of a counter.
+    Counter {
+        key: &'a str,
+        actual: i64,
         conflict_ts: Option<Timestamp>,
     },
 }
@@ -60,6 +66,9 @@ pub fn check_strict_serializability(ledger: &Ledger, report: &mut Report) -> Ser
         if let Some(Reply::ConditionFailed { index, actual }) = txn.outcome {
             let position = check_failed_condition(ledger, txn, *index, actual.as_ref());
             add_step(txn.start_us, txn.end_us, txn, position);
+        }
+        if let Some(Reply::OutOfBounds { key, actual }) = txn.outcome {
+            add_step(txn.start_us, txn.end_us, txn, check_failed_bound(ledger, txn, key, *actual));
         }
     }
     check_real_time_order(ledger, steps, report)
@@ -135,12 +144,26 @@ fn check_failed_condition<'a>(
         txn.commit.conditions.get(index).context("no condition has this index")?;
     let actual = row.map(|row| (row.value.as_str(), row.commit_ts));
     ensure!(!is_satisfied(expected, actual), "the failed condition is true for its actual value");
-    let conflict_ts = txn.commit.read_set.as_ref().and_then(|read_set| {
+    Ok(Position::Observation { key, row, conflict_ts: find_conflict_ts(ledger, txn) })
+}
+
+fn check_failed_bound<'a>(
+    ledger: &Ledger,
+    txn: &TxnOperation,
+    key: &'a str,
+    actual: i64,
+) -> Result<Position<'a>> {
+    let increment = txn.commit.adds.get(key).context("no add has this key")?;
+    ensure!(increment.apply_to(actual).is_err(), "the bounds hold for the actual value");
+    Ok(Position::Counter { key, actual, conflict_ts: find_conflict_ts(ledger, txn) })
+}
+
+fn find_conflict_ts(ledger: &Ledger, txn: &TxnOperation) -> Option<Timestamp> {
+    txn.commit.read_set.as_ref().and_then(|read_set| {
         let indexes = read_set.spans.iter().flat_map(|span| find_key_indexes(ledger.keys, span));
         let versions = indexes.flat_map(|index| ledger.get_versions(&ledger.keys[index]));
         versions.map(|version| version.commit_ts).filter(|ts| *ts > read_set.read_ts).min()
-    });
-    Ok(Position::Observation { key, row, conflict_ts })
+    })
 }
 
 fn is_satisfied(expected: &Expected, actual: Option<(&str, Option<Timestamp>)>) -> bool {
@@ -179,6 +202,15 @@ fn check_real_time_order(
             Position::Commit(ts) => (ts > bound).then_some(ts),
             Position::FreshSnapshot(ts) => (ts >= bound).then_some(ts),
             Position::PastSnapshot(ts) => Some(ts),
+            Position::Counter { key, actual, conflict_ts } => {
+                let later_points =
+                    ledger.get_versions(key).iter().map(|it| it.commit_ts).filter(|ts| *ts > bound);
+                let get_value =
+                    |ts| parse_counter(ledger.find_version(key, ts).and_then(|it| it.value));
+                ([bound].into_iter().chain(later_points))
+                    .find(|point| get_value(*point) == Some(actual))
+                    .filter(|point| conflict_ts.is_none_or(|conflict_ts| *point < conflict_ts))
+            }
             Position::Observation { key, row, conflict_ts } => {
                 find_earliest_point(ledger, key, row, bound)
                     .filter(|point| conflict_ts.is_none_or(|conflict_ts| *point < conflict_ts))

@@ -107,6 +107,26 @@ fn correct_history_passes() {
 }
 
 #[test]
+fn add_needs_its_sum_and_its_bounds() {
+    let increment = Increment { delta: 2, min: None, max: Some(3) };
+    let build_add = |txn| Commit { adds: [("a".into(), increment)].into(), ..build_puts(txn, &[]) };
+    let mut history = History { records: Vec::new() };
+    history.add_event(Event::Begin { keys: KEYS.map(String::from).into() });
+    history.add_commit(build_add(1), Reply::Committed(build_ts(10)));
+    let build_failure = |actual| Reply::OutOfBounds { key: "a".into(), actual };
+    let build_counter = |value: &str| Some(Row { value: value.into(), ..build_row("a", 1, 10) });
+    (history.clone().add_commit(build_add(2), build_failure(2)))
+        .add_get("a", build_counter("2"))
+        .assert_failing_checkers(&[]);
+    (history.clone().add_get("a", build_counter("4")))
+        .assert_failing_checkers(&[Checker::Linearizability, Checker::RealTimeOrder]);
+    (history.clone().add_commit(build_add(2), build_failure(4)))
+        .assert_failing_checkers(&[Checker::RealTimeOrder]);
+    (history.add_commit(build_add(2), Reply::Committed(build_ts(20))))
+        .assert_failing_checkers(&[Checker::Serializability]);
+}
+
+#[test]
 fn history_without_an_end_fails() {
     let report = check_history(&History::new().records, None).unwrap();
     assert!(report.violations.contains_key(&Checker::Completeness));

@@ -13,7 +13,7 @@ use torpor_client::ErrorCode;
 
 use super::keys::{KeySpace, decode_text, encode_span, encode_text};
 use crate::history::{
-    Commit, Expected, Freshness, Read, ReadResult, Reply, Row, Target, Timestamp,
+    Commit, Expected, Freshness, Increment, Read, ReadResult, Reply, Row, Target, Timestamp,
 };
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -110,7 +110,8 @@ impl GrpcCall<'_> {
 
     async fn commit(&mut self, commit: &Commit, attempt: u32) -> Result<Reply, Status> {
         let request = self.build_commit_request(commit, attempt);
-        let is_blind = request.conditions.is_empty() && request.read_set.is_none();
+        let is_blind =
+            request.conditions.is_empty() && request.read_set.is_none() && commit.adds.is_empty();
         if let ([v1::Mutation { kind: Some(kind) }], true) = (&request.mutations[..], is_blind) {
             let identity = request.identity;
             let response = match kind.clone() {
@@ -131,6 +132,7 @@ impl GrpcCall<'_> {
                     });
                     self.stub.delete(request).await?
                 }
+                mutation::Kind::Add(_) => unreachable!("an add is not blind"),
             };
             return Ok(Reply::Committed(Timestamp(response.into_inner().commit_ts)));
         }
@@ -138,6 +140,12 @@ impl GrpcCall<'_> {
         let response = self.stub.commit(request).await?.into_inner();
         if response.committed {
             return Ok(Reply::Committed(Timestamp(response.commit_ts)));
+        }
+        if let Some(failure) = response.failed_add {
+            return Ok(Reply::OutOfBounds {
+                key: decode_text(&failure.key),
+                actual: failure.actual_value,
+            });
         }
         let failure = response.failed_condition.unwrap_or_default();
         let commit_ts = Timestamp(failure.actual_commit_ts);
@@ -154,6 +162,10 @@ impl GrpcCall<'_> {
             };
             v1::Mutation { kind: Some(kind) }
         });
+        let adds = commit.adds.iter().map(|(key, &Increment { delta, min, max })| {
+            let add = mutation::Add { key: encode_text(key), delta, min, max };
+            v1::Mutation { kind: Some(mutation::Kind::Add(add)) }
+        });
         let conditions = commit.conditions.iter().map(|(key, expected)| {
             let expected = match expected {
                 Expected::Absent => condition::Expected::Absent(true),
@@ -165,7 +177,7 @@ impl GrpcCall<'_> {
         let id = self.key_space.encode_txn_id(commit.txn).to_vec().into();
         v1::CommitRequest {
             conditions: conditions.collect(),
-            mutations: mutations.collect(),
+            mutations: mutations.chain(adds).collect(),
             read_set: commit.read_set.as_ref().map(|read_set| v1::ReadSet {
                 read_ts: read_set.read_ts.0,
                 keys: Vec::new(),
@@ -175,9 +187,8 @@ impl GrpcCall<'_> {
                 id,
                 first_try_ms,
                 record_key: commit
-                    .writes
-                    .keys()
-                    .next()
+                    .list_keys()
+                    .min()
                     .map(|key| encode_text(key))
                     .unwrap_or_default(),
                 attempt,

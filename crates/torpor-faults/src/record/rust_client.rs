@@ -69,6 +69,10 @@ pub async fn send_commit(
         Some(value) => api::Mutation::Put { key: encode_text(key), value: encode_text(value) },
         None => api::Mutation::Delete { key: encode_text(key) },
     });
+    let adds = commit
+        .adds
+        .iter()
+        .map(|(key, &increment)| api::Mutation::Add { key: encode_text(key), increment });
     let conditions = commit.conditions.iter().map(|(key, expected)| {
         let expected = match expected {
             Expected::Absent => api::Expected::Absent,
@@ -82,13 +86,13 @@ pub async fn send_commit(
         spans: read_set.spans.iter().map(encode_span).collect(),
     });
     let request = api::CommitRequest {
-        mutations: mutations.collect(),
+        mutations: mutations.chain(adds).collect(),
         conditions: conditions.collect(),
         read_set: read_set.unwrap_or_default(),
         id: commit.first_try_ms.map(|_| TxnId(key_space.encode_txn_id(commit.txn))),
         first_try_ms: commit.first_try_ms,
         attempt,
-        record_key: commit.writes.keys().next().map(|key| encode_text(key)),
+        record_key: commit.list_keys().min().map(|key| encode_text(key)),
         ..api::CommitRequest::default()
     };
     let outcome = async { client.commit_txn(&client.prepare_txn(request)?).await };
@@ -99,6 +103,10 @@ pub async fn send_commit(
             let actual = actual.map(|(value, commit_ts)| (decode_text(&value), commit_ts));
             super::build_failed_condition(commit, condition_index, actual)
         }
+        Ok(Outcome::AddFailed { key, failure: api::AddFailure::OutOfBounds { actual } }) => {
+            Reply::OutOfBounds { key: decode_text(&key), actual }
+        }
+        Ok(Outcome::AddFailed { key, failure }) => convert_error(failure.to_error(&key)),
         Err(error) => convert_error(error),
     }
 }

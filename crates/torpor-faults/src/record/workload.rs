@@ -12,8 +12,8 @@ use rand::{Rng, SeedableRng};
 use super::keys::{KEYS_PER_RANGE, decode_text, encode_text};
 use super::{Recording, rust_client};
 use crate::history::{
-    Commit, Expected, Freshness, Read, ReadResult, ReadSet, Reply, Request, Row, Span, Target,
-    Timestamp,
+    Commit, Expected, Freshness, Increment, Read, ReadResult, ReadSet, Reply, Request, Row, Span,
+    Target, Timestamp,
 };
 
 /// Short, so that a client that meets an outage soon turns to the regions that still serve.
@@ -21,6 +21,8 @@ const READ_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_COMMIT_TIMEOUT_MS: u64 = 1500;
 const MAX_THINK_TIME_MS: u64 = 10;
 const REMEMBERED_COMMIT_COUNT: usize = 200;
+/// The keys that get adds, in two ranges whose other writes are rare.
+const COUNTER_INDEXES: [usize; 2] = [4 * KEYS_PER_RANGE, 5 * KEYS_PER_RANGE];
 
 pub struct WorkloadClient {
     recording: Arc<Recording>,
@@ -36,14 +38,15 @@ impl WorkloadClient {
 
     pub async fn run(mut self) {
         while !self.recording.is_load_stopped.load(Relaxed) {
-            let choice_count = if self.recording.is_read_only.load(Relaxed) { 55 } else { 100 };
+            let choice_count = if self.recording.is_read_only.load(Relaxed) { 55 } else { 110 };
             match self.rng.random_range(0..choice_count) {
                 0..55 => self.run_read().await,
                 55..70 => self.run_blind_write().await,
                 70..80 => self.run_conditional_write().await,
                 80..90 => self.run_transaction().await,
                 90..94 => self.run_library_transaction().await,
-                _ => self.resend_commit().await,
+                94..100 => self.resend_commit().await,
+                _ => self.run_adds().await,
             }
             let think_time_ms = self.rng.random_range(0..MAX_THINK_TIME_MS);
             tokio::time::sleep(Duration::from_millis(think_time_ms)).await;
@@ -81,6 +84,29 @@ impl WorkloadClient {
         let has_identity = self.rng.random_bool(0.9);
         let commit = self.build_commit(keys, has_identity);
         self.send_commit(commit).await;
+    }
+
+    /// Adds to one or both counters, often together with another write.
+    async fn run_adds(&mut self) {
+        let written_keys = if self.rng.random() { self.choose_keys(1) } else { Vec::new() };
+        let mut commit = self.build_commit(written_keys, true);
+        for _ in 0..self.rng.random_range(1..=2) {
+            let keys = &self.recording.key_space.keys;
+            let key = &keys[COUNTER_INDEXES[self.rng.random_range(0..2)] % keys.len()];
+            let increment =
+                Increment { delta: self.rng.random_range(-3..=3), min: Some(0), max: Some(20) };
+            commit.writes.remove(key);
+            commit.adds.insert(key.clone(), increment);
+        }
+        let counter_keys = Vec::from_iter(commit.adds.keys().cloned());
+        // Another operation has put text there.
+        if let Reply::Refused(message) | Reply::Unknown(message) = self.send_commit(commit).await
+            && message.contains("cannot add to key")
+        {
+            let mut reset = self.build_commit(counter_keys, true);
+            reset.writes.values_mut().for_each(|value| *value = None);
+            self.send_commit(reset).await;
+        }
     }
 
     async fn run_conditional_write(&mut self) {
@@ -193,10 +219,10 @@ impl WorkloadClient {
         self.recording.send_read(transport, read, READ_TIMEOUT).await.ok()
     }
 
-    async fn send_commit(&mut self, commit: Commit) {
+    async fn send_commit(&mut self, commit: Commit) -> Reply {
         let mut reply = self.send_commit_once(&commit, 1).await;
         if commit.first_try_ms.is_none() {
-            return;
+            return reply;
         }
         // The other unknown outcomes stay unknown, so their locks are abandoned.
         if reply.is_error() && self.rng.random_bool(0.7) {
@@ -207,6 +233,7 @@ impl WorkloadClient {
         }
         let commit_ts = if let Reply::Committed(ts) = reply { Some(ts) } else { None };
         self.sent_commits.push_back((commit, commit_ts));
+        reply
     }
 
     async fn send_commit_once(&mut self, commit: &Commit, attempt: u32) -> Reply {

@@ -10,12 +10,12 @@ pub(super) fn check_durability(history: &History, audit: &Audit, model: &Model) 
         let message = format!("node {node} served from an old copy of its disk");
         return Err(Property::Durability.report(*time, None, message));
     }
-    check_versions_survive(history, audit)?;
+    check_versions_survive(history, audit, model)?;
     check_replicas(audit, model)
 }
 
 /// Covers the versions that later writes have replaced, which no read of the final state shows.
-fn check_versions_survive(history: &History, audit: &Audit) -> CheckResult {
+fn check_versions_survive(history: &History, audit: &Audit, model: &Model) -> CheckResult {
     for (txn_index, txn) in history.txns.iter().enumerate() {
         let Some((moment, commit_ts)) = txn
             .get_acknowledgement()
@@ -25,7 +25,9 @@ fn check_versions_survive(history: &History, audit: &Audit) -> CheckResult {
         };
         let write = audit.writes.iter().find(|write| write.commit_ts == commit_ts);
         let stored = write.map_or(&[][..], |write| &write.mutations);
-        if let Some(lost) = txn.mutations.iter().find(|mutation| !stored.contains(mutation)) {
+        if let Some(lost) =
+            model.writes[txn_index].iter().find(|mutation| !stored.contains(mutation))
+        {
             let message = format!(
                 "txn {txn_index} was acknowledged with commit_ts {commit_ts:?}, but the final \
                  change feed lacks {lost:?}"

@@ -27,7 +27,7 @@ fn check_subscription(
     model: &Model,
     subscription: &SubscriptionRecord,
 ) -> CheckResult {
-    let create_stream = |range: &KeyRange| ExpectedStream::new(history, model, subscription, range);
+    let create_stream = |range: &KeyRange| ExpectedStream::new(model, subscription, range);
     let mut streams: Vec<_> = if subscription.is_ordered {
         vec![create_stream(&KeyRange::default())]
     } else {
@@ -119,15 +119,10 @@ struct ExpectedStream<'a>(Vec<ExpectedWrite<'a>>);
 type Mismatch = (Option<Mutation>, String);
 
 impl<'a> ExpectedStream<'a> {
-    fn new(
-        history: &'a History,
-        model: &Model,
-        subscription: &SubscriptionRecord,
-        range: &KeyRange,
-    ) -> Self {
+    fn new(model: &'a Model, subscription: &SubscriptionRecord, range: &KeyRange) -> Self {
         let commits = model.commits.iter().rev().take_while(|(ts, _)| *ts > subscription.start_ts);
         let writes = commits.filter_map(|&(commit_ts, txn_index)| {
-            let mutations = history.txns[txn_index].mutations.iter();
+            let mutations = model.writes[txn_index].iter();
             let mutations: Vec<_> = mutations
                 .filter(|mutation| {
                     range.contains(mutation.key()) && subscription.contains(mutation.key())

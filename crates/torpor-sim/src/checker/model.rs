@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use torpor_proto::add::{format_counter, parse_counter};
+use torpor_proto::txn::Mutation;
 use torpor_proto::{Key, KeyRange, Timestamp, Value};
 
 use super::spans::Spans;
@@ -18,6 +20,8 @@ pub(super) struct Model {
     pub commit_timestamps: Vec<Option<Timestamp>>,
     /// Commit timestamps and transaction indexes, in ascending order.
     pub commits: Vec<(Timestamp, usize)>,
+    /// For each transaction of the history, what it has committed. A valid add is the put of its result.
+    pub writes: Vec<Vec<Mutation>>,
     pub spans: Spans,
     versions: BTreeMap<Key, Vec<Version>>,
 }
@@ -36,13 +40,22 @@ impl Model {
         let mut commits: Vec<_> = indexed.filter_map(|(index, ts)| Some(((*ts)?, index))).collect();
         commits.sort();
         let mut versions = BTreeMap::<Key, Vec<Version>>::new();
+        let mut writes = vec![Vec::new(); history.txns.len()];
         for &(commit_ts, txn_index) in &commits {
             for mutation in &history.txns[txn_index].mutations {
-                let version = (commit_ts, mutation.value().cloned());
-                versions.entry(mutation.key().clone()).or_default().push(version);
+                let versions = versions.entry(mutation.key().clone()).or_default();
+                let mut mutation = mutation.clone();
+                if let Mutation::Add { key, increment } = &mutation
+                    && let Ok(actual) = parse_counter(versions.last().and_then(|it| it.1.as_ref()))
+                    && let Ok(sum) = increment.apply_to(actual)
+                {
+                    mutation = Mutation::Put { key: key.clone(), value: format_counter(sum) };
+                }
+                versions.push((commit_ts, mutation.value().cloned()));
+                writes[txn_index].push(mutation);
             }
         }
-        Self { commit_timestamps, commits, spans: Spans::new(history), versions }
+        Self { commit_timestamps, commits, writes, spans: Spans::new(history), versions }
     }
 
     fn get_versions(&self, span: &KeyRange) -> impl Iterator<Item = (&Key, &Vec<Version>)> {

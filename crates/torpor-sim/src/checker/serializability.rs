@@ -5,7 +5,8 @@
 
 use std::slice;
 
-use torpor_proto::txn::{Condition, Expected, Outcome};
+use torpor_proto::add::{AddFailure, parse_counter};
+use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, find_mutation};
 use torpor_proto::{Error, Key, KeyRange, Timestamp, Value};
 
 use super::feed::may_be_collected;
@@ -58,6 +59,12 @@ enum Operation<'a> {
         /// For a failed condition: from then on, the transaction had to get a conflict instead.
         conflict_ts: Option<Timestamp>,
     },
+    /// An add of `txn` failed in this way at some timestamp.
+    FailedAdd {
+        txn: &'a TxnRecord,
+        key: &'a Key,
+        failure: AddFailure,
+    },
     Snapshot {
         key: &'a Key,
         read_ts: Timestamp,
@@ -97,7 +104,7 @@ impl Checker<'_> {
             txn.results.iter().filter(|(_, result)| result.as_ref().is_err_and(is_refusal));
         let is_reported_failed = refusals.count() == txn.try_count
             || txn.results.iter().any(|(_, result)| matches!(result, Err(Error::Expired(_))))
-            || matches!(outcome, Some(Outcome::Conflict | Outcome::ConditionFailed { .. }));
+            || outcome.is_some_and(|outcome| !matches!(outcome, Outcome::Committed(_)));
         match (commit_ts, outcome) {
             (Some(commit_ts), _) if is_reported_failed => {
                 Err(format!("was reported as failed, but committed at {commit_ts:?}"))
@@ -139,6 +146,11 @@ impl Checker<'_> {
                 "committed at {commit_ts:?}, but its reads changed at {next_write:?}"
             ));
         }
+        for mutation in &txn.mutations {
+            if let Some(failure) = self.find_add_failure(mutation, commit_ts.previous()) {
+                return Err(format!("committed at {commit_ts:?}, where its add gives {failure:?}"));
+            }
+        }
         for condition in &txn.conditions {
             let rows =
                 self.model.get_rows(&KeyRange::from_key(&condition.key), commit_ts.previous());
@@ -152,6 +164,14 @@ impl Checker<'_> {
             }
         }
         Ok(())
+    }
+
+    fn find_add_failure(&self, mutation: &Mutation, read_ts: Timestamp) -> Option<AddFailure> {
+        let Mutation::Add { key, increment } = mutation else { return None };
+        let rows = self.model.get_rows(&KeyRange::from_key(key), read_ts);
+        parse_counter(rows.first().map(|row| &row.value))
+            .and_then(|it| increment.apply_to(it))
+            .err()
     }
 
     fn check_snapshot(&self, read: &ReadRecord) -> CheckResult {
@@ -193,6 +213,9 @@ impl Checker<'_> {
                     });
                     let conflict_ts = self.model.find_next_write(&txn.read_spans, txn.read_ts);
                     Operation::Observation { key, row, conflict_ts }
+                }
+                (None, Some((_, Outcome::AddFailed { key, failure }))) => {
+                    Operation::FailedAdd { txn, key, failure: *failure }
                 }
                 (None, _) => continue,
             };
@@ -250,6 +273,13 @@ impl Checker<'_> {
         match operation {
             Operation::Commit { commit_ts, .. } => (*commit_ts > floor).then_some(*commit_ts),
             Operation::Snapshot { read_ts, .. } => (*read_ts >= floor).then_some(*read_ts),
+            Operation::FailedAdd { txn, key, failure } => {
+                let (add, spans) = (find_mutation(&txn.mutations, key)?, [KeyRange::from_key(key)]);
+                let conflict_ts = self.model.find_next_write(&txn.read_spans, txn.read_ts);
+                std::iter::successors(Some(floor), |&ts| self.model.find_next_write(&spans, ts))
+                    .find(|point| self.find_add_failure(add, *point) == Some(*failure))
+                    .filter(|point| conflict_ts.is_none_or(|conflict_ts| *point < conflict_ts))
+            }
             Operation::Observation { key, row, conflict_ts } => self
                 .model
                 .find_snapshot(&[KeyRange::from_key(key)], row.as_slice(), floor)
@@ -265,7 +295,9 @@ impl Checker<'_> {
     ) -> Violation {
         let key = match operation {
             Operation::Commit { txn_index, .. } => self.history.txns[*txn_index].get_first_key(),
-            Operation::Observation { key, .. } | Operation::Snapshot { key, .. } => key,
+            Operation::Observation { key, .. }
+            | Operation::FailedAdd { key, .. }
+            | Operation::Snapshot { key, .. } => key,
         };
         Property::Serializability.report(at.time, self.history.find_region(key), message)
     }

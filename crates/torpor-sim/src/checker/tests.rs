@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_proto::add::{AddFailure, Increment};
 use torpor_proto::region::{MovePhase, Peer, ReplicaMove};
-use torpor_proto::txn::Outcome;
+use torpor_proto::txn::{Mutation, Outcome};
 use torpor_proto::{KeyRange, NodeId, RegionId, ReplicaId, Term};
 
 use super::recovery::{audit_cluster, check_recovery};
@@ -12,7 +13,9 @@ use super::{Audit, Property, check_history};
 use crate::connectivity::Connectivity;
 use crate::history::{FeedRecord, History, TrafficKind, TrafficRecord};
 use crate::time::VirtualTime;
-use crate::{Cluster, ClusterConfig, ConsumerOptions, Coverage, Fault, Links, NodeSet, get_key};
+use crate::{
+    Cluster, ClusterConfig, ConsumerOptions, Coverage, Fault, Links, NodeSet, TxnDraft, get_key,
+};
 
 /// Runs two writes to one key, each followed by a read and an idle phase. Returns the properties
 /// that fail once `corrupt` has changed the records.
@@ -117,6 +120,39 @@ fn record_move(history: &mut History) -> [NodeId; 3] {
 #[test]
 fn correct_history_passes() {
     assert_eq!(find_violated_properties(|_, _| {}), []);
+}
+
+#[test]
+fn wrong_sum_passed_bound_or_untrue_failure_of_an_add_is_a_violation() {
+    let increment = Increment { delta: 2, min: None, max: Some(3) };
+    let create_add = |increment| vec![Mutation::Add { key: get_key(RegionId(1), 1), increment }];
+    let add_twice = |cluster: &mut Cluster| {
+        for _ in 0..2 {
+            let draft = TxnDraft { mutations: create_add(increment), ..TxnDraft::default() };
+            let commit = async |session: crate::Session<_>| session.commit(draft).await;
+            cluster.execute(cluster.get_clients()[0], commit).unwrap();
+        }
+        cluster.advance(Duration::from_secs(1));
+    };
+    let check_first_add = |increment| {
+        find_violated_properties_after(add_twice, |it, _| {
+            it.txns[2].mutations = create_add(increment)
+        })
+    };
+    assert_eq!(check_first_add(increment), []);
+    assert_eq!(
+        check_first_add(Increment { max: Some(1), ..increment }),
+        [Property::Serializability]
+    );
+    assert_eq!(
+        check_first_add(Increment { delta: 3, ..increment }),
+        [Property::Durability, Property::Serializability, Property::Feed]
+    );
+    let properties = find_violated_properties_after(add_twice, |history, _| {
+        let (key, failure) = (get_key(RegionId(1), 1), AddFailure::OutOfBounds { actual: 4 });
+        history.txns[3].results[0].1 = Ok(Outcome::AddFailed { key, failure });
+    });
+    assert_eq!(properties, [Property::Serializability]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use torpor_proto::add::{Increment, format_counter};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::txn::{Condition, Expected, Mutation, ReadSet};
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
@@ -72,6 +73,8 @@ impl Operation {
     /// The session records the result. Under faults any operation may fail.
     pub async fn run<N: Network>(self, session: Session<N>) {
         let is_pinned = matches!(&self, Self::Get(_, options) | Self::GetMany(_, options) | Self::Scan(_, options) if options.store.is_some());
+        // Such a transaction reports an add to a value that is no integer as an error.
+        let may_fail = matches!(&self, Self::Interactive { mutations, .. } if mutations.iter().any(Mutation::is_add));
         let error = match self {
             Self::Get(key, options) => session.get(key, options).await.err(),
             Self::GetMany(keys, options) => session.get_many(&keys, options).await.err(),
@@ -89,6 +92,8 @@ impl Operation {
                 session.run_interactive(&keys, scan, think_duration, mutations).await.err()
             }
         };
+        let error =
+            error.filter(|it| !(may_fail && it.to_string().starts_with("cannot add to key")));
         let is_rejected = matches!(error, Some(Error::InvalidArgument(_) | Error::TooLarge(_)));
         // The store that a read names may have no replica of its keys any more.
         assert!(is_pinned || !is_rejected, "a valid operation gave {error:?}");
@@ -156,6 +161,8 @@ pub(super) struct OperationGenerator {
     creation_ts: Timestamp,
     profile: Profile,
     repeat_percent: u32,
+    /// If it is not 0, nearly every other value is an integer too.
+    add_percent: u32,
     value_count: u64,
 }
 
@@ -168,6 +175,7 @@ impl OperationGenerator {
     ) -> Self {
         Self {
             repeat_percent: random.choose(&[0, 10, 50]),
+            add_percent: random.choose(&[0, 0, 0, 30, 90]),
             random,
             key_space,
             creation_ts,
@@ -277,15 +285,29 @@ impl OperationGenerator {
         let keys = self.draw_keys(scope).into_iter();
         let mutations = keys.map(|key| {
             self.value_count += 1;
+            if self.random.draw_bool(self.add_percent) {
+                return Mutation::Add { key, increment: self.draw_increment() };
+            }
             match self.random.draw_usize(0, 19) {
                 0..3 => Mutation::Delete { key },
                 12.. if self.profile == Profile::Restarts => Mutation::Delete { key },
                 3 => Mutation::Put { key, value: "".into() },
+                _ if self.add_percent > 0 => {
+                    Mutation::Put { key, value: format_counter(self.value_count as i64 % 9) }
+                }
                 4 => Mutation::Put { key, value: format!("v{:-<300}", self.value_count).into() },
                 _ => Mutation::Put { key, value: format!("v{}", self.value_count).into() },
             }
         });
         mutations.collect()
+    }
+
+    fn draw_increment(&mut self) -> Increment {
+        Increment {
+            delta: self.random.choose(&[-3, -2, -1, 1, 2, 3]),
+            min: self.random.choose(&[None, None, Some(0), Some(2)]),
+            max: self.random.choose(&[None, None, Some(8)]),
+        }
     }
 
     fn draw_scan(&mut self, scope: Option<usize>) -> Scan {

@@ -158,6 +158,9 @@ impl<N: Network> Session<N> {
             match mutation {
                 Mutation::Put { key, value } => txn.put(key, value),
                 Mutation::Delete { key } => txn.delete(key),
+                Mutation::Add { key, increment } => {
+                    txn.add(key, increment).expect("the keys are distinct")
+                }
             }
         }
         let read_set = ReadSet { read_ts: txn.get_read_ts().unwrap_or_default(), spans };

@@ -1,6 +1,7 @@
 //! Scenarios in which similar systems have failed. Each script asserts that it has reached its
 //! situation and its outcome, and then every checker judges its history.
 
+mod adds;
 mod blocking_pulls;
 mod catch_up;
 mod commit_latency;
