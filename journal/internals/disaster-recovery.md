@@ -13,7 +13,7 @@ The [router](../../crates/torpor-routing/src/router/disaster/mod.rs) drives the
 | A recovered replica ignores the replicas that it has replaced | They would otherwise learn its term, and elect a leader above it |
 | They are removed, and get no timestamp from then on | Two of them that return cannot commit anything as the old majority |
 | The gap is recorded, up to a fresh timestamp | It is above everything that the lost replicas served, and precedes every new route |
-| A store that has missed a change [retains the rows](../../crates/torpor-store/src/lifecycle/retained_copies.rs) that it loses, until it has evidence of another copy | They may be the last one |
+| A store that has missed a change [retains the rows](../../crates/torpor-store/src/ownership/retained_copies.rs) that it loses, until it has evidence of another copy | They may be the last one |
 | The directory gives the ranges, and the [most recent replica](../../crates/torpor-routing/src/router/disaster/survivors.rs) with those keys gives the data | Every descriptor in the directory is committed, and the most recent log has every committed entry of the others |
 | The [survivor](../../crates/torpor-store/src/lifecycle/disaster.rs) applies the writes in its log, and drops any split, merge or move | It and one lost replica may have acknowledged any write. The plan rests on its applied descriptor |
 | One that has missed a split first creates the children, and shrinks when they are durable | Shrinking releases their keys |

@@ -103,6 +103,12 @@ pub enum Counter {
     Overloads,
     /// Chunks received of the locks that a snapshot offer has omitted.
     LockChunks,
+    /// Key ranges kept as retained copies, because their replica had missed a change of its region.
+    RangesRetained,
+    /// Key ranges that lost their last holder.
+    RangesReleased,
+    /// Key ranges whose rows were deleted.
+    RangesDeleted,
     /// Pages of log entries moved from memory to disk.
     LogPagesStored,
     /// Reads of those pages.

@@ -33,7 +33,7 @@ impl Worker {
             }
         }
         inventory.retained_copies =
-            self.context.retained_copies.list_copies().map(describe_retained_copy).collect();
+            self.context.ownership.list_copies().map(describe_retained_copy).collect();
         inventory
     }
 }

@@ -8,12 +8,10 @@ use std::time::Duration;
 
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
-use torpor_proto::keys::merge_ranges;
+use torpor_proto::KeyRange;
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
-use torpor_proto::region::RegionDescriptor;
-use torpor_proto::{KeyRange, NodeId};
 use torpor_routing::{Network, Router};
-use torpor_store::{UnownedDataFinder, WorkerInput};
+use torpor_store::{UnownedDataFinder, WorkerInput, list_foreign_parts};
 
 use super::Store;
 
@@ -58,40 +56,5 @@ impl Store {
                 _ => return,
             }
         }
-    }
-}
-
-/// Lists the parts of `range` that `routes` assign to other stores than `store`.
-fn list_foreign_parts(
-    range: &KeyRange,
-    routes: &[RegionDescriptor],
-    store: NodeId,
-) -> Vec<KeyRange> {
-    let foreign_routes = routes.iter().filter(|route| route.find_peer(store).is_none());
-    merge_ranges(foreign_routes.filter_map(|route| route.range.intersect(range)).collect())
-}
-
-#[cfg(test)]
-mod tests {
-    use torpor_proto::region::Peer;
-    use torpor_proto::{Epoch, RegionId, ReplicaId};
-
-    use super::*;
-
-    #[test]
-    fn rows_stay_if_the_directory_names_the_store_or_lacks_their_region() {
-        let routes = [("", "c", 5), ("c", "e", 6), ("e", "g", 4), ("i", "", 5)].map(
-            |(start, end, store)| RegionDescriptor {
-                id: RegionId(1),
-                epoch: Epoch(1),
-                range: KeyRange::new(start, end),
-                voters: [Peer { replica: ReplicaId(1), store: NodeId(store) }]
-                    .into_iter()
-                    .collect(),
-                replica_move: None,
-            },
-        );
-        let parts = list_foreign_parts(&KeyRange::new("b", "k"), &routes, NodeId(4));
-        assert_eq!(parts, [KeyRange::new("b", "e"), KeyRange::new("i", "k")]);
     }
 }

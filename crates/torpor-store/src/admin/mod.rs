@@ -235,7 +235,7 @@ impl Replica {
     /// data, wherever it finds the child.
     fn hand_off_child(&mut self, state: RegionState, is_leader: bool, context: &mut Context) {
         context.output.counters.increment(Counter::Splits);
-        context.ranges.coverage.add(&state.descriptor.range);
+        context.ownership.add_replica(&state.descriptor.range);
         let child = state.descriptor.id;
         context.regions.pending_children.insert(child);
         // The parent's leader can be a replica that was added after this split. Its ID means nothing

@@ -1,16 +1,14 @@
-//! A worker's part in a checkpoint, and the deletion of released data after it.
+//! A worker's part in a checkpoint.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::mem;
-use std::sync::Weak;
 use std::time::Duration;
 
-use torpor_proto::{KeyRange, MonotonicTime, RegionId, codec};
+use torpor_proto::{MonotonicTime, RegionId, codec};
 
 use crate::io::WorkerAction;
 use crate::region::StoredRegion;
-use crate::task::Job;
-use crate::worker::Worker;
+use crate::worker::{Context, Worker};
 
 /// How long a checkpoint waits for a large failover, which would otherwise wait for a record of every
 /// elected region.
@@ -34,16 +32,6 @@ pub(crate) struct Checkpoints {
     started_at: MonotonicTime,
     /// The children that the current checkpoint's records have split off, and that are not yet durable.
     pending_children: BTreeSet<RegionId>,
-    /// What the current checkpoint makes safe to delete.
-    released_ranges: Vec<KeyRange>,
-    /// Those of the finished checkpoints, the oldest first.
-    waiting_deletions: VecDeque<Deletion>,
-}
-
-struct Deletion {
-    ranges: Vec<KeyRange>,
-    /// Those of the tasks that any worker began before the checkpoint.
-    task_guards: Vec<Weak<()>>,
 }
 
 impl Worker {
@@ -52,20 +40,18 @@ impl Worker {
         assert!(checkpoints.phase == Phase::Idle, "a checkpoint is already running");
         (checkpoints.phase, checkpoints.started_at) =
             (Phase::AwaitingFailover, self.context.env.now);
-        let ranges = &mut self.context.ranges;
-        checkpoints.released_ranges =
-            ranges.take_released(truncated_sequence, self.context.env.now);
-        ranges.task_guards.retire_guard(mem::take(&mut self.context.output.task_guard));
+        let Context { ownership, env, output, .. } = &mut self.context;
+        ownership.start_checkpoint(truncated_sequence, env.now, output);
     }
 
     /// Runs in every flush, after the replicas have advanced.
     pub(crate) fn advance_checkpoint(&mut self) {
-        self.start_deletions();
         let context = &mut self.context;
+        context.ownership.start_deletions(context.env.now, &mut context.output);
         let checkpoints = &mut self.checkpoints;
         match &mut checkpoints.phase {
             Phase::Idle => {
-                context.ranges.request_due_checkpoint(context.env.now, &mut context.output)
+                context.ownership.request_due_checkpoint(context.env.now, &mut context.output)
             }
             Phase::AwaitingFailover
                 if context.elections.timers.has_large_backlog()
@@ -91,7 +77,7 @@ impl Worker {
         let context = &mut self.context;
         self.import_bounds.log_bounds(&self.replicas, &context.pulls, &mut context.output);
         context.log_only_followers.log_followers(&self.replicas, &mut context.output);
-        context.log_retained_copies();
+        context.ownership.log_retained_copies(&mut context.output);
         context.regions.dirty.append(&mut context.stored_logs.start_checkpoint());
         let regions = mem::replace(&mut context.regions.dirty, context.regions.awake.clone());
         let encode_record = |region| {
@@ -126,21 +112,7 @@ impl Worker {
     pub(crate) fn finish_checkpoint(&mut self) {
         self.checkpoints.phase = Phase::Idle;
         self.context.stored_logs.finish_checkpoint(&mut self.context.output);
-        let ranges = mem::take(&mut self.checkpoints.released_ranges);
-        if !ranges.is_empty() {
-            // Every worker has started this checkpoint, and so has retired its guard after the release.
-            let task_guards = self.context.ranges.task_guards.list_guards();
-            self.checkpoints.waiting_deletions.push_back(Deletion { ranges, task_guards });
-        }
-    }
-
-    /// Only a deletion waits for the tasks that may read its ranges, so a long task delays no checkpoint.
-    fn start_deletions(&mut self) {
-        let is_unused =
-            |deletion: &mut Deletion| deletion.task_guards.iter().all(|it| it.strong_count() == 0);
-        while let Some(deletion) = self.checkpoints.waiting_deletions.pop_front_if(is_unused) {
-            self.context.output.run_task(Job::Delete(deletion.ranges), self.context.env.now);
-        }
+        self.context.ownership.finish_checkpoint();
     }
 }
 

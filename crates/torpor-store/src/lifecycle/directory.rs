@@ -95,7 +95,11 @@ impl Worker {
         let ReportAnswer { region, replica: id, epoch, retained_start, is_removed } = answer;
         if let Some(start) = retained_start {
             if is_removed {
-                self.context.release_unneeded_copy((region, start), epoch);
+                self.context.ownership.release_unneeded_copy(
+                    (region, start),
+                    epoch,
+                    &mut self.context.output,
+                );
             }
             return;
         }

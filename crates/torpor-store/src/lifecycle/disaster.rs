@@ -128,8 +128,7 @@ impl Worker {
     pub fn list_survivors(&self, key: &[u8]) -> Vec<Survivor> {
         let context = &self.context;
         let replicas = self.replicas.values().filter(|it| it.state.descriptor.range.contains(key));
-        let copies =
-            context.retained_copies.list_copies().filter(|it| it.get_range().contains(key));
+        let copies = context.ownership.list_copies().filter(|it| it.get_range().contains(key));
         let copies = copies.map(|copy| Survivor {
             descriptor: copy.state.descriptor.clone(),
             complete_ts: copy.complete_ts,
@@ -156,8 +155,7 @@ impl Worker {
     ) {
         let context = &mut self.context;
         let Some(peer) = descriptor.find_peer(context.env.config.store) else { return };
-        if let Some(copy) = context.retained_copies.find_copy(region, epoch, &descriptor.range) {
-            context.ranges.coverage.add(&descriptor.range);
+        if let Some(copy) = context.ownership.find_copy(region, epoch, &descriptor.range) {
             let (state, log_end) = (&copy.state, copy.log_end);
             let record = RegionRecord::for_recovered_region(
                 peer.replica,
@@ -166,6 +164,7 @@ impl Worker {
                 log_end,
                 gap_ts,
             );
+            context.ownership.add_replica(&record.state.descriptor.range);
             return context.hand_off_recovered_region(region, record, Timestamp::ZERO);
         }
         let Some(replica) = self.replicas.get_mut(&region) else { return };
@@ -180,7 +179,7 @@ impl Worker {
         let index = replica.wake(context).group.get_last_index();
         let (log_end, resolved_ts) =
             (LogPosition { index, term: replica.get_term() }, replica.resolved_ts);
-        context.ranges.coverage.add(&descriptor.range);
+        context.ownership.add_replica(&descriptor.range);
         let record = RegionRecord::for_recovered_region(
             peer.replica,
             descriptor,

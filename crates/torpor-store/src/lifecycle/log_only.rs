@@ -41,7 +41,7 @@ impl Replica {
         self.find_held_data().is_some()
     }
 
-    /// Returns the range that this replica holds in the store's coverage.
+    /// Returns the range that this replica holds in the ownership table.
     pub(super) fn find_held_range(&self) -> Option<KeyRange> {
         (self.find_held_data() != Some(HeldData::Nothing)).then(|| self.state.get_covered_range())
     }
@@ -53,7 +53,7 @@ impl Replica {
 
     pub(super) fn replace_hold(&self, previous_range: Option<KeyRange>, context: &mut Context) {
         if let Some(range) = self.find_held_range() {
-            context.ranges.coverage.add(&range);
+            context.ownership.add_replica(&range);
         }
         if let Some(range) = previous_range {
             context.release_range(&range);

@@ -1,20 +1,12 @@
-//! Creating and removing replicas, and deleting the data that none of them needs.
-//!
-//! The engine has no region IDs, so a replica may only be created from a snapshot where the engine is
-//! empty and no other replica can write. [`Coverage`] enforces that.
+//! Creating and removing replicas. Each holds its keys in the [ownership](crate::ownership) table.
 
 mod checkpoint;
-mod coverage;
 mod directory;
 mod disaster;
 mod log_only;
 mod log_only_followers;
-mod ranges;
-mod retained_copies;
+mod outdated_holders;
 mod snapshot;
-mod task_guards;
-mod unowned_data;
-mod vacancy;
 
 use torpor_proto::message::{RegionBody, RegionMessage};
 use torpor_proto::raft::{RaftBody, RaftMessage};
@@ -23,21 +15,17 @@ use torpor_proto::{Epoch, KeyRange, RegionId, Timestamp};
 use torpor_raft::DurableState;
 
 pub(crate) use self::checkpoint::Checkpoints;
-pub(crate) use self::coverage::Coverage;
 pub(crate) use self::directory::Doubts;
 pub(crate) use self::log_only::LogOnly;
 pub(crate) use self::log_only_followers::LogOnlyFollowers;
-pub(crate) use self::ranges::Ranges;
-pub(crate) use self::retained_copies::RetainedCopies;
+pub(crate) use self::outdated_holders::VacancyRequest;
 pub(crate) use self::snapshot::{
     BlockedOffer, BlockedOffers, Export, Exports, Import, ImportBounds, ImportResult,
     LockTransfers, Offer, Pulls, RateLimit, build_lock_chunk, build_offer, is_offer_urgent,
 };
-pub(crate) use self::task_guards::TaskGuards;
-pub use self::unowned_data::UnownedDataFinder;
-pub(crate) use self::vacancy::VacancyRequest;
 use crate::Counter;
 use crate::internal::LocalMessage;
+use crate::ownership::Holder;
 use crate::region::{LogItem, RegionRecord, Shape, Tombstone};
 use crate::replica::Replica;
 use crate::worker::{Context, Worker};
@@ -64,10 +52,13 @@ impl Context {
         self.elections.voter_sets.remove_region(descriptor);
     }
 
-    /// Gives up one hold on `range`. Where it was the last, the data is deleted after a checkpoint.
+    /// Gives up a replica's hold on `range`. Where it was the last, the data is deleted after a checkpoint.
     pub fn release_range(&mut self, range: &KeyRange) {
-        let parts = self.ranges.coverage.remove_unless_last(range);
-        self.ranges.schedule_deletion(parts, self.env.now, &mut self.output);
+        self.ownership.release_range(Holder::Replica, range, self.env.now, &mut self.output);
+    }
+
+    fn release_imported_range(&mut self, range: &KeyRange) {
+        self.ownership.release_range(Holder::Import, range, self.env.now, &mut self.output);
     }
 }
 
@@ -76,7 +67,7 @@ impl Replica {
     pub(crate) fn handle_new_shape(&mut self, previous: Shape, context: &mut Context) {
         let covered_range = self.state.get_covered_range();
         if covered_range != previous.covered_range {
-            context.ranges.coverage.add(&covered_range);
+            context.ownership.add_replica(&covered_range);
             context.release_range(&previous.covered_range);
         }
         if self.state.descriptor.epoch == previous.descriptor.epoch {

@@ -22,7 +22,8 @@ use torpor_raft::{AppliedEntries, DurableState, LogAppend, LogGap};
 use self::stored_prefix::StoredPrefix;
 use self::unrecorded_children::ChildSearch;
 use crate::inventory::{add_replica, describe_retained_copy};
-use crate::lifecycle::{Coverage, RateLimit, TaskGuards};
+use crate::lifecycle::RateLimit;
+use crate::ownership::SharedRangeTable;
 use crate::region::{
     HeldData, LogItem, LogOnlyFollower, RegionRecord, RegionState, RetainedCopy, StoredRegion,
     Tombstone,
@@ -444,20 +445,13 @@ impl Recovery {
         let creation_grace =
             is_first_start.then(|| self.records.len() as u32 * CREATION_GRACE_PER_REPLICA);
         let control = Control::new(config.clone(), neighbors, creation_grace, now);
-        let (coverage, rate_limit) = (Coverage::default(), RateLimit::default());
-        let task_guards = TaskGuards::default();
+        let (range_table, rate_limit) = (SharedRangeTable::default(), RateLimit::default());
         let mut workers: Vec<_> = (0..config.worker_count)
             .map(|index| {
                 let (engine, liveness) = (self.engine.clone(), control.get_liveness().clone());
                 let mut env = Environment::new(config.clone(), engine, liveness, now);
                 env.vote_floors = self.vote_floors.clone();
-                Worker::new(Context::new(
-                    env,
-                    index,
-                    coverage.clone(),
-                    task_guards.clone(),
-                    rate_limit.clone(),
-                ))
+                Worker::new(Context::new(env, index, range_table.clone(), rate_limit.clone()))
             })
             .collect();
         let page_ids = self.stored_logs.values().flat_map(StoredLog::list_page_ids);
@@ -476,11 +470,11 @@ impl Recovery {
             }
             let is_leader = is_first_start && descriptor.voters[0].replica == record.replica;
             let held_data = self.log_only_replicas.remove(&region);
+            let worker = &mut workers[config.get_worker_index(region)];
             if held_data != Some(HeldData::Nothing) {
-                coverage.add(&record.state.get_covered_range());
+                worker.context.ownership.add_replica(&record.state.get_covered_range());
             }
             let log = self.logs.remove(&region);
-            let worker = &mut workers[config.get_worker_index(region)];
             worker.load_replica(*record, log, is_leader);
             if let Some(data) = held_data {
                 worker
@@ -507,14 +501,19 @@ impl Recovery {
             workers[config.get_worker_index(region)].import_bounds.load_bound(region, bound);
         }
         for ((region, _), copy) in self.retained_copies {
-            workers[config.get_worker_index(region)].context.load_retained_copy(copy, now);
+            let Context { ownership, output, .. } =
+                &mut workers[config.get_worker_index(region)].context;
+            ownership.load_retained_copy(copy, now, output);
         }
-        coverage.compact();
+        range_table.compact();
         for worker in &mut workers {
             worker.context.sessions.compact();
             worker.context.elections.voter_sets.compact();
         }
-        self.released_ranges.iter().for_each(|range| workers[0].release_vacant_parts(range));
+        let Context { ownership, output, .. } = &mut workers[0].context;
+        self.released_ranges
+            .iter()
+            .for_each(|range| ownership.release_vacant_parts(range, now, output));
         Ok((control, workers))
     }
 }

@@ -153,7 +153,7 @@ impl Worker {
             );
         }
         if context.stored_logs.has_retired_pages() {
-            context.ranges.schedule_checkpoint(context.env.now);
+            context.ownership.schedule_checkpoint(context.env.now);
         }
     }
 }

@@ -11,10 +11,9 @@ use super::{Environment, Output};
 use crate::election::Elections;
 use crate::feed::Feeds;
 use crate::leader_check::SessionViews;
-use crate::lifecycle::{
-    Coverage, Doubts, LogOnlyFollowers, Pulls, Ranges, RateLimit, RetainedCopies, TaskGuards,
-};
+use crate::lifecycle::{Doubts, LogOnlyFollowers, Pulls, RateLimit};
 use crate::liveness::Liveness;
+use crate::ownership::{RangeOwnership, SharedRangeTable};
 use crate::read::{Reader, Reads};
 use crate::stored_log::StoredLogs;
 use crate::txn::{ContentionCounts, ValidationBudget};
@@ -50,9 +49,8 @@ pub(crate) struct Context {
     pub pulls: Pulls,
     pub stored_logs: StoredLogs,
     pub log_only_followers: LogOnlyFollowers,
-    pub ranges: Ranges,
+    pub ownership: RangeOwnership,
     pub doubts: Doubts,
-    pub retained_copies: RetainedCopies,
     /// How many leaderships may move back to their preferred stores now.
     pub leader_return_budget: f64,
 
@@ -63,8 +61,7 @@ impl Context {
     pub fn new(
         env: Environment,
         worker_index: usize,
-        coverage: Coverage,
-        task_guards: TaskGuards,
+        range_table: SharedRangeTable,
         rate_limit: RateLimit,
     ) -> Self {
         Self {
@@ -80,9 +77,8 @@ impl Context {
             pulls: Pulls::new(rate_limit),
             stored_logs: StoredLogs::default(),
             log_only_followers: LogOnlyFollowers::default(),
-            ranges: Ranges::new(coverage, task_guards),
+            ownership: RangeOwnership::new(range_table),
             doubts: Doubts::default(),
-            retained_copies: RetainedCopies::default(),
             leader_return_budget: 0.0,
             regions: RegionSets::default(),
         }

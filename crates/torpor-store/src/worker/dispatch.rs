@@ -237,7 +237,7 @@ impl Worker {
                     replica.finish_counter_read(read, value, context)
                 }),
             JobResult::Deleted(ranges) => {
-                ranges.iter().for_each(|range| self.context.ranges.coverage.remove_deleted(range));
+                self.context.ownership.finish_deletion(&ranges, &mut self.context.output)
             }
         }
     }

@@ -174,7 +174,9 @@ impl Worker {
                 self.start_checkpoint(truncated_sequence)
             }
             WorkerInput::CheckpointFinished => self.finish_checkpoint(),
-            WorkerInput::DeleteUnownedData(range) => self.release_vacant_parts(&range),
+            WorkerInput::DeleteUnownedData(range) => {
+                self.context.ownership.release_vacant_parts(&range, now, &mut self.context.output)
+            }
         }
     }
 
@@ -238,7 +240,7 @@ impl Worker {
     }
 
     fn handle_log_synced(&mut self, sequence: u64) {
-        self.context.ranges.handle_log_synced(sequence);
+        self.context.ownership.handle_log_synced(sequence);
         self.context.output.speed_meter.record_sync(sequence);
         while let Some(mut after_sync) = self.context.output.log.take_synced(sequence) {
             self.visit_prefetched(

@@ -16,8 +16,8 @@ impl Context {
     pub(crate) fn abandon_pull(&mut self, region: RegionId) {
         let Some(pull) = self.pulls.remove_pull(region) else { return };
         match (pull.since, pull.offer.get_range()) {
-            (None, range) if pull.has_received_data() => self.release_range(range),
-            (None, range) => self.ranges.coverage.remove(range),
+            (None, range) if pull.has_received_data() => self.release_imported_range(range),
+            (None, range) => self.ownership.cancel_import(range),
             (Some(_), _) => {}
         }
     }

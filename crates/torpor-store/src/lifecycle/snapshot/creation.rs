@@ -66,7 +66,7 @@ impl Worker {
         if self.blocked_offers.inspected_regions.contains(&region) {
             self.blocked_offers.offers.insert(region, blocked);
         } else if self.admit_creation(&blocked.offer) {
-            if !self.context.ranges.coverage.try_add_exclusive(blocked.get_range()) {
+            if !self.context.ownership.try_start_import(blocked.get_range()) {
                 return self.block_offer(blocked);
             }
             self.blocked_offers.inspected_regions.insert(region);
@@ -102,7 +102,7 @@ impl Worker {
         if has_data {
             // A crash interrupted an earlier pull or deletion. A full store vacates the range too,
             // since no deletion would reach its old rows.
-            self.context.release_range(blocked.get_range());
+            self.context.release_imported_range(blocked.get_range());
             if is_admitted {
                 self.block_offer(blocked);
             }
@@ -110,7 +110,7 @@ impl Worker {
             self.create_log_only_if_needed(offer);
             self.context.pulls.start_pull(blocked.offer, None, self.context.env.now);
         } else {
-            self.context.ranges.coverage.remove(blocked.get_range());
+            self.context.ownership.cancel_import(blocked.get_range());
             if is_admitted {
                 let reply = offer.address_reply(RegionBody::CreationDeferred);
                 self.context.output.send(offer.source.store, reply);
@@ -124,7 +124,7 @@ impl Worker {
         let is_urgent = offer.is_needed_for_majority(&context.env.liveness);
         let is_deferred = self.is_creation_deferred(&offer);
         // No replica holds the key at which a split would create this one. Only the pull has to wait.
-        if !is_deferred && context.ranges.coverage.is_released(&descriptor.range.start) {
+        if !is_deferred && context.ownership.is_deleting(&descriptor.range.start) {
             self.create_log_only_if_needed(&offer);
         }
         let context = &mut self.context;

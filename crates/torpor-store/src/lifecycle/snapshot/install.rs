@@ -106,12 +106,12 @@ impl Worker {
             Some(replica) if replica.is_log_only() => {
                 replica.add_pulled_data(&offer, context);
                 if since.is_none() {
-                    context.release_range(offer.get_range());
+                    context.release_imported_range(offer.get_range());
                 }
             }
             _ if since.is_none() => {
-                context.ranges.coverage.add(&offer.state.get_covered_range());
-                context.ranges.coverage.remove(offer.get_range());
+                context.ownership.add_replica(&offer.state.get_covered_range());
+                context.release_imported_range(offer.get_range());
                 let record = offer.build_record(self.tombstones.get(&region));
                 self.create_replica(record, Some(offer.source), false);
             }

@@ -99,7 +99,7 @@ impl Offer {
         (is_local && offer.has_valid_range() && offer.has_valid_members()).then_some(offer)
     }
 
-    /// No region has an empty or inverted range, and the store's coverage cannot hold one.
+    /// No region has an empty or inverted range, and the ownership table cannot hold one.
     fn has_valid_range(&self) -> bool {
         !self.state.descriptor.range.is_empty() && !self.state.get_covered_range().is_empty()
     }

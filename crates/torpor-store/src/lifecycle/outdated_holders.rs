@@ -1,4 +1,4 @@
-//! Frees a range for a snapshot that waits for it.
+//! Takes keys away from a replica that has missed a change, when another region's snapshot waits for them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,7 +7,8 @@ use torpor_proto::check::Probation;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::{Epoch, Key, KeyRange, LogIndex, RegionId};
 
-use crate::region::{AdminCommand, Tombstone};
+use crate::Counter;
+use crate::region::{AdminCommand, RetainedCopy, Tombstone};
 use crate::replica::Replica;
 use crate::worker::{Context, Worker};
 
@@ -43,6 +44,29 @@ impl VacancyRequest {
 }
 
 impl Replica {
+    /// Precedes the loss of this replica's keys. Those in `superseded` are known to have another copy.
+    pub(super) fn retain_keys(&self, superseded: Option<&KeyRange>, context: &mut Context) {
+        let range = &self.state.descriptor.range;
+        let parts = superseded.map_or_else(|| vec![range.clone()], |other| range.subtract(other));
+        for part in parts {
+            let Some(survivor) = self.describe_survivor(context) else { return };
+            let index =
+                self.get_awake().map_or(self.get_applied().index, |it| it.group.get_last_index());
+            let copy = RetainedCopy {
+                replica: self.id,
+                state: self.state.clone(),
+                log_end: LogPosition { index, term: self.get_term() },
+                complete_ts: survivor.complete_ts,
+            };
+            context.output.counters.increment(Counter::RangesRetained);
+            context.ownership.add_retained_copy(
+                copy.narrow(part),
+                context.env.now,
+                &mut context.output,
+            );
+        }
+    }
+
     /// An election or a snapshot in progress will update the replica without dropping its data.
     fn may_catch_up(&self, context: &Context) -> bool {
         let idle_duration = self.get_awake().map(|awake| context.env.now - awake.last_active_at);
@@ -81,6 +105,15 @@ impl Replica {
 }
 
 impl Worker {
+    /// Once a round.
+    pub(crate) fn check_retained_copies(&mut self) {
+        let Context { ownership, regions, env, output, .. } = &mut self.context;
+        // A recovered region holds its keys before it is durable.
+        if regions.pending_children.is_empty() {
+            ownership.check_retained_copies(env.now, output);
+        }
+    }
+
     pub(crate) fn handle_vacancy_request(&mut self, request: &VacancyRequest) {
         if !request.is_needed {
             return;
@@ -106,8 +139,8 @@ impl Worker {
                 self.discard_replica(holder, tombstone);
             }
         }
-        self.context.release_offered_keys(&request.offers);
-        self.context.ranges.expedite_deletion(self.context.env.now);
+        self.context.ownership.release_offered_keys(&request.offers, &mut self.context.output);
+        self.context.ownership.expedite_deletion(self.context.env.now);
         self.context.doubts.expedite(self.context.env.now);
     }
 

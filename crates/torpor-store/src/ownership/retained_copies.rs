@@ -1,0 +1,160 @@
+//! Keeps the rows that a replica loses without having applied the change that took them away.
+//!
+//! A replica that has missed a split is shrunk by its parent's snapshot, or dropped for another
+//! region's. That snapshot says nothing about the other keys, whose replicas can all be lost. So those
+//! keys become a *retained copy*, which votes and serves nothing, but which a recovery can continue.
+//! It is released only on evidence of another copy:
+//!
+//! - A replica of a later epoch offers the keys.
+//! - Another holder on this store has the rows.
+//! - The directory has heard from a majority of their regions' stores since the copy was made, and
+//!   expects no replica of them on this store.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_proto::placement::RegionReport;
+use torpor_proto::{Epoch, Key, KeyRange, MonotonicTime, RegionId};
+
+use super::state::{Event, KeyState};
+use super::{Holder, RangeOwnership};
+use crate::region::{LogItem, RetainedCopy};
+use crate::worker::Output;
+
+/// Longer than the directory takes to find a store down, so that its answer is later evidence.
+const CHECK_INTERVAL: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct RetainedCopies {
+    /// By region and start key, each with the time since which this process has held it.
+    copies: BTreeMap<(RegionId, Key), (RetainedCopy, MonotonicTime)>,
+    check_at: Option<MonotonicTime>,
+}
+
+impl RangeOwnership {
+    pub fn list_copies(&self) -> impl Iterator<Item = &RetainedCopy> {
+        self.retained.copies.values().map(|(copy, _)| copy)
+    }
+
+    pub fn find_copy(
+        &self,
+        region: RegionId,
+        epoch: Epoch,
+        range: &KeyRange,
+    ) -> Option<&RetainedCopy> {
+        let copies =
+            self.retained.copies.range((region, Key::new())..=(region, range.start.clone()));
+        copies.map(|(_, (copy, _))| copy).find(|copy| {
+            copy.state.descriptor.epoch == epoch && copy.get_range().contains_range(range)
+        })
+    }
+
+    pub fn load_retained_copy(
+        &mut self,
+        copy: RetainedCopy,
+        retained_at: MonotonicTime,
+        output: &mut Output,
+    ) {
+        self.table.lock().apply_event(copy.get_range(), Event::Acquire(Holder::RetainedCopy));
+        self.release_retained_copy(copy.get_id(), output);
+        self.retained.check_at.get_or_insert(retained_at + CHECK_INTERVAL);
+        self.retained.copies.insert(copy.get_id(), (copy, retained_at));
+    }
+
+    pub fn add_retained_copy(
+        &mut self,
+        copy: RetainedCopy,
+        retained_at: MonotonicTime,
+        output: &mut Output,
+    ) {
+        self.load_retained_copy(copy.clone(), retained_at, output);
+        output.log.items.push(LogItem::RetainedCopy(Box::new(copy)));
+    }
+
+    fn release_retained_copy(&mut self, id: (RegionId, Key), output: &mut Output) {
+        self.narrow_retained_copy(id, Vec::new(), output);
+    }
+
+    /// Releases the keys of the copy `id` that are not in `kept_ranges`.
+    fn narrow_retained_copy(
+        &mut self,
+        id: (RegionId, Key),
+        kept_ranges: Vec<KeyRange>,
+        output: &mut Output,
+    ) {
+        let Some((copy, retained_at)) = self.retained.copies.remove(&id) else { return };
+        output.log.items.push(LogItem::RetainedCopyRelease(id));
+        for range in kept_ranges {
+            self.add_retained_copy(copy.narrow(range), retained_at, output);
+        }
+        self.release_range(Holder::RetainedCopy, copy.get_range(), retained_at, output);
+    }
+
+    /// Releases the keys that a snapshot waits for. `offers` has their epochs and ranges by start key.
+    pub fn release_offered_keys(
+        &mut self,
+        offers: &BTreeMap<Key, (Epoch, KeyRange)>,
+        output: &mut Output,
+    ) {
+        let find_kept_ranges = |copy: &RetainedCopy| {
+            let range = copy.get_range();
+            let previous = offers.range::<Key, _>(..&range.start).next_back();
+            let later = offers.range::<Key, _>(&range.start..);
+            let later = later.take_while(|(start, _)| range.ends_after(start));
+            let mut kept_ranges = vec![range.clone()];
+            for (_, (epoch, offered)) in previous.into_iter().chain(later) {
+                if *epoch > copy.state.descriptor.epoch {
+                    kept_ranges = kept_ranges.iter().flat_map(|it| it.subtract(offered)).collect();
+                }
+            }
+            (kept_ranges != std::slice::from_ref(range)).then(|| (copy.get_id(), kept_ranges))
+        };
+        let changes = self.list_copies().filter_map(find_kept_ranges);
+        for (id, kept_ranges) in Vec::from_iter(changes) {
+            self.narrow_retained_copy(id, kept_ranges, output);
+        }
+    }
+
+    /// Once a round.
+    pub fn check_retained_copies(&mut self, now: MonotonicTime, output: &mut Output) {
+        let retained = &mut self.retained;
+        if retained.check_at.take_if(|time| *time <= now).is_none() {
+            return;
+        }
+        retained.check_at = (!retained.copies.is_empty()).then_some(now + CHECK_INTERVAL);
+        let due = retained.copies.values().filter(|(_, time)| *time + CHECK_INTERVAL <= now);
+        for copy in Vec::from_iter(due.map(|(copy, _)| copy.clone())) {
+            let unshared_ranges =
+                self.table.lock().list_parts(copy.get_range(), KeyState::has_only_one_copy);
+            if unshared_ranges != std::slice::from_ref(copy.get_range()) {
+                self.narrow_retained_copy(copy.get_id(), unshared_ranges, output);
+                continue;
+            }
+            output.region_reports.push(RegionReport {
+                descriptor: copy.state.descriptor,
+                replica: copy.replica,
+                statistics: None,
+                is_retained: true,
+            });
+        }
+    }
+
+    /// The directory has answered that the copy `id` of `epoch` is not the last.
+    pub fn release_unneeded_copy(
+        &mut self,
+        id: (RegionId, Key),
+        epoch: Epoch,
+        output: &mut Output,
+    ) {
+        let entry = self.retained.copies.get(&id);
+        if entry.is_some_and(|(copy, _)| copy.state.descriptor.epoch == epoch) {
+            self.release_retained_copy(id, output);
+        }
+    }
+
+    /// For a checkpoint, which truncates the earlier items.
+    pub fn log_retained_copies(&self, output: &mut Output) {
+        let copies = self.list_copies().cloned().map(Box::new);
+        output.log.items.extend(copies.map(LogItem::RetainedCopy));
+    }
+}

@@ -1,0 +1,145 @@
+//! The state of one key on one store, and its transitions.
+//!
+//! ```text
+//!            ┌───────────┐  last chunk  ┌───────┐  missed change  ┌──────────┐
+//! Vacant ───►│ Importing │─────────────►│ Owned │────────────────►│ Retained │
+//!   ▲        └─────┬─────┘              └───┬───┘                 └────┬─────┘
+//!   │              └── the last holder releases the key ──┬────────────┘
+//!   │  checkpoint, no reader  ┌──────────┐  log sync  ┌───▼───────┐
+//!   └─────────────────────────│ Deleting │◄───────────│ Releasing │
+//!                             └──────────┘            └───────────┘
+//! ```
+//!
+//! A split, a merge and a recovery add the next holder before they remove the previous one, so replicas
+//! and retained copies are counted. An import or a deletion starts only where nothing else holds the key.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Holder {
+    /// Includes a split's child on its way to its worker, and the target of a prepared merge.
+    Replica,
+    RetainedCopy,
+    /// A pull that creates a replica.
+    Import,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Operation {
+    Importing,
+    /// A crash can still undo the release.
+    Releasing,
+    Deleting,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Event {
+    Acquire(Holder),
+    Release(Holder),
+    /// Ends an import that has neither found nor written a row.
+    CancelImport,
+    /// Rows were found that nothing holds.
+    ReleaseIfVacant,
+    SyncRelease,
+    FinishDeletion,
+}
+
+/// The default is vacant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct KeyState {
+    replica_count: u16,
+    copy_count: u8,
+    operation: Option<Operation>,
+}
+
+impl KeyState {
+    pub fn is_vacant(self) -> bool {
+        self == Self::default()
+    }
+
+    pub fn is_releasing(self) -> bool {
+        self.operation == Some(Operation::Releasing)
+    }
+
+    pub fn is_deleting(self) -> bool {
+        self.operation == Some(Operation::Deleting)
+    }
+
+    pub fn has_only_one_copy(self) -> bool {
+        self == Self { copy_count: 1, ..Self::default() }
+    }
+
+    /// Returns `None` if `event` is impossible in this state.
+    pub fn apply_event(mut self, event: Event) -> Option<Self> {
+        use Operation::{Deleting, Importing, Releasing};
+        match (event, self.operation) {
+            (Event::Acquire(Holder::Replica), _) => self.replica_count += 1,
+            (Event::Acquire(Holder::RetainedCopy), _) => self.copy_count += 1,
+            (Event::Acquire(Holder::Import), _) if self.is_vacant() => {
+                self.operation = Some(Importing)
+            }
+            (Event::Release(Holder::Replica), _) => {
+                self.replica_count = self.replica_count.checked_sub(1)?
+            }
+            (Event::Release(Holder::RetainedCopy), _) => {
+                self.copy_count = self.copy_count.checked_sub(1)?
+            }
+            (Event::Release(Holder::Import) | Event::CancelImport, Some(Importing))
+            | (Event::FinishDeletion, Some(Deleting)) => self.operation = None,
+            (Event::SyncRelease, Some(Releasing)) => self.operation = Some(Deleting),
+            (Event::ReleaseIfVacant, _) => {}
+            _ => return None,
+        }
+        if self.is_vacant() && matches!(event, Event::Release(_) | Event::ReleaseIfVacant) {
+            self.operation = Some(Releasing);
+        }
+        Some(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Checks every sequence of `depth` events. `holders` is the model, and `has_rows` says whether the
+    /// key may have rows.
+    fn check_sequences(state: KeyState, holders: &[Holder], has_rows: bool, depth: usize) -> usize {
+        let kinds = [Holder::Replica, Holder::RetainedCopy, Holder::Import];
+        let others = [
+            Event::CancelImport,
+            Event::ReleaseIfVacant,
+            Event::SyncRelease,
+            Event::FinishDeletion,
+        ];
+        let events =
+            kinds.map(Event::Acquire).into_iter().chain(kinds.map(Event::Release)).chain(others);
+        let mut deletion_count = 0;
+        for event in events.filter(|_| depth > 0) {
+            let Some(next) = state.apply_event(event) else { continue };
+            let (mut holders, mut has_rows) = (holders.to_vec(), has_rows);
+            let mut remove_holder =
+                |holder| holders.remove(holders.iter().position(|it| *it == holder).unwrap());
+            match event {
+                Event::Acquire(holder) => {
+                    assert!(holder != Holder::Import || (holders.is_empty() && !has_rows));
+                    holders.push(holder);
+                }
+                Event::Release(holder) => (_, has_rows) = (remove_holder(holder), true),
+                Event::CancelImport => _ = remove_holder(Holder::Import),
+                Event::FinishDeletion => (has_rows, deletion_count) = (false, deletion_count + 1),
+                Event::ReleaseIfVacant | Event::SyncRelease => {}
+            }
+            let starts_deletion = next.is_releasing() && !state.is_releasing();
+            assert!(
+                !starts_deletion || holders.is_empty(),
+                "{event:?} deletes rows of {holders:?}"
+            );
+            assert!(!next.is_vacant() || !has_rows, "{event:?} leaves rows in a vacant key");
+            deletion_count += check_sequences(next, &holders, has_rows, depth - 1);
+        }
+        deletion_count
+    }
+
+    #[test]
+    fn rows_are_deleted_exactly_when_their_last_holder_has_released_them() {
+        assert!(check_sequences(KeyState::default(), &[], false, 8) > 100);
+    }
+}
