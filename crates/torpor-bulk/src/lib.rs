@@ -32,7 +32,7 @@ pub use backup::{
     create_backup, restore_backup, verify_backup,
 };
 pub use export::{ExportOptions, ExportSummary, export_rows};
-pub use format::{CsvOptions, Format, InputOptions};
+pub use format::{CsvOptions, FieldOptions, Format, InputOptions};
 pub use import::{
     IMPORT_ORIGIN, ImportOptions, ImportSummary, Input, check_inputs, check_rows, import_inputs,
     import_rows,

@@ -1,13 +1,17 @@
 //! CSV: finds the header and the delimiter, and maps columns to a key and a value.
 
+use std::collections::BTreeSet;
 use std::io::BufRead;
 
 use anyhow::Result;
 use base64::Engine;
+use bytes::Bytes;
+use serde::Serializer;
 use torpor_client::Mutation;
 
 use super::csv_records::{Cell, RecordReader};
-use super::{BASE64, Field, PREAMBLE_BYTES, build_put};
+use super::fields::{FieldOptions, normalize_name, trim_name};
+use super::{BASE64, Field, InputOptions, PREAMBLE_BYTES, build_put};
 use crate::invalid_argument;
 
 pub(super) const HEADER: &str = "key,value,key_base64,value_base64\n";
@@ -21,31 +25,6 @@ pub struct CsvOptions {
     pub delimiter: Option<u8>,
     /// The first row is data: the key, then the value.
     pub is_headerless: bool,
-    /// By default `key`. Letter case is ignored.
-    pub key_column: Option<String>,
-    /// By default `value`.
-    pub value_column: Option<String>,
-}
-
-impl CsvOptions {
-    /// Refuses the options that select other fields than JSON Lines has. The options that describe
-    /// only the CSV syntax cannot change a row, so they get a notice.
-    pub(super) fn check_for_json_lines(&self, notices: &mut Vec<String>) -> Result<()> {
-        for (field, column) in [("key", &self.key_column), ("value", &self.value_column)] {
-            if let Some(column) = column
-                && normalize_name(column).trim_end_matches("_base64") != field
-            {
-                return Err(invalid_argument(format!(
-                    "--{field}-column {column:?} applies only to CSV, and the input is read as JSON \
-                     Lines; omit the flag, or pass --format csv"
-                )));
-            }
-        }
-        if self.delimiter.is_some() || self.is_headerless {
-            notices.push("--delimiter and --no-header have no effect on JSON Lines".into());
-        }
-        Ok(())
-    }
 }
 
 /// The indexes of the two columns that can hold a key, or a value.
@@ -56,16 +35,15 @@ struct Columns {
 }
 
 struct Layout {
-    key: Columns,
-    value: Columns,
+    keys: Vec<Columns>,
+    /// `None` stores the whole row.
+    value: Option<Columns>,
+    /// As the header spells them.
+    labels: Vec<String>,
     /// Normalized.
     names: Vec<String>,
     /// The header has spaces around its names, so those around unquoted fields are not data.
     is_padded: bool,
-}
-
-fn normalize_name(name: &str) -> String {
-    name.trim_start_matches('\u{feff}').trim().to_lowercase()
 }
 
 fn is_blank(cell: &Cell) -> bool {
@@ -73,7 +51,7 @@ fn is_blank(cell: &Cell) -> bool {
 }
 
 impl Layout {
-    fn from_header(cells: &[Cell], options: &CsvOptions) -> Option<Self> {
+    fn from_header(cells: &[Cell], fields: &FieldOptions) -> Option<Self> {
         let names = Vec::from_iter(cells.iter().map(|cell| normalize_name(cell.text)));
         let find_columns = |name: &str| {
             let name = normalize_name(name);
@@ -85,34 +63,57 @@ impl Layout {
             });
             text.or(base64).map(|_| Columns { text, base64 })
         };
-        let key = find_columns(options.key_column.as_deref().unwrap_or("key"))?;
-        let value = find_columns(options.value_column.as_deref().unwrap_or("value"))?;
+        let keys = fields.key_names.iter().map(|name| find_columns(name)).collect::<Option<_>>()?;
+        let value = match &fields.value_name {
+            Some(name) => Some(find_columns(name)?),
+            None => None,
+        };
+        let labels = cells.iter().map(|cell| trim_name(cell.text).into()).collect();
         let is_padded = cells.iter().any(|cell| !cell.is_quoted && cell.text != cell.text.trim());
-        Some(Self { key, value, names, is_padded })
+        Some(Self { keys, value, labels, names, is_padded })
     }
 
     fn list_used_columns(&self) -> impl Iterator<Item = usize> {
-        [self.key.text, self.key.base64, self.value.text, self.value.base64].into_iter().flatten()
+        self.keys.iter().chain(&self.value).flat_map(|it| [it.text, it.base64]).flatten()
     }
 
     fn report_unused_columns(&self, notices: &mut Vec<String>) -> Result<()> {
+        let refuse_name =
+            |name| Err(invalid_argument(format!("the header has two columns named {name:?}")));
+        if self.value.is_none() {
+            let mut names = BTreeSet::new();
+            let repeated_name = self.names.iter().find(|it| !it.is_empty() && !names.insert(*it));
+            return repeated_name.map_or(Ok(()), refuse_name);
+        }
         for (index, name) in self.names.iter().enumerate() {
             if self.list_used_columns().any(|it| it == index) || name.is_empty() {
                 continue;
             }
             if self.list_used_columns().any(|used_index| self.names[used_index] == *name) {
-                return Err(invalid_argument(format!("the header has two columns named {name:?}")));
+                return refuse_name(name);
             }
             notices.push(format!("ignored the column {name:?}"));
         }
         Ok(())
     }
 
+    fn get_text<'a>(&self, cell: &Cell<'a>) -> &'a str {
+        if self.is_padded && !cell.is_quoted { cell.text.trim() } else { cell.text }
+    }
+
+    /// Every field is a string, since CSV does not say whether `007` is a number.
+    fn encode_json_object(&self, cells: &[Cell]) -> Bytes {
+        let fields = self.labels.iter().zip(cells).filter(|(label, _)| !label.is_empty());
+        let mut json = Vec::new();
+        serde_json::Serializer::new(&mut json)
+            .collect_map(fields.map(|(label, cell)| (label, self.get_text(cell))))
+            .expect("strings serialize into memory");
+        json.into()
+    }
+
     fn get_field<'a>(&self, cells: &[Cell<'a>], columns: Columns) -> Field<'a> {
-        let [text, base64] = [columns.text, columns.base64].map(|index| {
-            let cell = cells.get(index?)?;
-            Some(if self.is_padded && !cell.is_quoted { cell.text.trim() } else { cell.text })
-        });
+        let [text, base64] =
+            [columns.text, columns.base64].map(|index| Some(self.get_text(cells.get(index?)?)));
         // Of two columns, the empty one is unused. If both are empty, so is the field.
         match (text, base64) {
             (Some(_), Some("")) => Field { text, base64: None },
@@ -151,21 +152,27 @@ impl Layout {
     }
 
     /// The header of a second, joined file can have other columns, or another order.
-    fn is_repeated_header(&self, cells: &[Cell], options: &CsvOptions) -> bool {
-        let key_name = options.key_column.as_deref().unwrap_or("key").trim();
+    fn is_repeated_header(&self, cells: &[Cell], options: &InputOptions) -> bool {
+        let key_name = options.fields.key_names[0].trim();
         // Spares nearly all rows the normalization of their cells.
         let may_name_key = |cell: &Cell| {
             let text = cell.text.trim_start_matches('\u{feff}').trim_start();
             text.get(..key_name.len()).is_some_and(|start| start.eq_ignore_ascii_case(key_name))
         };
-        !options.is_headerless
+        // One field can equal a column's name by chance, as the country code `ID` does.
+        let has_two_names = |other: Self| {
+            let mut names =
+                self.names.iter().filter(|it| !it.is_empty() && other.names.contains(it));
+            other.value.is_some() || names.nth(1).is_some()
+        };
+        !options.csv.is_headerless
             && (!key_name.is_ascii() || cells.iter().any(may_name_key))
-            && Self::from_header(cells, options).is_some()
+            && Self::from_header(cells, &options.fields).is_some_and(has_two_names)
             // An export can hold the key "key" with the value "value".
             && !(self.is_export() && cells.len() == self.names.len() && cells.iter().any(is_blank))
     }
 
-    fn parse_row(&self, cells: &[Cell], options: &CsvOptions) -> Result<Mutation> {
+    fn parse_row(&self, cells: &[Cell], options: &InputOptions) -> Result<Mutation> {
         if self.is_repeated_header(cells, options) {
             return Err(invalid_argument(
                 "the row repeats the header; pass joined files as separate arguments, or import it \
@@ -188,8 +195,11 @@ impl Layout {
         }
         self.check_complete(cells)?;
         // A column without a name before the data holds row numbers.
-        let first_index = self.list_used_columns().min().unwrap_or_default();
-        let mut later_cells = cells.iter().enumerate().skip(first_index);
+        let first_index = match self.value {
+            Some(_) => self.list_used_columns().min(),
+            None => self.names.iter().position(|name| !name.is_empty()),
+        };
+        let mut later_cells = cells.iter().enumerate().skip(first_index.unwrap_or_default());
         if let Some((index, _)) = later_cells
             .find(|(index, cell)| self.names[*index].is_empty() && !cell.text.trim().is_empty())
         {
@@ -198,14 +208,20 @@ impl Layout {
                 index + 1
             )));
         }
-        build_put(self.get_field(cells, self.key), self.get_field(cells, self.value))
+        let key = options
+            .fields
+            .build_key(|index| self.get_field(cells, self.keys[index]).decode("key"))?;
+        match self.value {
+            Some(columns) => build_put(key, self.get_field(cells, columns).decode("value")?),
+            None => build_put(key, self.encode_json_object(cells)),
+        }
     }
 }
 
 pub(crate) struct CsvReader<R> {
     records: RecordReader<R>,
     layout: Layout,
-    options: CsvOptions,
+    options: InputOptions,
 }
 
 impl<R: BufRead> CsvReader<R> {
@@ -213,13 +229,14 @@ impl<R: BufRead> CsvReader<R> {
     pub fn open(
         input: R,
         preamble: &[u8],
-        options: &CsvOptions,
+        options: &InputOptions,
         notices: &mut Vec<String>,
     ) -> Result<Self> {
-        if options.is_headerless {
+        if options.csv.is_headerless {
             let [key, value] = [0, 1].map(|index| Columns { text: Some(index), base64: None });
             let names = vec!["key".into(), "value".into()];
-            let layout = Layout { key, value, names, is_padded: false };
+            let (keys, value, labels) = (vec![key], Some(value), Vec::new());
+            let layout = Layout { keys, value, labels, names, is_padded: false };
             if preamble.iter().take(2).any(|byte| *byte == 0) {
                 return Err(invalid_argument(
                     "line 1: the text has a zero byte; if it is UTF-16, pass --encoding utf-16le or \
@@ -227,7 +244,7 @@ impl<R: BufRead> CsvReader<R> {
                 ));
             }
             let separator_line = find_separator_line(preamble).unwrap_or_default();
-            let delimiter = options.delimiter.or(separator_line.last().copied());
+            let delimiter = options.csv.delimiter.or(separator_line.last().copied());
             let delimiter = delimiter.map_or_else(|| find_delimiter(preamble), Ok)?;
             let mut records = RecordReader::new(input, delimiter);
             records.skip_text(separator_line)?;
@@ -316,10 +333,10 @@ fn find_delimiter(preamble: &[u8]) -> Result<u8> {
 /// Returns the offset at which the header ends, its delimiter and its layout.
 fn find_header(
     preamble: &[u8],
-    options: &CsvOptions,
+    options: &InputOptions,
     notices: &mut Vec<String>,
 ) -> Result<(usize, u8, Layout)> {
-    let delimiters = options.delimiter.as_ref().map_or(&DELIMITERS[..], std::slice::from_ref);
+    let delimiters = options.csv.delimiter.as_ref().map_or(&DELIMITERS[..], std::slice::from_ref);
     let (mut line_end, mut title_line_count) = (0, 0);
     for line in preamble.split_inclusive(|byte| b"\r\n".contains(byte)) {
         let line_start = line_end;
@@ -332,7 +349,7 @@ fn find_header(
             let mut records = RecordReader::new(&preamble[line_start..], delimiter);
             if let Ok(Some(cells)) = records.read_record()
                 && cells.len() > 1
-                && let Some(layout) = Layout::from_header(&cells, options)
+                && let Some(layout) = Layout::from_header(&cells, &options.fields)
             {
                 if title_line_count > 0 {
                     notices.push(format!("ignored {title_line_count} line(s) above the header"));
@@ -345,11 +362,11 @@ fn find_header(
             break;
         }
     }
+    let names = options.fields.key_names.iter().chain(&options.fields.value_name);
     Err(invalid_argument(format!(
-        "the first {MAX_HEADER_LINES} lines have no CSV header with the columns {:?} and {:?}; use \
-         --key-column and --value-column, --no-header, --delimiter, --encoding or --format",
-        options.key_column.as_deref().unwrap_or("key"),
-        options.value_column.as_deref().unwrap_or("value"),
+        "the first {MAX_HEADER_LINES} lines have no CSV header with the columns {}; use --key-column \
+         and --value-column or --whole-row, --no-header, --delimiter, --encoding or --format",
+        Vec::from_iter(names.map(|name| format!("{name:?}"))).join(" and "),
     )))
 }
 

@@ -1,6 +1,7 @@
 //! JSON Lines: one object with a key and a value on each line.
 
 use std::borrow::Cow;
+use std::fmt;
 use std::io::{BufRead, Read};
 
 use anyhow::{Context, Result};
@@ -9,13 +10,15 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use torpor_client::Mutation;
 
+use super::fields::FieldOptions;
+use super::json_object::JsonObject;
 use super::{BASE64, Field, MAX_ROW_TEXT_BYTES, build_put, check_row_length, decode_utf8};
 use crate::invalid_argument;
 
 /// Borrows from the line unless the string has an escape.
 #[derive(Deserialize)]
 #[serde(transparent)]
-struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+pub(super) struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an object with a key and a value")]
@@ -41,11 +44,14 @@ pub(crate) struct JsonLinesReader<R> {
     input: R,
     line: Vec<u8>,
     line_number: u64,
+    fields: FieldOptions,
+    has_export_names: bool,
 }
 
 impl<R: BufRead> JsonLinesReader<R> {
-    pub fn new(input: R) -> Self {
-        Self { input, line: Vec::new(), line_number: 0 }
+    pub fn new(input: R, fields: &FieldOptions) -> Self {
+        let (fields, has_export_names) = (fields.clone(), fields.has_export_names());
+        Self { input, line: Vec::new(), line_number: 0, fields, has_export_names }
     }
 
     pub fn get_line_number(&self) -> u64 {
@@ -64,30 +70,42 @@ impl<R: BufRead> JsonLinesReader<R> {
             // Concatenated files have a byte-order mark on an inner line.
             let line = decode_utf8(&self.line)?.trim_start_matches('\u{feff}').trim_end();
             if !line.is_empty() {
-                return parse_line(line).map(Some);
+                return self.parse_line(line).map(Some);
             }
         }
     }
+
+    fn parse_line(&self, line: &str) -> Result<Mutation> {
+        const EXPECTATION: &str =
+            r#"each line must be one object such as {"key": "k", "value": "v"}"#;
+        if !self.has_export_names {
+            let object: JsonObject =
+                parse_object(line, format_args!("each line must be one object"))?;
+            return object.to_put(line, &self.fields);
+        }
+        let remedy = "for other fields, pass --key-field with --value-field or --whole-row";
+        let row: InputRow = parse_object(line, format_args!("{EXPECTATION}; {remedy}"))?;
+        let decode_field = |name, text: &Option<Text>, base64: &Option<Text>| {
+            let [text, base64] = [text, base64].map(|field| field.as_ref().map(|text| &*text.0));
+            Field { text, base64 }.decode(name)
+        };
+        let key = self.fields.build_key(|_| decode_field("key", &row.key, &row.key_base64))?;
+        build_put(key, decode_field("value", &row.value, &row.value_base64)?)
+    }
 }
 
-fn parse_line(line: &str) -> Result<Mutation> {
-    const EXPECTATION: &str = r#"each line must be one object such as {"key": "k", "value": "v"}"#;
+fn parse_object<'a, T: Deserialize<'a>>(line: &'a str, expectation: fmt::Arguments) -> Result<T> {
     // Serde would also accept an array, as the fields in their order.
     if !line.trim_start().starts_with('{') {
-        return Err(invalid_argument(format!("the line is not a JSON object; {EXPECTATION}")));
+        return Err(invalid_argument(format!("the line is not a JSON object; {expectation}")));
     }
-    let row: InputRow = serde_json::from_str(line).map_err(|error| {
+    serde_json::from_str(line).map_err(|error| {
         let cause = match line.contains("}\r") {
             true => "the lines end with CR alone, not with LF or CRLF".into(),
             false => error.to_string().replace(" at line 1 column ", " at column "),
         };
-        invalid_argument(format!("{cause}; {EXPECTATION}"))
-    })?;
-    fn build_field<'a>(text: &'a Option<Text>, base64: &'a Option<Text>) -> Field<'a> {
-        let [text, base64] = [text, base64].map(|field| field.as_ref().map(|text| &*text.0));
-        Field { text, base64 }
-    }
-    build_put(build_field(&row.key, &row.key_base64), build_field(&row.value, &row.value_base64))
+        invalid_argument(format!("{cause}; {expectation}"))
+    })
 }
 
 #[derive(Serialize)]

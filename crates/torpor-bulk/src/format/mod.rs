@@ -3,7 +3,9 @@
 mod csv;
 mod csv_records;
 mod decoder;
+mod fields;
 mod json_lines;
+mod json_object;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +23,7 @@ use torpor_proto::limits::{MAX_VALUE_BYTES, check_key, check_limit};
 pub use self::csv::CsvOptions;
 use self::csv::CsvReader;
 use self::decoder::{MALFORMED_BYTE, decode_text};
+pub use self::fields::FieldOptions;
 use self::json_lines::JsonLinesReader;
 use crate::invalid_argument;
 
@@ -69,6 +72,7 @@ pub struct InputOptions {
     /// A WHATWG label, such as `windows-1252`. By default UTF-8. A byte-order mark takes precedence.
     pub encoding: Option<String>,
     pub csv: CsvOptions,
+    pub fields: FieldOptions,
 }
 
 pub(crate) enum RowReader<'a> {
@@ -105,14 +109,15 @@ impl<'a> RowReader<'a> {
             (None, [b'{', ..] | [b'[', b'{' | b'\r' | b'\n', ..]) => Format::JsonLines,
             (None, _) => Format::Csv,
         };
-        if format == Format::JsonLines && !is_blank {
-            options.csv.check_for_json_lines(notices)?;
+        let has_csv_options = options.csv.delimiter.is_some() || options.csv.is_headerless;
+        if format == Format::JsonLines && !is_blank && has_csv_options {
+            notices.push("--delimiter and --no-header have no effect on JSON Lines".into());
         }
         Ok(match format {
             Format::Csv => {
-                Self::Csv(Box::new(CsvReader::open(input, &preamble, &options.csv, notices)?))
+                Self::Csv(Box::new(CsvReader::open(input, &preamble, options, notices)?))
             }
-            Format::JsonLines => Self::JsonLines(JsonLinesReader::new(input)),
+            Format::JsonLines => Self::JsonLines(JsonLinesReader::new(input, &options.fields)),
         })
     }
 
@@ -147,8 +152,7 @@ impl Field<'_> {
     }
 }
 
-fn build_put(key: Field, value: Field) -> Result<Mutation> {
-    let (key, value) = (key.decode("key")?, value.decode("value")?);
+fn build_put(key: Bytes, value: Bytes) -> Result<Mutation> {
     check_key(&key)?;
     check_limit("value size in bytes", value.len(), MAX_VALUE_BYTES)?;
     Ok(Mutation::Put { key, value })

@@ -53,37 +53,41 @@ fn other_encodings_need_a_byte_order_mark_or_the_option() {
     assert_eq!(parse_with(latin1, &options), build_expected_rows());
 }
 
+fn name_fields(key_name: &str, value_name: &str) -> InputOptions {
+    let (key_names, value_name) = (vec![key_name.into()], Some(value_name.into()));
+    let fields = FieldOptions { key_names, value_name, ..Default::default() };
+    InputOptions { fields, ..Default::default() }
+}
+
 #[test]
 fn columns_can_have_other_names_or_none() {
     let parse_csv = |input: &str, csv| {
         parse_with(input.as_bytes(), &InputOptions { csv, ..Default::default() })
     };
-    let (key_column, value_column) = (Some("ID".into()), Some("status".into()));
-    let named = CsvOptions { key_column, value_column, ..Default::default() };
-    assert_eq!(parse_csv("id,status\na,1\né,x y\n", named), build_expected_rows());
+    assert_eq!(
+        parse_with("id,status\na,1\né,x y\n".as_bytes(), &name_fields("ID", "status")),
+        build_expected_rows()
+    );
     let headerless = CsvOptions { is_headerless: true, ..Default::default() };
     assert_eq!(parse_csv("a,1\né,x y\n", headerless), build_expected_rows());
 }
 
 #[test]
-fn csv_options_for_json_lines_are_refused_or_reported() {
+fn csv_options_for_json_lines_are_applied_or_reported() {
     const ROW: &[u8] = br#"{"key":"a","value":"b"}"#;
     let count_notices = |input: &[u8], csv| {
         let (options, mut notices) = (InputOptions { csv, ..Default::default() }, Vec::new());
         RowReader::open(input, &options, &mut notices).map(|_| notices.len())
     };
-    let name_columns = |key: &str, value: &str| CsvOptions {
-        key_column: Some(key.into()),
-        value_column: Some(value.into()),
-        ..Default::default()
-    };
-    for (key, value, flag) in [("value", "key", "--key-column"), ("key", "key", "--value-column")] {
-        let error = count_notices(ROW, name_columns(key, value)).unwrap_err();
-        assert!(error.to_string().contains(flag), "{error}");
-        assert_eq!(count_notices(b"\n", name_columns(key, value)).unwrap(), 0);
+    for (key_name, value_name, key, value) in
+        [("value", "key", "b", "a"), ("key", "key", "a", "a"), ("Key", "value_base64", "a", "b")]
+    {
+        let options = name_fields(key_name, value_name);
+        assert_eq!(parse_with(ROW, &options), Ok(vec![(key.into(), value.into())]));
+        assert_eq!(parse_with(b"\n", &options), Ok(Vec::new()));
     }
     for (csv, expected_count) in [
-        (name_columns("Key", "value_base64"), 0),
+        (CsvOptions::default(), 0),
         (CsvOptions { delimiter: Some(b';'), ..Default::default() }, 1),
         (CsvOptions { is_headerless: true, ..Default::default() }, 1),
     ] {
@@ -285,4 +289,60 @@ fn separator_line_without_a_header_names_the_delimiter() {
     }
     let error = parse_with(b"sep=;\r\n;1\r\n", &options).unwrap_err();
     assert!(error.starts_with("line 2: key is empty"), "{error}");
+}
+
+fn parse_fields(input: &str, key_names: &[&str], value_name: Option<&str>) -> Result<Rows, String> {
+    let fields = FieldOptions {
+        key_names: key_names.iter().map(|&name| name.into()).collect(),
+        key_prefix: "s/".into(),
+        value_name: value_name.map(Into::into),
+        ..FieldOptions::default()
+    };
+    parse_with(input.as_bytes(), &InputOptions { fields, ..InputOptions::default() })
+}
+
+#[test]
+fn whole_csv_row_becomes_a_json_object_of_strings() {
+    let value = r#"{"Port":"Oslo","id":"007","country":"ID","note":"a \"b\"\n"}"#;
+    for input in [
+        "Port,id,country,note\nOslo,007,ID,\"a \"\"b\"\"\n\"\n",
+        "\u{feff}Shipments\r\n\r\n;Port;id;country;note;\r\n0;Oslo;007;ID;\"a \"\"b\"\"\n\";\r\n;;;;;\r\n",
+        "Port , id, country,note\nOslo , 007, ID,\"a \"\"b\"\"\n\"",
+    ] {
+        for (key_names, key) in [(&["id"][..], "s/007"), (&["ID", "port"], "s/007/Oslo")] {
+            let expected = Ok(vec![(key.into(), value.into())]);
+            assert_eq!(parse_fields(input, key_names, None), expected, "{input:?}");
+        }
+    }
+}
+
+#[test]
+fn named_json_fields_keep_their_text() {
+    let line =
+        r#"{"Id": 123456789012345678901, "port": "\u00e9/x", "cargo": {"kg": 1.50}, "note": "a"}"#;
+    for (value_name, value) in
+        [(None, line), (Some("cargo"), r#"{"kg": 1.50}"#), (Some("note"), "a")]
+    {
+        let actual = parse_fields(&format!("\u{feff} {line}\r\n\r\n"), &["id", "port"], value_name);
+        assert_eq!(actual, Ok(vec![("s/123456789012345678901/é/x".into(), value.into())]));
+    }
+}
+
+#[test]
+fn ambiguous_or_missing_key_fields_are_refused() {
+    for (input, expected) in [
+        ("a,b\n1/2,3\n", r#"the key field "a" contains '/'"#),
+        ("a,b\n1,\n", r#"the key field "b" is empty"#),
+        ("a,b,c,C\n1,2,3,4\n", r#"two columns named "c""#),
+        ("a,b\n1,2\nb,a\n", "repeats the header"),
+        ("a,c\n1,2\n", r#"the columns "a" and "b""#),
+        (r#"{"a": 1, "b": null}"#, r#"no field "b""#),
+        (r#"{"a": 1, "b": [2]}"#, "an object or an array"),
+        (r#"{"a": 1, "b": 2, "a": 3}"#, r#"two fields named "a""#),
+        (r#"{"a": "\ud800", "b": 2}"#, "unpaired surrogate"),
+        (r#"{"a": 1, "b": 2} x"#, "trailing characters"),
+    ] {
+        let error = parse_fields(input, &["a", "b"], None).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
 }

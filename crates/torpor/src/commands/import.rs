@@ -4,7 +4,9 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use torpor_bulk::{CsvOptions, Format, Input, InputOptions, check_inputs, import_inputs};
+use torpor_bulk::{
+    CsvOptions, FieldOptions, Format, Input, InputOptions, check_inputs, import_inputs,
+};
 
 use crate::bulk::{FormatName, format_amount, show_progress};
 use crate::client_args::ClientArgs;
@@ -14,7 +16,10 @@ use crate::parse::create_path_parser;
 #[derive(clap::Args)]
 #[command(after_help = r#"Input:
   CSV with a header that names the columns key and value, or JSON Lines such as {"key": "a", "value": "1"}.
-  Binary data goes in key_base64 and value_base64. The import is not atomic, and can be run again."#)]
+  Binary data goes in key_base64 and value_base64. The import is not atomic, and can be run again.
+
+Example, for a file with other columns or fields:
+  torpor import events.csv --key-prefix event/ --key-field shipment --key-field time --whole-row"#)]
 pub struct Args {
     /// The files, each with its own header, or - for standard input. A later row of a key wins
     #[arg(required = true, value_name = "FILE", value_parser = create_path_parser())]
@@ -35,14 +40,23 @@ pub struct Args {
     #[arg(long, value_parser = parse_delimiter, value_name = "CHARACTER")]
     delimiter: Option<u8>,
     /// The CSV file has no header, and two columns: the key and the value
-    #[arg(long, conflicts_with_all = ["key_column", "value_column"])]
+    #[arg(long, conflicts_with_all = ["key_column", "value_column", "whole_row"])]
     no_header: bool,
-    /// The CSV column of the keys [default: key]
-    #[arg(long, value_name = "NAME")]
-    key_column: Option<String>,
-    /// The CSV column of the values [default: value]
-    #[arg(long, value_name = "NAME")]
-    value_column: Option<String>,
+    /// The CSV column or JSON field of the keys. Repeat it to join several
+    #[arg(long, visible_alias = "key-field", value_name = "NAME", default_value = "key")]
+    key_column: Vec<String>,
+    /// The character between several key fields
+    #[arg(long, value_name = "CHARACTER", default_value = "/")]
+    key_separator: char,
+    /// The text before every key
+    #[arg(long, value_name = "TEXT")]
+    key_prefix: Option<String>,
+    /// The CSV column or JSON field of the values
+    #[arg(long, visible_alias = "value-field", value_name = "NAME", default_value = "value")]
+    value_column: String,
+    /// Store the whole row as the value, as a JSON object
+    #[arg(long, conflicts_with = "value_column")]
+    whole_row: bool,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -76,7 +90,13 @@ pub async fn run(args: Args) -> Result<()> {
     for path in files.iter().filter(|path| !is_standard_input(path)) {
         path.metadata().with_context(|| describe_open_error(path))?;
     }
-    let csv = CsvOptions { delimiter, is_headerless: no_header, key_column, value_column };
+    let csv = CsvOptions { delimiter, is_headerless: no_header };
+    let fields = FieldOptions {
+        key_names: key_column,
+        key_prefix: args.key_prefix.unwrap_or_default(),
+        key_separator: args.key_separator,
+        value_name: (!args.whole_row).then_some(value_column),
+    };
     let needs_names = files.len() > 1;
     let inputs = files.into_iter().map(move |path| {
         let is_tsv = path.extension().is_some_and(|it| it.eq_ignore_ascii_case("tsv"));
@@ -84,7 +104,8 @@ pub async fn run(args: Args) -> Result<()> {
         let options = InputOptions {
             format: format.map(Format::from).or(Format::from_path(&path)),
             encoding: encoding.clone(),
-            csv: CsvOptions { delimiter, ..csv.clone() },
+            csv: CsvOptions { delimiter, ..csv },
+            fields: fields.clone(),
         };
         let name = needs_names.then(|| path.display().to_string());
         Ok(Input { name, reader: open_reader(&path)?, options })
