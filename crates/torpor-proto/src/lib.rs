@@ -18,6 +18,7 @@ pub mod inspection;
 pub mod inventory;
 pub mod keys;
 pub mod limits;
+pub mod measured_size;
 pub mod message;
 pub mod named_feed;
 pub mod operator;

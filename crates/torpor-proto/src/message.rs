@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::check::CheckMessage;
 use crate::election::ElectionList;
 use crate::limits::{MAX_ORIGIN_BYTES, check_key};
+use crate::measured_size::{MeasuredSize, saturate_to_u32};
 use crate::placement::{CollectionPoint, FromPlacement, ToPlacement, is_statistics_batch};
 use crate::raft::{Entry, LogPosition, RaftMessage, WonElection};
 use crate::request::{Reply, Request};
@@ -204,11 +205,16 @@ pub struct DataSummary {
     /// The highest timestamp of any version, retry record or released read span.
     pub newest_commit_ts: Timestamp,
     pub newest_delete_ts: Timestamp,
-    /// The size of the newest versions at the latest measurement.
-    pub measured_bytes: u64,
-    /// The bytes put, and the keys deleted, since then.
+    pub measured: MeasuredSize,
+    /// The bytes put, and the keys deleted, since that measurement.
     pub written_bytes: u64,
-    pub deleted_key_count: u64,
+    #[serde(deserialize_with = "decode_saturated_count")]
+    pub deleted_key_count: u32,
+}
+
+/// Release 0.2.0 stored 64 bits.
+fn decode_saturated_count<'a, D: serde::Deserializer<'a>>(input: D) -> Result<u32, D::Error> {
+    u64::deserialize(input).map(saturate_to_u32)
 }
 
 /// The writes that a read index must cover, besides those that are committed.

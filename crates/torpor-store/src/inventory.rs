@@ -102,7 +102,7 @@ pub(crate) fn add_replica(
         complete_ts: state.get_complete_ts(),
         has_unlogged_versions: false,
         is_log_only,
-        size_bytes: state.get_estimated_bytes(),
+        size_bytes: state.get_estimated_bytes(Timestamp::MAX),
         locks: locks.iter().filter_map(describe_lock).collect(),
     });
 }

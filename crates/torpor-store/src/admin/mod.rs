@@ -1,6 +1,8 @@
 //! A leader's part in changing its region: splits, merges, replica moves and leadership transfers.
 
 mod deleted_rows;
+mod history_expiry;
+mod measurement;
 mod membership;
 mod merge;
 mod sizing;
@@ -12,9 +14,10 @@ use torpor_proto::message::RegionBody;
 use torpor_proto::region::{Peer, RegionAction, RegionCommand};
 use torpor_proto::{LogIndex, MonotonicTime, ReplicaId, codec};
 
+pub(crate) use self::history_expiry::HistoryEnds;
+pub(crate) use self::measurement::{MeasureJob, MeasureResult};
 pub(crate) use self::merge::MergeQuery;
 use self::sizing::Sizing;
-pub(crate) use self::sizing::{MeasureJob, MeasureResult};
 use self::transfer::Transfer;
 use crate::Counter;
 use crate::feed::RecentWrites;

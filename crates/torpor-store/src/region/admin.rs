@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use torpor_proto::measured_size::MeasuredSize;
 use torpor_proto::message::DataSummary;
 use torpor_proto::raft::Entry;
 use torpor_proto::region::{MovePhase, Peer, RegionDescriptor, ReplicaMove};
-use torpor_proto::{Epoch, Key, KeyRange, RegionId, codec};
+use torpor_proto::{Epoch, Key, KeyRange, RegionId, Timestamp, codec};
 
 use super::{Command, RegionState};
 
@@ -154,8 +155,8 @@ impl RegionState {
     fn split(&mut self, key: Key, child_id: RegionId) -> RegionState {
         self.descriptor.epoch.0 += 1;
         self.range_epoch = self.descriptor.epoch;
-        self.summary.written_bytes = self.get_estimated_bytes() / 2;
-        self.summary.measured_bytes = 0;
+        self.summary.written_bytes = self.get_estimated_bytes(Timestamp::ZERO) / 2;
+        self.summary.measured = MeasuredSize::default();
         // A merge adds the counts, so repeated splits and merges would otherwise double them.
         self.summary.deleted_key_count /= 2;
         let mut child = self.clone();
@@ -176,8 +177,14 @@ impl RegionState {
         let own = &mut self.summary;
         own.newest_commit_ts = own.newest_commit_ts.max(summary.newest_commit_ts);
         own.newest_delete_ts = own.newest_delete_ts.max(summary.newest_delete_ts);
-        own.measured_bytes += summary.measured_bytes;
-        own.written_bytes += summary.written_bytes;
-        own.deleted_key_count += summary.deleted_key_count;
+        // The older history may have expired, so it counts as a write until the next measurement.
+        let mut sizes = [own.measured, summary.measured];
+        sizes.sort_by_key(|size| size.get_history_end_ts());
+        let [older_bytes, newer_bytes] = sizes.map(|size| size.get_history_bytes(Timestamp::ZERO));
+        let live_bytes = sizes[0].get_live_bytes() + sizes[1].get_live_bytes();
+        own.measured =
+            MeasuredSize::new(live_bytes, newer_bytes, sizes[1].get_history_end_ts().previous());
+        own.written_bytes += summary.written_bytes + older_bytes;
+        own.deleted_key_count = own.deleted_key_count.saturating_add(summary.deleted_key_count);
     }
 }

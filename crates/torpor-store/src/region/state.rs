@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use thin_vec::ThinVec;
+use torpor_proto::measured_size::{MeasuredSize, saturate_to_u32};
 use torpor_proto::message::DataSummary;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::txn::{
@@ -87,10 +88,10 @@ impl Command {
     }
 }
 
-/// The size of a region's newest versions, and the changes that were counted when the scan began.
+/// The size of a region's versions, and the changes that were counted when the scan began.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Measurement {
-    pub measured_bytes: u64,
+    pub measured: MeasuredSize,
     pub written_bytes: u64,
     pub deleted_key_count: u64,
 }
@@ -146,8 +147,10 @@ impl RegionState {
         Self { descriptor, range_epoch, summary, merge: None, locks: ThinVec::new() }
     }
 
-    pub fn get_estimated_bytes(&self) -> u64 {
-        self.summary.measured_bytes + self.summary.written_bytes
+    /// Includes the history that the collection point `history_ts` retains.
+    pub fn get_estimated_bytes(&self, history_ts: Timestamp) -> u64 {
+        let DataSummary { measured, written_bytes, .. } = self.summary;
+        measured.get_live_bytes() + measured.get_history_bytes(history_ts) + written_bytes
     }
 
     /// Lowers `timestamp` below everything at which a present lock can commit.
@@ -203,11 +206,12 @@ impl RegionState {
             Command::Push(pushes) => self.push_locks(pushes.into_iter().collect()),
             Command::Measure(measurement) => {
                 let summary = &mut self.summary;
-                summary.measured_bytes = measurement.measured_bytes;
+                summary.measured = measurement.measured;
                 summary.written_bytes =
                     summary.written_bytes.saturating_sub(measurement.written_bytes);
-                summary.deleted_key_count =
-                    summary.deleted_key_count.saturating_sub(measurement.deleted_key_count);
+                summary.deleted_key_count = summary
+                    .deleted_key_count
+                    .saturating_sub(saturate_to_u32(measurement.deleted_key_count));
                 Effects::default()
             }
             Command::Admin(command) => {
@@ -245,7 +249,7 @@ impl RegionState {
             if mutation.value().is_some() {
                 summary.written_bytes += mutation.count_bytes() as u64;
             } else {
-                summary.deleted_key_count += 1;
+                summary.deleted_key_count = summary.deleted_key_count.saturating_add(1);
                 summary.newest_delete_ts = summary.newest_delete_ts.max(commit_ts);
             }
         }

@@ -64,7 +64,11 @@ impl Replica {
     fn apply_entry(&mut self, index: LogIndex, data: &Bytes, context: &mut Context) -> bool {
         let region = self.get_region_id();
         let deleted_key_count = self.state.summary.deleted_key_count;
+        let measured = self.state.summary.measured;
         let effects = self.state.apply_entry(index, data);
+        if self.state.summary.measured != measured {
+            self.schedule_size_report(context);
+        }
         // A pull's source may lack this entry. Its chunks could then restore a version whose deletion
         // has been collected here, or write to keys that this replica no longer holds.
         if effects.write.is_some() || effects.change.is_some() {

@@ -51,6 +51,7 @@ impl Replica {
         let links = followers.map(|peer| FollowerLink::new(peer, matched_index));
         self.role = Role::Leader { links: links.collect() };
         context.regions.leader_count += 1;
+        self.schedule_size_report(context);
     }
 
     /// Makes a split's new child the leader of its first term, in which there is no other.

@@ -8,6 +8,7 @@ use rand::rngs::SmallRng;
 use torpor_proto::RegionId;
 
 use super::{Environment, Output};
+use crate::admin::HistoryEnds;
 use crate::election::Elections;
 use crate::feed::Feeds;
 use crate::leader_check::SessionViews;
@@ -33,6 +34,7 @@ pub(crate) struct RegionSets {
     pub pending_children: BTreeSet<RegionId>,
     /// The leaders that have hibernated while a full store lacked one of their voters.
     pub deferred_creations: BTreeSet<RegionId>,
+    pub history_ends: HistoryEnds,
 }
 
 pub(crate) struct Context {

@@ -69,6 +69,7 @@ impl Worker {
         self.check_snapshots();
         self.check_log_only_replicas(log_only_regions);
         self.check_doubts();
+        self.report_expired_history();
         self.check_retained_copies();
         self.check_hand_overs();
         self.record_congestion();

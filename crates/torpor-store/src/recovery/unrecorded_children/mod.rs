@@ -166,5 +166,5 @@ fn add_rows_to_summary(
     }
     // A collected deletion leaves no trace, and too high a bound only makes a snapshot a full one.
     summary.newest_delete_ts = summary.newest_commit_ts;
-    (summary.measured_bytes, summary.written_bytes) = (0, byte_count);
+    (summary.measured, summary.written_bytes) = (Default::default(), byte_count);
 }
