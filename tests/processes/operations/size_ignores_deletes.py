@@ -1,4 +1,4 @@
-"""The size estimate, which gates automatic merges, decreases after rows of 100 KB are deleted."""
+"""The size estimate, which gates automatic merges, decreases once deleted rows of 100 KB expire."""
 
 import random
 import time
@@ -20,9 +20,13 @@ with Cluster(stores=3, regions=1) as cluster:
     time.sleep(10)
     initial_bytes = get_store_bytes(cluster)
     cluster.run_command("delete", "--prefix", "row/", "--yes")
-    has_decreased = wait_until(lambda: get_store_bytes(cluster) < initial_bytes / 10, 45)
+    time.sleep(3)
+    retained_bytes = get_store_bytes(cluster)
+    cluster.run_command("settings", "--history-retention", "2s", "--retry-window", "2s")
+    has_decreased = wait_until(lambda: get_store_bytes(cluster) < initial_bytes / 10, 42)
     final_bytes = get_store_bytes(cluster)
 finish(
-    has_decreased,
-    f"store size {initial_bytes / 1e6:.0f} MB before and {final_bytes / 1e6:.0f} MB after deleting every row (timeout 45 s)",
+    has_decreased and retained_bytes > 0.8 * initial_bytes,
+    f"store size {initial_bytes / 1e6:.0f} MB before, {retained_bytes / 1e6:.0f} MB after deleting every row, "
+    f"and {final_bytes / 1e6:.0f} MB after the retention (timeout 45 s)",
 )
