@@ -54,6 +54,17 @@ impl WriteBatch {
         Self { writes, retry_records: chunk.retry_records, ..Self::default() }
     }
 
+    /// Returns whether the point of a written key in `points` is above `history_ts` and its own in `limits`.
+    pub fn has_higher_span_point(
+        &self,
+        points: &SpanPoints,
+        history_ts: Timestamp,
+        limits: &SpanPoints,
+    ) -> bool {
+        let mut keys = self.writes.iter().flat_map(|write| &write.mutations).map(Mutation::key);
+        keys.any(|key| points.get_key_ts(key) > history_ts.max(limits.get_key_ts(key)))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.writes.is_empty()
             && self.retry_records.is_empty()
@@ -101,10 +112,15 @@ pub trait Engine: Send + Sync {
     /// before or with it. It can keep any subset of the unflushed region records.
     fn write(&self, batch: WriteBatch);
 
-    /// Is [`Self::write`] if the collection point is at most `history_ts`, and returns whether it wrote.
-    /// Nothing is collected by a higher point between the comparison and the write. A full disk can
-    /// refuse it too.
-    fn write_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool;
+    /// Is [`Self::write`] if the collection point is at most `history_ts`, and each written key's span point
+    /// is at most that or its own in `span_points`. Returns whether it wrote. Nothing is collected by a
+    /// higher point between the comparison and the write. A full disk can refuse it too.
+    fn write_unless_collected(
+        &self,
+        batch: WriteBatch,
+        history_ts: Timestamp,
+        span_points: &SpanPoints,
+    ) -> bool;
 
     /// Blocks while the write buffer is nearly full. A background writer calls it before each write,
     /// so that the remaining space keeps the workers' writes from blocking.
@@ -188,8 +204,8 @@ pub trait Engine: Send + Sync {
     /// Returns about `byte_limit` of the versions and retry records in `range` with timestamps in
     /// `(since, until]`. Following `next_cursor` from an empty cursor returns all that were written before
     /// the first call, each key's newest version first, except versions that have a newer one at or
-    /// below the collection point, and possibly the span points. A malformed cursor gives `None`.
-    /// `until` is at least the collection point. A chunk that has skipped much data can be short, or empty.
+    /// below the collection point or their key's span point. A malformed cursor gives `None`.
+    /// `until` is at least all those points. A chunk that has skipped much data can be short, or empty.
     ///
     /// A chunk that continues a key's history repeats the last deletion that was returned for that key.
     /// So recovery can write any chunk again after that deletion has been collected.
@@ -213,8 +229,8 @@ pub trait Engine: Send + Sync {
     /// never decrease. A caller that reads history checks them *after* the read.
     fn get_span_points_above(&self, timestamp: Timestamp) -> Option<SpanPoints>;
 
-    /// Lets the engine drop the overwritten versions and the changes at or below `points`. They become
-    /// durable as the collection point does.
+    /// Lets the engine drop the overwritten versions, the deletions and the changes at or below `points`.
+    /// They become durable as the collection point does.
     fn raise_span_points(&self, points: &SpanPoints);
 
     /// Takes the available bytes of a disk that counts as full, or `None`. On a full disk the engine

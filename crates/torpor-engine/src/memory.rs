@@ -165,12 +165,15 @@ impl Tables {
         self.span_points = points.clone();
         for (key, history) in &mut self.versions {
             let Some(newest) = find_version(history, points.get_key_ts(key)) else { continue };
-            let needed = history.split_off(&newest.commit_ts);
+            let Version { commit_ts, value, .. } = newest;
+            let needed =
+                history.split_off(&if value.is_some() { commit_ts } else { commit_ts.next() });
             for commit_ts in std::mem::replace(history, needed).into_keys() {
                 let write = self.writes.get_mut(&commit_ts).expect("each version has a write");
                 Arc::make_mut(write).mutations.retain(|mutation| mutation.key() != key);
             }
         }
+        self.versions.retain(|_, history| !history.is_empty());
         self.writes.retain(|_, write| !write.mutations.is_empty());
     }
 
@@ -230,7 +233,8 @@ impl Tables {
     ) -> Option<ExportCursor> {
         let range = KeyRange::new((&start.0).max(&range.start).clone(), range.end.clone());
         for (key, history) in self.iterate_histories(&range) {
-            let oldest_needed = find_version(history, self.collection_point.history_ts);
+            let point_ts = self.collection_point.history_ts.max(self.span_points.get_key_ts(key));
+            let oldest_needed = find_version(history, point_ts);
             let floor_ts = oldest_needed.map_or(since, |it| since.max(it.commit_ts.previous()));
             let is_returned = |commit_ts| *key == start.0 && commit_ts > start.1;
             let repeated_deletion = history.iter().find(|it| is_returned(*it.0) && it.1.is_none());
@@ -298,9 +302,15 @@ impl Engine for MemoryEngine {
         self.state.write().add_update(Update::Write(batch));
     }
 
-    fn write_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool {
+    fn write_unless_collected(
+        &self,
+        batch: WriteBatch,
+        history_ts: Timestamp,
+        span_points: &SpanPoints,
+    ) -> bool {
         let mut state = self.state.write();
-        let is_current = state.visible.collection_point.history_ts <= history_ts;
+        let is_current = state.visible.collection_point.history_ts <= history_ts
+            && !batch.has_higher_span_point(&state.visible.span_points, history_ts, span_points);
         if is_current {
             state.add_update(Update::Write(batch));
         }

@@ -189,6 +189,8 @@ pub struct SnapshotPull {
     pub size_factor: u8,
     /// The follower's. The sender raises its own to it.
     pub collection_point: CollectionPoint,
+    /// Likewise, for the keys of `range`.
+    pub span_points: Option<SpanPoints>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

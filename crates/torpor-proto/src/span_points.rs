@@ -8,11 +8,10 @@ use crate::placement::CollectionPoint;
 use crate::{Error, Key, KeyRange, Timestamp};
 
 /// A timestamp for each key, which never decreases. Reads and feeds of the key below it are refused.
-/// Of the key's versions at or below it, only the newest is needed.
+/// Of the key's versions at or below it, only the newest is needed, and not even that if it is a deletion.
 ///
 /// It matters only where it is above [`CollectionPoint::history_ts`], which is the lowest timestamp
-/// that any named feed holds. A deletion stays until that passes it, so the rules that depend on
-/// collected deletions use `history_ts` alone.
+/// that any named feed holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpanPoints {
     /// Ascending by key. Each timestamp applies from its key up to the next one, and differs from the
@@ -72,12 +71,16 @@ impl SpanPoints {
         self.steps.iter().map(|(_, timestamp)| *timestamp).max().unwrap_or_default()
     }
 
-    /// Refuses a read of `range`, or the start of its feed, if a key's history may be incomplete.
-    pub fn check_history(&self, range: &KeyRange, timestamp: Timestamp) -> Result<(), Error> {
+    /// Returns the highest timestamp of any key in `range`.
+    pub fn get_range_ts(&self, range: &KeyRange) -> Timestamp {
         let later_steps = self.steps[self.count_steps_through(&range.start)..].iter();
         let inner_steps = later_steps.take_while(|(start, _)| range.ends_after(start));
-        let history_ts =
-            inner_steps.fold(self.get_key_ts(&range.start), |max_ts, step| max_ts.max(step.1));
+        inner_steps.fold(self.get_key_ts(&range.start), |max_ts, step| max_ts.max(step.1))
+    }
+
+    /// Refuses a read of `range`, or the start of its feed, if a key's history may be incomplete.
+    pub fn check_history(&self, range: &KeyRange, timestamp: Timestamp) -> Result<(), Error> {
+        let history_ts = self.get_range_ts(range);
         CollectionPoint { history_ts, first_try_ms: 0 }.check_history(timestamp)
     }
 }

@@ -100,7 +100,7 @@ impl Collector {
                 Some(_) if self.retry_time.is_some() => 0,
                 available_bytes => available_bytes.map_or(u64::MAX, |bytes| bytes / 4),
             };
-            self.deletions.remove_expired(&storage, point.history_ts, tombstone_limit_bytes);
+            self.deletions.remove_expired(&storage, &points, tombstone_limit_bytes);
             self.empty_expired_indexes(summary, point);
         }
         if self.retry_time.is_none_or(|time| start >= time) {

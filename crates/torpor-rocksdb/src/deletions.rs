@@ -8,8 +8,9 @@ use torpor_proto::Timestamp;
 use crate::buffer::WriteBuffer;
 use crate::database::{Family, Updater};
 use crate::error::OrAbort;
-use crate::format::{Bounds, decode_user_key, get_deleted_version_key};
+use crate::format::{Bounds, decode_user_key, get_commit_ts, get_deleted_version_key};
 use crate::garbage::{KeyedSample, Sampler};
+use crate::span_points::VersionPoints;
 use crate::storage::Storage;
 
 /// Flushes wait for at most this many deletions.
@@ -17,8 +18,10 @@ const DELETIONS_PER_BATCH: usize = 1000;
 
 #[derive(Default)]
 pub struct DeletionRemover {
-    /// The latest pass left a deletion below the point, because a buffer held its row or space was short.
-    has_postponed_deletions: bool,
+    /// The points of the current or the latest pass.
+    points: VersionPoints,
+    /// The latest pass left expired deletions from here on, because a buffer held a row or space was short.
+    postponed_ts: Option<Timestamp>,
     /// The space that the tombstones of the current pass may still take.
     remaining_bytes: u64,
     /// The size of the entries that were removed from the index since its last compaction.
@@ -37,17 +40,32 @@ struct Batch<'a> {
 
 impl DeletionRemover {
     pub fn has_postponed_deletions(&self) -> bool {
-        self.has_postponed_deletions
+        self.postponed_ts.is_some()
     }
 
-    /// Removes the deletions at or below `history_ts`, with at most `limit_bytes` of tombstones.
-    pub fn remove_expired(&mut self, storage: &Storage, history_ts: Timestamp, limit_bytes: u64) {
-        (self.has_postponed_deletions, self.remaining_bytes) = (false, limit_bytes);
-        let mut position = Some(Vec::new());
-        while let Some(start) = position.take_if(|_| self.remaining_bytes > 0) {
-            position = self.remove_batch(storage, &start, history_ts);
+    /// Removes the deletions that `points` have passed, with at most `limit_bytes` of tombstones.
+    pub fn remove_expired(&mut self, storage: &Storage, points: &VersionPoints, limit_bytes: u64) {
+        // The index is in time order, and a stopped feed's entries stay. So above the collection point, a
+        // pass reads only the times at which a deletion can have expired or arrived since the last one.
+        let new_ts = storage.pause_flushes().min_new_deletion_ts.take();
+        let unvisited = new_ts.into_iter().chain(self.postponed_ts.take());
+        let mut intervals = Vec::from_iter(unvisited.map(|start_ts| (start_ts, points.max_ts)));
+        intervals.push((Timestamp::ZERO, points.history_ts));
+        intervals.extend(
+            points.compare_with(&self.points).into_iter().map(|(from, to)| (from.next(), to)),
+        );
+        intervals.sort_unstable();
+        (self.points, self.remaining_bytes) = (points.clone(), limit_bytes);
+        let mut next_ts = Timestamp::ZERO;
+        for (start_ts, end_ts) in intervals {
+            next_ts = next_ts.max(start_ts);
+            let mut position = (next_ts <= end_ts).then(|| next_ts.0.to_be_bytes().to_vec());
+            while let Some(start) = position.take_if(|_| self.remaining_bytes > 0) {
+                position = self.remove_batch(storage, &start, end_ts);
+            }
+            self.postponed_ts = self.postponed_ts.or(position.map(|_| next_ts));
+            next_ts = next_ts.max(end_ts.next());
         }
-        self.has_postponed_deletions |= position.is_some();
     }
 
     /// Returns the next position.
@@ -76,8 +94,13 @@ impl DeletionRemover {
             let Some((key, _)) = cursor.get_entry().filter(|_| self.remaining_bytes > 0) else {
                 break;
             };
-            storage.request_space();
             let bounds = Bounds::from_version(get_deleted_version_key(key));
+            let commit_ts = get_commit_ts(key);
+            if commit_ts > self.points.get_point(&bounds.start) {
+                cursor.iterator.next();
+                continue;
+            }
+            storage.request_space();
             match batch.remove_history(&bounds) {
                 Some(version_count) => {
                     batch.updater.delete_key(Family::Deletions, key);
@@ -86,7 +109,7 @@ impl DeletionRemover {
                     self.removed_index_bytes += key.len() as u64;
                     removed_keys.push(decode_user_key(&bounds.start).or_abort(cursor.directory));
                 }
-                None => self.has_postponed_deletions = true,
+                None => self.postponed_ts = self.postponed_ts.or(Some(commit_ts)),
             }
             cursor.iterator.next();
         }

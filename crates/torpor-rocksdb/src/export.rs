@@ -28,6 +28,7 @@ use crate::format::{
     get_row_end, get_row_prefix,
 };
 use crate::pack::{PackReader, get_bucket, get_bucket_end_ms};
+use crate::span_points::VersionPoints;
 use crate::view::View;
 
 const AFTER_DELETION: u8 = b'd';
@@ -44,6 +45,7 @@ struct Export<'a> {
     since: Timestamp,
     until: Timestamp,
     point: CollectionPoint,
+    version_points: VersionPoints,
     byte_limit: usize,
     chunk: DataChunk,
     chunk_bytes: usize,
@@ -59,8 +61,19 @@ impl View<'_> {
         byte_limit: usize,
     ) -> Option<DataChunk> {
         let (point, chunk) = (self.collection_point.get_point(), DataChunk::default());
-        let mut export =
-            Export { view: self, range, since, until, point, byte_limit, chunk, chunk_bytes: 0 };
+        let span_points = self.span_points.get_points().restrict_to(range);
+        let version_points = VersionPoints::new(point.history_ts, &span_points);
+        let mut export = Export {
+            view: self,
+            range,
+            since,
+            until,
+            point,
+            version_points,
+            byte_limit,
+            chunk,
+            chunk_bytes: 0,
+        };
         match position {
             [] => export.add_retry_records((get_bucket(point.first_try_ms), &[])),
             [RETRY_SPACE, rest @ ..] if rest.len() > TIMESTAMP_BYTES => {
@@ -174,7 +187,7 @@ impl Export<'_> {
     fn find_complete_row(&self, position: &[u8]) -> Option<EngineKey> {
         let row_prefix =
             (position.first() == Some(&VERSION_SPACE)).then(|| get_row_prefix(position))?;
-        let version_key = append_timestamp(row_prefix, self.point.history_ts);
+        let version_key = append_timestamp(row_prefix, self.version_points.get_point(position));
         let oldest_needed =
             self.view.find_version(&version_key, ReadTier::All, &mut None).ok()??;
         (oldest_needed.commit_ts > get_commit_ts(position)).then(|| row_prefix.into())
@@ -240,7 +253,7 @@ impl Export<'_> {
             if write.mutations[0].value().is_none() {
                 last_deletion = Some(key.clone());
             }
-            if write.commit_ts <= self.point.history_ts {
+            if write.commit_ts <= self.version_points.get_point(&key) {
                 complete_row = get_row_prefix(&key).into();
             }
             self.chunk.writes.push(write);

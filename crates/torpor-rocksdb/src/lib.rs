@@ -271,9 +271,14 @@ impl Engine for RocksEngine {
         self.limit_buffer(self.get_blocking_bytes());
     }
 
-    fn write_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool {
-        let is_written =
-            self.admit_import(&batch) && self.storage.insert_unless_collected(batch, history_ts);
+    fn write_unless_collected(
+        &self,
+        batch: WriteBatch,
+        history_ts: Timestamp,
+        span_points: &SpanPoints,
+    ) -> bool {
+        let is_written = self.admit_import(&batch)
+            && self.storage.insert_unless_collected(batch, history_ts, span_points);
         self.limit_buffer(self.budget.max_buffer_bytes);
         is_written
     }

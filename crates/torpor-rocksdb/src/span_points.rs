@@ -34,8 +34,9 @@ impl SharedSpanPoints {
 }
 
 /// The collection point of each version key, which a compaction finds without decoding the key.
+#[derive(Clone, Default)]
 pub struct VersionPoints {
-    history_ts: Timestamp,
+    pub history_ts: Timestamp,
     /// Each timestamp is at least `history_ts`, and applies up to the next key.
     steps: Vec<(EngineKey, Timestamp)>,
     pub max_ts: Timestamp,
@@ -48,6 +49,12 @@ impl VersionPoints {
             (bounds.start, history_ts.max(*timestamp))
         });
         Self { history_ts, steps: steps.collect(), max_ts: history_ts.max(points.get_max_ts()) }
+    }
+
+    /// Returns the earlier and the current point of each stretch of keys.
+    pub fn compare_with(&self, earlier: &Self) -> Vec<(Timestamp, Timestamp)> {
+        let starts = self.steps.iter().chain(&earlier.steps).map(|(start, _)| start);
+        starts.map(|start| (earlier.get_point(start), self.get_point(start))).collect()
     }
 
     pub fn get_point(&self, version_key: &[u8]) -> Timestamp {

@@ -11,6 +11,7 @@ use std::{iter, thread};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rocksdb::BottommostLevelCompaction;
 use torpor_engine::WriteBatch;
+use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{Key, KeyRange, Timestamp, cpu_cache};
 
 use crate::OpenError;
@@ -43,7 +44,7 @@ pub struct Storage {
     pub full_disk_bytes: Mutex<Option<u64>>,
     /// The collector writes tombstones or compacts, or will repeat a compaction.
     pub is_collecting: AtomicBool,
-    /// Keeps the collection point from rising in [`Self::store_marker`], and so for the collector,
+    /// Keeps the collection points from rising in [`Self::store_marker`], and so for the collector,
     /// between the comparison and the insertion of [`Self::insert_unless_collected`].
     point_lock: RwLock<()>,
     flush_state: Mutex<FlushState>,
@@ -63,9 +64,18 @@ pub struct Layers {
 /// No flush runs while this is locked.
 #[derive(Default)]
 pub struct FlushState {
+    /// The oldest deletion that has entered the index since the collector last took this.
+    pub min_new_deletion_ts: Option<Timestamp>,
     /// Flushed buffers that an open view may still read.
     pub retired_buffers: Vec<Weak<WriteBuffer>>,
     pub is_closing: bool,
+}
+
+impl FlushState {
+    pub fn record_deletion(&mut self, commit_ts: Timestamp) {
+        self.min_new_deletion_ts =
+            Some(commit_ts.min(self.min_new_deletion_ts.unwrap_or(commit_ts)));
+    }
 }
 
 impl Storage {
@@ -133,10 +143,20 @@ impl Storage {
         }
     }
 
-    /// Inserts `batch` only if the collection point is at most `history_ts`, and returns whether it did.
-    pub fn insert_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool {
+    /// Is [`Engine::write_unless_collected`](torpor_engine::Engine::write_unless_collected) on any disk.
+    pub fn insert_unless_collected(
+        &self,
+        batch: WriteBatch,
+        history_ts: Timestamp,
+        span_points: &SpanPoints,
+    ) -> bool {
         let _point_guard = self.point_lock.read();
-        let is_current = self.collection_point.get_point().history_ts <= history_ts;
+        let is_current = self.collection_point.get_point().history_ts <= history_ts
+            && !batch.has_higher_span_point(
+                &self.span_points.get_points(),
+                history_ts,
+                span_points,
+            );
         if is_current {
             self.insert_batch(batch);
         }
@@ -252,6 +272,7 @@ impl Storage {
         self.deleted_page_count.fetch_add(frozen.log_pages.count_deletions(), SeqCst);
         *self.layers.write() = Arc::new(Layers { buffers: vec![active], summary });
         self.store_marker(&state);
+        state.record_deletion(frozen.get_min_deletion_ts());
         state.retired_buffers.retain(|buffer| buffer.strong_count() > 0);
         state.retired_buffers.push(Arc::downgrade(&frozen));
         // Freeing a buffer takes milliseconds, so this thread should be the one that does it. Short
@@ -264,12 +285,11 @@ impl Storage {
     /// Makes the collection points durable, and then lets compactions use them.
     pub fn store_marker(&self, _: &MutexGuard<FlushState>) {
         let flush_number = self.database.get_complete_flush_number();
-        let collection_point = {
+        let (collection_point, span_points) = {
             let _point_guard = self.point_lock.write();
-            self.collection_point.get_point()
+            (self.collection_point.get_point(), self.span_points.get_points())
         };
         let directory = self.database.get_directory();
-        let span_points = self.span_points.get_points();
         let marker = Marker { flush_number, collection_point, span_points };
         write_marker(directory, &marker).or_abort(directory);
         self.database.filter_state.durable_span_points.raise_to(&marker.span_points);

@@ -260,7 +260,10 @@ fn conditional_write_is_refused_once_the_point_has_risen() {
         let put = Mutation::Put { key: format_key(0), value: "1".into() };
         let write = CommittedWrite::new(to_timestamp(1), TxnHeader::default(), vec![put]);
         let batch = WriteBatch { writes: vec![Arc::new(write)], ..WriteBatch::default() };
-        assert_eq!(engine.write_unless_collected(batch, to_timestamp(second)), is_expected);
+        assert_eq!(
+            engine.write_unless_collected(batch, to_timestamp(second), &SpanPoints::default()),
+            is_expected
+        );
         assert_eq!(engine.has_data(&KeyRange::default()), is_expected);
     }
 }

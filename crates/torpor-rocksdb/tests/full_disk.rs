@@ -134,7 +134,10 @@ fn imported_chunk_must_fit_with_its_log_copy() {
     engine.limit_imports(Some(10 * VALUE_BYTES as u64));
     for (row_count, is_expected) in [(5, false), (4, true)] {
         let batch = create_batch(0..row_count, 1);
-        assert_eq!(engine.write_unless_collected(batch, Timestamp::MAX), is_expected);
+        assert_eq!(
+            engine.write_unless_collected(batch, Timestamp::MAX, &Default::default()),
+            is_expected
+        );
         assert_eq!(engine.get(b"0000", Timestamp::MAX).is_some(), is_expected);
     }
 }

@@ -1,6 +1,8 @@
 //! The collector rewrites the files with garbage, and only those.
 
 use rocksdb::{DB, Options};
+use torpor_proto::KeyRange;
+use torpor_proto::span_points::SpanPoints;
 
 use super::*;
 
@@ -121,4 +123,26 @@ fn history_of_one_row_that_spans_files_is_released() {
     (1..=60).for_each(|second| write_rows(&engine, 0..1, second, Some(LARGE_VALUE_BYTES)));
     flush_and_wait(&engine);
     collect_down_to(&engine, directory.path(), LARGE_VALUE_BYTES as u64 * 3 / 2);
+}
+
+#[test]
+fn stopped_feed_keeps_only_the_deletions_of_its_own_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+    let collect_rows = |held_seconds: [u64; 2]| {
+        let holds = Vec::from_iter((0..).zip(held_seconds).map(|(index, second)| {
+            let range = KeyRange::new(format_key(10 * index), format_key(10 * index + 10));
+            (vec![range], to_timestamp(second))
+        }));
+        engine.raise_span_points(&SpanPoints::default().raise_to_holds(&holds, to_timestamp(50)));
+        engine.collect_garbage();
+        (0..100).filter(|&index| engine.get(&format_key(index), Timestamp::MAX).is_some()).count()
+    };
+    write_rows(&engine, 0..100, 1, Some(8));
+    write_rows(&engine, 0..60, 10, None);
+    assert_eq!(collect_rows([0, 5]), 60);
+    // The second feed advances, and then expired deletions arrive, as in a snapshot.
+    assert_eq!(collect_rows([0, 10]), 50);
+    write_rows(&engine, 60..100, 20, None);
+    assert_eq!(collect_rows([0, 10]), 10);
 }

@@ -57,9 +57,14 @@ impl Engine for RecordingEngine {
         self.inner.write(batch);
     }
 
-    fn write_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool {
+    fn write_unless_collected(
+        &self,
+        batch: WriteBatch,
+        history_ts: Timestamp,
+        span_points: &SpanPoints,
+    ) -> bool {
         self.record_writes(&batch);
-        self.inner.write_unless_collected(batch, history_ts)
+        self.inner.write_unless_collected(batch, history_ts, span_points)
     }
 
     fn flush(&self) {

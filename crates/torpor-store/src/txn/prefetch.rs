@@ -182,7 +182,7 @@ impl StoredReader<'_> {
             let is_changed = match span.as_single_key() {
                 Some(key) => {
                     let version = self.get_version(key)?;
-                    is_key_changed(version.as_ref(), read_ts, self.engine.get_collection_point())
+                    is_key_changed(&span, version.as_ref(), read_ts, self.engine)
                 }
                 // Collected history counts as a conflict. The points only rise, so their check
                 // follows the read.

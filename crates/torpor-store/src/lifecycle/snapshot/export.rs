@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use torpor_proto::message::{QueryId, RegionBody, RegionMessage, SnapshotPull};
+use torpor_proto::placement::CollectionPoint;
 use torpor_proto::region::Peer;
-use torpor_proto::{NodeId, RegionId, ReplicaId, Timestamp};
+use torpor_proto::span_points::SpanPoints;
+use torpor_proto::{KeyRange, NodeId, RegionId, ReplicaId, Timestamp};
 
 use super::{FIRST_CHUNK_DIVISOR, MAX_LEARNER_CHUNK_BYTES, MAX_VOTER_CHUNK_BYTES};
 use crate::Counter;
 use crate::replica::Replica;
 use crate::task::{Job, TaskOutput};
 use crate::worker::{Environment, Output};
-use torpor_engine::Engine;
+use torpor_engine::{Engine, HistoryBounds};
 
 /// The requests of other stores whose chunks a task may still be reading.
 #[derive(Default)]
@@ -34,10 +36,30 @@ pub(crate) fn build_refusal(pull: &SnapshotPull) -> RegionBody {
     RegionBody::SnapshotChunk { id, chunk: None, collection_point, span_points: None }
 }
 
+/// Returns the collection point, and the span points of `range` if any key's is higher.
+pub(super) fn get_range_points(
+    engine: &(impl HistoryBounds + ?Sized),
+    range: &KeyRange,
+) -> (CollectionPoint, Option<SpanPoints>) {
+    let (earlier_point, _) = engine.get_history_bounds(Timestamp::MAX);
+    let (point, span_points) = engine.get_history_bounds(earlier_point.history_ts);
+    (point, span_points.map(|points| points.restrict_to(range)))
+}
+
+/// Takes the result of [`get_range_points`]. No deletion above the returned timestamp is collected.
+pub(super) fn get_collected_ts(
+    point: CollectionPoint,
+    span_points: &Option<SpanPoints>,
+) -> Timestamp {
+    span_points.iter().map(SpanPoints::get_max_ts).fold(point.history_ts, Timestamp::max)
+}
+
 /// A collected deletion takes the key's earlier versions with it. If it follows the offer, the receiver
 /// cannot detect it, and would install the offer's state over a stale version.
 fn may_hide_later_deletion(source: &Replica, pull: &SnapshotPull, env: &Environment) -> bool {
-    let history_ts = env.engine.get_collection_point().merge(pull.collection_point).history_ts;
+    let (own_point, own_span_points) = get_range_points(&env.engine, &pull.range);
+    let history_ts = get_collected_ts(own_point, &own_span_points)
+        .max(get_collected_ts(pull.collection_point, &pull.span_points));
     pull.since > Timestamp::ZERO
         && pull.until < history_ts.min(source.state.summary.newest_delete_ts)
 }
@@ -91,17 +113,13 @@ impl Export {
     pub fn run(self, engine: &dyn Engine) -> TaskOutput {
         let SnapshotPull { id, range, since, until, cursor, collection_point, .. } = self.pull;
         engine.raise_collection_point(collection_point);
-        let get_points = || {
-            let collection_point = engine.get_collection_point();
-            let span_points = engine.get_span_points_above(collection_point.history_ts);
-            (collection_point, span_points.map(|points| points.restrict_to(&range)))
-        };
+        self.pull.span_points.inspect(|points| engine.raise_span_points(points));
+        let get_points = || get_range_points(engine, &range);
         // The receiver takes on the returned points, so the chunk must have been filtered by them.
         let body = loop {
             let points = get_points();
             // A version at or below a point stands for the older ones, which may be collected.
-            let span_ts = points.1.as_ref().map_or(Timestamp::ZERO, |it| it.get_max_ts());
-            let until = until.max(span_ts).max(points.0.history_ts);
+            let until = until.max(get_collected_ts(points.0, &points.1));
             let chunk =
                 engine.export_chunk(&range, since, until, &cursor, self.byte_limit).map(Box::new);
             if get_points() == points {

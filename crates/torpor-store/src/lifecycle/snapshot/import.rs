@@ -32,7 +32,7 @@ pub(crate) struct Import {
     pub chunk: Box<DataChunk>,
     /// The point by which the sender filtered the chunk. It is at least the request's.
     pub collection_point: CollectionPoint,
-    /// The chunk can also lack the overwritten versions at or below these.
+    /// The chunk can also lack what is collected at or below these.
     pub span_points: Option<SpanPoints>,
     /// Up to this timestamp, each deletion in the engine that hides a version of the chunk is in the chunk.
     pub complete_ts: Timestamp,
@@ -65,7 +65,7 @@ impl Import {
         engine.wait_for_capacity();
         engine.raise_collection_point(collection_point);
         let mut log_items = Vec::new();
-        if let Some(points) = span_points {
+        if let Some(points) = span_points.clone() {
             engine.raise_span_points(&points);
             log_items.push(codec::encode(&LogItem::SpanPoints(points)));
         }
@@ -76,6 +76,7 @@ impl Import {
             && engine.write_unless_collected(
                 WriteBatch::from_chunk(*chunk),
                 collection_point.history_ts.max(complete_ts),
+                &span_points.unwrap_or_default(),
             );
         let imported = is_written.then_some(ImportedChunk { log_items, next_cursor });
         ImportResult { region, id, imported }
@@ -131,6 +132,22 @@ mod tests {
         engine.raise_collection_point(PAST_DELETION);
         assert!(second.run(&engine).imported.is_none());
         assert!(!engine.has_data(&KeyRange::default()));
+    }
+
+    #[test]
+    fn chunk_that_the_span_point_of_its_key_has_passed_is_not_written() {
+        for (held_key, is_expected) in [(b"a", true), (b"b", false)] {
+            let (engine, [first, second]) = (MemoryEngine::new(), export_deleted_key());
+            assert!(first.run(&engine).imported.is_some());
+            let held_ranges = [KeyRange::from_key(held_key)];
+            engine.raise_span_points(&SpanPoints::from_ranges(
+                &held_ranges,
+                Timestamp::ZERO,
+                Timestamp(2),
+            ));
+            assert_eq!(second.run(&engine).imported.is_some(), is_expected);
+            assert_eq!(engine.has_data(&KeyRange::default()), is_expected);
+        }
     }
 
     #[test]

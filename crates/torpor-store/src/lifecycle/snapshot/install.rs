@@ -32,8 +32,9 @@ impl Worker {
         let Some(Pull { offer, since, .. }) = pulls.finish_request(region, id) else { return };
         let chunk = chunk.filter(|chunk| chunk.is_valid_for(offer.get_range()));
         let Some(chunk) = chunk else { return self.context.abandon_pull(region) };
+        let collected_ts = super::export::get_collected_ts(collection_point, &span_points);
         // The sender may have collected a deletion, and this replica may hold the deleted version.
-        if since.is_some_and(|since| offer.may_lack_deletion(since, collection_point.history_ts)) {
+        if since.is_some_and(|since| offer.may_lack_deletion(since, collected_ts)) {
             let pull = pulls.remove_pull(region).expect("the pull was just found");
             return self.discard_outdated_replica(&pull.offer);
         }

@@ -166,6 +166,8 @@ impl Pulls {
             pull.last_request_at = env.now;
             pull.chunk_size.factor = pull.chunk_size.factor.min(max_factor);
             pull.request = Some(ChunkRequest { id, sent_at: env.now, probe_at, is_counted: true });
+            let (collection_point, span_points) =
+                super::export::get_range_points(&env.engine, offer.get_range());
             let body = RegionBody::SnapshotPull(Box::new(SnapshotPull {
                 id,
                 applied_index: offer.applied.index,
@@ -175,7 +177,8 @@ impl Pulls {
                 until: offer.state.summary.newest_commit_ts,
                 cursor: pull.cursor.clone(),
                 size_factor: pull.chunk_size.factor,
-                collection_point: env.engine.get_collection_point(),
+                collection_point,
+                span_points,
             }));
             output.send_after_sync(offer.source.store, offer.address_reply(body));
         }

@@ -6,11 +6,10 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use torpor_engine::{CacheMiss, CachedEngine, Version};
+use torpor_engine::{CacheMiss, CachedEngine, HistoryBounds, Version};
 use torpor_flow::Cost;
 use torpor_proto::add::AddFailure;
 use torpor_proto::keys::merge_ranges;
-use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{
     AttemptId, CommittedWrite, Condition, Expected, Mutation, Outcome, ReadSet, RecordedOutcome,
     RetryKey, Txn, find_mutation, list_adds, slice_mutations,
@@ -24,6 +23,7 @@ use super::validation_budget::CostMeter;
 use super::{CounterValue, Proposal};
 use crate::Counter;
 use crate::feed::RecentWrites;
+use crate::read::check_history;
 
 /// Looking up more keys takes long enough to belong on another thread, even if all are cached.
 const MAX_CACHED_READS: usize = 16;
@@ -74,15 +74,17 @@ pub(super) fn is_condition_met(condition: &Condition, version: Option<&Version>)
     }
 }
 
-/// `point` must have been read after `newest`. A deletion below it may be gone, so an absent key then
-/// counts as changed. The newest version of a present key is never collected.
+/// `newest` is that of the only key of `span`. A deletion below the key's collection point may be gone, so
+/// an absent key then counts as changed. The newest version of a present key is never collected.
 pub(super) fn is_key_changed(
+    span: &KeyRange,
     newest: Option<&Version>,
     read_ts: Timestamp,
-    point: CollectionPoint,
+    engine: &(impl HistoryBounds + ?Sized),
 ) -> bool {
     newest.is_some_and(|version| version.commit_ts > read_ts)
-        || (read_ts < point.history_ts && newest.is_none_or(|version| version.value.is_none()))
+        || (newest.is_none_or(|version| version.value.is_none())
+            && check_history(engine, read_ts, [span]).is_err())
 }
 
 /// Returns a span that one of `writes` changes.
@@ -351,8 +353,7 @@ impl<'a> Validator<'a> {
         for span in &read_set.spans {
             let newest = self.find_newest_version(&span.start)?;
             meter.add_cost(estimate_copy_cost(newest.as_ref()))?;
-            if is_key_changed(newest.as_ref(), read_set.read_ts, self.engine.get_collection_point())
-            {
+            if is_key_changed(span, newest.as_ref(), read_set.read_ts, self.engine) {
                 return Ok(Some(span.clone()));
             }
         }
