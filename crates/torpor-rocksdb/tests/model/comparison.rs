@@ -15,12 +15,13 @@ use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 
 use crate::generator::Generator;
 
-fn is_needed(engine: &dyn Engine, commit_ts: Timestamp, is_put: bool) -> bool {
-    is_put || commit_ts > engine.get_collection_point().history_ts
+fn is_needed(engine: &dyn Engine, key: &[u8], commit_ts: Timestamp, is_put: bool) -> bool {
+    let span_points = engine.get_span_points_above(Timestamp::ZERO).unwrap_or_default();
+    is_put || commit_ts > engine.get_collection_point().history_ts.max(span_points.get_key_ts(key))
 }
 
-fn keep_needed(engine: &dyn Engine, version: Option<Version>) -> Option<Version> {
-    version.filter(|version| is_needed(engine, version.commit_ts, version.value.is_some()))
+fn keep_needed(engine: &dyn Engine, key: &[u8], version: Option<Version>) -> Option<Version> {
+    version.filter(|version| is_needed(engine, key, version.commit_ts, version.value.is_some()))
 }
 
 fn collect_rows(
@@ -29,7 +30,7 @@ fn collect_rows(
 ) -> Vec<(Key, Version)> {
     let mut rows = Vec::new();
     engine.scan(range, *read_ts, *is_reverse, &mut |key, version| {
-        rows.extend(keep_needed(engine, Some(version)).map(|version| (key, version)));
+        rows.extend(keep_needed(engine, &key, Some(version)).map(|version| (key, version)));
         rows.len() < *row_limit
     });
     rows
@@ -75,7 +76,7 @@ fn collect_export(
                     .extend(mutation.value().is_none().then(|| (key.clone(), commit_ts)));
                 let previous_ts = last_timestamps.insert(key.clone(), commit_ts);
                 assert!(previous_ts.is_none_or(|it| it > commit_ts), "{key:?} is not newest first");
-                if is_needed(engine, commit_ts, mutation.value().is_some()) {
+                if is_needed(engine, &key, commit_ts, mutation.value().is_some()) {
                     versions.insert((key, commit_ts), (header.clone(), mutation));
                 }
             }
@@ -100,7 +101,7 @@ pub fn compare_point_reads(generator: &mut Generator, engine: &dyn Engine, model
         let key = generator.generate_key();
         let expected = model.get(&key, read_ts);
         assert_eq!(
-            keep_needed(engine, get_version(&key)),
+            keep_needed(engine, &key, get_version(&key)),
             expected,
             "history of {key:?} at {read_ts:?}"
         );
@@ -110,10 +111,14 @@ pub fn compare_point_reads(generator: &mut Generator, engine: &dyn Engine, model
         let (key, read_ts) = (generator.generate_key(), generator.generate_read_ts());
         let expected = model.get(&key, read_ts);
         if let Ok(cached) = engine.get_cached(&key, read_ts) {
-            assert_eq!(keep_needed(engine, cached), expected, "get_cached {key:?} at {read_ts:?}");
+            assert_eq!(
+                keep_needed(engine, &key, cached),
+                expected,
+                "get_cached {key:?} at {read_ts:?}"
+            );
         }
         assert_eq!(
-            keep_needed(engine, engine.get(&key, read_ts)),
+            keep_needed(engine, &key, engine.get(&key, read_ts)),
             expected,
             "get {key:?} at {read_ts:?}"
         );

@@ -42,8 +42,8 @@ struct Region {
 #[derive(Default)]
 struct Transfer {
     cursor: Bytes,
-    /// Exported with that point, and not imported yet.
-    chunk: Option<(DataChunk, CollectionPoint)>,
+    /// Exported with those points, and not imported yet.
+    chunk: Option<(DataChunk, CollectionPoint, SpanPoints)>,
     /// The commits since the start, which the receiver applies after the last chunk.
     later_batches: Vec<Batch>,
 }
@@ -54,6 +54,10 @@ struct Cluster {
     stores: Vec<Store>,
     regions: [Region; REGION_PREFIXES.len()],
     move_count: usize,
+}
+
+fn get_span_points(engine: &dyn Engine) -> SpanPoints {
+    engine.get_span_points_above(Timestamp::ZERO).unwrap_or_default()
 }
 
 impl Store {
@@ -106,8 +110,9 @@ impl Cluster {
         let [source, target] = self.stores.get_disjoint_mut(indexes).unwrap();
         let (transfer, range) =
             (region.transfer.get_or_insert_default(), self.generator.get_scope());
-        let Some((mut chunk, point)) = transfer.chunk.take() else {
+        let Some((mut chunk, point, span_points)) = transfer.chunk.take() else {
             source.engine.raise_collection_point(target.engine.get_collection_point());
+            source.engine.raise_span_points(&get_span_points(&target.engine).restrict_to(&range));
             // Most chunks end within a key's history.
             let max_bits = if self.generator.rng.random_ratio(1, 8) { 18 } else { 9 };
             let byte_limit = 1 << self.generator.rng.random_range(4..max_bits);
@@ -118,15 +123,19 @@ impl Cluster {
                 &transfer.cursor,
                 byte_limit,
             );
-            transfer.chunk = Some((chunk.unwrap(), source.engine.get_collection_point()));
+            let span_points = get_span_points(&source.engine).restrict_to(&range);
+            transfer.chunk =
+                Some((chunk.unwrap(), source.engine.get_collection_point(), span_points));
             return;
         };
         let next_cursor = chunk.next_cursor.take();
         target.engine.raise_collection_point(point);
-        if !target
-            .engine
-            .write_unless_collected(WriteBatch::from_chunk(chunk.clone()), point.history_ts)
-        {
+        target.engine.raise_span_points(&span_points);
+        if !target.engine.write_unless_collected(
+            WriteBatch::from_chunk(chunk.clone()),
+            point.history_ts,
+            &span_points,
+        ) {
             return;
         }
         let writes = chunk.writes.into_iter().map(Arc::new).collect();
@@ -155,6 +164,7 @@ impl Cluster {
             (KeyRange::from_prefix(&self.generator.generate_key()), self.generator.raise_span_ts());
         let points = SpanPoints::from_ranges(&[held_range], Timestamp::ZERO, span_ts);
         self.stores[store_index].engine.raise_span_points(&points);
+        self.model.raise_span_points(&points);
     }
 
     fn collect_garbage(&mut self, store_index: usize) {
@@ -179,6 +189,7 @@ impl Cluster {
         let engine = &self.stores[self.regions[region_index].store_index].engine;
         engine.raise_collection_point(generator.point);
         model.raise_collection_point(generator.point);
+        engine.raise_span_points(&get_span_points(model));
         for key in generator.list_written_keys() {
             let get_value = |engine: &dyn Engine| engine.get(&key, Timestamp::MAX)?.value;
             assert_eq!(get_value(engine), get_value(model), "the newest value of {key:?}");
