@@ -6,6 +6,7 @@
 
 mod cached;
 mod memory;
+mod table;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use torpor_proto::{Key, KeyRange, RegionId, Timestamp, Value};
 
 pub use self::cached::{CachedEngine, HistoryBounds};
 pub use self::memory::MemoryEngine;
+pub use self::table::TableWriter;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Version {
@@ -121,6 +123,12 @@ pub trait Engine: Send + Sync {
         history_ts: Timestamp,
         span_points: &SpanPoints,
     ) -> bool;
+
+    /// Starts a table for a key range that is empty, with a flush since any deletion of it. Nothing else may
+    /// write that range until the table is ingested or dropped.
+    fn create_table(&self) -> Box<dyn TableWriter> {
+        Box::new(table::BufferedTable::default())
+    }
 
     /// Blocks while the write buffer is nearly full. A background writer calls it before each write,
     /// so that the remaining space keeps the workers' writes from blocking.

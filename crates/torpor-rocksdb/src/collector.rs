@@ -28,7 +28,7 @@ pub struct Collector {
     /// The flush up to which no probe and no survey is pending.
     sampled_flush_number: u64,
     /// For each of `INDEX_FAMILIES`, the flush up to which it was compacted to nothing.
-    emptied_flush_numbers: [u64; 2],
+    emptied_flush_numbers: [Option<u64>; 2],
     /// The earlier buckets of the change index were compacted after the highest span point had passed them.
     first_unfiltered_bucket: u64,
     /// Set while the latest compaction has failed.
@@ -58,7 +58,7 @@ impl Collector {
             deletions: DeletionRemover::default(),
             compactor: GarbageCompactor::default(),
             sampled_flush_number: 0,
-            emptied_flush_numbers: [0; 2],
+            emptied_flush_numbers: [Some(0); 2],
             first_unfiltered_bucket: 0,
             retry_time: None,
         }
@@ -69,13 +69,16 @@ impl Collector {
         let (storage, start) = (self.storage.clone(), Instant::now());
         storage.flush_expired_deletions();
         storage.compact_log_pages();
-        let state = storage.pause_flushes();
+        let mut state = storage.pause_flushes();
         if state.is_closing {
             return;
         }
+        if std::mem::take(&mut state.has_ingested_indexes) {
+            self.emptied_flush_numbers = [None; 2];
+        }
         let summary = storage.open_view().layers.summary;
         let has_indexes = self.deletions.has_postponed_deletions()
-            || self.emptied_flush_numbers != [summary.flush_number; 2];
+            || self.emptied_flush_numbers != [Some(summary.flush_number); 2];
         if has_indexes {
             storage.store_marker(&state);
         }
@@ -117,10 +120,12 @@ impl Collector {
         for (family, flush_number) in
             INDEX_FAMILIES.into_iter().zip(&mut self.emptied_flush_numbers)
         {
-            if *flush_number < summary.flush_number && is_fully_expired(family, summary, point) {
+            if *flush_number != Some(summary.flush_number)
+                && is_fully_expired(family, summary, point)
+            {
                 self.storage.request_space();
                 self.storage.database.compact_family(family);
-                *flush_number = summary.flush_number;
+                *flush_number = Some(summary.flush_number);
             }
         }
     }

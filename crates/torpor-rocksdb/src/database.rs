@@ -67,7 +67,7 @@ pub enum Family {
 }
 
 /// Upper bounds of some data. Those of the flushed data let reads of recent data skip RocksDB.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub flush_number: u64,
     pub max_commit_ts: Timestamp,
@@ -168,6 +168,19 @@ impl Database {
 
     pub fn start_updates(&self) -> Updater<'_> {
         Updater { database: self, batch: WriteBatch::default() }
+    }
+
+    pub fn store_summary(&self, summary: Summary) {
+        let mut updater = self.start_updates();
+        updater.put_value(Family::Metadata, SUMMARY_KEY, &codec::encode(&summary));
+        updater.apply_batch();
+        self.flush_memtables();
+    }
+
+    /// Returns what takes the place of the flush number in an ingested table's index groups. It differs
+    /// from every flush number, and rises with every update.
+    pub fn create_group_number(&self) -> u64 {
+        1 << 63 | self.db.latest_sequence_number()
     }
 
     /// Makes `buffer` and every earlier update durable. `summary` includes `buffer`.

@@ -19,6 +19,7 @@ mod first_entries;
 mod format;
 mod garbage;
 mod import_budget;
+mod ingestion;
 mod log_pages;
 mod marker;
 mod options;
@@ -28,6 +29,7 @@ mod read_tracker;
 mod row_cache;
 mod scan;
 mod scrubber;
+mod space_use;
 mod span_points;
 mod statistics;
 mod storage;
@@ -39,13 +41,14 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::ReadTier;
 use torpor_engine::{
-    CacheMiss, ChangePage, Engine, FlushBacklog, HistoryReader, LogPageId, Version, WriteBatch,
+    CacheMiss, ChangePage, Engine, FlushBacklog, HistoryReader, LogPageId, TableWriter, Version,
+    WriteBatch,
 };
 use torpor_files::Volume;
 use torpor_proto::feed::Shard;
@@ -58,34 +61,18 @@ use torpor_proto::{Key, KeyRange, RegionId, Timestamp, codec};
 use crate::background::BackgroundThread;
 pub use crate::background::lower_thread_priority;
 use crate::collector::{Collector, is_pass_due};
-use crate::database::Family;
 pub use crate::error::OpenError;
 use crate::format::{Bounds, VERSION_SPACE, encode_retry_key, encode_version_key};
-use crate::import_budget::ImportBudget;
+use crate::ingestion::{RocksTableWriter, remove_unfinished_tables};
 pub use crate::marker::read_flush_number;
 use crate::options::MemoryBudget;
 pub use crate::options::compute_max_open_files;
 use crate::read_tracker::ReadTracker;
 use crate::scan::{Scan, ScanMode};
 pub use crate::scrubber::Scrubber;
+pub use crate::space_use::SpaceUse;
 pub use crate::statistics::Statistic;
 use crate::storage::Storage;
-
-/// What the engine occupies on its disk, and what it will need.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct SpaceUse {
-    pub table_bytes: u64,
-    /// The index of the deletions that no compaction has collected yet.
-    pub deletion_bytes: u64,
-    /// The writes that no flush has stored yet.
-    pub buffered_bytes: u64,
-    /// The free space that one compaction needs.
-    pub compaction_bytes: u64,
-    /// A flush, or a compaction that it waits for, has found no space, and the flush has not ended since.
-    pub is_waiting_for_space: bool,
-    /// A flush or a compaction is running or due.
-    pub is_writing: bool,
-}
 
 /// Imports stop this far below [`FlushBacklog::Critical`]. That leaves room for the chunks that have
 /// already passed their wait, and then for the clients' writes.
@@ -99,7 +86,6 @@ pub struct RocksEngine {
     collector: Arc<Mutex<Collector>>,
     collector_thread: BackgroundThread,
     reads: ReadTracker,
-    import_budget: Mutex<ImportBudget>,
 }
 
 impl RocksEngine {
@@ -120,6 +106,7 @@ impl RocksEngine {
         let volume = Volume::measure(directory).map_err(convert_error)?;
         let budget = MemoryBudget::new(memory_bytes).limit_to_volume(volume.get_total_bytes());
         let storage = Arc::new(Storage::open(directory, budget)?);
+        remove_unfinished_tables(directory).map_err(convert_error)?;
         let flushed_storage = storage.clone();
         let flush = move || flushed_storage.run_flusher(budget.buffer_bytes);
         let flusher = BackgroundThread::spawn("engine-flush", flush).map_err(convert_error)?;
@@ -136,7 +123,6 @@ impl RocksEngine {
             collector,
             collector_thread,
             reads: Default::default(),
-            import_budget: Mutex::default(),
         })
     }
 
@@ -173,33 +159,12 @@ impl RocksEngine {
     }
 
     pub fn get_space_use(&self) -> SpaceUse {
-        let (database, layers) = (&self.storage.database, self.storage.open_view().layers);
-        SpaceUse {
-            table_bytes: database.sum_table_bytes(),
-            deletion_bytes: database.get_table_bytes(Family::Deletions),
-            buffered_bytes: layers.buffers.iter().map(|it| it.get_memory_bytes() as u64).sum(),
-            compaction_bytes: self.budget.get_compaction_space_bytes(),
-            is_waiting_for_space: database.is_waiting_for_space(),
-            is_writing: layers.buffers.len() > 1
-                || self.storage.is_collecting.load(Ordering::Relaxed)
-                || database.is_waiting_for_space()
-                || database.has_unfinished_compactions(),
-        }
+        self.storage.get_space_use()
     }
 
     /// Takes the bytes that a flush can get on a disk that counts as full, or `None`.
     pub fn limit_imports(&self, available_bytes: Option<u64>) {
-        self.import_budget.lock().available_bytes = available_bytes;
-    }
-
-    /// A snapshot can exceed the disk, and must leave the space with which deleted data is compacted.
-    fn admit_import(&self, batch: &WriteBatch) -> bool {
-        let write_sizes = batch.writes.iter().map(|write| codec::count_encoded_bytes(&**write));
-        let chunk_bytes =
-            write_sizes.sum::<usize>() + codec::count_encoded_bytes(&batch.retry_records);
-        let space = self.get_space_use();
-        let kept_bytes = space.buffered_bytes + space.compaction_bytes.min(space.table_bytes / 2);
-        self.import_budget.lock().admit_chunk(Instant::now(), chunk_bytes as u64, kept_bytes)
+        self.storage.import_budget.lock().available_bytes = available_bytes;
     }
 
     /// Starts the flush of a full buffer, and blocks while the buffer has `limit_bytes`.
@@ -277,10 +242,17 @@ impl Engine for RocksEngine {
         history_ts: Timestamp,
         span_points: &SpanPoints,
     ) -> bool {
-        let is_written = self.admit_import(&batch)
+        let write_sizes = batch.writes.iter().map(|write| codec::count_encoded_bytes(&**write));
+        let chunk_bytes =
+            write_sizes.sum::<usize>() + codec::count_encoded_bytes(&batch.retry_records);
+        let is_written = self.storage.admit_import(chunk_bytes)
             && self.storage.insert_unless_collected(batch, history_ts, span_points);
         self.limit_buffer(self.budget.max_buffer_bytes);
         is_written
+    }
+
+    fn create_table(&self) -> Box<dyn TableWriter> {
+        Box::new(RocksTableWriter::new(self.storage.clone()))
     }
 
     fn get_flush_backlog(&self) -> FlushBacklog {
@@ -305,7 +277,7 @@ impl Engine for RocksEngine {
         {
             thread::sleep(Duration::from_millis(1));
         }
-        if self.import_budget.lock().is_last_chunk_refused {
+        if self.storage.import_budget.lock().is_last_chunk_refused {
             thread::sleep(FULL_DISK_DELAY);
         }
     }
@@ -409,6 +381,8 @@ impl Engine for RocksEngine {
     fn raise_collection_point(&self, point: CollectionPoint) {
         if is_pass_due(self.storage.collection_point.raise_to(point), point) {
             self.collector_thread.request_run();
+            // An ingestion or a range deletion can have left seeds of deleted spans.
+            self.flusher.request_run();
         }
     }
 

@@ -43,13 +43,21 @@ fn encode_pack_key(bucket: u64, flush_number: u64, entry_key: &[u8]) -> Vec<u8> 
 /// Each entry is: the length of the prefix that its key shares with the previous key, the length of
 /// the rest, the value's length, the rest of the key, the value.
 #[derive(Default)]
-struct Pack {
+pub struct Pack {
     entries: Vec<u8>,
     last_key: Vec<u8>,
 }
 
 impl Pack {
-    fn append_entry(&mut self, key: &[u8], value: &[u8]) {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn visit_entries(&self, directory: &Path, visit: impl FnMut(&[u8], &[u8])) {
+        visit_entries(&self.entries, directory, visit);
+    }
+
+    pub fn append_entry(&mut self, key: &[u8], value: &[u8]) {
         let shared_bytes = self.last_key.iter().zip(key).take_while(|(a, b)| a == b).count();
         let rest = &key[shared_bytes..];
         self.entries.put_u16(shared_bytes as u16);

@@ -40,6 +40,9 @@ struct Row {
     key_and_value: Box<[u8]>,
 }
 
+#[derive(Clone, Copy)]
+pub struct RowHash(u64);
+
 /// Permits [`RowCache::fill_row`] while no key of the set has been written.
 pub struct FillPermit {
     write_count: u64,
@@ -98,8 +101,16 @@ impl RowCache {
         Self { sets, hasher: RandomState::default() }
     }
 
+    pub fn hash_key(&self, key: &[u8]) -> RowHash {
+        RowHash(self.hasher.hash_one(key))
+    }
+
     fn find_set(&self, key: &[u8]) -> (&Mutex<Set>, u32) {
-        let hash = self.hasher.hash_one(key);
+        self.get_set(self.hash_key(key))
+    }
+
+    /// Also returns the row's tag.
+    fn get_set(&self, RowHash(hash): RowHash) -> (&Mutex<Set>, u32) {
         (&self.sets[(hash >> 32) as usize % self.sets.len()], hash as u32)
     }
 
@@ -149,6 +160,16 @@ impl RowCache {
         set.write_count += 1;
         if let Some(index) = set.find_row(tag, key) {
             set.rows.remove(index);
+        }
+    }
+
+    /// Must be called after rows with versions up to `max_commit_ts` have become visible without a write.
+    pub fn record_ingestion(&self, row_hashes: &[RowHash], max_commit_ts: Timestamp) {
+        for (set, tag) in row_hashes.iter().map(|&hash| self.get_set(hash)) {
+            let set = &mut *set.lock();
+            set.write_count += 1;
+            set.max_commit_ts = set.max_commit_ts.max(max_commit_ts);
+            set.rows.retain(|row| row.tag != tag);
         }
     }
 

@@ -21,6 +21,7 @@ use crate::error::OrAbort;
 use crate::filter::AtomicCollectionPoint;
 use crate::format::{Bounds, RETRY_SPACE, VERSION_SPACE, decode_user_key};
 use crate::garbage::{GarbageLedger, Sampler, initialize_ledger};
+use crate::import_budget::ImportBudget;
 use crate::marker::{Marker, write_marker};
 use crate::options::MemoryBudget;
 use crate::pack::{get_first_live_bucket, remove_entries};
@@ -36,6 +37,7 @@ pub struct Storage {
     pub row_cache: RowCache,
     layers: RwLock<Arc<Layers>>,
     pub database: Database,
+    pub import_budget: Mutex<ImportBudget>,
     pub garbage: GarbageLedger,
     pub scrub_progress: Mutex<ScrubProgress>,
     pub collection_point: AtomicCollectionPoint,
@@ -68,6 +70,8 @@ pub struct FlushState {
     pub min_new_deletion_ts: Option<Timestamp>,
     /// Flushed buffers that an open view may still read.
     pub retired_buffers: Vec<Weak<WriteBuffer>>,
+    /// An ingestion has added index entries since the collector last reset this.
+    pub has_ingested_indexes: bool,
     pub is_closing: bool,
 }
 
@@ -92,6 +96,7 @@ impl Storage {
             row_cache: RowCache::new(budget.row_cache_bytes, summary.max_commit_ts),
             layers: RwLock::new(Arc::new(layers)),
             garbage: GarbageLedger::load(&database),
+            import_budget: Mutex::default(),
             scrub_progress: Mutex::default(),
             database,
             collection_point,
@@ -294,6 +299,30 @@ impl Storage {
         write_marker(directory, &marker).or_abort(directory);
         self.database.filter_state.durable_span_points.raise_to(&marker.span_points);
         self.database.filter_state.durable_point.raise_to(collection_point);
+    }
+
+    /// Is [`Self::store_marker`] if a point has risen since the last call of that.
+    pub fn store_raised_points(&self, state: &MutexGuard<FlushState>) {
+        let durable = &self.database.filter_state;
+        if self.collection_point.get_point() != durable.durable_point.get_point()
+            || self.span_points.get_points() != durable.durable_span_points.get_points()
+        {
+            self.store_marker(state);
+        }
+    }
+
+    /// Makes the summary cover the timestamps of `other`, durably.
+    pub fn raise_summary(&self, other: Summary, _: &MutexGuard<FlushState>) {
+        let layers = self.layers.read().clone();
+        let summary = Summary {
+            max_commit_ts: layers.summary.max_commit_ts.max(other.max_commit_ts),
+            max_first_try_ms: layers.summary.max_first_try_ms.max(other.max_first_try_ms),
+            ..layers.summary
+        };
+        if summary != layers.summary {
+            self.database.store_summary(summary);
+            *self.layers.write() = Arc::new(Layers { buffers: layers.buffers.clone(), summary });
+        }
     }
 
     /// Costs a step for each version in `range`, and two seeks for each group of the indexes.

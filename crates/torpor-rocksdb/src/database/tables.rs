@@ -1,6 +1,11 @@
 //! The table files: their sizes, their removal and their compaction.
 
-use rocksdb::{BottommostLevelCompaction, CompactOptions, LiveFile, Range, properties};
+use std::path::Path;
+
+use rocksdb::{
+    BottommostLevelCompaction, CompactOptions, IngestExternalFileOptions, LiveFile, Range,
+    properties,
+};
 use strum::VariantArray;
 
 use super::{Database, Family};
@@ -19,6 +24,17 @@ impl Database {
     /// Returns the table bytes of `[start, end)` in all levels, from the files' indexes.
     pub fn estimate_range_bytes(&self, family: Family, start: &[u8], end: &[u8]) -> u64 {
         self.db.get_approximate_sizes_cf(self.get_handle(family), &[Range::new(start, end)])[0]
+    }
+
+    /// Moves the table file at `path` into the deepest level in which it overlaps nothing, durably.
+    pub fn ingest_versions(&self, path: &Path) -> Result<(), rocksdb::Error> {
+        // RocksDB's own flush of overlapping tombstones can return before it has ended.
+        if self.has_unflushed_updates(Family::Versions) {
+            self.flush_memtables();
+        }
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        self.db.ingest_external_file_opts(&options, vec![path])
     }
 
     pub fn has_unflushed_updates(&self, family: Family) -> bool {

@@ -3,6 +3,7 @@
 mod comparison;
 mod generator;
 mod moves;
+mod tables;
 
 use rand::Rng;
 use torpor_engine::{Engine, MemoryEngine};

@@ -1,0 +1,262 @@
+//! Fills an empty key range from a table file, which bypasses the write buffer and the upper levels.
+//!
+//! The summary becomes durable first, then the versions, and then the indexes. So after a crash the summary
+//! covers all data, and no index entry lacks its version.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use rocksdb::{Cache, Options, SstFileWriter};
+use tempfile::TempPath;
+use torpor_engine::{Engine, TableWriter};
+use torpor_proto::message::DataChunk;
+use torpor_proto::txn::{CommittedWrite, Mutation};
+use torpor_proto::{Timestamp, codec};
+
+use crate::database::{Family, Summary};
+use crate::error::{OrAbort, is_out_of_space};
+use crate::format::{
+    Bounds, EngineKey, encode_deletion_key, encode_retry_key, encode_retry_value,
+    encode_version_key, encode_version_start, get_commit_ts, get_first_try_ms, get_row_end,
+    get_row_prefix,
+};
+use crate::garbage::{KeyedSample, Sampler};
+use crate::options::{MemoryBudget, build_family_options};
+use crate::pack::{Pack, PackWriter};
+use crate::row_cache::RowHash;
+use crate::storage::{FlushState, Storage};
+
+const FILE_PREFIX: &str = "TORPOR-TABLE-";
+/// A table that overlaps a file of each level goes to level 0, where about 20 files stop the flushes.
+const MAX_FIRST_LEVEL_FILES: u64 = 10;
+const COMPACTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A table file takes only its format from these, so their sizes do not matter.
+static TABLE_OPTIONS: LazyLock<Options> = LazyLock::new(|| {
+    build_family_options(Family::Versions, MemoryBudget::new(0), &Cache::new_lru_cache(0))
+});
+
+pub struct RocksTableWriter {
+    storage: Arc<Storage>,
+    /// Its flush number is above those of the range's removed versions, and at most those of later ones.
+    summary: Summary,
+    /// `None` until the first version.
+    file: Option<TableFile>,
+    last_key: EngineKey,
+    indexes: Indexes,
+    row_hashes: Vec<RowHash>,
+    sampler: Sampler,
+    has_failed: bool,
+}
+
+struct TableFile {
+    writer: SstFileWriter<'static>,
+    path: TempPath,
+    first_row: EngineKey,
+}
+
+/// What a flush would have derived from the chunks. An idle region has none of it.
+#[derive(Default)]
+struct Indexes {
+    /// Each version above the collection point, with its partition hash and its size.
+    changes: Pack,
+    retry_records: BTreeMap<EngineKey, Vec<u8>>,
+    deletions: Pack,
+    samples: Vec<KeyedSample>,
+}
+
+/// Removes the files of the tables that a crash has interrupted.
+pub fn remove_unfinished_tables(directory: &Path) -> io::Result<()> {
+    fs::read_dir(directory)?.try_for_each(|entry| match entry? {
+        entry if entry.file_name().to_string_lossy().starts_with(FILE_PREFIX) => {
+            fs::remove_file(entry.path())
+        }
+        _ => Ok(()),
+    })
+}
+
+/// Returns `None` if the disk is full, and stops the process after any other error.
+fn check_space<T>(result: Result<T, rocksdb::Error>, directory: &Path) -> Option<T> {
+    (!result.as_ref().is_err_and(is_out_of_space)).then(|| result.or_abort(directory))
+}
+
+impl TableFile {
+    fn create(directory: &Path, first_row: &[u8]) -> Option<Self> {
+        let path = match tempfile::Builder::new().prefix(FILE_PREFIX).tempfile_in(directory) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => return None,
+            result => result.or_abort(directory).into_temp_path(),
+        };
+        let writer = SstFileWriter::create(&TABLE_OPTIONS);
+        check_space(writer.open(&path), directory)?;
+        Some(Self { writer, path, first_row: first_row.into() })
+    }
+}
+
+impl RocksTableWriter {
+    pub fn new(storage: Arc<Storage>) -> Self {
+        let flush_number = storage.open_view().layers.summary.flush_number + 1;
+        Self {
+            summary: Summary { flush_number, ..Summary::default() },
+            file: None,
+            last_key: EngineKey::new(),
+            indexes: Indexes::default(),
+            row_hashes: Vec::new(),
+            sampler: Sampler::for_versions(&storage.database),
+            has_failed: false,
+            storage,
+        }
+    }
+
+    fn add_writes(&mut self, writes: &[CommittedWrite]) -> Option<()> {
+        let (mut header, mut version) = (Vec::new(), Vec::new());
+        let history_ts = self.storage.collection_point.get_point().history_ts;
+        for write in writes {
+            header.clear();
+            codec::encode_into(&write.header, &mut header);
+            for mutation in &write.mutations {
+                version.clear();
+                version.extend(encode_version_start(
+                    self.summary.flush_number,
+                    &header,
+                    mutation.value(),
+                ));
+                version.extend_from_slice(&header);
+                version.extend_from_slice(mutation.value().map_or(&[], |value| value));
+                self.add_version(write, mutation, &version, history_ts)?;
+            }
+        }
+        Some(())
+    }
+
+    fn add_version(
+        &mut self,
+        write: &CommittedWrite,
+        mutation: &Mutation,
+        version: &[u8],
+        history_ts: Timestamp,
+    ) -> Option<()> {
+        let key = encode_version_key(mutation.key(), write.commit_ts);
+        let is_same_row = self.last_key.starts_with(get_row_prefix(&key));
+        if key <= self.last_key {
+            // A chunk that continues a row repeats its last deletion.
+            return (is_same_row && mutation.value().is_none()).then_some(());
+        }
+        let directory = self.storage.database.get_directory();
+        let file = match &mut self.file {
+            Some(file) => file,
+            file => file.insert(TableFile::create(directory, get_row_prefix(&key))?),
+        };
+        check_space(file.writer.put(&key, version), directory)?;
+        let (indexes, version_bytes) = (&mut self.indexes, key.len() + version.len());
+        if is_same_row {
+            let replaced_ts = Some(get_commit_ts(&self.last_key));
+            indexes.samples.extend(self.sampler.select_version(&key, version_bytes, replaced_ts));
+        } else {
+            self.row_hashes.push(self.storage.row_cache.hash_key(mutation.key()));
+        }
+        if mutation.value().is_none() {
+            indexes.deletions.append_entry(&key, &[]);
+        }
+        if write.commit_ts > history_ts {
+            let fields = [write.header.partition_hash, version_bytes as u32];
+            indexes.changes.append_entry(&key, fields.map(u32::to_be_bytes).as_flattened());
+        }
+        self.summary.max_commit_ts = self.summary.max_commit_ts.max(write.commit_ts);
+        self.last_key = key;
+        Some(())
+    }
+
+    fn ingest_table(self) -> Option<()> {
+        let Self { storage, summary, file, last_key, indexes, row_hashes, .. } = self;
+        let (database, directory) = (&storage.database, storage.database.get_directory());
+        let mut table = None;
+        if let Some(TableFile { mut writer, path, first_row }) = file {
+            check_space(writer.finish(), directory)?;
+            table = Some((
+                path,
+                Bounds { start: first_row, end: get_row_end(get_row_prefix(&last_key)) },
+            ));
+        }
+        let error_count = database.count_background_errors();
+        while database.count_files_by_level()[0] >= MAX_FIRST_LEVEL_FILES {
+            if database.count_background_errors() > error_count
+                || storage.pause_flushes().is_closing
+            {
+                return None;
+            }
+            thread::sleep(COMPACTION_POLL_INTERVAL);
+        }
+        let mut state = Some(storage.pause_flushes()).filter(|state| !state.is_closing)?;
+        // The table lacks the history and the changes below the current points.
+        storage.store_raised_points(&state);
+        storage.raise_summary(summary, &state);
+        if let Some((path, bounds)) = table {
+            database.deleted_spans.remove_range(&bounds);
+            check_space(database.ingest_versions(&path), directory)?;
+            storage.row_cache.record_ingestion(&row_hashes, summary.max_commit_ts);
+        }
+        indexes.store_entries(&storage, &mut state);
+        Some(())
+    }
+}
+
+impl Indexes {
+    fn store_entries(self, storage: &Storage, state: &mut FlushState) {
+        if self.changes.is_empty()
+            && self.retry_records.is_empty()
+            && self.deletions.is_empty()
+            && self.samples.is_empty()
+        {
+            return;
+        }
+        let (database, directory) = (&storage.database, storage.database.get_directory());
+        let (mut updater, group_number) =
+            (database.start_updates(), database.create_group_number());
+        let mut changes = PackWriter::new(Family::Changes, group_number);
+        self.changes.visit_entries(directory, |key, fields| {
+            let (commit_ms, (fields, _)) = (get_commit_ts(key).physical_ms(), fields.as_chunks());
+            changes.add_entry(&mut updater, commit_ms, key, &fields[0]);
+            changes.add_group_size(commit_ms, u32::from_be_bytes(fields[1]) as usize);
+        });
+        changes.finish_packs(&mut updater);
+        let mut retry_records = PackWriter::new(Family::RetryRecords, group_number);
+        for (key, value) in &self.retry_records {
+            retry_records.add_entry(&mut updater, get_first_try_ms(key), key, value);
+        }
+        retry_records.finish_packs(&mut updater);
+        self.deletions.visit_entries(directory, |key, _| {
+            updater.put_value(Family::Deletions, &encode_deletion_key(key), &[]);
+            database.deleted_spans.record_deletion(key);
+            state.record_deletion(get_commit_ts(key));
+        });
+        storage.garbage.add_samples(&mut updater, self.samples);
+        updater.apply_batch();
+        database.flush_memtables();
+        state.has_ingested_indexes = true;
+    }
+}
+
+impl TableWriter for RocksTableWriter {
+    fn add_chunk(&mut self, chunk: DataChunk) -> bool {
+        // No log holds a second copy.
+        if self.has_failed || !self.storage.admit_import(codec::count_encoded_bytes(&chunk) / 2) {
+            return false;
+        }
+        for record in &chunk.retry_records {
+            let mut value = Vec::new();
+            encode_retry_value(record, &mut value);
+            self.indexes.retry_records.insert(encode_retry_key(&record.key), value);
+            self.summary.max_first_try_ms =
+                self.summary.max_first_try_ms.max(record.key.first_try_ms);
+        }
+        self.has_failed = self.add_writes(&chunk.writes).is_none();
+        !self.has_failed
+    }
+
+    fn ingest(self: Box<Self>, _: &dyn Engine) -> bool {
+        !self.has_failed && self.ingest_table().is_some()
+    }
+}
