@@ -188,7 +188,8 @@ whether it was lost.
 
 A replica that missed a split still holds the child's keys. If it has no leader, or waits for one that has stalled, it is
 [dropped](../../crates/torpor-store/src/lifecycle/outdated_holders.rs) and pulled again: after 2 s, or after 300 ms if the child has no majority
-without this store. If its log holds the confirmed split, it applies that instead.
+without this store. If its log holds the confirmed split, it applies that instead. Meanwhile a child that its majority needs
+[votes beside it](../range-ownership.md#a-vote-that-does-not-wait-for-the-range).
 
 A restarted store loads its replicas hibernated, as followers. It never resumes leadership, because it
 may have lost entries that it sent.

@@ -67,6 +67,8 @@ pub(crate) enum LocalMessage {
     HandoffDurable {
         child: RegionId,
     },
+    /// From an outdated holder of the receiver's keys, whose log has no confirmed split.
+    SplitMissed,
     MergeQuery(MergeQuery),
     /// Has the target send its query now instead of in the next round.
     SourceFrozen,

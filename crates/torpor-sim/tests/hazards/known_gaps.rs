@@ -6,7 +6,6 @@ use torpor_sim::filters;
 
 use crate::fixture::*;
 use crate::log_only::start_endless_pull;
-use crate::missing_voters::measure_child_lag_behind_moved_parent;
 
 /// The failed leader may have committed the split, so its successor cannot withdraw it.
 #[test]
@@ -20,15 +19,6 @@ fn feed_stays_fresh_if_only_a_log_only_replica_can_commit_an_inherited_split() {
         script.advance(20 * MILLISECOND);
         script.cut_power(leader);
         assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG, "the feed has stalled");
-    });
-}
-
-/// The child's epoch no longer shows that the parent's change has lost, so the parent keeps the child's range.
-#[test]
-#[should_panic(expected = "P4 resolved timestamp freshness")]
-fn changed_child_advances_behind_a_parent_with_an_uncommitted_change() {
-    run_script_with_config(create_config(6, 1), |script| {
-        assert!(measure_child_lag_behind_moved_parent(script, true, true) < SECOND);
     });
 }
 

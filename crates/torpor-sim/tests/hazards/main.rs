@@ -34,6 +34,7 @@ mod member_elections;
 mod missing_voters;
 mod old_disks;
 mod operator_commands;
+mod outdated_holders;
 mod overload;
 mod prefix_deletions;
 mod reads;

@@ -363,7 +363,7 @@ fn log_only_child_gets_all_rows_after_a_power_loss_before_the_deletion_of_its_ra
 
 /// The former leader has missed a split, and reaches none of the parent's present voters. The child
 /// then needs its vote. Returns the child's lag after `2 * MAX_LAG`.
-pub fn measure_child_lag_behind_moved_parent(
+fn measure_child_lag_behind_moved_parent(
     script: &mut Script,
     has_uncommitted_change: bool,
     has_child_changed: bool,
@@ -402,6 +402,16 @@ fn parent_whose_voters_have_moved_out_of_reach_vacates_the_range_of_a_child() {
 fn parent_whose_uncommitted_change_lost_to_the_split_vacates_the_range_of_a_child() {
     run_script_with_config(create_config(6, 1), |script| {
         assert!(measure_child_lag_behind_moved_parent(script, true, false) < SECOND);
+    });
+}
+
+/// The child's epoch no longer shows that the parent's change has lost.
+#[test]
+fn changed_child_advances_behind_a_parent_with_an_uncommitted_change() {
+    run_script_with_config(create_config(6, 1), |script| {
+        assert!(measure_child_lag_behind_moved_parent(script, true, true) < SECOND);
+        let missing = script.leader;
+        assert_eq!(script.get(&get_key(REGION, SPLIT_KEY_INDEX), missing), Ok(None));
     });
 }
 

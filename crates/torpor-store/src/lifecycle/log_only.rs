@@ -16,7 +16,8 @@ use torpor_proto::region::Peer;
 use torpor_proto::{KeyRange, MonotonicTime, Term};
 use torpor_raft::ReadRequest;
 
-use crate::region::{AdminCommand, HeldData, LogItem};
+use crate::Counter;
+use crate::region::{AdminCommand, HeldData, LogItem, RegionRecord, RetainedCopy};
 use crate::replica::{Activity, Replica};
 use crate::stored_log::ReadPurpose;
 use crate::worker::Context;
@@ -66,6 +67,31 @@ impl Replica {
         self.mark_log_only(data, context);
         context.output.log.items.push(LogItem::HeldData { region, base, data });
         self.replace_hold(previous_range, context);
+    }
+
+    /// A local split has created `child` after this replica became log-only beside its parent. The log
+    /// and the vote stay. A crash before the sync loses only rows that two other voters hold.
+    pub(super) fn inherit_rows(&mut self, child: &RegionRecord, context: &mut Context) {
+        if self.find_held_data() != Some(HeldData::Nothing) {
+            return;
+        }
+        let (state, complete_ts) = (child.state.clone(), child.state.get_complete_ts());
+        let copy =
+            RetainedCopy { replica: child.replica, state, log_end: child.applied, complete_ts };
+        let mut other_parts = vec![copy.get_range().clone()];
+        if child.replica == self.id && copy.get_range().contains_range(&self.state.descriptor.range)
+        {
+            context.output.counters.increment(Counter::LateSplits);
+            other_parts = copy.get_range().subtract(&self.state.descriptor.range);
+            self.set_held_data(HeldData::Through(complete_ts), context);
+        }
+        for part in other_parts {
+            context.ownership.add_retained_copy(
+                copy.narrow(part),
+                context.env.now,
+                &mut context.output,
+            );
+        }
     }
 
     /// Returns whether Raft should see `message`, of which it may have removed entries.
@@ -134,8 +160,9 @@ impl Replica {
     }
 
     /// The leader sees no need for a snapshot, so a log-only replica asks for offers itself. A newer one
-    /// also takes it past an entry that it refuses, or away from a former leader.
-    pub(crate) fn request_offers(&mut self, context: &mut Context) {
+    /// also takes it past an entry that it refuses, or away from a former leader. It needs no other offer
+    /// while one waits for its range.
+    pub(crate) fn request_offers(&mut self, has_blocked_offer: bool, context: &mut Context) {
         let source = context.pulls.find_offer(self.get_region_id()).map(|offer| offer.source);
         let has_source = source.is_some_and(|source| {
             context.env.liveness.can_replicate_to(source.store)
@@ -146,7 +173,7 @@ impl Replica {
         if log_only.blocked_term.is_some() {
             context.pulls.mark_blocking(region);
         }
-        if (has_source && log_only.blocked_term.is_none())
+        if ((has_source || has_blocked_offer) && log_only.blocked_term.is_none())
             || context.env.now < log_only.request_offer_at
         {
             return;

@@ -158,6 +158,7 @@ impl Worker {
             self.tombstones.remove(&region);
         }
         if self.replicas.contains_key(&region) || self.tombstones.contains_key(&region) {
+            self.with_replica(region, |replica, context| replica.inherit_rows(&record, context));
             self.context.release_range(&record.state.descriptor.range);
         } else {
             self.create_replica(record, leader, is_leader);

@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_proto::check::Probation;
+use torpor_proto::inspection::KeySearch;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::{Epoch, Key, KeyRange, LogIndex, RegionId};
 
 use crate::Counter;
-use crate::region::{AdminCommand, RetainedCopy, Tombstone};
+use crate::internal::LocalMessage;
+use crate::region::{AdminCommand, HeldData, RetainedCopy, Tombstone};
 use crate::replica::Replica;
 use crate::worker::{Context, Worker};
 
@@ -83,14 +85,27 @@ impl Replica {
         Some(LogPosition { index, term: entry.term })
     }
 
-    /// Another region owns some of this replica's keys in `owner_epoch`. If that is the next epoch, a split
-    /// or a merge has ended this one. A change of the peers would have ended it too, so none has committed.
-    fn may_hold_committed_change(&self, owner_epoch: Epoch) -> bool {
-        let Some(awake) = self.get_awake() else { return false };
-        let is_next_epoch = owner_epoch.0 == self.state.descriptor.epoch.0 + 1;
-        let entries = awake.group.get_unapplied_append().entries;
-        let mut changes = entries.iter().filter_map(AdminCommand::from_entry);
-        changes.any(|change| !is_next_epoch || !matches!(change, AdminCommand::SetPeers { .. }))
+    /// Returns what remains of a replica without a confirmed split, some of whose keys another region owns
+    /// in `owner_epoch`.
+    fn build_outdated_tombstone(&self, owner_epoch: Epoch) -> Tombstone {
+        let (replica, hard_state, epoch) =
+            (self.id, self.get_hard_state(), self.state.descriptor.epoch);
+        // In the next epoch, a split or a merge has ended this one, so no change of the peers has.
+        let may_have_ended_epoch = |change| match change {
+            AdminCommand::SetPeers { .. } => owner_epoch.0 != epoch.0 + 1,
+            change => matches!(change, AdminCommand::CommitMerge(_) | AdminCommand::Unfreeze),
+        };
+        let group = self.get_awake().map(|awake| &awake.group).filter(|group| {
+            let entries = group.get_unapplied_append().entries;
+            entries.iter().filter_map(AdminCommand::from_entry).any(may_have_ended_epoch)
+        });
+        match group {
+            // Only one other voter may have that entry, so this one must never vote without it.
+            Some(group) => {
+                Tombstone::Discarded { replica, hard_state, floor: group.get_last_position() }
+            }
+            None => Tombstone::Outdated { replica, hard_state, epoch },
+        }
     }
 
     /// This log holds the committed entry that ends `epoch`. So its first unapplied change, which is
@@ -121,27 +136,48 @@ impl Worker {
         self.context.abandon_silent_pulls(Duration::ZERO);
         let mut candidates = None;
         for (region, epoch, range) in &request.urgent_regions {
+            self.check_missed_split(*region, *epoch, &range.start);
             let candidates =
                 candidates.get_or_insert_with(|| self.list_regions_without_working_leader());
             for holder in self.list_outdated_holders(candidates, *region, *epoch, range) {
-                let replica = self.replicas.get_mut(&holder).expect("the holder was just listed");
-                if replica.may_hold_committed_change(*epoch) {
-                    replica.commit_confirmed_splits(
-                        Epoch(replica.state.descriptor.epoch.0 + 1),
-                        &mut self.context,
-                    );
-                    continue;
-                }
-                let (hard_state, epoch) =
-                    (replica.get_hard_state(), replica.state.descriptor.epoch);
-                let tombstone = Tombstone::Outdated { replica: replica.id, hard_state, epoch };
-                replica.retain_keys(None, &mut self.context);
-                self.discard_replica(holder, tombstone);
+                self.evict_holder(holder, *epoch);
             }
         }
         self.context.ownership.release_offered_keys(&request.offers, &mut self.context.output);
         self.context.ownership.expedite_deletion(self.context.env.now);
         self.context.doubts.expedite(self.context.env.now);
+    }
+
+    /// Has the holder of `key` apply the split that creates `region`, or say that it has missed that.
+    fn check_missed_split(&mut self, region: RegionId, epoch: Epoch, key: &Key) {
+        for descriptor in self.locate_keys(&KeySearch::Indexed(vec![key.clone()])) {
+            self.with_replica(descriptor.id, |holder, context| {
+                // The keys of a merge's source can pass to the target, and leave in that log.
+                if descriptor.id != region
+                    && descriptor.epoch < epoch
+                    && holder.find_held_range().is_some()
+                    && !holder.state.is_frozen()
+                    && !holder.commit_confirmed_splits(epoch, context)
+                {
+                    context.output.send_local_after_sync(region, LocalMessage::SplitMissed);
+                }
+            });
+        }
+    }
+
+    fn evict_holder(&mut self, holder: RegionId, owner_epoch: Epoch) {
+        let replica = self.replicas.get_mut(&holder).expect("the holder was just listed");
+        let context = &mut self.context;
+        if replica.commit_confirmed_splits(owner_epoch, context) {
+            return;
+        }
+        replica.retain_keys(None, context);
+        if replica.is_log_only() {
+            context.output.counters.increment(Counter::ReplicasDiscarded);
+            return replica.set_held_data(HeldData::Nothing, context);
+        }
+        let tombstone = replica.build_outdated_tombstone(owner_epoch);
+        self.discard_replica(holder, tombstone);
     }
 
     /// Lists the replicas in doubt, and those that wait for the entries of a leader whose store has stalled.
@@ -168,12 +204,12 @@ impl Worker {
         in_doubt.chain(waiting).map(|replica| replica.get_region_id()).collect()
     }
 
-    /// Lists the `candidates` that still hold a part of `range`, and have missed the split that took it away.
+    /// Lists the `candidates` that still hold a part of `range`, and have missed the change that took it away.
     ///
-    /// Another region owns those keys in a later epoch, so the holder's next change has committed. If
-    /// its log lacks that entry, the two other voters committed it, and both have everything before
-    /// it. So dropping the holder leaves every acknowledged write on a majority. A holder with an unapplied
-    /// change that may have committed is never dropped. It applies that change, if it is a confirmed split.
+    /// Another region owns those keys in a later epoch. Either a merge has absorbed the holder, and the
+    /// local target keeps its rows. Or a split has committed. Unless the holder has its confirmation, two
+    /// other voters committed it, and both have everything before it. So dropping the holder leaves every
+    /// acknowledged write on a majority.
     fn list_outdated_holders(
         &self,
         candidates: &BTreeSet<RegionId>,
@@ -187,8 +223,7 @@ impl Worker {
                 descriptor.id != region
                     && descriptor.epoch < epoch
                     && descriptor.range.intersect(range).is_some()
-                    // A merge's target changes its epoch only after the decision. A source may never.
-                    && !replica.state.is_frozen()
+                    && replica.find_held_range().is_some()
                     && !replica.may_catch_up(&self.context)
             })
         };

@@ -196,6 +196,7 @@ impl Worker {
         match message {
             LocalMessage::Handoff(handoff) => self.accept_handoff(*handoff),
             LocalMessage::HandoffDurable { child } => self.handle_durable_child(child),
+            LocalMessage::SplitMissed => self.handle_missed_split(region),
             LocalMessage::MergeQuery(query) => self.handle_merge_query(region, query),
             LocalMessage::SourceFrozen => self.with_replica(region, Replica::query_merge_source),
             LocalMessage::SourceStatus { merge, status } => {

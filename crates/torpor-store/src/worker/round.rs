@@ -141,7 +141,10 @@ impl Worker {
 
     fn check_log_only_replicas(&mut self, regions: Vec<RegionId>) {
         for region in regions {
-            self.with_replica(region, |replica, context| replica.request_offers(context));
+            let is_blocked = self.blocked_offers.contains(region);
+            self.with_replica(region, |replica, context| {
+                replica.request_offers(is_blocked, context)
+            });
         }
         let Context { log_only_followers, env, output, .. } = &mut self.context;
         for (region, follower) in log_only_followers.check_followers(&self.replicas, env, output) {

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
 use torpor_proto::message::RegionBody;
 use torpor_proto::{KeyRange, MonotonicTime, RegionId};
 
 use super::Offer;
 use crate::Counter;
-use crate::region::{HeldData, LogItem};
+use crate::region::{HeldData, LogItem, RegionRecord};
 use crate::task::Job;
 use crate::worker::Worker;
 
@@ -18,6 +19,8 @@ const MAX_BLOCKED_OFFERS: usize = 256;
 const URGENT_VACANCY_ROUNDS: u32 = 3;
 /// The same for any other offer to a voter, whose leader repeats it meanwhile.
 const VACANCY_ROUNDS: u32 = 20;
+/// No source repeats its offer to a log-only replica, until that asks again after this time.
+const LOG_ONLY_OFFER_LIFETIME: Duration = Duration::from_secs(5);
 
 pub(crate) struct BlockedOffer {
     offer: Offer,
@@ -123,8 +126,11 @@ impl Worker {
         let (context, descriptor) = (&self.context, &offer.state.descriptor);
         let is_urgent = offer.is_needed_for_majority(&context.env.liveness);
         let is_deferred = self.is_creation_deferred(&offer);
-        // No replica holds the key at which a split would create this one. Only the pull has to wait.
-        if !is_deferred && context.ownership.is_deleting(&descriptor.range.start) {
+        // The two other voters hold the offered state if it has an entry that this store never saw. For
+        // a split's first state, this store may hold the second copy until its parent says otherwise.
+        let has_other_copies = offer.applied != RegionRecord::INITIAL_POSITION
+            || context.ownership.is_deleting(&descriptor.range.start);
+        if !is_deferred && has_other_copies {
             self.create_log_only_if_needed(&offer);
         }
         let context = &mut self.context;
@@ -146,9 +152,12 @@ impl Worker {
 
     /// To the protocol, a retried offer is a delayed message.
     pub(super) fn retry_blocked_offers(&mut self) {
-        // By then a source that still runs has repeated its offer.
-        let lifetime = 2 * self.context.env.config.tuning.get_response_timeout();
         for blocked in std::mem::take(&mut self.blocked_offers.offers).into_values() {
+            let lifetime = match self.replicas.contains_key(&blocked.offer.get_region_id()) {
+                true => LOG_ONLY_OFFER_LIFETIME,
+                // By then a source that still runs has repeated its offer.
+                false => 2 * self.context.env.config.tuning.get_response_timeout(),
+            };
             if self.context.env.now - blocked.received_at < lifetime
                 && self.context.env.liveness.can_replicate_to(blocked.offer.source.store)
                 && self.can_retry_offer(&blocked)
@@ -166,7 +175,16 @@ impl Worker {
         is_missing && !self.context.pulls.contains(region)
     }
 
-    /// The caller has checked that no local split can create the replica.
+    /// The local holder of the region's keys has had no part in the commit of its split.
+    pub(crate) fn handle_missed_split(&mut self, region: RegionId) {
+        let Some(blocked) = self.blocked_offers.offers.remove(&region) else { return };
+        if !self.is_creation_deferred(&blocked.offer) {
+            self.create_log_only_if_needed(&blocked.offer);
+        }
+        self.blocked_offers.offers.insert(region, blocked);
+    }
+
+    /// The caller has checked that the two other voters hold the offered state.
     pub(super) fn create_log_only_if_needed(&mut self, offer: &Offer) {
         let (region, data) = (offer.get_region_id(), HeldData::Nothing);
         let tombstone = self.tombstones.get(&region);

@@ -194,7 +194,7 @@ impl Replica {
             self.rebase_on_offer(offer, None, context);
         } else if offer.state.descriptor.range == self.state.descriptor.range {
             self.set_held_data(HeldData::Through(offer.state.get_complete_ts()), context);
-            self.request_offers(context);
+            self.request_offers(false, context);
         }
     }
 }

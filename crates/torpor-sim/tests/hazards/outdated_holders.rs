@@ -1,0 +1,102 @@
+//! A replica that has missed a change of its region still holds the keys of another one.
+
+use torpor_proto::NodeId;
+use torpor_proto::region::RegionAction;
+use torpor_sim::{NodeSet, filters, get_key};
+
+use crate::fixture::*;
+use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
+
+#[track_caller]
+fn assert_child_values(script: &mut Script, store: NodeId, expected: &[Option<&'static str>]) {
+    for (offset, value) in expected.iter().enumerate() {
+        let actual = script.get(&get_key(REGION, SPLIT_KEY_INDEX + offset), store);
+        assert_eq!(actual, Ok(value.map(Into::into)), "at offset {offset}");
+    }
+}
+
+#[test]
+fn child_votes_beside_its_outdated_parent_and_gets_the_rows_from_the_late_split() {
+    for has_child_written in [false, true] {
+        run_script(|script| {
+            let [follower, other] = script.followers;
+            script.put(&get_key(REGION, SPLIT_KEY_INDEX), "parent").unwrap();
+            let parent_messages = script.hold_messages(NodeSet::ALL, follower, MESSAGES_OF_REGION);
+            script.start_split();
+            script.wait_for_count("splits", SECOND);
+            if has_child_written {
+                script.put(&get_key(REGION, SPLIT_KEY_INDEX + 1), "missed").unwrap();
+            }
+            script.cut_power(other);
+            script.wait_until(MAX_LAG / 2, |script| {
+                script.inspect_replica(CHILD, follower).is_some()
+            });
+            script.put(&get_key(REGION, SPLIT_KEY_INDEX + 1), "logged").unwrap();
+
+            script.repair(parent_messages);
+            script.wait_for_count("late_splits", SECOND);
+            assert_child_values(script, follower, &[Some("parent"), Some("logged")]);
+            assert_eq!(script.get_count("ranges_released"), 0);
+        });
+    }
+}
+
+/// The source's replica stays frozen, because it has missed the rollback and cannot reach its leader.
+#[test]
+fn frozen_source_vacates_the_range_of_its_later_child() {
+    run_script(|script| {
+        let (source_leader, missing) = script.get_next_region_roles();
+        let (target_leader, key) = (script.leader, get_key(NEXT_REGION, SPLIT_KEY_INDEX));
+        script.put(&key, "source").unwrap();
+        script.hold_messages(missing, target_leader, filters::MERGE_REPORTS);
+        script.start_merge();
+        while script.expect_message(filters::MERGE_REPORTS).from != missing {}
+        script.cut_links(source_leader, missing);
+        script.wait_for_count("merge_rollbacks", MAX_LAG);
+        script.advance(SECOND);
+        script.send_action(NEXT_REGION, RegionAction::Split { key: key.clone(), child: CHILD });
+        script.advance(SECOND);
+        script.send_action(CHILD, RegionAction::PreferLeader(target_leader));
+        script.wait_until(3 * MAX_LAG, |script| script.find_leader(CHILD) == Some(target_leader));
+
+        script.wait_until(MAX_LAG, |script| script.inspect_replica(CHILD, missing).is_some());
+        assert_eq!(script.get(&key, missing).unwrap().unwrap(), "source");
+    });
+}
+
+/// The child's keys are retained, released, deleted and imported again. A leftover row would bring the
+/// deleted key back, and a repeated deletion would lose the others.
+#[test]
+fn keys_change_their_holder_despite_a_crash_after_any_step() {
+    let steps = ["ranges_retained", "ranges_released", "ranges_deleted", "replicas_created"];
+    for (step, delay_ms) in
+        steps.into_iter().flat_map(|it| [0, 1, 2, 3, 5].map(|delay_ms| (it, delay_ms)))
+    {
+        let config = torpor_sim::ClusterConfig {
+            region_count: 1,
+            seed: delay_ms.into(),
+            ..create_collection_config()
+        };
+        let mut script = Script::new(config);
+        let missing = script.followers[0];
+        let keys = [0, 1, 2].map(|offset| get_key(REGION, SPLIT_KEY_INDEX + offset));
+        keys.iter().for_each(|key| _ = script.put(key, "parent").unwrap());
+        script.advance(SECOND);
+        script.flush_engine(missing);
+        let cut = script.cut_links(missing, script.get_stores());
+        script.start_split();
+        script.advance(SECOND);
+        script.put(&keys[1], "child").unwrap();
+        script.delete_key(keys[2].clone());
+        script.advance(7 * SECOND);
+        script.repair(cut);
+
+        script.wait_for_count(step, MAX_LAG);
+        script.advance(delay_ms * MILLISECOND);
+        script.restart_node(missing);
+        script.advance(MAX_LAG);
+        script.restart_node(missing);
+        assert_child_values(&mut script, missing, &[Some("parent"), Some("child"), None]);
+        script.run_checkers();
+    }
+}
