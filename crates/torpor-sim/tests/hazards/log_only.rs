@@ -387,18 +387,23 @@ fn move_that_only_a_log_only_replica_could_commit_is_withdrawn() {
     });
 }
 
+/// Only the leader and the follower have the split, so the follower's parent holds the child's second copy.
 #[test]
 fn child_is_not_created_log_only_before_the_local_split() {
     run_script(|script| {
-        let [follower, other] = script.followers;
-        script.hold_messages(NodeSet::ALL, follower, MESSAGES_OF_REGION);
-        script.start_split();
-        script.wait_for_count("splits", SECOND);
+        let (leader, [follower, other]) = script.get_roles();
         script.cut_power(other);
-        script.advance(SECOND);
+        script.advance(MAX_LAG);
+        script.start_split();
+        // The second acceptance is for the split's confirmation.
+        (0..2).for_each(|_| _ = script.expect_message(filters::APPEND_ACCEPTANCES));
+        script.hold_messages(leader, follower, MESSAGES_OF_REGION);
+        script.hold_messages(leader, follower, filters::CHECKS);
 
         script.wait_for_count("snapshots_blocked", SECOND);
         assert!(script.inspect_replica(CHILD, follower).is_none());
+        script.advance(MAX_LAG);
+        assert_eq!(script.get_count("log_only_starts"), 0);
     });
 }
 

@@ -88,8 +88,10 @@ fn parent_elects_a_leader_after_a_vacancy_although_no_survivor_has_applied_the_s
         script.wait_for_count("splits", SECOND);
         script.cut_links(leader, other);
         script.start_put("new");
-        script.wait_until(MAX_LAG, |script| script.inspect_replica(CHILD, missing).is_some());
-        assert!(script.inspect_replica(REGION, missing).is_none());
+        script.wait_until(MAX_LAG, |script| {
+            script.inspect_replica(CHILD, missing).is_some()
+                && script.inspect_replica(REGION, missing).is_none()
+        });
         assert!(script.inspect_replica(CHILD, other).is_none());
 
         script.cut_power(leader);
