@@ -84,6 +84,11 @@ pub(crate) enum StoreStep {
     WroteRecords,
     FlushedEngine,
     TruncatedLog,
+    RetainedRange,
+    ReleasedRange,
+    DeletedRange,
+    ImportedChunk,
+    StoredLogPage,
 }
 
 /// The data directory of a node.

@@ -41,8 +41,15 @@ use crate::trace::Topic;
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
-const COUNTED_STEPS: [(Counter, StoreStep); 2] =
-    [(Counter::Splits, StoreStep::AppliedSplit), (Counter::Merges, StoreStep::AppliedMerge)];
+const COUNTED_STEPS: [(Counter, StoreStep); 7] = [
+    (Counter::Splits, StoreStep::AppliedSplit),
+    (Counter::Merges, StoreStep::AppliedMerge),
+    (Counter::RangesRetained, StoreStep::RetainedRange),
+    (Counter::RangesReleased, StoreStep::ReleasedRange),
+    (Counter::RangesDeleted, StoreStep::DeletedRange),
+    (Counter::SnapshotChunks, StoreStep::ImportedChunk),
+    (Counter::LogPagesStored, StoreStep::StoredLogPage),
+];
 
 pub(super) struct StoreDriver {
     config: StoreConfig,
@@ -109,7 +116,20 @@ impl StoreDriver {
         };
         driver.handle_conditions(context, Conditions::default());
         driver.update_zone_stores(context);
+        driver.delete_unowned_data(context);
         driver
+    }
+
+    /// The newest descriptors stand for the directory's answer.
+    fn delete_unowned_data(&mut self, context: &mut Context<'_>) {
+        let finder = self.workers[0].create_unowned_data_finder();
+        for range in finder.find_ranges(&*self.engine.inner, &Default::default()) {
+            let routes = context.environment.recorder.history.borrow().regions.list_current();
+            for part in torpor_store::list_foreign_parts(&range, &routes, self.config.store) {
+                self.worker_threads[0]
+                    .push_input(context, WorkerInput::DeleteUnownedData(part.into()));
+            }
+        }
     }
 
     fn update_zone_stores(&mut self, context: &mut Context<'_>) {
