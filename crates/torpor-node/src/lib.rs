@@ -5,18 +5,20 @@
 
 mod checkpoint;
 mod destination;
-mod flush;
+mod flush_policy;
 mod group_commit;
+mod machine_load;
 mod peer_admission;
 mod queue_set;
 mod worker_queue;
 
 pub use checkpoint::{CheckpointPhase, CheckpointProgress};
 pub use destination::{Destination, RequestDestination, route_message, route_request};
-pub use flush::{BatchKind, FlushPolicy, LoadCounts, SendDecision, SendInterval, WorkerPacer};
+pub use flush_policy::{FlushPolicy, MAX_TICK};
 pub use group_commit::{
     AppendPosition, CompletedSync, GroupCommit, LogCommand, LogEvent, SyncedAppends,
 };
+pub use machine_load::{CpuUsage, MachineLoad};
 pub use peer_admission::{FrameAdmission, PeerAdmission, TopologyView};
 pub use queue_set::{Backlog, QueueItem, QueueSet};
 pub use worker_queue::{

@@ -261,6 +261,8 @@ pub enum Lane {
     Bulk,
     /// For checks and lists of elections, which must not wait behind large appends.
     Control,
+    /// Between stores, for the region messages and calls of the event loop with this index.
+    Worker(u8),
 }
 
 impl NodeMessage {

@@ -8,6 +8,8 @@ const MIN_LIMIT: usize = 256;
 const GENERAL_RESERVE: usize = 96;
 /// One connection for each lane, and another that is replacing it.
 const DESCRIPTORS_PER_NODE: usize = 4;
+/// Each event loop has its own connection to each neighbor.
+const MAX_NEIGHBOR_COUNT: usize = 16;
 
 #[derive(Clone, Copy)]
 pub struct DescriptorBudget {
@@ -36,11 +38,13 @@ impl DescriptorBudget {
 
     /// Returns the most gRPC connections of a node in a cluster of `node_count` nodes. Most nodes of
     /// a large cluster are never dialed, so their reserve is capped.
-    pub fn get_client_limit(self, node_count: usize) -> usize {
+    pub fn get_client_limit(self, node_count: usize, loop_count: usize) -> usize {
         let reserve = GENERAL_RESERVE
             + torpor_rocksdb::compute_max_open_files(self.limit)
             + 3 * self.get_auxiliary_limit();
         let remainder = self.limit.saturating_sub(reserve);
-        remainder.saturating_sub(DESCRIPTORS_PER_NODE * node_count).max(remainder / 8)
+        let peer_reserve =
+            DESCRIPTORS_PER_NODE * node_count + loop_count * node_count.min(MAX_NEIGHBOR_COUNT);
+        remainder.saturating_sub(peer_reserve).max(remainder / 8)
     }
 }

@@ -1,13 +1,14 @@
 //! The threads, sockets and files that run a store or a placement member.
 //!
 //! A message, a sync and a thread wake-up each cost tens of microseconds, so every hop moves whole
-//! batches. Only a busy node waits to fill one, as [`torpor_node::FlushPolicy`] and its pacers decide.
+//! batches. Only a busy node waits to fill one, as [`torpor_node::FlushPolicy`] decides.
 //!
 //! | Threads | Work |
 //! | --- | --- |
-//! | `peer` | Read peer connections; run the witness, a store's control or the placement member |
-//! | `client` | gRPC, HTTP and the gateway. Client load cannot delay the `peer` threads |
-//! | `worker-N` | One store worker each. A worker writes its own output to the peer sockets |
+//! | `worker-N` | One event loop each: a worker, its links to other stores, `Direct` streams and coordinators |
+//! | `peer` | The other peer connections; the witness, a store's control or the placement member |
+//! | `client` | New connections, HTTP and the other gRPC calls |
+//! | `feed` | Feed polls and `Feed` calls |
 //! | `log` | Group commit |
 //! | `client`'s blocking pool | Reads that may wait for the disk |
 //! | `catch-up` | Feed reads from the engine |
@@ -17,12 +18,12 @@
 mod acceptor;
 mod access;
 mod api;
-mod batching;
 mod bootstrap;
 mod clock;
 mod connection;
 mod data_directory;
 mod descriptors;
+mod event_loop;
 mod fatal;
 mod grpc;
 mod http;

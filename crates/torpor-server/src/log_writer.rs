@@ -6,7 +6,6 @@ use std::time::Instant;
 use torpor_log::{FileDisk, Log, LogError};
 use torpor_node::{GroupCommit, LogEvent};
 
-use crate::batching::BatchKind;
 use crate::fatal;
 use crate::metrics::Metric;
 use crate::node::Node;
@@ -27,13 +26,11 @@ impl LogWriter {
     /// the dirty pages, so a retry could succeed without making them durable.
     pub fn run(mut self) {
         loop {
-            self.node.log_commands.wait_for_item(None);
+            self.node.log_commands.wait_for_item();
             self.node.start_log_batch(&mut self.group_commit);
-            let start_time = Instant::now();
             if let Err(error) = self.run_batch() {
                 fatal::stop_with_error(error);
             }
-            self.node.transport.batch_intervals.wait_for_next_batch(BatchKind::LogSync, start_time);
         }
     }
 

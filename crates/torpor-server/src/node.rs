@@ -31,7 +31,7 @@ use torpor_witness::{
 use crate::bootstrap::disaster::CoreExport;
 use crate::clock::{self, Timer};
 use crate::data_directory::Membership;
-use crate::inbox::{Backlog, Inbox};
+use crate::inbox::Inbox;
 use crate::log_writer::LogWriter;
 use crate::metrics::{Gauge, Metric, Metrics, Sample};
 use crate::outbox::{Outbox, ReplyTarget};
@@ -159,7 +159,6 @@ pub struct NodeConfig {
     /// The stores that share a region with this one.
     pub neighbors: Vec<NodeId>,
     pub leader_timeout: Duration,
-    pub send_interval: Duration,
 }
 
 pub struct Node {
@@ -188,7 +187,7 @@ impl Node {
         config: NodeConfig,
         peer_listener: std::net::TcpListener,
     ) -> Result<Arc<Self>> {
-        let NodeConfig { membership, topology, neighbors, leader_timeout, send_interval } = config;
+        let NodeConfig { membership, topology, neighbors, leader_timeout } = config;
         let witness_config = WitnessConfig {
             node: membership.node,
             zone: ZoneId::from_name(&process.get_identity().zone),
@@ -215,7 +214,7 @@ impl Node {
                 topology.clone(),
                 metrics.clone(),
                 runtime,
-                send_interval,
+                process.event_loops.clone(),
             ),
             metrics,
             topology,
@@ -291,7 +290,7 @@ impl Node {
     /// No frame is admitted, and the witness appends no record, while the batch is taken.
     pub fn start_log_batch(&self, group_commit: &mut GroupCommit<FileDisk>) {
         let (mut admission, mut commands) = (self.admission.lock(), Vec::new());
-        self.log_commands.take_items(&mut commands, [Backlog::MAX]);
+        self.log_commands.take_items(&mut commands);
         let record_bytes = commands.iter().map(|it| it.get_record().len() as u64).sum();
         self.metrics.add(Metric::LogRecordBytes, record_bytes);
         group_commit.start_batch(commands, admission.get_witness_mut());
@@ -390,13 +389,13 @@ impl Node {
         for action in witness.drain_actions() {
             match action {
                 Action::Send { to, message } => {
-                    outbox.add_message(to, Lane::Interactive, &message);
+                    outbox.add_message(to, self.transport.choose_shared_lane(to), &message);
                 }
                 // The bulk lane carries only what a message of another lane has started.
                 Action::Announce { to, payload } => {
                     let message = NodeMessage::Witness(payload);
-                    for lane in [Lane::Interactive, Lane::Control] {
-                        if self.transport.has_link(to, lane) {
+                    for lane in self.transport.list_lanes(to) {
+                        if lane != Lane::Bulk {
                             outbox.add_message(to, lane, &message);
                         }
                     }

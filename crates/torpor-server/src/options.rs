@@ -43,8 +43,6 @@ pub struct StoreOptions {
     pub worker_count: Option<usize>,
     /// The log size that starts a checkpoint.
     pub checkpoint_bytes: Option<usize>,
-    /// The least time between two small writes to one peer.
-    pub peer_send_interval: std::time::Duration,
     /// Its sizes in bytes are upper bounds, which a small memory budget lowers.
     pub tuning: Tuning,
 }

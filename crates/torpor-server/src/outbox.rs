@@ -28,7 +28,6 @@ pub enum ReplyTarget {
     Client {
         queue: Arc<ReplyQueue>,
         id: u64,
-        is_urgent: bool,
     },
     Peer {
         node: NodeId,
@@ -135,10 +134,7 @@ impl Outbox {
 
     pub fn add_reply(&mut self, target: ReplyTarget, reply: Reply) {
         match target {
-            ReplyTarget::Client { queue, id, is_urgent } => {
-                if is_urgent {
-                    queue.mark_urgent();
-                }
+            ReplyTarget::Client { queue, id } => {
                 let entry = self.client_replies.entry(Arc::as_ptr(&queue).addr());
                 let (queue, replies) = entry.or_insert_with(|| (queue, create_buffer()));
                 queue.encode_reply(replies, id, &reply);

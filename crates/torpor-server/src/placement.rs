@@ -65,7 +65,7 @@ pub fn run_placement(options: &NodeOptions, split_bytes: u64) -> Result<Infallib
     };
     // A member's work is reading and writing the sockets of a third of all stores.
     let count = options.get_thread_count();
-    let thread_counts = ThreadCounts { peer: count.min(4), client: count.min(2) };
+    let thread_counts = ThreadCounts { peer: count.min(4), client: count.min(2), event_loop: 0 };
     process::run_node(options, NodeRole::Placement, thread_counts, start)
 }
 
@@ -100,9 +100,7 @@ async fn start_node(
     let log = RecoveredLog::open(process, |record| Ok(recovery.replay(record)?))?;
     process.update_identity(|identity| identity.is_bootstrapped = true)?;
     let leader_timeout = torpor_store::Tuning::default().get_response_timeout();
-    let send_interval = Duration::ZERO;
-    let config =
-        NodeConfig { membership, topology, neighbors: Vec::new(), leader_timeout, send_interval };
+    let config = NodeConfig { membership, topology, neighbors: Vec::new(), leader_timeout };
     let replayed_member = &process.recovery_state.replayed_member;
     *replayed_member.lock() = Some(recovery);
     let node =

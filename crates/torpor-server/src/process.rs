@@ -22,6 +22,7 @@ use crate::bootstrap::disaster::RecoveryState;
 use crate::connection::ConnectionCounter;
 use crate::data_directory::{DataDirectory, Identity};
 use crate::descriptors::DescriptorBudget;
+use crate::event_loop::{EventLoop, LoadMonitor};
 use crate::listeners::Listeners;
 use crate::metrics::Metrics;
 use crate::node::{Core, Node};
@@ -86,6 +87,8 @@ pub struct Process {
     pub client_runtime: Handle,
     /// Runs feed polls, `Feed` calls and their connections.
     pub feed_runtime: Handle,
+    /// One for each worker of a store. A placement member has none.
+    pub event_loops: Vec<Arc<EventLoop>>,
     pub data_directory: DataDirectory,
     pub addresses: NodeAddresses,
     pub credentials: Option<Credentials>,
@@ -112,6 +115,7 @@ pub struct Process {
 pub struct ThreadCounts {
     pub peer: usize,
     pub client: usize,
+    pub event_loop: usize,
 }
 
 /// Runs `start` on the calling thread, where it may block, then serves until a signal ends the
@@ -123,7 +127,7 @@ pub fn run_node(
     start: impl AsyncFnOnce(&Arc<Process>, std::net::TcpListener) -> Result<()>,
 ) -> Result<Infallible> {
     fatal::install_panic_hook();
-    let ThreadCounts { peer, client } = thread_counts;
+    let ThreadCounts { peer, client, event_loop: loop_count } = thread_counts;
     let peer_runtime = create_runtime("peer", peer, 4)?;
     let client_runtime = create_runtime("client", client, (2 * client).max(4))?;
     let feed_runtime =
@@ -132,7 +136,7 @@ pub fn run_node(
         let (signals, binary) = (StopSignals::register()?, std::env::current_exe()?);
         let feed_runtime = feed_runtime.as_ref().unwrap_or(&client_runtime).handle();
         let (process, peer_listener) =
-            Process::open(options, role, peer_runtime.handle(), feed_runtime).await?;
+            Process::open(options, role, peer_runtime.handle(), feed_runtime, loop_count).await?;
         tokio::spawn(signals.stop_on_signal(process.clone()));
         let serve = async {
             start(&process, peer_listener).await?;
@@ -166,6 +170,7 @@ impl Process {
         role: NodeRole,
         peer_runtime: &Handle,
         feed_runtime: &Handle,
+        loop_count: usize,
     ) -> Result<(Arc<Self>, std::net::TcpListener)> {
         let descriptors = DescriptorBudget::from_process_limit();
         descriptors.check_limit()?;
@@ -184,8 +189,16 @@ impl Process {
         let identity = data_directory.set_old_files_aside(identity)?;
         let identity = data_directory.bind_token(identity, &listeners.addresses.peer)?;
         data_directory.complete_recovery(&identity)?;
+        let (metrics, load_monitor) = (Arc::<Metrics>::default(), Arc::<LoadMonitor>::default());
+        let event_loops =
+            (0..loop_count).map(|index| EventLoop::start(index, load_monitor.clone()));
+        let event_loops = event_loops.collect::<Result<_, _>>()?;
+        if loop_count > 0 {
+            peer_runtime.spawn(load_monitor.follow_load(metrics.clone(), loop_count));
+        }
         let process = Arc::new(Self {
-            metrics: Arc::default(),
+            metrics,
+            event_loops,
             peer_runtime: peer_runtime.clone(),
             client_runtime: Handle::current(),
             feed_runtime: feed_runtime.clone(),
@@ -207,7 +220,7 @@ impl Process {
             node: OnceLock::new(),
         });
         process.health.set_service_status("", ServingStatus::NotServing).await;
-        let limits = grpc::SharedLimits::new(options, &process.client_runtime, feed_runtime);
+        let limits = grpc::SharedLimits::new(options, &process);
         let client_listener = TcpListener::from_std(listeners.client)?;
         spawn_server(grpc::serve_grpc(client_listener, process.clone(), limits));
         spawn_server(http::serve_http(TcpListener::from_std(listeners.http)?, process.clone()));
@@ -238,7 +251,7 @@ impl Process {
     /// Returns the most gRPC connections that this node serves at once.
     pub fn get_client_limit(&self) -> usize {
         let node_count = self.node.get().map_or(0, |node| node.topology.count_nodes());
-        self.descriptors.get_client_limit(node_count)
+        self.descriptors.get_client_limit(node_count, self.event_loops.len())
     }
 
     pub fn enter_phase(&self, phase: StartupPhase) {

@@ -144,8 +144,12 @@ impl SimulatedNetwork {
         if is_reordered {
             return Transit::Arrives(arrival + delay, packet);
         }
-        let lane = packet.get_message().map_or(Lane::Interactive, NodeMessage::get_lane);
-        let last_arrival = &mut self.links[get_link_index(from, to)].last_arrivals[lane as usize];
+        let lane_index = match packet.get_message().map(NodeMessage::get_lane) {
+            None | Some(Lane::Interactive | Lane::Worker(_)) => 0,
+            Some(Lane::Bulk) => 1,
+            Some(Lane::Control) => 2,
+        };
+        let last_arrival = &mut self.links[get_link_index(from, to)].last_arrivals[lane_index];
         *last_arrival = (arrival + delay).max(*last_arrival) + transfer_duration;
         Transit::Arrives(*last_arrival, packet)
     }

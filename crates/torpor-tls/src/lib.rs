@@ -18,7 +18,8 @@ pub use failure::{ConnectFailure, FailureKind, is_tls_error};
 pub use principal::{Principal, Role};
 pub use resolver::connect_socket;
 pub use socket_writes::{
-    CountedSocket, DestinationRole, SocketLabel, SocketWrites, TrafficKind, list_socket_writes,
+    CountedSocket, DestinationRole, SocketLabel, SocketWrites, TrafficKind, count_remote_writes,
+    list_socket_writes,
 };
 
 /// The certificates of the trusted authorities. These three names are those of a Kubernetes secret.

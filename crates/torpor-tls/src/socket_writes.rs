@@ -20,6 +20,7 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 const MAX_NAMED_DESTINATIONS: usize = 32;
 const OTHER_DESTINATIONS: &str = "other";
 
+static REMOTE_WRITE_COUNT: AtomicU64 = AtomicU64::new(0);
 static REGISTRY: Mutex<Registry> = Mutex::new(Registry(BTreeMap::new()));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
@@ -65,6 +66,11 @@ pub fn list_socket_writes() -> Vec<SocketWrites> {
     REGISTRY.lock().list_writes()
 }
 
+/// Returns how many of those writes were for another machine.
+pub fn count_remote_writes() -> u64 {
+    REMOTE_WRITE_COUNT.load(Relaxed)
+}
+
 #[derive(Default)]
 struct Counter {
     write_count: AtomicU64,
@@ -103,17 +109,23 @@ impl Registry {
 
 /// Selects the counter of one socket, whose purpose is known only after a handshake or a request.
 #[derive(Clone)]
-pub struct SocketLabel(Arc<Mutex<Arc<Counter>>>);
+pub struct SocketLabel {
+    counter: Arc<Mutex<Arc<Counter>>>,
+    is_remote: bool,
+}
 
 impl SocketLabel {
     pub fn set_traffic(&self, kind: TrafficKind, role: DestinationRole, destination: &str) {
         let counter = REGISTRY.lock().get_counter(kind, role, destination);
-        *self.0.lock() = counter;
+        *self.counter.lock() = counter;
     }
 
     fn record_write(&self, write: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         if let Poll::Ready(Ok(byte_count)) = write {
-            let counter = self.0.lock();
+            if self.is_remote {
+                REMOTE_WRITE_COUNT.fetch_add(1, Relaxed);
+            }
+            let counter = self.counter.lock();
             counter.write_count.fetch_add(1, Relaxed);
             counter.byte_count.fetch_add(byte_count as u64, Relaxed);
         }
@@ -134,7 +146,11 @@ impl CountedSocket {
         destination: &str,
     ) -> Self {
         let counter = REGISTRY.lock().get_counter(kind, role, destination);
-        Self { socket, label: SocketLabel(Arc::new(Mutex::new(counter))) }
+        let addresses = socket.local_addr().ok().zip(socket.peer_addr().ok());
+        let is_remote = addresses.is_some_and(|(local, peer)| {
+            local.ip() != peer.ip() && !peer.ip().to_canonical().is_loopback()
+        });
+        Self { socket, label: SocketLabel { counter: Arc::new(Mutex::new(counter)), is_remote } }
     }
 
     pub fn split_socket(self) -> (OwnedReadHalf, CountedSocket<OwnedWriteHalf>) {

@@ -145,8 +145,8 @@ struct TuningTable {
     /// The most leaderships that one worker moves back per second
     #[arg(long, env = "TORPOR_LEADER_RETURNS_PER_SECOND", value_name = "COUNT")]
     leader_returns_per_second: Option<NonZeroU32>,
-    /// The least time between two small writes to one peer; a few milliseconds save packets
-    #[arg(long, env = "TORPOR_PEER_SEND_INTERVAL", value_name = "DURATION")]
+    /// Has no effect; accepted so that the settings of 0.2.0 stay valid
+    #[arg(long, env = "TORPOR_PEER_SEND_INTERVAL", value_name = "DURATION", hide = true)]
     #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     peer_send_interval: Option<Duration>,
@@ -321,13 +321,6 @@ impl NodeSettings {
             "disk_capacity must be at least 8MB, with its unit"
         );
         let tuning = self.build_tuning()?;
-        let peer_send_interval = self.tuning.peer_send_interval.unwrap_or_default();
-        ensure!(
-            peer_send_interval <= tuning.round_interval / 4,
-            "peer_send_interval is {peer_send_interval:?}; it must be at most a quarter of \
-             round_interval, which is {:?}",
-            tuning.round_interval
-        );
         Ok(StoreOptions {
             node,
             trusts_rebuilt_replicas: self.trust_rebuilt_replicas.unwrap_or(false),
@@ -335,7 +328,6 @@ impl NodeSettings {
             disk_limit,
             worker_count: self.workers,
             checkpoint_bytes: self.tuning.checkpoint_bytes.map(|size| size.as_u64() as usize),
-            peer_send_interval,
             tuning,
         })
     }

@@ -1,7 +1,7 @@
 //! What the gRPC connections of a node share, and what the calls of one connection share.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
@@ -14,7 +14,9 @@ use torpor_tls::{DestinationRole, SocketLabel, TrafficKind};
 use super::pacing::TurnQueue;
 use super::pings::Pinger;
 use super::window::ReceiveWindow;
+use crate::event_loop::EventLoop;
 use crate::options::NodeOptions;
+use crate::process::Process;
 
 /// The unary calls of one connection that wait for a reservation.
 pub const MAX_RESERVING_CALLS: usize = 1024;
@@ -49,7 +51,17 @@ pub struct SharedLimits {
     old_value_feeds: Arc<Semaphore>,
     client_runtime: Handle,
     feed_runtime: Handle,
+    event_loops: Vec<Arc<EventLoop>>,
+    next_loop_index: AtomicUsize,
     next_client_id: AtomicU32,
+}
+
+/// The threads that run a call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RuntimeKind {
+    Client,
+    Feed,
+    EventLoop,
 }
 
 pub struct ClientConnection {
@@ -67,13 +79,15 @@ pub struct ClientConnection {
     reserving_calls: Semaphore,
     /// Each public call holds a clone until its response begins.
     pub(super) pending_calls: Arc<()>,
-    /// The latest call was a feed, so the connection runs on the feed threads.
-    is_feed: AtomicBool,
+    /// That of the latest call. The connection runs there too.
+    runtime_kind: parking_lot::Mutex<RuntimeKind>,
+    event_loop: OnceLock<Option<Arc<EventLoop>>>,
     pub(super) runtime_changed: Notify,
 }
 
 impl SharedLimits {
-    pub fn new(options: &NodeOptions, client_runtime: &Handle, feed_runtime: &Handle) -> Arc<Self> {
+    pub fn new(options: &NodeOptions, process: &Process) -> Arc<Self> {
+        let Process { client_runtime, feed_runtime, event_loops, .. } = process;
         let memory_bytes = options.get_client_bytes();
         let thread_count = client_runtime.metrics().num_workers();
         let bulk_bytes = MAX_BULK_WRITE_BYTES.min(thread_count * BULK_WRITE_BYTES_PER_THREAD);
@@ -93,6 +107,8 @@ impl SharedLimits {
             old_value_feeds: Semaphore::new(memory_bytes / BUDGET_BYTES_PER_OLD_VALUE_FEED).into(),
             client_runtime: client_runtime.clone(),
             feed_runtime: feed_runtime.clone(),
+            event_loops: event_loops.clone(),
+            next_loop_index: AtomicUsize::new(0),
             next_client_id: AtomicU32::new(1),
         })
     }
@@ -121,7 +137,8 @@ impl SharedLimits {
             pinger: Pinger::default(),
             reserving_calls: Semaphore::new(MAX_RESERVING_CALLS),
             pending_calls: Arc::default(),
-            is_feed: AtomicBool::new(false),
+            runtime_kind: RuntimeKind::Client.into(),
+            event_loop: OnceLock::new(),
             runtime_changed: Notify::new(),
         })
     }
@@ -145,15 +162,30 @@ impl ClientConnection {
         Arc::strong_count(&self.pending_calls) - 1
     }
 
+    /// Assigns the loops in turn, each at a connection's first use of one.
+    pub(super) fn find_event_loop(&self) -> Option<&Arc<EventLoop>> {
+        let SharedLimits { event_loops, next_loop_index, .. } = &*self.limits;
+        let assign_loop = || {
+            let index = next_loop_index.fetch_add(1, Ordering::Relaxed);
+            Some(event_loops[index.checked_rem(event_loops.len())?].clone())
+        };
+        self.event_loop.get_or_init(assign_loop).as_ref()
+    }
+
     pub(super) fn get_runtime(&self) -> &Handle {
-        match self.is_feed.load(Ordering::Relaxed) {
-            true => &self.limits.feed_runtime,
-            false => &self.limits.client_runtime,
+        let SharedLimits { client_runtime, feed_runtime, .. } = &*self.limits;
+        match *self.runtime_kind.lock() {
+            RuntimeKind::Client => client_runtime,
+            RuntimeKind::Feed => feed_runtime,
+            RuntimeKind::EventLoop => {
+                self.find_event_loop().map_or(client_runtime, |it| &it.runtime)
+            }
         }
     }
 
-    pub(super) fn select_runtime(&self, is_feed: bool, label: &SocketLabel) {
-        if self.is_feed.swap(is_feed, Ordering::Relaxed) != is_feed {
+    pub(super) fn select_runtime(&self, runtime_kind: RuntimeKind, label: &SocketLabel) {
+        if std::mem::replace(&mut *self.runtime_kind.lock(), runtime_kind) != runtime_kind {
+            let is_feed = runtime_kind == RuntimeKind::Feed;
             let kind = if is_feed { TrafficKind::Feed } else { TrafficKind::Grpc };
             label.set_traffic(kind, DestinationRole::Client, "");
             self.runtime_changed.notify_one();

@@ -12,7 +12,6 @@ use torpor_proto::codec::{self, DecodeError};
 
 use super::{ClientConnection, ReplyQueue};
 use crate::access::Caller;
-use crate::batching::{BatchIntervals, BatchKind};
 use crate::metrics::Metric;
 use crate::node::ReceivedRequest;
 use crate::outbox::ReplyTarget;
@@ -49,11 +48,19 @@ impl Direct for DirectService {
             direct::accept_handshake(request.metadata(), membership.cluster, membership.node)?;
         let client = ClientConnection::from_extensions(request.extensions());
         let caller = Caller::from_extensions(request.extensions());
+        let event_loop = client
+            .find_event_loop()
+            .filter(|_| !request.metadata().contains_key(direct::FEED_HEADER))
+            .cloned();
         let stream = ExchangeStream {
             process: self.process.clone(),
-            replies: Arc::new(ReplyQueue::new(caller, client.id, client.memory.clone())),
+            replies: Arc::new(ReplyQueue::new(
+                caller,
+                client.id,
+                client.memory.clone(),
+                event_loop,
+            )),
             requests: request.into_inner(),
-            batch_intervals: self.process.get_node()?.transport.batch_intervals.clone(),
         };
         Ok(Response::from_parts(headers, stream, Extensions::default()))
     }
@@ -78,7 +85,6 @@ pub struct ExchangeStream {
     process: Arc<Process>,
     requests: Streaming<Envelope>,
     replies: Arc<ReplyQueue>,
-    batch_intervals: Arc<BatchIntervals>,
 }
 
 impl ExchangeStream {
@@ -95,11 +101,7 @@ impl ExchangeStream {
                 self.replies.push_replies(payload);
                 return None;
             }
-            let target = ReplyTarget::Client {
-                queue: self.replies.clone(),
-                id,
-                is_urgent: request.is_urgent(),
-            };
+            let target = ReplyTarget::Client { queue: self.replies.clone(), id };
             Some(ReceivedRequest { target, request, encoded_bytes })
         });
         self.process.get_core()?.handle_batch(Vec::new(), requests.collect());
@@ -111,14 +113,13 @@ impl Stream for ExchangeStream {
     type Item = Result<Envelope, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        let send_interval = self.batch_intervals.get_interval(BatchKind::ClientPacket);
         loop {
-            if let Some(payload) = self.replies.pop_payload(context, send_interval) {
+            if let Some(payload) = self.replies.pop_payload(context) {
                 let cluster_time_ms = clock::find_confirmed_cluster_ms();
                 return Poll::Ready(Some(Ok(Envelope {
                     payload: payload.into(),
                     cluster_time_ms,
-                    send_interval_us: send_interval.as_micros() as u32,
+                    send_interval_us: self.replies.get_send_interval().as_micros() as u32,
                 })));
             }
             match ready!(self.requests.poll_next_unpin(context)?) {

@@ -22,7 +22,7 @@ use tower::ServiceExt;
 use super::attempt_scanner::find_identity_tag;
 use super::batch_body::open_batch_body;
 use super::bodies::open_request_body;
-use super::clients::MAX_RESERVING_CALLS;
+use super::clients::{MAX_RESERVING_CALLS, RuntimeKind};
 use super::response::send_response;
 use super::{ACKNOWLEDGE_PATH, BATCH_PATH, ClientConnection, ReadPacer, SharedLimits};
 use crate::connection::AcceptedConnection;
@@ -102,13 +102,15 @@ async fn accept_calls(
 }
 
 fn select_runtime(client: &ClientConnection, request: &Request<RecvStream>, label: &SocketLabel) {
-    match request.uri().path() {
-        ACKNOWLEDGE_PATH => {}
-        "/torpor.v1.Direct/Exchange" => {
-            client.select_runtime(request.headers().contains_key(FEED_HEADER), label)
+    let runtime_kind = match request.uri().path() {
+        ACKNOWLEDGE_PATH => return,
+        "/torpor.v1.Direct/Exchange" if !request.headers().contains_key(FEED_HEADER) => {
+            RuntimeKind::EventLoop
         }
-        path => client.select_runtime(path == "/torpor.v1.Torpor/Feed", label),
-    }
+        "/torpor.v1.Direct/Exchange" | "/torpor.v1.Torpor/Feed" => RuntimeKind::Feed,
+        _ => RuntimeKind::Client,
+    };
+    client.select_runtime(runtime_kind, label);
 }
 
 async fn serve_call(

@@ -2,24 +2,27 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Context;
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use torpor_api::direct::{self, Coalescer, TARGET_BATCH_BYTES};
+use torpor_api::direct::{self, TARGET_BATCH_BYTES};
 use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::codec;
 use torpor_proto::request::{ClientId, Reply, Response};
 
 use crate::access::Caller;
+use crate::event_loop::{EventLoop, FlushState, Output};
 use crate::outbox::append_bounded_reply;
 
 /// A smaller read result takes no more memory than its refusal and the repeated request.
 const MIN_DISCARDED_BYTES: usize = 1 << 10;
 /// Beyond these, a stream's feed frames need memory as read results do.
 const MAX_UNSENT_FRAMES: usize = 4;
+/// The resolution of a client's timers.
+const MIN_SEND_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct ReplyQueue {
     caller: Caller,
@@ -27,20 +30,48 @@ pub struct ReplyQueue {
     memory: Arc<MemoryAccount>,
     unsent: Mutex<Unsent>,
     unanswered_count: AtomicUsize,
-    has_urgent_reply: AtomicBool,
+    /// Without one, each reply leaves at once.
+    event_loop: Option<Arc<EventLoop>>,
+    flush_state: FlushState,
     waker: AtomicWaker,
 }
 
 #[derive(Default)]
 struct Unsent {
     payloads: VecDeque<(Vec<u8>, MemoryCharge)>,
-    coalescer: Coalescer,
+    /// The stream may send the payloads.
+    is_flushed: bool,
+}
+
+impl Output for ReplyQueue {
+    fn get_flush_state(&self) -> &FlushState {
+        &self.flush_state
+    }
+
+    fn flush_output(self: Arc<Self>) -> bool {
+        let mut unsent = self.unsent.lock();
+        unsent.is_flushed = !unsent.payloads.is_empty();
+        drop(unsent);
+        self.waker.wake();
+        false
+    }
 }
 
 impl ReplyQueue {
-    pub fn new(caller: Caller, client: ClientId, memory: Arc<MemoryAccount>) -> Self {
-        let (unsent, unanswered_count, has_urgent_reply, waker) = Default::default();
-        Self { caller, client, memory, unsent, unanswered_count, has_urgent_reply, waker }
+    pub fn new(
+        caller: Caller,
+        client: ClientId,
+        memory: Arc<MemoryAccount>,
+        event_loop: Option<Arc<EventLoop>>,
+    ) -> Self {
+        let (unsent, unanswered_count, flush_state, waker) = Default::default();
+        Self { caller, client, memory, unsent, unanswered_count, event_loop, flush_state, waker }
+    }
+
+    /// Returns how often the stream is read. A client gains nothing by sending more often.
+    pub fn get_send_interval(&self) -> Duration {
+        let tick = self.event_loop.as_ref().map(|event_loop| event_loop.get_tick());
+        tick.filter(|tick| *tick >= MIN_SEND_INTERVAL).unwrap_or_default()
     }
 
     pub fn get_caller(&self) -> &Caller {
@@ -57,7 +88,7 @@ impl ReplyQueue {
     }
 
     /// Appends `reply` to the caller's `payload`, which it later passes to [`Self::push_replies`].
-    pub fn encode_reply(&self, payload: &mut Vec<u8>, id: u64, reply: &Reply) {
+    pub fn encode_reply(self: &Arc<Self>, payload: &mut Vec<u8>, id: u64, reply: &Reply) {
         self.unanswered_count.fetch_sub(1, Ordering::Relaxed);
         if payload.len() >= TARGET_BATCH_BYTES {
             self.push_replies(std::mem::take(payload));
@@ -88,15 +119,10 @@ impl ReplyQueue {
         }
     }
 
-    /// Makes the next pushed replies leave at once.
-    pub fn mark_urgent(&self) {
-        self.has_urgent_reply.store(true, Ordering::Relaxed);
-    }
-
-    pub fn push_replies(&self, payload: Vec<u8>) {
+    pub fn push_replies(self: &Arc<Self>, payload: Vec<u8>) {
         let bytes = payload.len();
         let mut unsent = self.unsent.lock();
-        let Unsent { payloads, coalescer } = &mut *unsent;
+        let payloads = &mut unsent.payloads;
         match payloads.back_mut() {
             Some((last, charge)) if last.len() + bytes <= TARGET_BATCH_BYTES => {
                 last.extend(payload);
@@ -104,33 +130,19 @@ impl ReplyQueue {
             }
             _ => payloads.push_back((payload, self.memory.create_charge(bytes))),
         }
-        let unanswered_count = self.unanswered_count.load(Ordering::Relaxed);
-        // No further reply can share the packet, or other transactions wait for this one.
-        if unanswered_count == 0 || self.has_urgent_reply.swap(false, Ordering::Relaxed) {
-            coalescer.skip_interval();
-        }
-        let is_due = payloads.len() > 1 || coalescer.needs_wake_up(unanswered_count);
         drop(unsent);
-        if is_due {
-            self.waker.wake();
+        match &self.event_loop {
+            Some(event_loop) => event_loop.schedule_flush(self),
+            None => _ = self.clone().flush_output(),
         }
     }
 
     /// Returns the oldest payload if it is due. Otherwise the task is woken once one is.
-    pub fn pop_payload(
-        &self,
-        context: &mut Context<'_>,
-        send_interval: Duration,
-    ) -> Option<Vec<u8>> {
+    pub fn pop_payload(&self, context: &mut Context<'_>) -> Option<Vec<u8>> {
         self.waker.register(context.waker());
-        let Unsent { payloads, coalescer } = &mut *self.unsent.lock();
-        let unanswered_count = self.unanswered_count.load(Ordering::Relaxed);
-        coalescer.requested_interval = send_interval;
-        if payloads.len() <= 1 && coalescer.poll_ready(context, unanswered_count).is_pending() {
-            return None;
-        }
-        let (payload, _) = payloads.pop_front()?;
-        coalescer.record_send();
+        let Unsent { payloads, is_flushed } = &mut *self.unsent.lock();
+        let (payload, _) = payloads.pop_front_if(|_| *is_flushed)?;
+        *is_flushed = !payloads.is_empty();
         Some(payload)
     }
 }
@@ -145,9 +157,9 @@ mod tests {
 
     const MAX_UNSENT_BYTES: usize = 64 << 20;
 
-    fn create_queue() -> ReplyQueue {
+    fn create_queue() -> Arc<ReplyQueue> {
         let memory = MemoryBudget::new(2 * MAX_UNSENT_BYTES).open_account();
-        ReplyQueue::new(Caller::default(), ClientId(1), memory)
+        ReplyQueue::new(Caller::default(), ClientId(1), memory, None).into()
     }
 
     #[test]
@@ -175,9 +187,7 @@ mod tests {
         let mut payload = Vec::new();
         queue.encode_reply(&mut payload, 1, &read);
         queue.encode_reply(&mut payload, 2, &Ok(Response::Done));
-        queue
-            .pop_payload(&mut Context::from_waker(std::task::Waker::noop()), Duration::ZERO)
-            .unwrap();
+        queue.pop_payload(&mut Context::from_waker(std::task::Waker::noop())).unwrap();
         queue.encode_reply(&mut payload, 3, &read);
 
         let replies: Vec<(u64, Reply)> =

@@ -30,6 +30,8 @@ use crate::shutdown::StopMode;
 const MAX_GATEWAY_BYTES: usize = 256 << 20;
 /// The size that each request counts as at least, which bounds their number.
 const MIN_GATEWAY_REQUEST_BYTES: usize = 8 << 10;
+/// Coordinating a larger transaction would hold up an event loop.
+const MAX_INLINE_REQUEST_BYTES: usize = 64 << 10;
 
 pub struct StoreCore {
     store: Arc<Store>,
@@ -75,7 +77,7 @@ impl Dispatch<'_> {
     fn submit_batches(mut self) {
         for (worker, batch) in self.store.workers.iter().zip(self.batches) {
             if !batch.items.is_empty() {
-                worker.submit_items(batch.items);
+                worker.inbox.push_items(batch.items);
             }
         }
         self.replies.send_output();
@@ -128,8 +130,13 @@ impl StoreCore {
             request => request,
         };
         let (budget, runtime) = match inner_request {
-            Request::PollFeed(_) => (&self.poll_bytes, &self.store.feed_runtime),
-            _ => (&self.request_bytes, &self.store.client_runtime),
+            Request::PollFeed(_) => (&self.poll_bytes, self.store.feed_runtime.clone()),
+            Request::Coordinate(_) | Request::GetTimestamp
+                if encoded_bytes <= MAX_INLINE_REQUEST_BYTES =>
+            {
+                (&self.request_bytes, self.store.choose_gateway_runtime())
+            }
+            _ => (&self.request_bytes, self.store.client_runtime.clone()),
         };
         let Ok(permit) = budget.clone().try_acquire_many_owned(counted_bytes) else {
             return dispatch.refuse_request(target);
@@ -229,6 +236,7 @@ impl Core for StoreCore {
         let engine_gauges = self.store.engine.collect_gauges().into_iter();
         let mut gauges = self.store.collect_gauges();
         gauges.extend(engine_gauges.map(|(name, help, value)| Gauge(name, help, value as f64)));
+        gauges.extend(crate::event_loop::collect_gauges(&self.store.process.event_loops));
         gauges
     }
 

@@ -38,7 +38,7 @@ impl StoreHost {
         if !self.0.queue_limits.reserve_space(&mut worker.inbox.get_backlogs(), &item, bytes) {
             return Err(self.0.report_overload());
         }
-        worker.submit_items(vec![(item, bytes)]);
+        worker.inbox.push_items([(item, bytes)]);
         receiver.await.expect("a worker answers every request").0
     }
 }
@@ -50,7 +50,14 @@ impl Network for StoreHost {
         request: Request,
         deadline: MonotonicTime,
     ) -> Result<Reply, CallError> {
-        self.0.node.transport.call_node(node, request, deadline).await
+        let transport = &self.0.node.transport;
+        let lane = match &request {
+            Request::Region(it) => {
+                transport.choose_worker_lane(node, self.get_worker_index(it.region))
+            }
+            request => transport.choose_call_lane(node, request),
+        };
+        transport.call_on_lane(node, lane, request, deadline).await
     }
 
     async fn sleep_until(&self, deadline: MonotonicTime) {
@@ -138,6 +145,6 @@ impl Host for StoreHost {
     }
 
     fn spawn(&self, future: BoxFuture<'static, ()>) {
-        self.0.client_runtime.spawn(future);
+        self.0.choose_gateway_runtime().spawn(future);
     }
 }

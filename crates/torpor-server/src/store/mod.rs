@@ -16,6 +16,7 @@ mod tasks;
 mod topology;
 mod unowned_data;
 mod worker;
+mod worker_inbox;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,7 +53,7 @@ struct Store {
     checkpointer: Checkpointer,
     /// Checkpoints and range deletions advance the seals from different threads.
     seal_lock: Mutex<()>,
-    /// Runs the gateway, and client reads on its blocking pool.
+    /// Runs the requests of the gateway that can take long, and client reads on its blocking pool.
     client_runtime: Handle,
     feed_runtime: Handle,
     task_pools: TaskPools,
@@ -62,6 +63,11 @@ struct Store {
 }
 
 impl Store {
+    /// Returns the runtime for a short task of the gateway: that of the calling event loop, if any.
+    fn choose_gateway_runtime(&self) -> Handle {
+        crate::event_loop::find_current_runtime().unwrap_or_else(|| self.client_runtime.clone())
+    }
+
     async fn prepare_stop(&self, mode: StopMode) {
         wait_for_hand_over(mode, self.hand_over_leadership()).await;
         let _ = timeout(STOP_CHECKPOINT_TIMEOUT, self.checkpointer.complete_checkpoint()).await;

@@ -51,7 +51,11 @@ pub fn run_store(options: &StoreOptions) -> Result<Infallible> {
     let start = async |process: &Arc<Process>, peer_listener| {
         start_store(process, peer_listener, options, endpoints).await
     };
-    let thread_counts = ThreadCounts { peer: worker_count.div_ceil(4), client: worker_count };
+    let thread_counts = ThreadCounts {
+        peer: worker_count.div_ceil(4),
+        client: worker_count,
+        event_loop: worker_count,
+    };
     process::run_node(&options.node, NodeRole::Store, thread_counts, start)
 }
 
@@ -100,8 +104,7 @@ async fn start_store(
     let placement_members = list_nearest_members(&topology, &options.node.zone);
     let (neighbors, leader_timeout) =
         (recovery.get_stores(), options.tuning.get_response_timeout());
-    let send_interval = options.peer_send_interval;
-    let config = NodeConfig { membership, topology, neighbors, leader_timeout, send_interval };
+    let config = NodeConfig { membership, topology, neighbors, leader_timeout };
     // A recovery of the placement service reads the replicas while the store waits for a member.
     let recovery_state = &process.recovery_state;
     recovery_state.engine.get_or_init(|| engine.clone());
@@ -126,7 +129,7 @@ async fn start_store(
         process: process.clone(),
         config,
         engine: rocks_engine.clone(),
-        workers: workers.iter().map(|_| WorkerHandle::new()).collect(),
+        workers: process.event_loops.iter().cloned().map(WorkerHandle::new).collect(),
         control: ControlDriver::new(control, node.create_outbox()),
         checkpointer: Checkpointer::new(checkpoint_bytes, workers.len()),
         seal_lock: Default::default(),
@@ -178,7 +181,7 @@ fn start_threads(
 ) -> Result<()> {
     for (index, worker) in workers.into_iter().enumerate() {
         let driver = WorkerDriver::new(store.clone(), index, worker);
-        thread::Builder::new().name(format!("worker-{index}")).spawn(|| driver.run())?;
+        process.event_loops[index].set_handler(Box::new(driver));
     }
     process.peer_runtime.spawn(store.clone().run_control_timer());
     process.client_runtime.spawn(store.clone().log_state_changes());

@@ -116,7 +116,9 @@ impl Store {
                 TaskOutput::Reply { token, reply } => {
                     outbox.add_reply(self.finish_request(worker_index, token, &reply), reply);
                 }
-                TaskOutput::Send { to, message } => add_message(&mut outbox, to, message),
+                TaskOutput::Send { to, message } => {
+                    add_message(&mut outbox, worker_index, to, message)
+                }
                 TaskOutput::ToWorker(result) => {
                     worker.push_input(WorkerInput::TaskFinished(result));
                 }

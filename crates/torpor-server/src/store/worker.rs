@@ -1,29 +1,24 @@
-//! The thread of one worker. Each iteration handles a bounded part of its inbox, then emits one batch
-//! for the log, one for the control and one for each destination.
+//! Runs one worker in its event loop. Each batch handles a bounded part of its inbox, then emits one
+//! record for the log, one batch for the control and one for each destination.
 
 use std::sync::Arc;
-use std::time::Instant;
 
-use parking_lot::{Mutex, MutexGuard};
-use torpor_node::{
-    AppendPosition, QueueItem, QueueKind, QueueLimits, WORKER_QUEUE_COUNT, WorkerPacer,
-};
+use parking_lot::Mutex;
+use torpor_node::{AppendPosition, FlushPolicy, QueueItem, QueueKind, QueueLimits};
 use torpor_proto::feed::FeedPoll;
-use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
+use torpor_proto::message::{Lane, NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply};
 use torpor_proto::{MonotonicTime, NodeId, RegionId, cpu_cache};
 use torpor_store::{ControlInput, PrefetchDepth, Token, Worker, WorkerAction, WorkerInput};
 
 use super::saturation::SaturationMonitor;
+use super::worker_inbox::WorkerInbox;
 use super::{Store, list_samples};
-use crate::batching::BatchKind;
 use crate::clock;
-use crate::inbox::Inbox;
+use crate::event_loop::{BatchHandler, BatchResult, EventLoop};
 use crate::latency::RequestKind;
 use crate::metrics::{Metric, Sample};
 use crate::outbox::{Outbox, ReplyTarget, TokenTable};
-
-const MAX_INLINE_ITEMS: usize = 2;
 
 pub enum WorkerItem {
     Request {
@@ -99,10 +94,7 @@ struct PendingReply {
 
 /// The part of a worker that other threads use.
 pub struct WorkerHandle {
-    pub inbox: Inbox<WorkerItem, WORKER_QUEUE_COUNT>,
-    /// `None` until the worker's thread has started.
-    driver: Mutex<Option<WorkerDriver>>,
-
+    pub inbox: WorkerInbox,
     /// Shared with the worker's tasks, which reply without a detour through the worker.
     targets: Mutex<TokenTable<PendingReply>>,
     /// Published after each batch, so that a stuck worker does not block `/metrics`.
@@ -110,38 +102,13 @@ pub struct WorkerHandle {
 }
 
 impl WorkerHandle {
-    pub fn new() -> Self {
+    pub fn new(event_loop: Arc<EventLoop>) -> Self {
         let targets = Mutex::new(TokenTable::new());
-        Self { inbox: Inbox::new(), driver: Mutex::default(), targets, samples: Mutex::default() }
+        Self { inbox: WorkerInbox::new(event_loop), targets, samples: Mutex::default() }
     }
 
     pub fn push_input(&self, input: WorkerInput) {
         self.inbox.push_items([(WorkerItem::Input(input), 0)]);
-    }
-
-    /// Queues `items`, or handles a few steps of reads on the calling thread if the worker is idle.
-    /// That saves a read three thread wake-ups. Reads never wait for the disk in a worker.
-    pub fn submit_items(&self, items: Vec<(WorkerItem, usize)>) {
-        let is_read = |(item, _): &(WorkerItem, _)| {
-            matches!(item.get_region_use(), Some((_, PrefetchDepth::State)))
-        };
-        // Items leave the inbox only under the driver's lock, so these overtake none.
-        if items.len() <= MAX_INLINE_ITEMS
-            && items.iter().all(is_read)
-            && let Some(Some(driver)) = self.driver.try_lock().as_deref_mut()
-            && !driver.pacer.is_pacing()
-            && driver.worker.poll_timeout().is_none()
-            && self.inbox.get_backlogs().iter().all(|backlog| backlog.item_count == 0)
-        {
-            driver.run_batch(self, &mut items.into_iter().map(|(item, _)| item).collect());
-            driver.pacer.finish_batch(clock::get_time());
-            if driver.worker.poll_timeout().is_some() {
-                // The worker's thread must learn of the new deadline.
-                self.inbox.push_items([(WorkerItem::Query(Box::new(|_| {})), 0)]);
-            }
-        } else {
-            self.inbox.push_items(items);
-        }
     }
 
     fn create_token(
@@ -168,7 +135,6 @@ impl Store {
     }
 }
 
-/// Whichever thread locks it runs the worker: usually the worker's own.
 pub struct WorkerDriver {
     store: Arc<Store>,
     index: usize,
@@ -176,52 +142,57 @@ pub struct WorkerDriver {
     outbox: Outbox,
     control_inputs: Vec<ControlInput>,
     feed_saturation: SaturationMonitor,
-    pacer: WorkerPacer,
+    /// Empty between batches.
+    items: Vec<WorkerItem>,
+    log_append_time: MonotonicTime,
+}
+
+impl BatchHandler for WorkerDriver {
+    fn run_batch(&mut self, policy: &mut FlushPolicy) -> BatchResult {
+        let store = self.store.clone();
+        let (handle, log_bytes) =
+            (&store.workers[self.index], store.node.log_commands.count_bytes());
+        let remainder = handle.inbox.take_batch(&store.queue_limits, log_bytes, &mut self.items);
+        let (now, item_count) = (clock::get_time(), self.items.len());
+        if item_count == 0 && self.poll_timeout().is_none_or(|timeout| now < timeout) {
+            return BatchResult::default();
+        }
+        self.worker.handle_input(now, WorkerInput::SetBacklog(remainder.has_backlog));
+        let mut items = std::mem::take(&mut self.items);
+        self.handle_items(handle, now, &mut items);
+        self.items = items;
+        self.worker.flush(clock::get_time());
+        let has_woken_tasks = self.perform_actions(now, policy);
+        store.node.metrics.add(Metric::WorkerBatches, 1);
+        store.node.metrics.add(Metric::WorkerInputs, item_count as u64);
+        let mut samples = handle.samples.lock();
+        samples.clear();
+        samples.extend(list_samples(self.worker.get_counters()));
+        BatchResult { is_full: remainder.has_items, has_woken_tasks }
+    }
+
+    fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.worker.poll_timeout()
+    }
 }
 
 impl WorkerDriver {
     pub fn new(store: Arc<Store>, index: usize, worker: Worker) -> Self {
         let outbox = store.node.create_outbox();
-        let pacer = WorkerPacer::new(clock::get_time());
         let feed_saturation = SaturationMonitor::new(&store.feed_runtime, clock::get_time());
-        Self { store, index, worker, outbox, control_inputs: Vec::new(), feed_saturation, pacer }
-    }
-
-    /// The body of the worker's thread. It holds the lock except while it waits for an item.
-    pub fn run(self) {
-        let (store, mut items) = (self.store.clone(), Vec::new());
-        let handle = &store.workers[self.index];
-        let mut guard = handle.driver.lock();
-        *guard = Some(self);
-        loop {
-            let driver = guard.as_mut().expect("the driver was installed");
-            let log_bytes = store.node.log_commands.get_backlogs()[0].bytes;
-            let has_backlog = handle.inbox.take_batch(&store.queue_limits, log_bytes, &mut items);
-            let now = clock::get_time();
-            driver.worker.handle_input(now, WorkerInput::SetBacklog(has_backlog));
-            let start_time = Instant::now();
-            driver.run_batch(handle, &mut items);
-            let end_time = clock::get_time();
-            if let Some(next_start) = driver.pacer.finish_batch(end_time) {
-                std::thread::sleep(next_start - end_time);
-            }
-            store.node.transport.batch_intervals.wait_for_next_batch(BatchKind::Worker, start_time);
-            let deadline = driver.worker.poll_timeout().map(clock::convert_to_instant);
-            MutexGuard::unlocked(&mut guard, || handle.inbox.wait_for_item(deadline));
+        // The first batch performs the actions of the recovery.
+        store.workers[index].push_input(WorkerInput::SetBacklog(false));
+        let (control_inputs, items, log_append_time) = Default::default();
+        Self {
+            store,
+            index,
+            worker,
+            outbox,
+            control_inputs,
+            feed_saturation,
+            items,
+            log_append_time,
         }
-    }
-
-    fn run_batch(&mut self, handle: &WorkerHandle, items: &mut Vec<WorkerItem>) {
-        let (now, item_count) = (clock::get_time(), items.len());
-        self.pacer.start_batch(now);
-        self.handle_items(handle, now, items);
-        self.worker.flush(clock::get_time());
-        self.perform_actions();
-        self.store.node.metrics.add(Metric::WorkerBatches, 1);
-        self.store.node.metrics.add(Metric::WorkerInputs, item_count as u64);
-        let mut samples = handle.samples.lock();
-        samples.clear();
-        samples.extend(list_samples(self.worker.get_counters()));
     }
 
     fn handle_items(
@@ -260,15 +231,18 @@ impl WorkerDriver {
         self.worker.handle_input(now, input);
     }
 
-    fn perform_actions(&mut self) {
-        let store = &self.store;
-
-        let mut tasks = Vec::new();
+    /// Returns whether the gateway has got a reply.
+    fn perform_actions(&mut self, now: MonotonicTime, policy: &mut FlushPolicy) -> bool {
+        let (store, mut tasks, mut has_gateway_reply) = (&self.store, Vec::new(), false);
         for action in self.worker.drain_actions() {
             match action {
-                WorkerAction::Send { to, message } => add_message(&mut self.outbox, to, message),
+                WorkerAction::Send { to, message } => {
+                    add_message(&mut self.outbox, self.index, to, message)
+                }
                 WorkerAction::Reply { token, reply } => {
-                    self.outbox.add_reply(store.finish_request(self.index, token, &reply), reply);
+                    let target = store.finish_request(self.index, token, &reply);
+                    has_gateway_reply |= matches!(target, ReplyTarget::Gateway { .. });
+                    self.outbox.add_reply(target, reply);
                 }
                 WorkerAction::ToControl(message) => {
                     self.control_inputs.push(ControlInput::FromWorker(message));
@@ -276,6 +250,7 @@ impl WorkerDriver {
                 WorkerAction::AppendLog { sequence, record } => {
                     let position = AppendPosition { writer_index: self.index, sequence };
                     store.node.append_log(position, record);
+                    policy.record_write(now, std::mem::replace(&mut self.log_append_time, now));
                 }
                 WorkerAction::WitnessPositions { sequence, stores } => {
                     store.node.request_certification(self.index, sequence, stores)
@@ -293,9 +268,14 @@ impl WorkerDriver {
         if !tasks.is_empty() {
             store.spawn_tasks(self.index, tasks);
         }
+        has_gateway_reply
     }
 }
 
-pub fn add_message(outbox: &mut Outbox, to: NodeId, message: RegionMessage) {
-    outbox.add_message(to, message.get_lane(), &NodeMessage::Region(message));
+pub fn add_message(outbox: &mut Outbox, worker_index: usize, to: NodeId, message: RegionMessage) {
+    let lane = match message.get_lane() {
+        Lane::Interactive => Lane::Worker(worker_index as u8),
+        lane => lane,
+    };
+    outbox.add_message(to, lane, &NodeMessage::Region(message));
 }

@@ -156,16 +156,15 @@ async fn write_message(
 ) -> Result<(), FrameError> {
     let mut bytes = Vec::new();
     frame::append_frame(&mut bytes, message, &[]);
-    stream.writer.write_all(&bytes).await?;
-    Ok(stream.writer.flush().await?)
+    stream.source.write_all(&bytes).await?;
+    Ok(stream.source.flush().await?)
 }
 
 async fn read_message<T: DeserializeOwned>(stream: &mut ByteStream) -> Result<T, FrameError> {
     loop {
-        if let Some(payload) = frame::take_payload(&mut stream.reader.buffer, MAX_HANDSHAKE_BYTES)?
-        {
+        if let Some(payload) = frame::take_payload(&mut stream.buffer, MAX_HANDSHAKE_BYTES)? {
             return Ok(postcard::from_bytes(&payload).map_err(DecodeError::from)?);
         }
-        stream.reader.fill_buffer().await?;
+        stream.fill_buffer().await?;
     }
 }

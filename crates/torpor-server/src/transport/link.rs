@@ -1,8 +1,8 @@
 //! The send queue and the current connection of one peer and lane.
 //!
-//! The thread that queues a frame also writes it to the socket, unless another is already writing:
-//! that one then takes the frame along. A task is woken only when the socket is full or the queue
-//! keeps refilling.
+//! An event loop writes its links once in each iteration. Any other link is written by the thread that
+//! queues a frame, unless another is already writing: that one then takes the frame along. A task is
+//! woken only when the socket is full or the queue keeps refilling.
 
 use std::mem;
 use std::sync::Arc;
@@ -13,9 +13,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
-use torpor_node::{SendDecision, SendInterval};
 use torpor_proto::message::Lane;
 use torpor_proto::placement::NodeRole;
 use torpor_proto::{MonotonicTime, NodeId, codec};
@@ -26,8 +26,8 @@ use super::frame::{self, MAX_PAYLOAD_BYTES};
 use super::send_queue::SendQueue;
 use super::stream::{ByteStream, WriteHalf};
 use super::{Transport, dialer, reader};
-use crate::batching::BatchKind;
 use crate::clock;
+use crate::event_loop::{EventLoop, FlushState, Output};
 use crate::metrics::Metric;
 
 /// A queue of this size takes no further frame.
@@ -81,7 +81,6 @@ struct LinkState {
     queue: SendQueue,
     connection: Option<Connection>,
     generation: u64,
-    send_interval: SendInterval,
     is_dialing: bool,
     /// The latest dial failed, so frames are refused until the next one starts.
     is_unreachable: bool,
@@ -101,11 +100,30 @@ pub struct Link {
     pub connected: Notify,
     state: Mutex<LinkState>,
     slow_transfer_time: AtomicU64,
+    event_loop: Option<Arc<EventLoop>>,
+    flush_state: FlushState,
+}
+
+impl Output for Link {
+    fn get_flush_state(&self) -> &FlushState {
+        &self.flush_state
+    }
+
+    fn flush_output(self: Arc<Self>) -> bool {
+        self.write_queue()
+    }
 }
 
 impl Link {
     pub fn new(transport: Arc<Transport>, peer: NodeId, lane: Lane) -> Self {
+        let event_loop = match lane {
+            // The peer may have more workers.
+            Lane::Worker(index) => transport.event_loops.iter().cycle().nth(index.into()).cloned(),
+            _ => None,
+        };
         Self {
+            event_loop,
+            flush_state: FlushState::default(),
             peer,
             lane,
             transport,
@@ -157,43 +175,32 @@ impl Link {
         true
     }
 
-    /// Starts to write the queued frames, now or at the end of the send interval. It never blocks.
+    /// Starts to write the queued frames, now or at the end of the loop's iteration. It never blocks.
     pub fn flush(self: &Arc<Self>) {
-        let interval = self.transport.batch_intervals.get_interval(BatchKind::PeerPacket);
-        if interval.is_zero() {
-            return self.write_queue();
-        }
-        let mut state = self.state.lock();
-        let queued_bytes = state.queue.count_bytes();
-        let decision = state.send_interval.decide(clock::get_time(), interval, queued_bytes);
-        drop(state);
-        match decision {
-            SendDecision::WriteNow => self.write_queue(),
-            SendDecision::AlreadyDeferred => {}
-            SendDecision::DeferUntil(due_time) => {
-                self.transport.runtime.spawn(self.clone().write_deferred(due_time));
-            }
+        match &self.event_loop {
+            Some(event_loop) => event_loop.schedule_flush(self),
+            None => _ = self.write_queue(),
         }
     }
 
-    async fn write_deferred(self: Arc<Self>, due_time: MonotonicTime) {
-        tokio::time::sleep_until(clock::convert_to_instant(due_time).into()).await;
-        self.state.lock().send_interval.record_deferred_write(clock::get_time());
-        self.write_queue();
+    fn get_runtime(&self) -> &Handle {
+        self.event_loop.as_ref().map_or(&self.transport.runtime, |it| &it.runtime)
     }
 
-    fn write_queue(self: &Arc<Self>) {
-        let Some(mut writer) = self.take_writer(&mut self.state.lock()) else { return };
+    /// Returns whether it has tried to write.
+    fn write_queue(self: &Arc<Self>) -> bool {
+        let Some(mut writer) = self.take_writer(&mut self.state.lock()) else { return false };
         for _ in 0..MAX_DIRECT_WRITES {
             match writer.write_frames(|| {}).now_or_never() {
                 None => break,
                 Some(result) => match self.finish_write(writer, result) {
                     Some(refilled_writer) => writer = refilled_writer,
-                    None => return,
+                    None => return true,
                 },
             }
         }
-        self.transport.runtime.spawn(self.clone().drain_queue(writer));
+        self.get_runtime().spawn(self.clone().drain_queue(writer));
+        true
     }
 
     async fn drain_queue(self: Arc<Self>, mut writer: Writer) {
@@ -243,11 +250,17 @@ impl Link {
     }
 
     /// Reads from `stream`, and makes it the current connection unless that has a higher rank.
-    pub fn install_connection(self: &Arc<Self>, stream: ByteStream, rank: ConnectionRank) {
+    pub fn install_connection(self: &Arc<Self>, mut stream: ByteStream, rank: ConnectionRank) {
+        if let Some(event_loop) = &self.event_loop {
+            let _runtime_guard = event_loop.runtime.enter();
+            // After a failure, the previous runtime keeps reporting the socket's readiness.
+            _ = stream.source.register_with_current_runtime();
+        }
         let closed = CancellationToken::new();
-        let (sink, frames) = (stream.writer, SendQueue::default());
+        let label = stream.source.get_label().clone();
+        let ((source, sink), frames) = (stream.split_connection(), SendQueue::default());
         let writer = Writer { rank, sink, closed: closed.clone(), frames };
-        let incomplete_label = Some(stream.label).filter(|label| !self.update_label(label));
+        let incomplete_label = Some(label).filter(|label| !self.update_label(label));
         let mut other = Some(Connection {
             rank,
             writer: Some(writer),
@@ -275,7 +288,7 @@ impl Link {
                 closed.cancel();
             });
         }
-        runtime.spawn(reader::read_connection(self.clone(), stream.reader, rank, closed));
+        self.get_runtime().spawn(reader::read_connection(self.clone(), source, rank, closed));
         self.transport.metrics.add(Metric::PeerConnectionsOpened, 1);
         self.connected.notify_waiters();
         self.flush();
@@ -284,7 +297,7 @@ impl Link {
     /// Returns whether the role of the peer is known. A new node connects before it is listed here.
     fn update_label(&self, label: &SocketLabel) -> bool {
         let kind = match self.lane {
-            Lane::Interactive => TrafficKind::PeerInteractive,
+            Lane::Interactive | Lane::Worker(_) => TrafficKind::PeerInteractive,
             Lane::Bulk => TrafficKind::PeerBulk,
             Lane::Control => TrafficKind::PeerControl,
         };
@@ -343,7 +356,11 @@ impl Link {
     /// Acknowledges one-way traffic with an empty frame, and redials a silent connection.
     ///
     /// Time is counted in sweeps, so that a pause of this process is not taken for silence.
-    pub fn sweep(self: &Arc<Self>) {
+    pub fn sweep(self: &Arc<Self>, period: Duration) {
+        // A blocked loop reads nothing. Either end would redial without end, and to no effect.
+        if self.event_loop.as_ref().is_some_and(|it| it.is_blocked_for(period)) {
+            self.record_receipt(true);
+        }
         let mut state = self.state.lock();
         state.unanswered_sweeps = state.unanswered_sweeps.map(|count| count.saturating_add(1));
         state.unacknowledged_sweeps = state.unacknowledged_sweeps.map(|count| count + 1);
@@ -361,14 +378,14 @@ impl Link {
         if (needs_acknowledgement.is_some() || (is_probe_due && self.should_probe()))
             && self.enqueue(&[])
         {
-            self.flush();
+            self.write_queue();
         }
     }
 
     /// The survivors of a recovery never dial a node that it has replaced. So a node dials the peers
     /// that it has lost even if it has nothing to send, and any of them can report its removal.
     fn should_probe(&self) -> bool {
-        self.lane == Lane::Interactive
+        matches!(self.lane, Lane::Interactive | Lane::Worker(0))
             && self.transport.topology.find_peer_address(self.peer).is_some()
     }
 

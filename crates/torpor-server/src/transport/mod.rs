@@ -38,10 +38,10 @@ use self::link::ConnectionRank;
 pub use self::link::Link;
 pub use self::send_queue::SendQueue;
 use self::stream::ByteStream;
-use crate::batching::BatchIntervals;
 use crate::clock;
 use crate::data_directory::Membership;
 use crate::descriptors::DescriptorBudget;
+use crate::event_loop::EventLoop;
 use crate::metrics::{Metric, Metrics};
 use crate::topology::TopologyCache;
 
@@ -75,12 +75,13 @@ pub struct Transport {
     node: NodeId,
     credentials: Option<Credentials>,
     runtime: Handle,
-    pub batch_intervals: Arc<BatchIntervals>,
+    /// They read and write the links of [`Lane::Worker`], and `runtime` the others.
+    event_loops: Vec<Arc<EventLoop>>,
     metrics: Arc<Metrics>,
     topology: Arc<TopologyCache>,
     handler: OnceLock<Arc<dyn FrameHandler>>,
     stamp: RwLock<Stamp>,
-    links: RwLock<FxHashMap<(NodeId, Lane), Arc<Link>>>,
+    links: RwLock<FxHashMap<NodeId, Vec<Arc<Link>>>>,
     calls: PendingCalls,
     last_refusal_log: Mutex<Option<Instant>>,
     last_mismatch: Mutex<Option<(Instant, String)>>,
@@ -94,16 +95,14 @@ impl Transport {
         topology: Arc<TopologyCache>,
         metrics: Arc<Metrics>,
         runtime: Handle,
-        min_send_interval: Duration,
+        event_loops: Vec<Arc<EventLoop>>,
     ) -> Arc<Self> {
-        let batch_intervals = Arc::<BatchIntervals>::default();
-        runtime.spawn(batch_intervals.clone().follow_load(metrics.clone(), min_send_interval));
         Arc::new(Self {
             cluster: membership.cluster,
             node: membership.node,
             credentials,
             runtime,
-            batch_intervals,
+            event_loops,
             metrics,
             topology,
             handler: OnceLock::new(),
@@ -144,22 +143,51 @@ impl Transport {
     }
 
     pub fn get_link(self: &Arc<Self>, peer: NodeId, lane: Lane) -> Arc<Link> {
-        if let Some(link) = self.links.read().get(&(peer, lane)) {
-            return link.clone();
+        let find_link = |links: &Vec<Arc<Link>>| links.iter().find(|it| it.lane == lane).cloned();
+        if let Some(link) = self.links.read().get(&peer).and_then(find_link) {
+            return link;
         }
-        let create_link = || Arc::new(Link::new(self.clone(), peer, lane));
-        self.links.write().entry((peer, lane)).or_insert_with(create_link).clone()
+        let mut links = self.links.write();
+        let links = links.entry(peer).or_default();
+        find_link(links).unwrap_or_else(|| {
+            let link = Arc::new(Link::new(self.clone(), peer, lane));
+            links.push(link.clone());
+            link
+        })
     }
 
-    pub fn has_link(&self, peer: NodeId, lane: Lane) -> bool {
-        self.links.read().contains_key(&(peer, lane))
+    fn has_link(&self, peer: NodeId, lane: Lane) -> bool {
+        self.links.read().get(&peer).is_some_and(|links| links.iter().any(|it| it.lane == lane))
+    }
+
+    pub fn list_lanes(&self, peer: NodeId) -> Vec<Lane> {
+        self.links.read().get(&peer).into_iter().flatten().map(|link| link.lane).collect()
+    }
+
+    /// Returns the lane on which a small message to `peer` is most likely to share a packet.
+    pub fn choose_shared_lane(&self, peer: NodeId) -> Lane {
+        if self.has_link(peer, Lane::Worker(0)) { Lane::Worker(0) } else { Lane::Interactive }
+    }
+
+    /// Returns the lane of a call for a region of that worker. The workers share one connection to a
+    /// store that is not a neighbor.
+    pub fn choose_worker_lane(&self, store: NodeId, worker_index: usize) -> Lane {
+        let lane = Lane::Worker(worker_index as u8);
+        if self.has_link(store, lane) { lane } else { Lane::Worker(0) }
+    }
+
+    pub fn choose_call_lane(&self, peer: NodeId, request: &Request) -> Lane {
+        match choose_lane(request) {
+            Lane::Interactive => self.choose_shared_lane(peer),
+            lane => lane,
+        }
     }
 
     /// See [`torpor_routing::Network::get_slow_transfer_time`].
     pub fn get_slow_transfer_time(&self, peer: NodeId) -> MonotonicTime {
         let links = self.links.read();
-        let get_time = |lane| Some(links.get(&(peer, lane))?.get_slow_transfer_time());
-        get_time(Lane::Interactive).max(get_time(Lane::Bulk)).unwrap_or_default()
+        let links = links.get(&peer).into_iter().flatten().filter(|it| it.lane != Lane::Control);
+        links.map(|link| link.get_slow_transfer_time()).max().unwrap_or_default()
     }
 
     /// Sends `message` in a frame of its own. Returns `false` if it certainly was not sent.
@@ -177,7 +205,16 @@ impl Transport {
         request: Request,
         deadline: MonotonicTime,
     ) -> Result<Reply, CallError> {
-        let lane = choose_lane(&request);
+        self.call_on_lane(node, self.choose_call_lane(node, &request), request, deadline).await
+    }
+
+    pub async fn call_on_lane(
+        self: &Arc<Self>,
+        node: NodeId,
+        lane: Lane,
+        request: Request,
+        deadline: MonotonicTime,
+    ) -> Result<Reply, CallError> {
         let mut call = self.calls.register_call(node, lane);
         let message = NodeMessage::Request { id: call.id, request: Box::new(request) };
         if !self.send_message(node, lane, &message) {
@@ -286,7 +323,7 @@ impl Transport {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            self.links.read().values().for_each(Link::sweep);
+            self.links.read().values().flatten().for_each(|link| link.sweep(period));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
-use torpor_tls::{Connection, Credentials, Service, SocketLabel};
+use torpor_tls::{Connection, Credentials, Service};
 
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// A buffer that has grown past this size is released when it empties.
@@ -13,13 +13,13 @@ pub const MAX_RETAINED_BUFFER_BYTES: usize = 256 << 10;
 
 pub type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
 
-pub struct ReadHalf {
-    source: Box<dyn AsyncRead + Send + Unpin>,
+pub struct ReadHalf<S = Box<dyn AsyncRead + Send + Unpin>> {
+    pub source: S,
     /// The bytes that have been received and not yet consumed.
     pub buffer: BytesMut,
 }
 
-impl ReadHalf {
+impl<S: AsyncRead + Unpin> ReadHalf<S> {
     /// Appends at least one byte to `buffer`. The end of the stream is an error.
     pub async fn fill_buffer(&mut self) -> io::Result<()> {
         if self.buffer.is_empty() && self.buffer.try_reclaim(MAX_RETAINED_BUFFER_BYTES + 1) {
@@ -33,11 +33,8 @@ impl ReadHalf {
     }
 }
 
-pub struct ByteStream {
-    pub reader: ReadHalf,
-    pub writer: WriteHalf,
-    pub label: SocketLabel,
-}
+/// A connection during its handshake.
+pub type ByteStream = ReadHalf<Connection>;
 
 impl ByteStream {
     pub async fn connect(address: &str, credentials: Option<&Credentials>) -> io::Result<Self> {
@@ -47,33 +44,36 @@ impl ByteStream {
         socket.set_zero_linger()?;
         Connection::start_client(socket, address, Service::Peer, credentials)
             .await
-            .map(Self::split_connection)
+            .map(Self::from_connection)
     }
 
     pub async fn accept(socket: TcpStream, credentials: Option<&Credentials>) -> io::Result<Self> {
         Connection::start_server(socket, Service::Peer, credentials)
             .await
-            .map(Self::split_connection)
+            .map(Self::from_connection)
     }
 
-    fn split_connection(connection: Connection) -> Self {
-        let label = connection.get_label().clone();
-        match connection {
-            Connection::Plaintext(socket) => Self::from_halves(socket.split_socket(), label),
+    fn from_connection(source: Connection) -> Self {
+        Self { source, buffer: BytesMut::new() }
+    }
+
+    pub fn split_connection(self) -> (ReadHalf, WriteHalf) {
+        let Self { source, buffer } = self;
+        match source {
+            Connection::Plaintext(socket) => box_halves(socket.split_socket(), buffer),
             // The halves share the TLS state behind a mutex, which is held only within one poll. A
             // write never waits for a read, so any thread can still write without a runtime.
-            connection => Self::from_halves(tokio::io::split(connection), label),
+            connection => box_halves(tokio::io::split(connection), buffer),
         }
     }
+}
 
-    fn from_halves(
-        (source, writer): (
-            impl AsyncRead + Send + Unpin + 'static,
-            impl AsyncWrite + Send + Unpin + 'static,
-        ),
-        label: SocketLabel,
-    ) -> Self {
-        let reader = ReadHalf { source: Box::new(source), buffer: BytesMut::new() };
-        Self { reader, writer: Box::new(writer), label }
-    }
+fn box_halves(
+    (source, writer): (
+        impl AsyncRead + Send + Unpin + 'static,
+        impl AsyncWrite + Send + Unpin + 'static,
+    ),
+    buffer: BytesMut,
+) -> (ReadHalf, WriteHalf) {
+    (ReadHalf { source: Box::new(source), buffer }, Box::new(writer))
 }

@@ -59,8 +59,8 @@ impl TestNode {
             Arc::new(TopologyCache::new(topology)),
             Arc::default(),
             Handle::current(),
-            // Each test then covers both immediate and deferred writes.
-            if node == 2 { Duration::from_millis(2) } else { Duration::ZERO },
+            // Each test then covers links with and without an event loop.
+            Vec::from_iter((node == 2).then(|| EventLoop::start(0, Arc::default()).unwrap())),
         );
         let (sender, received) = mpsc::unbounded_channel();
         transport.start(listener, Arc::new(Recorder(sender)), silence_timeout).unwrap();
@@ -78,7 +78,7 @@ impl TestNode {
     fn send_payload(&self, to: u32, payload: impl Into<Bytes>) -> bool {
         self.transport.send_message(
             NodeId(to),
-            Lane::Interactive,
+            Lane::Worker(0),
             &NodeMessage::Member(payload.into()),
         )
     }
@@ -284,8 +284,8 @@ async fn malformed_frame_closes_only_its_connection() {
         let hello = Hello::new(CLUSTER, NodeId(3), NodeId(2), Lane::Interactive, 0);
         let dial = handshake::dial(&second.address, None, hello).await.unwrap();
         let mut stream = dial.confirm().await.unwrap();
-        stream.writer.write_all(&bytes).await.unwrap();
-        while timeout(TEST_TIMEOUT, stream.reader.fill_buffer()).await.unwrap().is_ok() {}
+        stream.source.write_all(&bytes).await.unwrap();
+        while timeout(TEST_TIMEOUT, stream.fill_buffer()).await.unwrap().is_ok() {}
     }
     assert_eq!(second.get_metric(Metric::PeerMalformedFrames), 3);
     let dial_count = first.get_metric(Metric::PeerDials);

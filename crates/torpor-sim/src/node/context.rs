@@ -3,15 +3,15 @@
 use std::fmt;
 use std::time::Duration;
 
-use torpor_node::{AppendPosition, LogCommand, PeerAdmission, SendDecision};
+use torpor_node::{AppendPosition, LogCommand, PeerAdmission};
 use torpor_proto::cluster_clock::ClusterClock;
-use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::message::NodeMessage;
 use torpor_proto::routed::RoutedPayload;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
-use torpor_witness::{Stamp, Witness};
+use torpor_witness::Witness;
 
+use super::load_monitor::LoadMonitor;
 use super::log_writer::LogWriter;
-use super::pacing::Pacing;
 use super::{Conditions, LocalEvent, StoreStep};
 use crate::environment::{Environment, Event};
 use crate::members::Members;
@@ -29,7 +29,7 @@ pub(super) struct Machine {
     pub conditions: Conditions,
     pub is_disk_old: bool,
     pub cluster_clock: ClusterClock,
-    pub pacing: Pacing,
+    pub load_monitor: LoadMonitor,
     /// `None` in a client.
     pub server: Option<ServerState>,
 }
@@ -83,11 +83,6 @@ impl Context<'_> {
         self.machine.server.as_mut().expect("the process is a store or a member")
     }
 
-    pub fn get_pacing(&mut self) -> &mut Pacing {
-        self.machine.pacing.update_policy(self.get_now());
-        &mut self.machine.pacing
-    }
-
     pub fn schedule_after(&mut self, delay: Duration, event: LocalEvent) {
         let Machine { node, generation, .. } = *self.machine;
         let event = Event::Local { node, generation, event };
@@ -112,36 +107,7 @@ impl Context<'_> {
             history.old_disk_messages.push((self.environment.now, from));
         }
         let server = self.machine.server.as_ref().filter(|_| !is_client(to));
-        let Some(stamp) = server.map(|server| server.admission.get_witness().get_stamp()) else {
-            return self.write_message(to, None, message);
-        };
-        let (now, lane) = (self.get_now(), message.get_lane());
-        match self.get_pacing().enqueue_message(now, to, stamp, message) {
-            SendDecision::WriteNow => self.write_queued_messages(to, lane),
-            SendDecision::DeferUntil(time) => {
-                self.schedule_at(time, LocalEvent::WriteLink(to, lane))
-            }
-            SendDecision::AlreadyDeferred => {}
-        }
-    }
-
-    pub fn write_deferred_messages(&mut self, to: NodeId, lane: Lane) {
-        self.environment.count_branch("deferred_socket_writes");
-        let now = self.get_now();
-        self.get_pacing().record_deferred_write(now, to, lane);
-        self.write_queued_messages(to, lane);
-    }
-
-    fn write_queued_messages(&mut self, to: NodeId, lane: Lane) {
-        let now = self.get_now();
-        for (stamp, message) in self.get_pacing().take_messages(now, to, lane) {
-            self.write_message(to, Some(stamp), message);
-        }
-    }
-
-    fn write_message(&mut self, to: NodeId, stamp: Option<Stamp>, message: NodeMessage) {
-        let from = self.machine.node;
-        let server = self.machine.server.as_ref().filter(|_| stamp.is_some());
+        let stamp = server.map(|server| server.admission.get_witness().get_stamp());
         let greeted_peers = &mut self.environment.greeted_peers[from.0 as usize];
         if let Some(server) = server.filter(|_| !greeted_peers.contains(to)) {
             *greeted_peers = *greeted_peers | to;
@@ -163,25 +129,12 @@ impl Context<'_> {
         self.get_server().log_writer.push_command(LogCommand::AppendData { position, record });
     }
 
-    /// Starts the log's next batch if that is ready and due, and returns whether it did.
+    /// Starts the log's next batch if that is ready, and returns whether it did.
     pub fn start_log_batch(&mut self) -> bool {
-        if !self.get_server().log_writer.is_batch_ready() {
-            return false;
-        }
-        let now = self.get_now();
-        match (self.get_pacing().decide_log_write(now), &mut self.machine.server) {
-            (SendDecision::WriteNow, Some(ServerState { log_writer, admission, .. })) => {
-                log_writer
-                    .start_batch(admission.get_witness_mut(), self.environment.digest.as_mut());
-                return true;
-            }
-            (SendDecision::DeferUntil(time), _) => {
-                self.environment.count_branch("deferred_log_writes");
-                self.schedule_at(time, LocalEvent::WriteLog);
-            }
-            _ => {}
-        }
-        false
+        let server = self.machine.server.as_mut().filter(|it| it.log_writer.is_batch_ready());
+        let Some(ServerState { log_writer, admission, .. }) = server else { return false };
+        log_writer.start_batch(admission.get_witness_mut(), self.environment.digest.as_mut());
+        true
     }
 
     pub fn report_step(&mut self, step: StoreStep) {

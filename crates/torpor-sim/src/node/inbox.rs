@@ -1,8 +1,10 @@
 //! A worker's thread and its queues. A CPU slowdown divides each limit, so that a batch or a full
 //! queue takes as long as on a real core.
 
-use torpor_node::{BatchKind, QueueItem, QueueKind, QueueLimits, WorkerPacer, WorkerQueue};
-use torpor_store::WorkerInput;
+use rustc_hash::FxHashMap;
+use torpor_node::{FlushPolicy, QueueItem, QueueKind, QueueLimits, WorkerQueue};
+use torpor_proto::{MonotonicTime, NodeId};
+use torpor_store::{WorkerAction, WorkerInput};
 
 use super::context::Context;
 use super::cpu::CpuTime;
@@ -30,7 +32,9 @@ impl QueueItem for QueuedInput {
 pub(super) struct WorkerInbox {
     pub thread: Thread<()>,
     queue: WorkerQueue<QueuedInput>,
-    pacer: WorkerPacer,
+    flush_policy: FlushPolicy,
+    /// The latest write to each store. The key `None` stands for the log.
+    write_times: FxHashMap<Option<NodeId>, MonotonicTime>,
 }
 
 /// A server derives `max_queued_cost` from the size of its queues, and this is the inverse.
@@ -43,7 +47,8 @@ pub(super) fn get_queue_limits(context: &Context<'_>) -> QueueLimits {
 impl WorkerInbox {
     pub fn start(context: &mut Context<'_>, worker_index: usize) -> Self {
         let thread = Thread::start(context, ThreadId::Worker(worker_index));
-        Self { thread, queue: WorkerQueue::default(), pacer: WorkerPacer::new(context.get_now()) }
+        let (queue, flush_policy, write_times) = Default::default();
+        Self { thread, queue, flush_policy, write_times }
     }
 
     pub fn has_space(&self, context: &Context<'_>, kind: QueueKind) -> bool {
@@ -76,22 +81,33 @@ impl WorkerInbox {
         self.queue.has_backlog(context.get_now(), &get_queue_limits(context), log_bytes)
     }
 
+    /// The actions of one batch share one write to each destination.
+    pub fn record_action(&mut self, context: &Context<'_>, action: &WorkerAction) {
+        let destination = match action {
+            WorkerAction::Send { to, .. } => Some(*to),
+            WorkerAction::AppendLog { .. } => None,
+            _ => return,
+        };
+        let (now, mut cpu_time) = (context.get_now(), CpuTime::default());
+        let previous_time = self.write_times.insert(destination, now).unwrap_or_default();
+        if previous_time != now {
+            cpu_time.add_packet(0);
+            let duration = cpu_time.convert_to_duration(context.environment.cpu_slowdown);
+            self.flush_policy.record_write(now, previous_time);
+            self.flush_policy.record_write_duration(duration);
+        }
+    }
+
     /// Keeps the thread busy for `cpu_time`, and then asleep until its next batch may start.
-    pub fn finish_batch(
-        &mut self,
-        context: &mut Context<'_>,
-        input_count: usize,
-        cpu_time: CpuTime,
-    ) {
-        let now = context.get_now();
+    pub fn finish_batch(&mut self, context: &mut Context<'_>, cpu_time: CpuTime) {
+        let (now, has_backlog) = (context.get_now(), !self.queue.is_empty());
         let end_time = self.thread.charge_cpu_time(context, cpu_time);
-        self.pacer.start_batch(now);
-        if let Some(next_start) = self.pacer.finish_batch(end_time) {
+        let load = context.machine.load_monitor.measure_load(now);
+        if let Some(next_start) =
+            self.flush_policy.finish_iteration(now, end_time, load, has_backlog)
+        {
             context.environment.count_branch("paced_batches");
             self.thread.sleep_until(next_start);
         }
-        let pacing = context.get_pacing();
-        pacing.record_worker_inputs(input_count);
-        self.thread.sleep_until(pacing.record_batch(now, BatchKind::Worker));
     }
 }

@@ -6,9 +6,9 @@ mod context;
 mod cpu;
 mod engine;
 mod inbox;
+mod load_monitor;
 mod log_writer;
 mod member;
-mod pacing;
 mod process;
 mod runtime;
 mod store;
@@ -22,7 +22,7 @@ use torpor_engine::MemoryEngine;
 use torpor_log::{Log, MemoryDisk, Stream};
 use torpor_proto::NodeId;
 use torpor_proto::inventory::Inventory;
-use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::message::NodeMessage;
 use torpor_proto::routed::RoutedPayload;
 use torpor_store::Recovery;
 use torpor_store::Task;
@@ -60,9 +60,6 @@ pub(crate) enum LocalEvent {
         worker_index: usize,
         task: Box<Task>,
     },
-    /// The interval since the previous batch has passed.
-    WriteLog,
-    WriteLink(NodeId, Lane),
     SyncLog,
     CheckpointTimer,
     /// A checkpoint that a script asks for.

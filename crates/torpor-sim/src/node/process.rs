@@ -14,9 +14,9 @@ use torpor_witness::{Action, StaleReason, Stamp, Status, WitnessConfig, ZoneId};
 
 use super::context::{Context, Machine, ServerState};
 use super::engine::RecordingEngine;
+use super::load_monitor::LoadMonitor;
 use super::log_writer::LogWriter;
 use super::member::MemberDriver;
-use super::pacing::Pacing;
 use super::runtime::{Runtime, RuntimeDriver};
 use super::store::StoreDriver;
 use super::{Conditions, LocalEvent, Node};
@@ -68,7 +68,7 @@ impl Process {
             started_at: environment.now,
             conditions: node.conditions,
             is_disk_old: node.storage.is_old,
-            pacing: Pacing::new(environment.config.get_core_count(node.id)),
+            load_monitor: LoadMonitor::new(environment.config.get_core_count(node.id)),
             server: None,
         };
         let role = if is_client(node.id) {
@@ -203,8 +203,6 @@ impl Process {
                 self.drive_witness(environment);
             }
             (LocalEvent::SyncLog, _) => self.run_log_batch(environment),
-            (LocalEvent::WriteLog, _) => {}
-            (LocalEvent::WriteLink(to, lane), _) => context.write_deferred_messages(to, lane),
             (LocalEvent::RuntimeTimer(id), _) => {
                 if let Some(driver) = self.get_runtime_driver() {
                     driver.wake_waiter(id, Err(CallError::NoReply));

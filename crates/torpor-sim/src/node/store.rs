@@ -396,7 +396,6 @@ impl StoreDriver {
         let blocked_count = worker.get_counters().get(Counter::SnapshotsBlocked);
         let (batch, mut cpu_time) = (inbox.take_batch(context), CpuTime::default());
         worker.handle_input(now, WorkerInput::SetBacklog(inbox.has_backlog(context)));
-        let input_count = batch.len();
         for QueuedInput { input, bytes, .. } in batch {
             cpu_time.add_worker_input(&input, bytes);
             worker.handle_input(now, input);
@@ -416,6 +415,7 @@ impl StoreDriver {
         }
         for action in worker.drain_actions() {
             cpu_time.add_worker_action(&action);
+            inbox.record_action(context, &action);
             match action {
                 WorkerAction::Send { to, message } => {
                     context.send_message(to, NodeMessage::Region(message));
@@ -450,7 +450,7 @@ impl StoreDriver {
             }
         }
         cpu_time.add_time(self.engine.take_cpu_time());
-        inbox.finish_batch(context, input_count, cpu_time);
+        inbox.finish_batch(context, cpu_time);
         inbox.thread.set_timeout(context, worker.poll_timeout());
         self.trace_state_changes(context);
     }

@@ -55,7 +55,8 @@ impl<I> Thread<I> {
     /// Returns when that time has passed.
     pub fn charge_cpu_time(&mut self, context: &mut Context<'_>, time: CpuTime) -> MonotonicTime {
         let duration = time.convert_to_duration(context.environment.cpu_slowdown);
-        context.get_pacing().record_cpu_time(duration);
+        let now = context.get_now();
+        context.machine.load_monitor.record_cpu_time(now, duration);
         self.busy_until = self.busy_until.max(context.get_now()) + duration;
         self.busy_until
     }

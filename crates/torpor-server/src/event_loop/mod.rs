@@ -1,0 +1,170 @@
+//! The event loops of a store, one for each worker.
+//!
+//! A loop is one thread. It reads its sockets, runs its worker and the coordinators that its clients
+//! have started, and writes each of its sockets once. It never waits for a disk. Checks, elections
+//! and timestamps arrive on the `peer` threads, so no loop delays them.
+
+mod load_monitor;
+mod runner;
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{AcqRel, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle};
+use torpor_node::FlushPolicy;
+use torpor_proto::MonotonicTime;
+
+pub use self::load_monitor::LoadMonitor;
+use self::runner::Runner;
+use crate::clock;
+use crate::metrics::Gauge;
+
+/// After this many tasks the runtime polls its sockets, and lets the loop check its time limit.
+const TASKS_PER_POLL: u32 = 16;
+const NOT_RUNNING: u64 = u64::MAX;
+
+thread_local! {
+    static IS_LOOP_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The state machine of one loop.
+pub trait BatchHandler: Send {
+    /// Handles a bounded part of the input, if there is any or the timeout has passed.
+    fn run_batch(&mut self, policy: &mut FlushPolicy) -> BatchResult;
+
+    fn poll_timeout(&self) -> Option<MonotonicTime>;
+}
+
+#[derive(Default)]
+pub struct BatchResult {
+    /// The batch has reached its limit, and left input in a queue.
+    pub is_full: bool,
+    /// A task has got a reply, and its next message can still leave in this iteration.
+    pub has_woken_tasks: bool,
+}
+
+/// A queue for one socket, which any thread fills and one loop flushes.
+pub trait Output: Send + Sync {
+    fn get_flush_state(&self) -> &FlushState;
+
+    /// Returns whether it has written to the socket itself, instead of waking a task.
+    fn flush_output(self: Arc<Self>) -> bool;
+}
+
+#[derive(Default)]
+pub struct FlushState {
+    is_scheduled: AtomicBool,
+    flush_time_us: AtomicU64,
+}
+
+/// How the runtime and other threads wake a loop.
+#[derive(Default)]
+struct Signals {
+    waker: AtomicWaker,
+    has_input: AtomicBool,
+    has_output: AtomicBool,
+    /// The loop waits until no task is runnable. The runtime then clears it.
+    is_running_tasks: AtomicBool,
+}
+
+pub struct EventLoop {
+    pub runtime: Handle,
+    signals: Arc<Signals>,
+    new_handler: Mutex<Option<Box<dyn BatchHandler>>>,
+    unflushed_outputs: Mutex<Vec<Arc<dyn Output>>>,
+    iteration_start_us: AtomicU64,
+    tick_us: AtomicU32,
+    packet_cost_ns: AtomicU32,
+}
+
+impl EventLoop {
+    /// Starts the thread, which runs until the process ends.
+    pub fn start(index: usize, load_monitor: Arc<LoadMonitor>) -> std::io::Result<Arc<Self>> {
+        let signals = Arc::<Signals>::default();
+        let park_signals = signals.clone();
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .event_interval(TASKS_PER_POLL)
+            .on_thread_park(move || {
+                if park_signals.is_running_tasks.swap(false, Relaxed) {
+                    park_signals.waker.wake();
+                }
+            })
+            .build()?;
+        let event_loop = Arc::new(Self {
+            runtime: runtime.handle().clone(),
+            signals,
+            new_handler: Mutex::default(),
+            unflushed_outputs: Mutex::default(),
+            iteration_start_us: AtomicU64::new(NOT_RUNNING),
+            tick_us: AtomicU32::new(0),
+            packet_cost_ns: AtomicU32::new(0),
+        });
+        let runner = Runner::new(event_loop.clone(), load_monitor);
+        let thread = std::thread::Builder::new().name(format!("worker-{index}"));
+        thread.spawn(move || {
+            IS_LOOP_THREAD.set(true);
+            runtime.block_on(runner.run())
+        })?;
+        Ok(event_loop)
+    }
+
+    pub fn set_handler(&self, handler: Box<dyn BatchHandler>) {
+        *self.new_handler.lock() = Some(handler);
+        self.request_iteration();
+    }
+
+    /// Makes a system call only if the loop is idle. It does not end a pause.
+    pub fn request_iteration(&self) {
+        self.signals.has_input.store(true, Release);
+        self.signals.waker.wake();
+    }
+
+    /// Flushes `output` at the end of the current iteration, or else of the next.
+    pub fn schedule_flush(&self, output: &Arc<impl Output + 'static>) {
+        if !output.get_flush_state().is_scheduled.swap(true, AcqRel) {
+            self.unflushed_outputs.lock().push(output.clone());
+            self.signals.has_output.store(true, Release);
+            self.signals.waker.wake();
+        }
+    }
+
+    /// Returns the time between the latest two iterations, or zero if the loop did not pause.
+    pub fn get_tick(&self) -> Duration {
+        Duration::from_micros(self.tick_us.load(Relaxed).into())
+    }
+
+    /// Returns whether the current iteration has lasted for `duration`.
+    pub fn is_blocked_for(&self, duration: Duration) -> bool {
+        let start_us = self.iteration_start_us.load(Relaxed);
+        start_us != NOT_RUNNING && clock::get_time() >= MonotonicTime(start_us) + duration
+    }
+}
+
+/// Returns the runtime of the calling thread, if that is an event loop.
+pub fn find_current_runtime() -> Option<Handle> {
+    IS_LOOP_THREAD.get().then(Handle::current)
+}
+
+pub fn collect_gauges(event_loops: &[Arc<EventLoop>]) -> [Gauge; 2] {
+    let find_max = |get_value: fn(&EventLoop) -> &AtomicU32| {
+        f64::from(event_loops.iter().map(|it| get_value(it).load(Relaxed)).max().unwrap_or(0))
+    };
+    [
+        Gauge(
+            "tick_seconds",
+            "The longest time for which an event loop currently collects input before it runs.",
+            find_max(|it| &it.tick_us) / 1e6,
+        ),
+        Gauge(
+            "packet_cost_seconds",
+            "The estimated CPU time of sending one packet and receiving one.",
+            find_max(|it| &it.packet_cost_ns) / 1e9,
+        ),
+    ]
+}

@@ -1,0 +1,139 @@
+//! The body of an event loop's thread. Socket readers and coordinators are tasks of its runtime, and
+//! run whenever this future is pending.
+
+use std::future::poll_fn;
+use std::num::NonZeroU64;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use tokio::time::Sleep;
+use torpor_node::FlushPolicy;
+use torpor_proto::MonotonicTime;
+
+use super::{BatchHandler, EventLoop, LoadMonitor, NOT_RUNNING, Output};
+use crate::clock;
+
+/// However many tasks are runnable, input waits about this long for the worker's next batch.
+const MAX_TASK_DURATION: Duration = Duration::from_millis(1);
+/// The kernel's default of 50 µs would double the shortest pause.
+const TIMER_SLACK_NS: u64 = 5000;
+
+pub struct Runner {
+    event_loop: Arc<EventLoop>,
+    load_monitor: Arc<LoadMonitor>,
+    handler: Option<Box<dyn BatchHandler>>,
+    policy: FlushPolicy,
+    /// What the timer is set to.
+    timeout: Option<MonotonicTime>,
+    /// Empty between iterations.
+    outputs: Vec<Arc<dyn Output>>,
+}
+
+impl Runner {
+    pub fn new(event_loop: Arc<EventLoop>, load_monitor: Arc<LoadMonitor>) -> Self {
+        let (handler, policy, timeout, outputs) = Default::default();
+        Self { event_loop, load_monitor, handler, policy, timeout, outputs }
+    }
+
+    pub async fn run(mut self) {
+        _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(TIMER_SLACK_NS));
+        let (event_loop, mut timer) =
+            (self.event_loop.clone(), pin!(tokio::time::sleep(Duration::ZERO)));
+        loop {
+            self.wait_for_input(timer.as_mut()).await;
+            let start_time = clock::get_time();
+            event_loop.iteration_start_us.store(start_time.0, Relaxed);
+            let has_backlog = self.run_iteration().await;
+            event_loop.iteration_start_us.store(NOT_RUNNING, Relaxed);
+
+            let (now, load) = (clock::get_time(), self.load_monitor.get_load());
+            let next_start = self.policy.finish_iteration(start_time, now, load, has_backlog);
+            let tick = next_start.map_or(Duration::ZERO, |time| time - start_time);
+            event_loop.tick_us.store(tick.as_micros() as u32, Relaxed);
+            let packet_cost = self.policy.get_packet_cost(load);
+            event_loop.packet_cost_ns.store(packet_cost.as_nanos() as u32, Relaxed);
+            if let Some(next_start) = next_start {
+                // The runtime does not poll meanwhile, so arriving packets wake nothing.
+                std::thread::sleep(next_start - now);
+            }
+        }
+    }
+
+    async fn wait_for_input(&mut self, mut timer: Pin<&mut Sleep>) {
+        let timeout = self.handler.as_ref().and_then(|handler| handler.poll_timeout());
+        if std::mem::replace(&mut self.timeout, timeout) != timeout
+            && let Some(timeout) = timeout
+        {
+            timer.as_mut().reset(clock::convert_to_instant(timeout).into());
+        }
+        let signals = &self.event_loop.signals;
+        poll_fn(|context| {
+            signals.waker.register(context.waker());
+            let is_ready = signals.has_input.load(Acquire)
+                || signals.has_output.load(Acquire)
+                || timeout.is_some_and(|timeout| {
+                    timeout <= clock::get_time() || timer.as_mut().poll(context).is_ready()
+                });
+            if is_ready { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await
+    }
+
+    /// Returns whether a limit has left work undone.
+    async fn run_iteration(&mut self) -> bool {
+        // The runtime polls the sockets before it resumes this future.
+        tokio::task::yield_now().await;
+        let mut has_backlog = self.run_tasks().await;
+        self.event_loop.signals.has_input.swap(false, AcqRel);
+        if self.handler.is_none() {
+            self.handler = self.event_loop.new_handler.lock().take();
+        }
+        let batch = self.handler.as_mut().map(|handler| handler.run_batch(&mut self.policy));
+        let batch = batch.unwrap_or_default();
+        if batch.has_woken_tasks {
+            has_backlog = self.run_tasks().await;
+        }
+        if self.flush_outputs() {
+            has_backlog = self.run_tasks().await;
+        }
+        if batch.is_full {
+            self.event_loop.request_iteration();
+        }
+        has_backlog || batch.is_full
+    }
+
+    /// Lets the runtime run until no task is runnable. Returns true if the time limit came first.
+    async fn run_tasks(&self) -> bool {
+        let (signals, deadline) = (&self.event_loop.signals, clock::get_time() + MAX_TASK_DURATION);
+        signals.is_running_tasks.store(true, Relaxed);
+        poll_fn(|context| {
+            signals.waker.register(context.waker());
+            match signals.is_running_tasks.load(Relaxed) && clock::get_time() < deadline {
+                true => Poll::Pending,
+                false => Poll::Ready(signals.is_running_tasks.swap(false, Relaxed)),
+            }
+        })
+        .await
+    }
+
+    /// Returns whether a task must run to complete a write.
+    fn flush_outputs(&mut self) -> bool {
+        self.event_loop.signals.has_output.swap(false, AcqRel);
+        std::mem::swap(&mut self.outputs, &mut self.event_loop.unflushed_outputs.lock());
+        let (now, mut has_woken_tasks) = (clock::get_time(), false);
+        for output in self.outputs.drain(..) {
+            let state = output.get_flush_state();
+            state.is_scheduled.swap(false, AcqRel);
+            self.policy.record_write(now, MonotonicTime(state.flush_time_us.swap(now.0, Relaxed)));
+            let start_time = Instant::now();
+            match output.flush_output() {
+                true => self.policy.record_write_duration(start_time.elapsed()),
+                false => has_woken_tasks = true,
+            }
+        }
+        has_woken_tasks
+    }
+}
