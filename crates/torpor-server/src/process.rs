@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
-use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 use torpor_proto::ClusterId;
@@ -97,8 +96,7 @@ pub struct Process {
     pub descriptors: DescriptorBudget,
     pub client_connections: ConnectionCounter,
     pub health: HealthReporter,
-    /// The public gRPC services of a store that serves.
-    pub public_routes: OnceLock<Routes>,
+    pub public_services: OnceLock<Arc<grpc::PublicServices>>,
     pub identity_changed: Notify,
     pub identity_retired: Notify,
     /// The node still serves, but asks for no new clients.
@@ -209,7 +207,7 @@ impl Process {
             descriptors,
             client_connections: ConnectionCounter::default(),
             health: HealthReporter::new(),
-            public_routes: OnceLock::new(),
+            public_services: OnceLock::new(),
             identity_changed: Notify::new(),
             identity_retired: Notify::new(),
             is_stopping: AtomicBool::new(false),

@@ -41,7 +41,7 @@ pub(super) fn find_grpc_rule(path: &str) -> Option<Rule> {
 }
 
 impl Caller {
-    pub(super) fn check_grpc_path(&self, path: &str) -> Result<(), Error> {
+    pub fn check_grpc_path(&self, path: &str) -> Result<(), Error> {
         match find_grpc_rule(path) {
             Some(Rule::Role(role)) => self.check_role(role),
             Some(Rule::EveryKey(role)) => self.check_every_key(role),

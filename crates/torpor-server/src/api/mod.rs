@@ -8,6 +8,7 @@ mod feed_source;
 mod isolation;
 mod operations;
 mod streams;
+mod unary;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,18 +29,21 @@ use torpor_routing::{Network, Router};
 use self::isolation::call_placement_unless_isolated;
 use self::operations::{DecodedSize, Operations};
 use crate::access::Caller;
-use crate::grpc::{ClientConnection, EncodedMessages, ResponseAccount, StreamExtension};
+use crate::grpc::{
+    ClientConnection, EncodedMessages, PublicServices, ResponseAccount, StreamExtension,
+};
 
 /// The timeout of a call without a deadline, and of each operation of a `Batch` stream.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 
-pub fn add_services<N: Network>(routes: Routes, router: Router<N>) -> Routes {
+pub fn create_services<N: Network>(router: Router<N>) -> PublicServices {
     tokio::spawn(isolation::monitor_isolation(router.clone()));
-    let service = Arc::new(PublicService { router });
-    let routes = routes.add_service(AdminServer::from_arc(service.clone()));
-    let service = TorporServer::from_arc(service);
-    routes.add_service(service.max_decoding_message_size(MAX_MESSAGE_BYTES))
+    let (cluster, service) = (router.get_topology().cluster, Arc::new(PublicService { router }));
+    let routes = Routes::new(AdminServer::from_arc(service.clone())).add_service(
+        TorporServer::from_arc(service.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
+    );
+    PublicServices::new(routes, service, cluster)
 }
 
 struct PublicService<N: Network> {

@@ -146,9 +146,8 @@ impl EventLoop {
     }
 }
 
-/// Returns the runtime of the calling thread, if that is an event loop.
-pub fn find_current_runtime() -> Option<Handle> {
-    IS_LOOP_THREAD.get().then(Handle::current)
+pub fn is_loop_thread() -> bool {
+    IS_LOOP_THREAD.get()
 }
 
 pub fn collect_gauges(event_loops: &[Arc<EventLoop>]) -> [Gauge; 2] {

@@ -33,23 +33,28 @@ pub fn parse_prefix([_, length @ ..]: [u8; PREFIX_BYTES]) -> Result<usize, Error
     check_limit("message size in bytes", byte_count, MAX_MESSAGE_BYTES).map(|()| byte_count)
 }
 
-pub fn open_request_body(mut stream: RecvStream) -> Body {
-    Body::from_stream(stream::poll_fn(move |context| {
+pub fn read_chunks(mut stream: RecvStream) -> impl Stream<Item = Result<Bytes, axum::Error>> {
+    stream::poll_fn(move |context| {
         let chunk = std::task::ready!(stream.poll_data(context)?);
-        let mut release =
+        let release =
             |chunk: Bytes| stream.flow_control().release_capacity(chunk.len()).map(|()| chunk);
-        std::task::Poll::Ready(chunk.map(|chunk| release(chunk).map_err(Status::from)))
-    }))
+        std::task::Poll::Ready(chunk.map(release))
+    })
+    .map_err(|error: h2::Error| axum::Error::new(Status::from(error)))
+}
+
+pub fn join_chunks(chunks: Vec<Bytes>) -> Body {
+    Body::from_stream(stream::iter(chunks).map(Ok::<_, Status>))
 }
 
 /// Receives the single message of a call to `path`.
-pub async fn receive_body(
+pub async fn receive_chunks(
     path: &str,
-    body: Body,
+    body: impl Stream<Item = Result<Bytes, axum::Error>> + Unpin,
     memory: &Arc<MemoryAccount>,
-) -> Result<(Body, MemoryCharge), Status> {
+) -> Result<(Vec<Bytes>, MemoryCharge), Status> {
     let (mut chunks, charge) = (Vec::new(), memory.create_charge(0));
-    let mut body = body.into_data_stream().inspect(|_| memory.record_progress()).fuse();
+    let mut body = body.inspect(|_| memory.record_progress()).fuse();
     let (mut byte_count, mut prefix) = (0, [0; PREFIX_BYTES]);
     let mut admission = Ok(());
     while admission.is_ok()
@@ -60,14 +65,13 @@ pub async fn receive_body(
         byte_count += chunk.len();
         admission = parse_prefix(prefix)
             .and_then(|_| charge.try_add_bytes(size_of::<Bytes>() + chunk.len()));
-        chunks.push(Ok(chunk));
+        chunks.push(chunk);
     }
-    let chunks = stream::iter(chunks);
     if let Err(error) = admission.and_then(|()| charge.try_add_bytes(CALL_BYTES)) {
         drop(charge);
-        return Err(refuse_call(path, chunks.chain(body), error).await);
+        return Err(refuse_call(path, stream::iter(chunks).map(Ok).chain(body), error).await);
     }
-    Ok((Body::from_stream(chunks), charge))
+    Ok((chunks, charge))
 }
 
 /// Reads `body` to its end and discards it, since many streams that are reset in mid-transfer can end
@@ -132,7 +136,10 @@ mod tests {
             let mut message = crate::grpc::encode_message(&put);
             let chunks = [message.split_to(1 << 20), message].map(Ok::<_, Status>);
             let body = Body::from_stream(stream::iter(chunks));
-            let status = receive_body("/torpor.v1.Torpor/Put", body, &memory).await.err().unwrap();
+            let status = receive_chunks("/torpor.v1.Torpor/Put", body.into_data_stream(), &memory)
+                .await
+                .err()
+                .unwrap();
             assert_eq!(status.code(), expected, "attempt {attempt:?}");
         }
     }
@@ -140,13 +147,13 @@ mod tests {
     #[tokio::test]
     async fn unsent_response_keeps_a_large_request_out_until_it_is_dropped() {
         let memory = MemoryBudget::new(2 << 20).open_account();
-        let create_body = || Body::from(vec![0; 1 << 20]);
+        let create_body = || Body::from(vec![0; 1 << 20]).into_data_stream();
         let unsent_slice =
             attach_charge(vec![0; 1 << 20].into(), memory.create_charge(1 << 20)).slice(..1);
-        let status = receive_body("", create_body(), &memory).await.err().unwrap();
+        let status = receive_chunks("", create_body(), &memory).await.err().unwrap();
         assert_eq!(status.code(), tonic::Code::ResourceExhausted);
         drop(unsent_slice);
-        let (body, _) = receive_body("", create_body(), &memory).await.unwrap();
-        assert_eq!(body.collect().await.unwrap().to_bytes().len(), 1 << 20);
+        let (chunks, _) = receive_chunks("", create_body(), &memory).await.unwrap();
+        assert_eq!(join_chunks(chunks).collect().await.unwrap().to_bytes().len(), 1 << 20);
     }
 }

@@ -49,7 +49,7 @@ pub struct SharedLimits {
     /// Each `Feed` call that is behind holds a clone.
     pub lagging_feeds: Arc<()>,
     old_value_feeds: Arc<Semaphore>,
-    client_runtime: Handle,
+    pub(super) client_runtime: Handle,
     feed_runtime: Handle,
     event_loops: Vec<Arc<EventLoop>>,
     next_loop_index: AtomicUsize,
@@ -79,7 +79,7 @@ pub struct ClientConnection {
     reserving_calls: Semaphore,
     /// Each public call holds a clone until its response begins.
     pub(super) pending_calls: Arc<()>,
-    /// That of the latest call. The connection runs there too.
+    /// Where the connection runs.
     runtime_kind: parking_lot::Mutex<RuntimeKind>,
     event_loop: OnceLock<Option<Arc<EventLoop>>>,
     pub(super) runtime_changed: Notify,
@@ -173,8 +173,12 @@ impl ClientConnection {
     }
 
     pub(super) fn get_runtime(&self) -> &Handle {
+        self.find_runtime(*self.runtime_kind.lock())
+    }
+
+    fn find_runtime(&self, runtime_kind: RuntimeKind) -> &Handle {
         let SharedLimits { client_runtime, feed_runtime, .. } = &*self.limits;
-        match *self.runtime_kind.lock() {
+        match runtime_kind {
             RuntimeKind::Client => client_runtime,
             RuntimeKind::Feed => feed_runtime,
             RuntimeKind::EventLoop => {
@@ -183,12 +187,19 @@ impl ClientConnection {
         }
     }
 
-    pub(super) fn select_runtime(&self, runtime_kind: RuntimeKind, label: &SocketLabel) {
-        if std::mem::replace(&mut *self.runtime_kind.lock(), runtime_kind) != runtime_kind {
+    /// Returns the runtime of a new call. The connection follows, except that only a feed makes it
+    /// leave an event loop: a mix of calls would otherwise move it back and forth.
+    pub(super) fn select_runtime(&self, runtime_kind: RuntimeKind, label: &SocketLabel) -> &Handle {
+        let mut current_kind = self.runtime_kind.lock();
+        if *current_kind != runtime_kind
+            && (*current_kind, runtime_kind) != (RuntimeKind::EventLoop, RuntimeKind::Client)
+        {
+            *current_kind = runtime_kind;
             let is_feed = runtime_kind == RuntimeKind::Feed;
             let kind = if is_feed { TrafficKind::Feed } else { TrafficKind::Grpc };
             label.set_traffic(kind, DestinationRole::Client, "");
             self.runtime_changed.notify_one();
         }
+        self.find_runtime(runtime_kind)
     }
 }

@@ -32,7 +32,7 @@ pub async fn check_cluster(
 }
 
 /// A mismatch is `Unavailable`, on which every client tries its next endpoint.
-fn check_header(header: &HeaderValue, cluster: ClusterId) -> Result<(), Error> {
+pub fn check_header(header: &HeaderValue, cluster: ClusterId) -> Result<(), Error> {
     match header.to_str().ok().and_then(|text| text.parse().ok()).map(ClusterId) {
         Some(expected) if expected == cluster => Ok(()),
         Some(expected) => Err(Error::Unavailable(format!(

@@ -15,17 +15,21 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use h2::RecvStream;
 use h2::server::{Builder, SendResponse};
+use tokio::runtime::Handle;
 use torpor_api::direct::FEED_HEADER;
 use torpor_tls::SocketLabel;
 use tower::ServiceExt;
 
 use super::attempt_scanner::find_identity_tag;
 use super::batch_body::open_batch_body;
-use super::bodies::open_request_body;
+use super::bodies::read_chunks;
 use super::clients::{MAX_RESERVING_CALLS, RuntimeKind};
 use super::response::send_response;
+use super::unary::{UnaryCall, run_until_reset};
 use super::{ACKNOWLEDGE_PATH, BATCH_PATH, ClientConnection, ReadPacer, SharedLimits};
+use crate::access::Caller;
 use crate::connection::AcceptedConnection;
+use crate::process::Process;
 
 const MAX_FRAME_BYTES: u32 = 1 << 20;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
@@ -41,19 +45,25 @@ pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 pub fn serve_connection(
     mut socket: AcceptedConnection,
     router: Router,
+    process: &Arc<Process>,
     limits: &Arc<SharedLimits>,
 ) {
     let client = limits.register_connection();
     socket.read_pacer = Some(ReadPacer::new(client.clone()));
-    spawn_connection(accept_calls(socket, router, client.clone()).map(drop).boxed(), client);
+    spawn_connection(
+        accept_calls(socket, router, process.clone(), client.clone()).map(drop).boxed(),
+        client,
+    );
 }
 
 async fn accept_calls(
     socket: AcceptedConnection,
     router: Router,
+    process: Arc<Process>,
     client: Arc<ClientConnection>,
 ) -> Result<(), h2::Error> {
-    let (peer, label, window) = (socket.get_peer(), socket.get_label(), &client.window);
+    let (caller, is_refused) = (Caller(socket.get_peer()), socket.is_refused);
+    let (label, window) = (socket.get_label(), &client.window);
     let mut connection = Builder::new()
         .initial_window_size(window.stream_bytes as u32)
         .initial_connection_window_size(window.get_base_bytes() as u32)
@@ -82,15 +92,15 @@ async fn accept_calls(
         .await
         {
             let (mut request, responder) = call?;
-            select_runtime(&client, &request, &label);
-            request.extensions_mut().insert(peer.clone());
+            request.extensions_mut().insert(caller.0.clone());
             request.extensions_mut().insert(client.clone());
-            client.get_runtime().spawn(serve_call(
-                request,
-                responder,
-                router.clone(),
-                client.clone(),
-            ));
+            if !is_refused && let Some(call) = UnaryCall::admit_request(&process, &client, &caller, &request) {
+                let runtime = client.select_runtime(RuntimeKind::EventLoop, &label);
+                runtime.spawn(call.serve_request(request, responder));
+            } else {
+                let runtime = select_runtime(&client, &request, &label);
+                runtime.spawn(serve_call(request, responder, router.clone(), client.clone()));
+            }
         }
         Ok(())
     };
@@ -101,16 +111,20 @@ async fn accept_calls(
     }
 }
 
-fn select_runtime(client: &ClientConnection, request: &Request<RecvStream>, label: &SocketLabel) {
+fn select_runtime<'a>(
+    client: &'a ClientConnection,
+    request: &Request<RecvStream>,
+    label: &SocketLabel,
+) -> &'a Handle {
     let runtime_kind = match request.uri().path() {
-        ACKNOWLEDGE_PATH => return,
+        ACKNOWLEDGE_PATH => return client.get_runtime(),
         "/torpor.v1.Direct/Exchange" if !request.headers().contains_key(FEED_HEADER) => {
             RuntimeKind::EventLoop
         }
         "/torpor.v1.Direct/Exchange" | "/torpor.v1.Torpor/Feed" => RuntimeKind::Feed,
         _ => RuntimeKind::Client,
     };
-    client.select_runtime(runtime_kind, label);
+    client.select_runtime(runtime_kind, label)
 }
 
 async fn serve_call(
@@ -125,14 +139,10 @@ async fn serve_call(
         head.extensions.insert(open_batch_body(stream, client.clone()));
         Body::empty()
     } else {
-        open_request_body(stream)
+        Body::from_stream(read_chunks(stream))
     };
     let request = Request::from_parts(head, body);
-    let Ok(response) = tokio::select! {
-        biased;
-        response = router.oneshot(request) => response,
-        reason = poll_fn(|context| responder.poll_reset(context)) => return Err(reason?.into()),
-    };
+    let Ok(response) = run_until_reset(router.oneshot(request), &mut responder).await?;
     send_response(response, responder, &client, is_unary_write).await
 }
 

@@ -14,6 +14,7 @@ mod reply_queue;
 mod response;
 mod stream_buffer;
 mod stream_extension;
+mod unary;
 mod window;
 
 use std::sync::Arc;
@@ -21,7 +22,9 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::Request;
+use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use tokio::net::TcpListener;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
@@ -29,6 +32,7 @@ use tonic_health::server::HealthService;
 use torpor_api::direct::direct_server::DirectServer;
 use torpor_api::error::to_status;
 use torpor_api::{FILE_DESCRIPTOR_SET, MAX_MESSAGE_BYTES};
+use torpor_flow::MemoryCharge;
 use torpor_proto::Error;
 use torpor_proto::placement::NodeRole;
 use torpor_tls::Service;
@@ -42,6 +46,7 @@ pub use self::pacing::ReadPacer;
 pub use self::reply_queue::ReplyQueue;
 pub use self::response::{EncodedMessages, ResponseAccount, encode_message};
 pub use self::stream_extension::StreamExtension;
+pub use self::unary::{PublicServices, UnaryMethod, UnaryService};
 use crate::acceptor::Acceptor;
 use crate::access::paths::authorize_grpc;
 use crate::process::Process;
@@ -65,12 +70,13 @@ pub async fn serve_grpc(
     let mut acceptor = Acceptor::new(listener, Service::Grpc, &process);
     let refusal_router = create_refusal_router(process.clone());
     let cluster_check = axum::middleware::from_fn_with_state(process.clone(), check_cluster);
+    let fallback_process = process.clone();
     let router = Routes::new(direct)
         .add_service(HealthServer::new(HealthService::from_health_reporter(process.health.clone())))
         .add_service(configure_reflection().build_v1()?)
         .add_service(configure_reflection().build_v1alpha()?)
         .into_axum_router()
-        .fallback(move |request| call_public_service(process.clone(), request))
+        .fallback(move |request| call_public_service(fallback_process.clone(), request))
         .layer(cluster_check)
         .layer(axum::middleware::from_fn(authorize_grpc));
 
@@ -79,7 +85,7 @@ pub async fn serve_grpc(
     loop {
         let socket = acceptor.accept_connection().await;
         let router = if socket.is_refused { &refusal_router } else { &router };
-        http2::serve_connection(socket, router.clone(), &limits);
+        http2::serve_connection(socket, router.clone(), &process, &limits);
     }
 }
 
@@ -107,16 +113,25 @@ async fn admit_public_call(routes: Routes, request: Request) -> Response {
     }
     let client = ClientConnection::from_extensions(request.extensions());
     let _pending_call = client.pending_calls.clone();
-    let (mut parts, body) = request.into_parts();
+    let (parts, body) = request.into_parts();
     let memory = match parts.uri.path() {
         ACKNOWLEDGE_PATH => &client.acknowledgement_memory,
         _ => &client.memory,
     };
-    let (body, charge) = match bodies::receive_body(parts.uri.path(), body, memory).await {
-        Ok((body, charge)) => (body, Arc::new(charge)),
-        Err(status) => return status.into_http(),
-    };
+    match bodies::receive_chunks(parts.uri.path(), body.into_data_stream(), memory).await {
+        Ok((chunks, charge)) => call_routes(routes, parts, chunks, Arc::new(charge)).await,
+        Err(status) => status.into_http(),
+    }
+}
+
+async fn call_routes(
+    routes: Routes,
+    mut parts: Parts,
+    chunks: Vec<Bytes>,
+    charge: Arc<MemoryCharge>,
+) -> Response {
     parts.extensions.insert(charge.clone());
+    let body = bodies::join_chunks(chunks);
     let mut response = routes.oneshot(Request::from_parts(parts, body)).await.into_response();
     response.extensions_mut().insert(charge);
     response
@@ -124,8 +139,10 @@ async fn admit_public_call(routes: Routes, request: Request) -> Response {
 
 /// The public services exist only once the store serves. Until then a call gets the reason.
 async fn call_public_service(process: Arc<Process>, request: Request) -> Response {
-    let status = match (process.public_routes.get(), process.get_core()) {
-        (Some(routes), Ok(_)) => return admit_public_call(routes.clone(), request).await,
+    let status = match (process.public_services.get(), process.get_core()) {
+        (Some(services), Ok(_)) => {
+            return admit_public_call(services.routes.clone(), request).await;
+        }
         _ if process.get_identity().role == NodeRole::Placement => {
             redirect::redirect_to_stores(&process)
         }

@@ -1,4 +1,4 @@
-//! Keeps the run queue of the client threads short, by leaving further calls unread in their sockets.
+//! Keeps the run queue of the client threads and the event loops short, by leaving further calls unread in their sockets.
 //!
 //! Refusing a unary call costs nearly as much as serving it, so only not reading it saves anything.
 //! The signal is the run queue, and not the number of calls, since one that waits for a key is free.
@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 use torpor_tls::Connection;
 
 use super::ClientConnection;
+use crate::event_loop::is_loop_thread;
 
 /// A few milliseconds of work.
 const MAX_QUEUED_TASKS_PER_THREAD: usize = 256;
@@ -26,6 +27,12 @@ const READ_QUOTA_BYTES: u64 = 64 << 10;
 const CONGESTED_READ_QUOTA_BYTES: u64 = 4 << 10;
 /// A connection that uses its quota up with fewer calls sends large ones, whose bytes are cheap.
 const MIN_SMALL_CALL_COUNT: usize = 4;
+
+thread_local! {
+    /// An event loop runs its tasks in FIFO order, and grants one quota in each pass over them. So its
+    /// peer links wait for few calls, however many connections send them.
+    static LOOP_TURN: Arc<Semaphore> = Arc::new(Semaphore::new(1));
+}
 
 /// Lets sources of new work proceed in FIFO order, each once the current runtime has caught up.
 pub struct TurnQueue {
@@ -104,7 +111,7 @@ impl ReadPacer {
 
 fn choose_quota(client: &ClientConnection) -> u64 {
     let has_small_calls = client.count_pending_calls() >= MIN_SMALL_CALL_COUNT;
-    match has_small_calls && client.limits.call_turns.is_congested() {
+    match has_small_calls && (is_loop_thread() || client.limits.call_turns.is_congested()) {
         true => CONGESTED_READ_QUOTA_BYTES,
         false => READ_QUOTA_BYTES,
     }
@@ -112,7 +119,13 @@ fn choose_quota(client: &ClientConnection) -> u64 {
 
 async fn wait_for_quota(client: Arc<ClientConnection>) -> u64 {
     let (quota_bytes, turns) = (choose_quota(&client), &client.limits.call_turns);
-    if client.count_pending_calls() > 0 && turns.is_congested() {
+    if client.count_pending_calls() == 0 {
+        return quota_bytes;
+    }
+    if is_loop_thread() {
+        let _turn = LOOP_TURN.with(Arc::clone).acquire_owned().await;
+        tokio::task::yield_now().await;
+    } else if turns.is_congested() {
         turns.wait_for_turn().await;
     }
     quota_bytes

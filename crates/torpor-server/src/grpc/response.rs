@@ -27,7 +27,7 @@ use super::bodies::{PREFIX_BYTES, attach_charge, encode_prefix};
 use super::http2::STALL_TIMEOUT;
 use super::{ClientConnection, StreamExtension};
 
-const MIN_CHARGED_CHUNK_BYTES: usize = 4 << 10;
+pub const MIN_CHARGED_CHUNK_BYTES: usize = 4 << 10;
 /// A stream claims at most this much of its connection's window at a time. That is also the largest
 /// frame, which a PING on a slow link waits for.
 const MAX_CLAIMED_WINDOW_BYTES: usize = 32 << 10;

@@ -34,6 +34,7 @@ use self::disk::DiskUse;
 pub use self::startup::run_store;
 use self::tasks::TaskPools;
 use self::worker::WorkerHandle;
+use crate::event_loop::is_loop_thread;
 use crate::metrics::Sample;
 use crate::node::Node;
 use crate::process::Process;
@@ -65,7 +66,7 @@ struct Store {
 impl Store {
     /// Returns the runtime for a short task of the gateway: that of the calling event loop, if any.
     fn choose_gateway_runtime(&self) -> Handle {
-        crate::event_loop::find_current_runtime().unwrap_or_else(|| self.client_runtime.clone())
+        if is_loop_thread() { Handle::current() } else { self.client_runtime.clone() }
     }
 
     async fn prepare_stop(&self, mode: StopMode) {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
-use tonic::service::Routes;
 use torpor_engine::Engine;
 use torpor_files::Volume;
 use torpor_flow::MemoryBudget;
@@ -205,9 +204,7 @@ fn start_gateway(process: &Arc<Process>, store: &Arc<Store>, finder: UnownedData
     let host = StoreHost(store.clone());
     let gateway = Gateway::new(host, node.membership.node, node.topology.get_topology());
     let router = gateway.get_router().clone();
-    process
-        .public_routes
-        .get_or_init(|| crate::api::add_services(Routes::default(), router.clone()));
+    process.public_services.get_or_init(|| crate::api::create_services(router.clone()).into());
     node.set_core(Arc::new(StoreCore::new(store.clone(), gateway)));
     tokio::spawn(store.clone().delete_unowned_data(finder, router.clone()));
     let timestamp_store = store.clone();
