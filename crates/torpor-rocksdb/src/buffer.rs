@@ -21,7 +21,7 @@ use crate::format::{
     encode_version_key, encode_version_start, get_row_prefix,
 };
 use crate::log_pages::BufferedLogPages;
-use crate::partition::{Partition, read_sorted};
+use crate::partition::{FilterBits, Partition, read_sorted};
 
 const VERSIONS_PER_PARTITION: usize = 512;
 const VERSIONS_PER_LOCK: usize = 2048;
@@ -161,11 +161,11 @@ impl WriteBuffer {
             let key = encode_version_key(mutation.key(), write.commit_ts);
             let partition = &self.partitions[self.find_partition(&key)];
             cpu_cache::prefetch(partition);
-            (key, partition)
+            (FilterBits::new(&key), key, partition)
         };
         let targets = Vec::from_iter(mutations.iter().map(locate));
-        targets.iter().for_each(|(_, partition)| partition.read().prefetch_ends());
-        for ((write, mutation), (key, partition)) in mutations.iter().zip(targets) {
+        targets.iter().for_each(|(bits, _, partition)| partition.read().prefetch_ends(*bits));
+        for ((write, mutation), (bits, key, partition)) in mutations.iter().zip(targets) {
             if mutation.value().is_none() {
                 self.min_deletion_ts.fetch_min(write.commit_ts.0, Relaxed);
             }
@@ -173,7 +173,7 @@ impl WriteBuffer {
             codec::encode_into(&write.header, header);
             let start = encode_version_start(self.flush_number, header, mutation.value());
             let parts = [&start[..], header, mutation.value().map_or(&[], |value| value)];
-            partition.write().insert_version(key, &parts, added_bytes);
+            partition.write().insert_version(key, bits, &parts, added_bytes);
         }
     }
 
@@ -183,8 +183,12 @@ impl WriteBuffer {
         version_key: &[u8],
         decode: impl FnOnce(&[u8], &[u8]) -> T,
     ) -> Option<T> {
+        let partition = &self.partitions[self.find_partition(version_key)];
+        if !partition.read().may_have_row(FilterBits::new(version_key)) {
+            return None;
+        }
         let bounds = Bounds::from_version(version_key);
-        let partition = read_sorted(&self.partitions[self.find_partition(version_key)], &bounds);
+        let partition = read_sorted(partition, &bounds);
         partition.iterate_versions(&bounds).next().map(|(key, version)| decode(key, version))
     }
 

@@ -1,8 +1,10 @@
 //! One key range of a write buffer.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::ops::Bound::{Excluded, Included};
 
+use foldhash::quality::FixedState;
 use hashbrown::HashTable;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use torpor_proto::{Timestamp, cpu_cache};
@@ -13,6 +15,8 @@ use crate::format::{
 
 /// Bounds the search of the next reader, which can be a worker.
 const MAX_UNSORTED_VERSIONS: usize = 1024;
+/// About five bits for each row of a partition of the usual size.
+const FILTER_WORD_COUNT: usize = 32;
 const CHUNK_BYTES: usize = 16 << 10;
 /// About one version and its retry record.
 const PREFETCHED_ARENA_BYTES: usize = 512;
@@ -30,6 +34,23 @@ pub struct Partition {
     /// insertion touches a dozen, and most are first read by the flush, which sorts them together.
     unsorted_versions: Vec<(EngineKey, Location)>,
     retry_records: HashTable<RetryEntry>,
+    /// A Bloom filter of the rows. Most gets that miss the row cache are of rows that no buffer holds.
+    row_filter: [u64; FILTER_WORD_COUNT],
+}
+
+/// A row's bits in one word of a partition's filter.
+#[derive(Clone, Copy)]
+pub struct FilterBits {
+    word_index: usize,
+    mask: u64,
+}
+
+impl FilterBits {
+    pub fn new(version_key: &[u8]) -> Self {
+        let hash = FixedState::default().hash_one(get_row_prefix(version_key));
+        let mask = (0..3).fold(0, |mask, index| mask | 1 << (hash >> (6 * index) & 63));
+        Self { word_index: (hash >> 32) as usize % FILTER_WORD_COUNT, mask }
+    }
 }
 
 struct RetryEntry {
@@ -100,12 +121,24 @@ pub fn read_sorted<'a>(
 
 impl Partition {
     /// Loads the memory that the next insertion writes into the CPU's cache.
-    pub fn prefetch_ends(&self) {
+    pub fn prefetch_ends(&self, bits: FilterBits) {
+        cpu_cache::prefetch(&self.row_filter[bits.word_index]);
         cpu_cache::prefetch_spare(&self.arena.open_chunk, PREFETCHED_ARENA_BYTES);
         cpu_cache::prefetch_spare(&self.unsorted_versions, 1);
     }
 
-    pub fn insert_version(&mut self, key: EngineKey, parts: &[&[u8]], added_bytes: &mut usize) {
+    pub fn may_have_row(&self, bits: FilterBits) -> bool {
+        self.row_filter[bits.word_index] & bits.mask == bits.mask
+    }
+
+    pub fn insert_version(
+        &mut self,
+        key: EngineKey,
+        bits: FilterBits,
+        parts: &[&[u8]],
+        added_bytes: &mut usize,
+    ) {
+        self.row_filter[bits.word_index] |= bits.mask;
         *added_bytes += VERSION_ENTRY_BYTES + if key.spilled() { key.capacity() } else { 0 };
         let location = self.arena.append_parts(parts, added_bytes);
         if self.unsorted_versions.len() < MAX_UNSORTED_VERSIONS {
