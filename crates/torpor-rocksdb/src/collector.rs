@@ -20,6 +20,7 @@ const COMPACTION_RETRY_DELAY: Duration = Duration::from_secs(5);
 const INDEX_FAMILIES: [Family; 2] = [Family::Changes, Family::RetryRecords];
 /// The expired part of an index is compacted once it times this reaches the size of the index.
 const EXPIRED_INDEX_FACTOR: u64 = 4;
+const MIN_REMOVED_LEDGER_BYTES: u64 = 8 << 10;
 
 pub struct Collector {
     storage: Arc<Storage>,
@@ -110,7 +111,8 @@ impl Collector {
             // The index of the deletions is first, since it frees space for the others.
             let is_successful = self.compact_deletion_index(&points).is_some()
                 && self.compactor.compact_worst_files(&storage, &points, start)
-                && self.compact_change_index(point, &points).is_some();
+                && self.compact_change_index(point, &points).is_some()
+                && self.compact_ledger().is_some();
             self.retry_time = (!is_successful).then(|| Instant::now() + COMPACTION_RETRY_DELAY);
         }
         storage.is_collecting.store(self.retry_time.is_some(), Relaxed);
@@ -152,6 +154,16 @@ impl Collector {
         let end = points.max_ts.next().0;
         if self.compact_index(Family::Deletions, 0, end, self.deletions.removed_index_bytes)? {
             self.deletions.removed_index_bytes = 0;
+        }
+        Some(())
+    }
+
+    fn compact_ledger(&self) -> Option<()> {
+        let removed_bytes = self.storage.garbage.removed_bytes.load(Relaxed);
+        if removed_bytes >= MIN_REMOVED_LEDGER_BYTES
+            && self.compact_index(Family::Metadata, 0, u64::MAX, removed_bytes)?
+        {
+            self.storage.garbage.removed_bytes.fetch_sub(removed_bytes, Relaxed);
         }
         Some(())
     }

@@ -116,3 +116,30 @@ impl Database {
         self.db.cancel_all_background_work(false);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use torpor_engine::Engine;
+    use torpor_proto::Timestamp;
+
+    use super::*;
+    use crate::RocksEngine;
+    use crate::format::encode_version_key;
+
+    #[test]
+    fn tombstones_without_samples_are_released_after_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        let engine = RocksEngine::open(directory.path(), 64 << 20).unwrap();
+        engine.storage.update_between_flushes(|updater| {
+            for commit_ts in (1..1000).map(Timestamp) {
+                updater.delete_key(Family::Versions, &encode_version_key(b"key", commit_ts));
+            }
+        });
+        engine.flush();
+        drop(engine);
+        let engine = RocksEngine::open(directory.path(), 64 << 20).unwrap();
+        assert_eq!(engine.storage.database.list_files(Family::Versions).len(), 1);
+        engine.collect_garbage();
+        assert_eq!(engine.storage.database.get_table_bytes(Family::Versions), 0);
+    }
+}

@@ -22,19 +22,24 @@ const IDLE_GARBAGE_FACTOR: u64 = 32;
 const BYTES_PER_SECOND: f64 = 32e6;
 /// Passes start about this often, so one pass may use the budget of this long.
 const BURST_DURATION: Duration = Duration::from_secs(4);
+/// RocksDB's sequence number and lengths.
+const TOMBSTONE_OVERHEAD_BYTES: u64 = 11;
 
 #[derive(Default)]
 pub struct GarbageCompactor {
     /// The time at which the rate limit covers all past work.
     budget_time: Option<Instant>,
-    /// The collectable bytes and the garbage factor at which no range was worth a compaction.
-    finished_state: (u64, u64),
+    /// The collectable bytes, table bytes and garbage factor at which no range was worth a compaction.
+    finished_state: [u64; 3],
 }
 
 struct Candidate {
     bounds: Bounds,
     file_bytes: u64,
+    /// Includes `tombstone_bytes`.
     garbage_bytes: u64,
+    tombstone_bytes: u64,
+    file_name: String,
 }
 
 /// One pass of the collector.
@@ -46,6 +51,13 @@ struct Pass<'a> {
 
 fn sum_sample_bytes(samples: &[KeyedSample]) -> u64 {
     samples.iter().map(|(_, sample)| sample.byte_count).sum()
+}
+
+/// Above the last level, a compaction replaces each version that it drops with a tombstone, which has no sample.
+fn estimate_tombstone_bytes(file: &LiveFile) -> u64 {
+    let key_bytes = file.start_key.as_ref().map_or(0, Vec::len) as u64;
+    file.num_deletions
+        * (key_bytes + TOMBSTONE_OVERHEAD_BYTES).min(file.size as u64 / file.num_entries.max(1))
 }
 
 /// Returns 0 if nothing should be compacted.
@@ -83,7 +95,7 @@ impl GarbageCompactor {
         false
     }
 
-    /// `points` are durable. Does no I/O while the collectable garbage stays the same. Returns `false` if
+    /// `points` are durable. Does no I/O while garbage and files stay the same. Returns `false` if
     /// a compaction has failed.
     pub fn compact_worst_files(
         &mut self,
@@ -91,12 +103,13 @@ impl GarbageCompactor {
         points: &VersionPoints,
         pass_start: Instant,
     ) -> bool {
-        let (garbage_bytes, _) = storage.garbage.sum_bytes(points);
-        if garbage_bytes == 0 {
-            return true;
-        }
-        let garbage_factor = select_garbage_factor(storage, points, garbage_bytes);
-        if self.finished_state == (garbage_bytes, garbage_factor) {
+        let get_state = || {
+            let (garbage_bytes, _) = storage.garbage.sum_bytes(points);
+            let table_bytes = storage.database.get_table_bytes(Family::Versions);
+            [garbage_bytes, table_bytes, select_garbage_factor(storage, points, garbage_bytes)]
+        };
+        let state @ [.., garbage_factor] = get_state();
+        if self.finished_state == state {
             return true;
         }
         let pass = Pass { storage, points, garbage_factor };
@@ -109,8 +122,7 @@ impl GarbageCompactor {
             self.budget_time.take_if(|_| garbage_factor == u64::MAX);
         }
         // A range deletion can add samples at any time, so only a pass without a change is the last.
-        let is_unchanged = storage.garbage.sum_bytes(points).0 == garbage_bytes;
-        self.finished_state = if is_unchanged { (garbage_bytes, garbage_factor) } else { (0, 0) };
+        self.finished_state = if get_state() == state { state } else { [0; 3] };
         true
     }
 }
@@ -138,13 +150,17 @@ impl Pass<'_> {
         let mut files = self.storage.database.list_files(Family::Versions);
         files.sort_by_key(|file| Reverse(file.level));
         let to_candidate = |file: LiveFile| {
+            let tombstone_bytes = estimate_tombstone_bytes(&file);
             let mut bounds = Bounds { start: file.start_key?.into(), end: file.end_key?.into() };
             bounds.end.push(0);
             let [start, end] = [&bounds.start, &bounds.end]
                 .map(|bound| samples.partition_point(|(key, _)| **key < **bound));
             let sizes = samples[start..end].iter_mut().map(|it| mem::take(&mut it.1.byte_count));
-            let (file_bytes, garbage_bytes) = (file.size as u64, sizes.sum());
+            let (file_bytes, garbage_bytes) =
+                (file.size as u64, tombstone_bytes + sizes.sum::<u64>());
             self.is_worth_compacting(garbage_bytes, file_bytes).then_some(Candidate {
+                tombstone_bytes,
+                file_name: file.name,
                 bounds,
                 file_bytes,
                 garbage_bytes,
@@ -172,9 +188,12 @@ impl Pass<'_> {
     /// Returns the table bytes that were read, or `None` after a failure or if the engine is closing.
     fn compact_candidate(&self, candidate: Candidate) -> Option<u64> {
         let (database, Bounds { mut start, end }) = (&self.storage.database, candidate.bounds);
+        // An earlier candidate's compaction can have included this file.
+        let path = database.get_directory().join(candidate.file_name.trim_start_matches('/'));
         let is_due = |samples: &[KeyedSample], start: &[u8]| {
+            let tombstone_bytes = if path.exists() { candidate.tombstone_bytes } else { 0 };
             let range_bytes = database.estimate_range_bytes(Family::Versions, start, &end);
-            self.is_worth_compacting(sum_sample_bytes(samples), range_bytes)
+            self.is_worth_compacting(sum_sample_bytes(samples) + tombstone_bytes, range_bytes)
         };
         let mut samples = self.list_samples(&start, &end);
         if is_due(&samples, &start) {

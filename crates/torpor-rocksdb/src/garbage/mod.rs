@@ -18,6 +18,8 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::quality::FixedState;
 use parking_lot::Mutex;
@@ -85,6 +87,8 @@ impl Sampler {
 /// The copy of the samples in memory. It can hold versions that an ordinary compaction has dropped.
 pub struct GarbageLedger {
     samples: Mutex<BTreeMap<Arc<[u8]>, Sample>>,
+    /// The size of the samples and probes that were removed since the last compaction of their family.
+    pub removed_bytes: AtomicU64,
 }
 
 fn encode_sample_key(version_key: &[u8]) -> Vec<u8> {
@@ -105,7 +109,7 @@ impl GarbageLedger {
             samples.insert(key[1..].into(), codec::decode(value).or_abort(cursor.directory));
             cursor.iterator.next();
         }
-        Self { samples: Mutex::new(samples) }
+        Self { samples: Mutex::new(samples), removed_bytes: AtomicU64::new(0) }
     }
 
     /// Can end a batch of `updater`.
@@ -116,10 +120,15 @@ impl GarbageLedger {
         self.samples.lock().extend(samples);
     }
 
+    fn record_removal(&self, entry_bytes: usize) {
+        self.removed_bytes.fetch_add(entry_bytes as u64, Relaxed);
+    }
+
     fn remove_samples(&self, updater: &mut Updater, removed: &[KeyedSample]) {
         let mut samples = self.samples.lock();
         for (key, _) in removed {
             updater.delete_key(Family::Metadata, &encode_sample_key(key));
+            self.record_removal(key.len() + size_of::<Sample>());
             samples.remove(key);
         }
     }

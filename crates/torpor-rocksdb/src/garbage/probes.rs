@@ -70,6 +70,7 @@ pub fn resolve_probes(storage: &Storage, flush_number: u64) {
                 sampler.select_version(key, byte_count as usize, Some(get_commit_ts(&version_key)))
             }));
         }
+        storage.garbage.record_removal(value.len());
         resolved_keys.push(key.to_vec());
         cursor.iterator.next();
     }
