@@ -64,12 +64,10 @@ impl WriteBuffer {
     pub fn create_successor(&self) -> Self {
         let mut boundaries = Vec::new();
         let mut version_count = 0;
-        let partition_length =
-            crate::options::read_variable("PARTITION_LENGTH", VERSIONS_PER_PARTITION);
         let all_versions = Bounds::from_range(VERSION_SPACE, &KeyRange::default());
         self.visit_versions(&all_versions, |key, _| {
             version_count += 1;
-            if version_count % partition_length == 0 {
+            if version_count % VERSIONS_PER_PARTITION == 0 {
                 boundaries.push(EngineKey::from_slice(&get_row_prefix(key)[1..]));
             }
         });

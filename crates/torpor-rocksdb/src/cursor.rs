@@ -11,11 +11,10 @@ use crate::error::OrAbort;
 use crate::format::{
     EngineKey, append_timestamp, decode_version, get_commit_ts, get_row_end, get_row_prefix,
 };
+use crate::options::BLOCK_BYTES;
 
 /// After this many steps within one row, a seek is cheaper than further steps.
 const MAX_STEPS: usize = 16;
-/// RocksDB's block size.
-const SEEK_BYTES: usize = 4 << 10;
 
 /// Sees the data as of its creation.
 pub struct Cursor<'a> {
@@ -68,7 +67,7 @@ impl<'a> Cursor<'a> {
             self.iterator.next();
         }
         self.iterator.seek(target);
-        read_bytes + SEEK_BYTES
+        read_bytes + BLOCK_BYTES
     }
 
     /// Moves past the current row. Returns its prefix and its newest version at or below `read_ts`.

@@ -11,6 +11,7 @@ use crate::database::Family;
 use crate::format::{TIMESTAMP_BYTES, get_row_prefix};
 
 const MIB: usize = 1 << 20;
+pub const BLOCK_BYTES: usize = 8 << 10;
 /// A compaction of level 0 reads four flushed buffers, and a base level of the size of two.
 const BUFFERS_PER_COMPACTION: usize = 6;
 /// RocksDB's default limit of one compaction's input outside level 0.
@@ -33,8 +34,8 @@ impl MemoryBudget {
     pub fn new(memory_bytes: usize) -> Self {
         let memory_bytes = memory_bytes.max(MIB);
         Self {
-            buffer_bytes: memory_bytes / 8 * read_variable("BUFFER_FACTOR", 1),
-            max_buffer_bytes: memory_bytes / 32 * 5 * read_variable("BUFFER_FACTOR", 1),
+            buffer_bytes: memory_bytes / 8,
+            max_buffer_bytes: memory_bytes / 32 * 5,
             row_cache_bytes: memory_bytes / 4,
             block_cache_bytes: memory_bytes / 4,
             compaction_limit_bytes: usize::MAX,
@@ -109,8 +110,8 @@ pub fn build_family_options(family: Family, budget: MemoryBudget, cache: &Cache)
     let mut table_options = BlockBasedOptions::default();
     table_options.set_block_cache(cache);
     table_options.set_cache_index_and_filter_blocks(true);
-    table_options.set_index_block_restart_interval(read_variable("INDEX_RESTART", 16) as i32);
-    table_options.set_block_size(read_variable("BLOCK_KIB", 4) << 10);
+    table_options.set_index_block_restart_interval(4);
+    table_options.set_block_size(BLOCK_BYTES);
     // A cache miss reads one partition of 4 KiB, whatever the size of the file.
     table_options.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table_options.set_partition_filters(true);
@@ -118,11 +119,6 @@ pub fn build_family_options(family: Family, budget: MemoryBudget, cache: &Cache)
     table_options.set_pin_top_level_index_and_filter(true);
     let mut options = Options::default();
     options.set_compression_type(DBCompressionType::Lz4);
-    options.set_level_zero_file_num_compaction_trigger(read_variable("LEVEL0_FILES", 4) as i32);
-    options.set_compression_options(-14, -(read_variable("LZ4_ACCELERATION", 1) as i32), 0, 0);
-    if read_variable("RAW_LEVEL0", 0) == 1 {
-        options.set_compression_per_level(&[DBCompressionType::None, DBCompressionType::Lz4]);
-    }
     // A memtable holds one write buffer, which then becomes one file.
     options.set_write_buffer_size(budget.max_buffer_bytes.max(MIB));
     options.set_arena_block_size((budget.buffer_bytes / 64).clamp(4 << 10, MIB));
@@ -139,9 +135,4 @@ pub fn build_family_options(family: Family, budget: MemoryBudget, cache: &Cache)
     }
     options.set_block_based_table_factory(&table_options);
     options
-}
-
-/// Reads a setting of an experiment.
-pub fn read_variable(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |text| text.parse().expect("the variable is a number"))
 }
