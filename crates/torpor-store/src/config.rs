@@ -54,6 +54,8 @@ pub struct Tuning {
     pub max_campaigns: usize,
     /// The most claims that one worker adds to one new session in one round.
     pub max_claims_per_round: usize,
+    /// The claims or replicas that a round handles before the worker serves requests again.
+    pub round_slice_length: usize,
     /// The cost of the requests of one class that one worker has in progress.
     pub admission_window: Cost,
     /// The cost of those that wait for admission, which bounds their memory.
@@ -113,6 +115,7 @@ impl Default for Tuning {
             hibernation_delay: Duration::from_secs(1),
             max_campaigns: 8192,
             max_claims_per_round: 16_384,
+            round_slice_length: 128,
             admission_window: Cost::of_gets(1024),
             max_queued_cost: Cost::of_gets(16_384),
             max_log_tail_bytes: 256 << 20,

@@ -27,7 +27,7 @@ use self::subscription::{PollState, Source, Subscription};
 use crate::io::Token;
 use crate::leader_check::Attachment;
 use crate::task::Job;
-use crate::worker::{Context, Worker};
+use crate::worker::{Context, Replicas, Worker};
 use crate::{Counter, Tuning};
 
 const MAX_SUBSCRIPTIONS: usize = 1024;
@@ -153,6 +153,21 @@ impl Feeds {
 }
 
 impl Context {
+    fn borrow_subscriptions<'a>(
+        &'a mut self,
+        replicas: &'a Replicas,
+    ) -> (&'a mut BTreeMap<SubscriptionId, Subscription>, Source<'a>) {
+        let source = Source {
+            replicas,
+            sessions: &self.sessions,
+            config: &self.env.config,
+            worker_index: self.output.worker_index,
+            live_feed_count: self.feeds.live_feed_count,
+            busy_feed_count: self.feeds.busy_feed_count,
+        };
+        (&mut self.feeds.subscriptions, source)
+    }
+
     fn send_frame(&mut self, id: SubscriptionId, token: Token) {
         let Some(subscription) = self.feeds.subscriptions.get_mut(&id) else { return };
         subscription.poll_state = PollState::Answered;
@@ -185,6 +200,17 @@ impl Worker {
         }
     }
 
+    /// `regions` are ascending, and have their resolved timestamps of the running round.
+    pub(crate) fn add_to_feed_frames(&mut self, regions: &[RegionId]) {
+        let Some((first, last)) = regions.first().zip(regions.last()) else { return };
+        let (subscriptions, source) = self.context.borrow_subscriptions(&self.replicas);
+        for subscription in subscriptions.values_mut() {
+            if matches!(subscription.poll_state, PollState::AwaitingRound(_)) {
+                subscription.add_visited_regions(&source, *first..=*last);
+            }
+        }
+    }
+
     /// Once a round: answers the waiting polls, and drops the abandoned subscriptions.
     pub(crate) fn send_feed_frames(&mut self) {
         let now = self.context.env.now;
@@ -210,23 +236,15 @@ impl Worker {
 
     fn answer_poll(&mut self, id: SubscriptionId) {
         let context = &mut self.context;
-        let Some(subscription) = context.feeds.subscriptions.get_mut(&id) else { return };
+        let now = context.env.now;
+        let (subscriptions, source) = context.borrow_subscriptions(&self.replicas);
+        let Some(subscription) = subscriptions.get_mut(&id) else { return };
         let PollState::AwaitingRound(token) = subscription.poll_state else { return };
-        let (intervals, byte_limit) = subscription.build_frame(&Source {
-            replicas: &self.replicas,
-            sessions: &context.sessions,
-            config: &context.env.config,
-            worker_index: context.output.worker_index,
-            // A burst of writes can make every live feed busy in one round.
-            sharing_feed_count: match subscription.is_live && !subscription.is_busy {
-                true => context.feeds.live_feed_count,
-                false => context.feeds.busy_feed_count,
-            },
-        });
+        let (intervals, byte_limit) = subscription.build_frame(&source);
         if intervals.is_empty() {
             return context.send_frame(id, token);
         }
-        subscription.poll_state = PollState::AwaitingCatchUp(context.env.now);
+        subscription.poll_state = PollState::AwaitingCatchUp(now);
         let (selection, is_live) = (Arc::clone(&subscription.selection), subscription.is_live);
         let job = CatchUp {
             subscription: id,

@@ -4,6 +4,7 @@
 //! members. Only the other regions are visited for a frame, so its cost follows change.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,6 +52,21 @@ struct Cursor {
     sent_ts: Timestamp,
     /// The group that the consumer still believes the region follows.
     former_group: Option<Attachment>,
+    /// Equals `Subscription::next_sequence` while the frame under construction has the region's batch.
+    batch_sequence: u64,
+}
+
+impl Cursor {
+    fn new(epoch: Epoch, sent_ts: Timestamp, former_group: Option<Attachment>) -> Self {
+        Self { epoch, sent_ts, former_group, batch_sequence: 0 }
+    }
+}
+
+/// The regions that one step adds to a frame.
+enum Scope {
+    /// Those in this range that are awake and follow no group, so that no later change affects their batches.
+    Awake(RangeInclusive<RegionId>),
+    Remaining,
 }
 
 struct Group {
@@ -72,8 +88,8 @@ pub(super) struct Source<'a> {
     pub sessions: &'a SessionViews,
     pub config: &'a StoreConfig,
     pub worker_index: usize,
-    /// The number of feeds that share `MAX_FRAME_WRITE_BYTES`.
-    pub sharing_feed_count: usize,
+    pub live_feed_count: usize,
+    pub busy_feed_count: usize,
 }
 
 pub(super) struct Subscription {
@@ -91,6 +107,8 @@ pub(super) struct Subscription {
     was_frame_full: bool,
     /// The oldest change of the latest frame follows this timestamp.
     frame_from_ts: Option<Timestamp>,
+    /// The same for `frame`.
+    next_frame_from_ts: Option<Timestamp>,
     frame_factor: usize,
     max_frame_bytes: Option<u32>,
     /// The consumer has had every change and waited for a round, and has not paused since. So any lag
@@ -132,6 +150,7 @@ impl Subscription {
             next_frame_bytes: 0,
             was_frame_full: false,
             frame_from_ts: None,
+            next_frame_from_ts: None,
             frame_factor: 1,
             max_frame_bytes: None,
             is_live: false,
@@ -228,8 +247,12 @@ impl Subscription {
         }
         let factor = if self.is_live { MAX_FRAME_FACTOR } else { self.frame_factor };
         let total_bytes = (MAX_FRAME_WRITE_BYTES / source.config.worker_count).max(2 * base_bytes);
-        (total_bytes / source.sharing_feed_count.max(2))
-            .clamp(base_bytes.div_ceil(4), factor * base_bytes)
+        // A burst of writes can make every live feed busy in one round.
+        let sharing_feed_count = match self.is_live && !self.is_busy {
+            true => source.live_feed_count,
+            false => source.busy_feed_count,
+        };
+        (total_bytes / sharing_feed_count.max(2)).clamp(base_bytes.div_ceil(4), factor * base_bytes)
     }
 
     pub fn apply_poll(&mut self, poll: FeedPoll, replicas: &Replicas, engine: &CachedEngine) {
@@ -247,10 +270,7 @@ impl Subscription {
                     self.selection.check_history(&replica.state.descriptor.range, from, engine)
                 };
                 match replicas.get(&region).map_or(Ok(()), |replica| check_history(replica)) {
-                    Ok(()) => drop(
-                        self.cursors
-                            .insert(region, Cursor { epoch, sent_ts: from, former_group: None }),
-                    ),
+                    Ok(()) => drop(self.cursors.insert(region, Cursor::new(epoch, from, None))),
                     Err(error) => self.frame.dropped.push((region, error)),
                 }
             }
@@ -273,7 +293,7 @@ impl Subscription {
         let Some((epoch, joined_ts)) = self.members.remove(&region) else { return };
         let group = self.groups.get_mut(&attachment).expect("a member's attachment has a group");
         let sent_ts = joined_ts.max(group.sent_ts);
-        self.cursors.insert(region, Cursor { epoch, sent_ts, former_group: Some(attachment) });
+        self.cursors.insert(region, Cursor::new(epoch, sent_ts, Some(attachment)));
         // A session reset lowers the watermark and detaches every member, so no group's value falls.
         group.member_count -= 1;
         if group.member_count == 0 {
@@ -284,19 +304,48 @@ impl Subscription {
     pub fn advance_cursor(&mut self, batch: FeedBatch) {
         if let Some(cursor) = self.cursors.get_mut(&batch.region) {
             (cursor.sent_ts, cursor.former_group) = (batch.to, None);
+            cursor.batch_sequence = self.next_sequence;
         }
         self.frame.batches.push(batch);
+    }
+
+    /// Adds the `regions` that a slice of a round has visited, so that little remains for [`Self::build_frame`].
+    /// The second half of the frame is for the regions that are furthest behind.
+    pub fn add_visited_regions(&mut self, source: &Source<'_>, regions: RangeInclusive<RegionId>) {
+        let byte_limit = self.get_frame_limit(source);
+        if self.is_live
+            && !self.was_frame_full
+            && !self.selection.filter.has_old_values
+            && self.next_frame_bytes < byte_limit / 2
+        {
+            let changed = self.advance_unchanged_regions(source, Scope::Awake(regions));
+            self.add_changes(changed, byte_limit);
+        }
     }
 
     /// Fills `frame` from memory. Returns the intervals that must be read from the engine, and the
     /// bytes that are left for them.
     pub fn build_frame(&mut self, source: &Source<'_>) -> (Vec<Interval>, usize) {
-        let mut changed = self.advance_unchanged_regions(source);
+        let mut changed = self.advance_unchanged_regions(source, Scope::Remaining);
         // The regions that are furthest behind hold the consumer back, so they go first.
         changed.sort_unstable_by_key(|&(from, _, replica)| (from, replica.get_region_id()));
-        self.frame_from_ts = changed.first().map(|(from, ..)| *from);
+        self.frame_from_ts = self.next_frame_from_ts.take();
         self.update_liveness();
-        let mut remaining_bytes = self.get_frame_limit(source);
+        let remainder = self.add_changes(changed, self.get_frame_limit(source));
+        for (attachment, group) in &mut self.groups {
+            group.sent_ts = attachment.get_watermark(source.sessions);
+            self.frame.groups.push((group.id, group.sent_ts));
+            self.frame.newest_ts = self.frame.newest_ts.max(group.sent_ts);
+        }
+        remainder
+    }
+
+    fn add_changes(
+        &mut self,
+        changed: Vec<(Timestamp, Timestamp, &Replica)>,
+        byte_limit: usize,
+    ) -> (Vec<Interval>, usize) {
+        let mut remaining_bytes = byte_limit.saturating_sub(self.next_frame_bytes).max(1);
         let mut intervals = Vec::new();
         for (from, to, replica) in changed {
             if remaining_bytes == 0 || intervals.len() == MAX_CATCH_UP_REGIONS {
@@ -330,11 +379,6 @@ impl Subscription {
                 }
             }
         }
-        for (attachment, group) in &mut self.groups {
-            group.sent_ts = attachment.get_watermark(source.sessions);
-            self.frame.groups.push((group.id, group.sent_ts));
-            self.frame.newest_ts = self.frame.newest_ts.max(group.sent_ts);
-        }
         (intervals, remaining_bytes.max(1))
     }
 
@@ -342,16 +386,31 @@ impl Subscription {
     fn advance_unchanged_regions<'a>(
         &mut self,
         source: &Source<'a>,
+        scope: Scope,
     ) -> Vec<(Timestamp, Timestamp, &'a Replica)> {
         let mut changed = Vec::new();
         let mut joined = BTreeMap::<Attachment, Vec<RegionId>>::new();
-        let regions = Vec::from_iter(self.cursors.keys().copied());
+        let (range, is_partial) = match scope {
+            Scope::Awake(range) => (range, true),
+            Scope::Remaining => (RegionId(0)..=RegionId(u64::MAX), false),
+        };
+        let cursors = self.cursors.range(range.clone());
+        let regions = Vec::from_iter(
+            cursors.filter(|(_, it)| it.batch_sequence != self.next_sequence).map(|it| *it.0),
+        );
         let mut batches = regions.chunks(BATCH_LENGTH).peekable();
-        self.cursors.retain(|&region, cursor| {
+        let mut keep_cursor = |region, cursor: &mut Cursor| {
+            if cursor.batch_sequence == self.next_sequence {
+                return true;
+            }
             if let Some(batch) = batches.next_if(|batch| batch[0] == region) {
                 prefetch_replicas(source.replicas, batch.iter());
             }
             let replica = source.replicas.get(&region);
+            let is_awake = replica.is_some_and(|it| it.get_awake().is_some());
+            if is_partial && (!is_awake || cursor.former_group.is_some()) {
+                return true;
+            }
             let Some(replica) =
                 replica.filter(|it| it.is_serving() && it.state.has_range_of(cursor.epoch))
             else {
@@ -387,9 +446,15 @@ impl Subscription {
                     writes: Vec::new(),
                 });
                 (cursor.sent_ts, cursor.former_group) = (empty_to, None);
+                cursor.batch_sequence = self.next_sequence;
             }
             true
-        });
+        };
+        self.cursors
+            .extract_if(range, |region, cursor| !keep_cursor(*region, cursor))
+            .for_each(drop);
+        self.next_frame_from_ts =
+            changed.iter().map(|it| it.0).chain(self.next_frame_from_ts).min();
         for (attachment, regions) in joined {
             let group = self.groups.entry(attachment).or_insert_with(|| {
                 self.created_group_count += 1;

@@ -14,20 +14,20 @@ pub(crate) use self::barriers::Barriers;
 pub(crate) use self::resolved::Attachment;
 pub(crate) use self::session_views::SessionViews;
 use torpor_proto::NodeId;
+use torpor_proto::check::ClaimUpdate;
 
 use crate::internal::SessionInput;
 use crate::worker::Worker;
 
 impl Worker {
-    /// Every change detaches its replica before the new watermarks count.
-    pub(crate) fn examine_session(&mut self, input: SessionInput) {
-        let neighbor = input.neighbor;
-        if input.is_reset {
-            self.close_session(neighbor);
-            self.context.sessions.open(neighbor, self.context.regions.leader_count > 0);
-        }
+    pub(crate) fn reset_session(&mut self, neighbor: NodeId) {
+        self.close_session(neighbor);
+        self.context.sessions.open(neighbor, self.context.regions.leader_count > 0);
+    }
+
+    pub(crate) fn examine_claims(&mut self, neighbor: NodeId, claims: &[ClaimUpdate]) {
         self.visit_prefetched(
-            &input.deltas.claims,
+            claims,
             |update| update.region,
             |worker, update| {
                 worker.with_replica(update.region, |replica, context| {
@@ -35,6 +35,11 @@ impl Worker {
                 });
             },
         );
+    }
+
+    /// Follows the input's claims. Every change detaches its replica before the new watermarks count.
+    pub(crate) fn finish_session_input(&mut self, input: SessionInput) {
+        let neighbor = input.neighbor;
         for verdict in input.deltas.verdicts {
             self.with_replica(verdict.region, |replica, context| {
                 replica.handle_verdict(neighbor, verdict, context);

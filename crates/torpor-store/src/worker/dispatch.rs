@@ -160,10 +160,7 @@ impl Worker {
 
     pub(super) fn handle_control_event(&mut self, event: WorkerEvent) {
         match event {
-            WorkerEvent::Round(round, liveness) => {
-                self.run_round(round, liveness);
-                self.release_deferred_messages();
-            }
+            WorkerEvent::Round(round, liveness) => self.start_round(round, liveness),
             WorkerEvent::Liveness(liveness) => {
                 self.context.set_liveness(liveness);
                 self.reconcile_regions();

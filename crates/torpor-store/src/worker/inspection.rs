@@ -2,11 +2,12 @@
 
 use std::cmp::Reverse;
 
-use torpor_proto::RegionId;
 use torpor_proto::inspection::{AwakeLeader, ContendedKey, SlowestReplica};
 use torpor_proto::region::RegionDescriptor;
+use torpor_proto::{RegionId, Timestamp};
 
 use super::Worker;
+use crate::replica::Replica;
 
 /// The replicas in doubt that one round examines.
 const DOUBT_SAMPLE_SIZE: usize = 256;
@@ -17,6 +18,19 @@ const SESSION_SAMPLE_SIZE: usize = 16;
 pub(super) struct SlowestSearch {
     previous_region: Option<RegionId>,
     next_doubt: RegionId,
+    /// Among the voters that the running round has visited.
+    slowest_awake: Option<(Timestamp, RegionId)>,
+}
+
+impl SlowestSearch {
+    pub fn add_awake_replica(&mut self, replica: &Replica) {
+        let candidate = (replica.resolved_ts, replica.get_region_id());
+        if self.slowest_awake.is_none_or(|it| candidate < it)
+            && replica.state.descriptor.has_voter(replica.id)
+        {
+            self.slowest_awake = Some(candidate);
+        }
+    }
 }
 
 impl Worker {
@@ -28,7 +42,7 @@ impl Worker {
     pub(super) fn find_slowest_replica(&mut self) -> Option<(SlowestReplica, RegionDescriptor)> {
         let (context, search) = (&self.context, &mut self.slowest_search);
         let mut doubts = context.doubts.list_regions_from(search.next_doubt);
-        let slowest = (context.regions.awake.iter().copied())
+        let slowest = (search.slowest_awake.take().map(|(_, region)| region).into_iter())
             .chain(search.previous_region)
             .chain(
                 context

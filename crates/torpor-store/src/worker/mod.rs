@@ -15,6 +15,7 @@ mod log_writer;
 mod output;
 mod prefetch;
 mod round;
+mod round_progress;
 mod speed_meter;
 
 use std::collections::BTreeSet;
@@ -35,7 +36,7 @@ use self::key_index::KeyIndex;
 use self::leader_wait::{LeaderWaits, MAX_LEADER_WAIT};
 pub(crate) use self::output::{Output, Ticket, TicketHolder};
 pub use self::prefetch::PrefetchDepth;
-use self::round::MemoryUse;
+use self::round::{MemoryUse, RunningRound};
 use crate::io::{WorkerAction, WorkerInput};
 use crate::lifecycle::{
     BlockedOffers, Checkpoints, Exports, ImportBounds, LockTransfers, VacancyRequest,
@@ -64,6 +65,7 @@ pub struct Worker {
     deferred_messages: DeferredMessages,
     leader_waits: LeaderWaits,
     memory_use: MemoryUse,
+    running_round: Option<Box<RunningRound>>,
     slowest_search: SlowestSearch,
 }
 
@@ -83,6 +85,7 @@ impl Worker {
             deferred_messages: DeferredMessages::new(),
             leader_waits: LeaderWaits::default(),
             memory_use: MemoryUse::default(),
+            running_round: None,
             slowest_search: SlowestSearch::default(),
         }
     }
@@ -183,6 +186,7 @@ impl Worker {
     /// Runs the due timers, and turns everything since the previous flush into actions.
     pub fn flush(&mut self, now: MonotonicTime) {
         self.context.env.now = now;
+        self.run_round_slice();
         self.run_election_timers();
         self.advance_replicas();
         self.context.borrow_reader().run_indexed_reads(&self.replicas);
@@ -213,6 +217,7 @@ impl Worker {
             .into_iter()
             .chain(context.output.admission.poll_timeout(context.env.now))
             .chain(context.output.held_replies.poll_timeout())
+            .chain(self.running_round.as_ref().map(|_| context.env.now))
             .chain(self.leader_waits.poll_timeout())
             .min()
     }

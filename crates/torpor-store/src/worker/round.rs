@@ -7,6 +7,7 @@ use std::time::Duration;
 use torpor_proto::placement::StoreReport;
 use torpor_proto::{RegionId, Timestamp};
 
+use super::round_progress::{RoundProgress, RoundStep};
 use super::{Context, Worker};
 use crate::Counter;
 use crate::election::Fitness;
@@ -31,10 +32,33 @@ pub(super) struct MemoryUse {
     recent_write_bytes: usize,
 }
 
+/// A round lasts at most this fraction of the round interval, plus one batch.
+const ROUND_DURATION_DIVISOR: u32 = 5;
+
+pub(super) struct RunningRound {
+    input: RoundInput,
+    /// The running time since the previous round.
+    elapsed: Duration,
+    progress: RoundProgress,
+    visits: Visits,
+}
+
+/// The limits that a round's visits apply, and the totals that they collect.
+#[derive(Default)]
+struct Visits {
+    log_use: f64,
+    recent_write_use: f64,
+    unsent_floor_ts: Timestamp,
+    backlog_ts: Option<Timestamp>,
+    awake_leader_count: u64,
+    log_only_count: u64,
+    log_only_regions: Vec<RegionId>,
+}
+
 impl Worker {
-    /// Takes the round's timestamp and hands over the claim changes in one step, so that every claim
-    /// that stands after this round is a barrier for that timestamp.
-    pub(super) fn run_round(&mut self, round: RoundInput, liveness: Arc<Liveness>) {
+    /// Takes the round's timestamp. Every claim that stands after the round is a barrier for it.
+    pub(super) fn start_round(&mut self, mut round: RoundInput, liveness: Arc<Liveness>) {
+        assert!(self.running_round.is_none(), "a round starts before the previous one's report");
         let elapsed = round.running_time - self.context.env.running_time;
         self.context.env.start_round(&round);
         self.context.output.admission.neighbor_congestion = liveness.get_neighbor_congestion();
@@ -43,12 +67,48 @@ impl Worker {
         sessions.advance_time(elapsed, &env.liveness, |store| {
             elections.voter_sets.get_fitness(store) == Fitness::Fit
         });
-        for neighbor in round.closed_sessions {
+        for neighbor in mem::take(&mut round.closed_sessions) {
             self.close_session(neighbor);
         }
-        for session in round.sessions {
-            self.examine_session(session);
+        let (sessions, awake_count) =
+            (mem::take(&mut round.sessions), self.context.regions.awake.len());
+        let progress = RoundProgress::new(sessions, awake_count, self.context.env.now);
+        let running = RunningRound { input: round, elapsed, progress, visits: Visits::default() };
+        self.running_round = Some(Box::new(running));
+        self.run_round_slice();
+    }
+
+    pub(super) fn run_round_slice(&mut self) {
+        let Some(mut running) = self.running_round.take() else { return };
+        let (now, tuning) = (self.context.env.now, &self.context.env.config.tuning);
+        let max_duration = tuning.round_interval / ROUND_DURATION_DIVISOR;
+        running.progress.start_slice(now, tuning.round_slice_length, max_duration);
+        while let Some(step) = running.progress.take_step() {
+            match step {
+                RoundStep::ResetSession(neighbor) => self.reset_session(neighbor),
+                RoundStep::ExamineClaims(neighbor, claims) => {
+                    self.examine_claims(neighbor, &claims)
+                }
+                RoundStep::FinishSession(session) => self.finish_session_input(session),
+                RoundStep::PrepareVisits => {
+                    running.visits = self.prepare_visits(&running.input, running.elapsed);
+                    running
+                        .progress
+                        .set_regions(self.context.regions.awake.iter().copied().collect());
+                }
+                RoundStep::VisitReplicas(regions) => {
+                    self.visit_awake_replicas(&regions, &mut running.visits);
+                    if running.progress.is_slice_finished() {
+                        self.add_to_feed_frames(&regions);
+                    }
+                }
+                RoundStep::Finish => return self.finish_round(*running),
+            }
         }
+        self.running_round = Some(running);
+    }
+
+    fn prepare_visits(&mut self, round: &RoundInput, elapsed: Duration) -> Visits {
         self.reconcile_regions();
         if let Some(collection_point) = round.collection_point {
             self.context.env.engine.raise_collection_point(collection_point);
@@ -59,10 +119,15 @@ impl Worker {
         self.handle_vacancy_request(&round.vacancy_request);
         self.check_deferred_creations();
         self.wake_leaders_with_work(elapsed);
-        // Claims carry commit indexes, so applying now lets followers use this round's watermarks.
         self.advance_replicas();
         self.enforce_stored_log_budget();
-        let (counts, log_only_regions) = self.visit_awake_replicas();
+        self.compute_visit_limits()
+    }
+
+    fn finish_round(&mut self, running: RunningRound) {
+        let RunningRound { input: round, elapsed, visits, .. } = running;
+        self.advance_replicas();
+        let (counts, log_only_regions) = (self.count_replicas(&visits), visits.log_only_regions);
         self.announce_unsent_claims();
         self.context.borrow_reader().check_pending_reads(&mut self.replicas);
         self.refuse_expired_requests();
@@ -98,6 +163,7 @@ impl Worker {
             has_late_commits: self.context.take_late_commits(),
         };
         self.context.output.send_to_control(ControlEvent::RoundFinished(Box::new(report)));
+        self.release_deferred_messages();
     }
 
     /// Wakes, at a bounded rate, the leaders whose lagging follower or preferred store is back.
@@ -143,7 +209,9 @@ impl Worker {
         for region in regions {
             let is_blocked = self.blocked_offers.contains(region);
             self.with_replica(region, |replica, context| {
-                replica.request_offers(is_blocked, context)
+                if replica.is_log_only() {
+                    replica.request_offers(is_blocked, context);
+                }
             });
         }
         let Context { log_only_followers, env, output, .. } = &mut self.context;
@@ -154,8 +222,7 @@ impl Worker {
         }
     }
 
-    /// Also returns the regions of the log-only replicas.
-    fn visit_awake_replicas(&mut self) -> (StoreReport, Vec<RegionId>) {
+    fn compute_visit_limits(&mut self) -> Visits {
         let context = &mut self.context;
         let previous_use = mem::take(&mut self.memory_use);
         let tuning = &context.env.config.tuning;
@@ -168,21 +235,28 @@ impl Worker {
             .filter(|_| excess_bytes < tuning.unsent_write_bytes)
             .unwrap_or(Timestamp::MAX);
         let backlog_ts = context.feeds.find_backlog_start(context.env.round_ts);
-        let (mut awake_leader_count, mut log_only_count, mut log_only_regions) = (0, 0, Vec::new());
-        let regions = Vec::from_iter(context.regions.awake.iter().copied());
         context.feeds.expired_writes.drop_all();
+        Visits { log_use, recent_write_use, unsent_floor_ts, backlog_ts, ..Visits::default() }
+    }
+
+    fn visit_awake_replicas(&mut self, regions: &[RegionId], visits: &mut Visits) {
+        // Claims carry commit indexes, so applying now lets followers use this round's watermarks.
+        self.advance_replicas();
+        let Visits { log_use, recent_write_use, unsent_floor_ts, backlog_ts, .. } = *visits;
         self.visit_prefetched(
-            &regions,
+            regions,
             |region| *region,
             |worker, &region| {
-                let Self { replicas, context, memory_use, .. } = worker;
-                let replica = replicas.get_mut(&region).expect("an awake region has a replica");
+                let Self { replicas, context, memory_use, slowest_search, .. } = worker;
+                // The replica may have been removed since the round's first slice.
+                let replica = replicas.get_mut(&region).filter(|it| it.get_awake().is_some());
+                let Some(replica) = replica else { return };
                 replica.observe_claimed_commit(context);
                 replica.check_commit_progress(context);
                 if !replica.is_log_only() {
                     replica.run_barrier(context);
                 } else {
-                    log_only_regions.push(region);
+                    visits.log_only_regions.push(region);
                 }
                 replica.check_pipeline(context);
                 replica.check_changes(context);
@@ -197,8 +271,9 @@ impl Worker {
                     replica.try_hibernate(context);
                 }
                 if let Some(awake) = replica.get_awake() {
-                    awake_leader_count += u64::from(replica.is_leader());
-                    log_only_count += u64::from(
+                    slowest_search.add_awake_replica(replica);
+                    visits.awake_leader_count += u64::from(replica.is_leader());
+                    visits.log_only_count += u64::from(
                         replica.is_log_only()
                             && replica.has_answering_majority(&context.env.liveness),
                     );
@@ -207,8 +282,12 @@ impl Worker {
                 }
             },
         );
+    }
+
+    fn count_replicas(&self, visits: &Visits) -> StoreReport {
         let context = &self.context;
-        let counts = StoreReport {
+        let Visits { awake_leader_count, log_only_count, .. } = *visits;
+        StoreReport {
             replica_count: self.replicas.len() as u64,
             voter_count: context.elections.voter_sets.count_voters(context.env.config.store),
             leader_count: context.regions.leader_count,
@@ -221,7 +300,6 @@ impl Worker {
                 .first()
                 .map_or(0, |key| key.conflict_count),
             ..StoreReport::default()
-        };
-        (counts, log_only_regions)
+        }
     }
 }
