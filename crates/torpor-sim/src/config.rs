@@ -211,6 +211,7 @@ fn draw_store_tuning(random: &mut Random, region_count: usize) -> torpor_store::
         split_bytes: random.choose(&[400, default.split_bytes, default.split_bytes]),
         leader_return_delay: random.choose(&[Duration::from_secs(1), default.leader_return_delay]),
         feed_frame_bytes: random.choose(&[500, 3000, default.feed_frame_bytes]),
+        round_slice_length: random.choose(&[1, 4, default.round_slice_length]),
         ..default
     }
 }
