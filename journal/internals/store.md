@@ -83,7 +83,7 @@ it suspects. An unchanged claim is not sent again; each round asserts it anew.
 
 | Rule | Why | Code |
 | --- | --- | --- |
-| A worker takes T and hands over its claim changes in one step | Every standing claim is then a barrier for T | [`worker/round.rs`](../../crates/torpor-store/src/worker/round.rs) |
+| A worker takes T before it visits its leaders, and then hands over all claim changes in one step | Every standing claim is then a barrier for T | [`worker/round.rs`](../../crates/torpor-store/src/worker/round.rs) |
 | A claim has indexes only after the leader has committed an entry in its term | Before that, its commit index can be behind an earlier leader's | [`leader_check/claims.rs`](../../crates/torpor-store/src/leader_check/claims.rs) |
 | A follower accepts a claim only while its term is not higher, and revokes it in the step that raises its term | Acceptance is the follower's half of the quorum rule | [`replica/replication.rs`](../../crates/torpor-store/src/replica/replication.rs) |
 | A round is acknowledged only after every worker has examined it | The acknowledgement must follow every revocation | [`control/mod.rs`](../../crates/torpor-store/src/control/mod.rs) |
