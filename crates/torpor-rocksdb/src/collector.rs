@@ -10,7 +10,7 @@ use torpor_proto::placement::CollectionPoint;
 
 use crate::database::{Family, Summary};
 use crate::deletions::DeletionRemover;
-use crate::garbage::{GarbageCompactor, resolve_probes};
+use crate::garbage::{GarbageCompactor, request_full_survey, resolve_probes};
 use crate::pack::{get_bucket, get_first_live_bucket};
 use crate::span_points::VersionPoints;
 use crate::storage::Storage;
@@ -20,6 +20,7 @@ const COMPACTION_RETRY_DELAY: Duration = Duration::from_secs(5);
 const INDEX_FAMILIES: [Family; 2] = [Family::Changes, Family::RetryRecords];
 /// The expired part of an index is compacted once it times this reaches the size of the index.
 const EXPIRED_INDEX_FACTOR: u64 = 4;
+const SURVEY_SHRINK_FACTOR: u64 = 4;
 const MIN_REMOVED_LEDGER_BYTES: u64 = 8 << 10;
 
 pub struct Collector {
@@ -27,7 +28,9 @@ pub struct Collector {
     deletions: DeletionRemover,
     compactor: GarbageCompactor,
     /// The flush up to which no probe and no survey is pending.
-    sampled_flush_number: u64,
+    sampled_flush_number: Option<u64>,
+    /// The highest size of the versions since the latest request for a survey.
+    peak_bytes: u64,
     /// For each of `INDEX_FAMILIES`, the flush up to which it was compacted to nothing.
     emptied_flush_numbers: [Option<u64>; 2],
     /// The earlier buckets of the change index were compacted after the highest span point had passed them.
@@ -58,7 +61,8 @@ impl Collector {
             storage,
             deletions: DeletionRemover::default(),
             compactor: GarbageCompactor::default(),
-            sampled_flush_number: 0,
+            sampled_flush_number: None,
+            peak_bytes: 0,
             emptied_flush_numbers: [Some(0); 2],
             first_unfiltered_bucket: 0,
             retry_time: None,
@@ -92,10 +96,11 @@ impl Collector {
         }
         drop(state);
 
-        if self.sampled_flush_number < summary.flush_number {
+        self.survey_after_shrinking();
+        if self.sampled_flush_number < Some(summary.flush_number) {
             resolve_probes(&storage, summary.flush_number);
             if self.compactor.run_surveys(&storage, start) {
-                self.sampled_flush_number = summary.flush_number;
+                self.sampled_flush_number = Some(summary.flush_number);
             }
         }
         if has_indexes {
@@ -116,6 +121,19 @@ impl Collector {
             self.retry_time = (!is_successful).then(|| Instant::now() + COMPACTION_RETRY_DELAY);
         }
         storage.is_collecting.store(self.retry_time.is_some(), Relaxed);
+    }
+
+    /// What the samples of much garbage have missed can be most of the rest. Reading the rest costs a
+    /// fraction of the compactions that have left it.
+    fn survey_after_shrinking(&mut self) {
+        let database = &self.storage.database;
+        let table_bytes = database.get_table_bytes(Family::Versions);
+        let flushed_bytes = database.peak_version_bytes.swap(0, Relaxed);
+        self.peak_bytes = self.peak_bytes.max(table_bytes).max(flushed_bytes);
+        if table_bytes < self.peak_bytes / SURVEY_SHRINK_FACTOR {
+            self.storage.update_between_flushes(request_full_survey);
+            (self.peak_bytes, self.sampled_flush_number) = (table_bytes, None);
+        }
     }
 
     fn empty_expired_indexes(&mut self, summary: Summary, point: CollectionPoint) {

@@ -82,6 +82,8 @@ pub struct Database {
     /// The last flush that is durable as a whole.
     complete_flush_number: AtomicU64,
     pub applied_batch_count: AtomicU64,
+    /// The highest size of the versions after any flush since the collector last took this.
+    pub peak_version_bytes: AtomicU64,
     /// The threads that wait for free space.
     blocked_thread_count: AtomicUsize,
     /// For each update in progress, the number of background errors at its start.
@@ -140,6 +142,7 @@ impl Database {
             filter_state,
             complete_flush_number: expected_number.into(),
             applied_batch_count: 0.into(),
+            peak_version_bytes: 0.into(),
             blocked_thread_count: 0.into(),
             initial_error_counts: Mutex::default(),
         };
@@ -222,6 +225,7 @@ impl Database {
         updater.delete_key(Family::Metadata, PARTIAL_FLUSH_KEY);
         updater.apply_batch();
         self.flush_memtables();
+        self.peak_version_bytes.fetch_max(self.get_table_bytes(Family::Versions), SeqCst);
         self.complete_flush_number.store(summary.flush_number, SeqCst);
     }
 

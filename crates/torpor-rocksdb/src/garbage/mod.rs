@@ -5,7 +5,7 @@
 //!
 //! - A flush stores a few of its versions as *probes*, and the collector looks up what they replaced.
 //! - The removal of a deletion or of a range visits its versions anyway.
-//! - A *survey* reads a key range, for data that no flush of this format has written.
+//! - A *survey* reads a key range, for data of release 0.2.0, and after a store has shrunk to a fraction.
 //!
 //! All of it is in the metadata family, and is written in order with the updates that it describes. No
 //! answer depends on it: a wrong sample only starts or delays a compaction.
@@ -28,7 +28,7 @@ use torpor_proto::{Timestamp, codec};
 
 pub use self::compaction::GarbageCompactor;
 pub use self::probes::{ProbeWriter, resolve_probes};
-pub use self::survey::{initialize_ledger, run_survey_step, survey_versions};
+pub use self::survey::{initialize_ledger, request_full_survey, run_survey_step, survey_versions};
 use crate::database::{Database, Family, Updater};
 use crate::error::OrAbort;
 use crate::format::SAMPLE_SPACE;

@@ -13,6 +13,7 @@ use crate::storage::Storage;
 const BUFFER_BYTES_PER_PROBE: usize = 64 << 10;
 const MIN_PROBE_COUNT: usize = 64;
 const MAX_PROBE_COUNT: usize = 2048;
+const MIN_PROBES_PER_FILE: u64 = 32;
 /// About what a version occupies in the buffer besides its key and value.
 const VERSION_OVERHEAD_BYTES: usize = 128;
 
@@ -35,6 +36,9 @@ impl ProbeWriter {
         let probe_count = (database.budget.buffer_bytes / BUFFER_BYTES_PER_PROBE)
             .clamp(MIN_PROBE_COUNT, MAX_PROBE_COUNT);
         let interval_bytes = (buffer_bytes / probe_count + 1) as u64;
+        // Behind a slow flush, a buffer can grow to many files' size.
+        let interval_bytes =
+            interval_bytes.min(database.budget.get_file_bytes() / MIN_PROBES_PER_FILE);
         Self { sampler: Sampler { interval_bytes, seed: 1 }, probes: Vec::new() }
     }
 

@@ -18,15 +18,19 @@ pub fn initialize_ledger(database: &Database, is_new: bool) {
     if database.read_value(Family::Metadata, LEDGER_KEY, |_| ()).is_none() {
         let mut updater = database.start_updates();
         if !is_new {
-            request_survey(&mut updater, &Bounds::from_range(VERSION_SPACE, &KeyRange::default()));
+            request_full_survey(&mut updater);
         }
         updater.put_value(Family::Metadata, LEDGER_KEY, &[]);
         updater.apply_batch();
     }
 }
 
+pub fn request_full_survey(updater: &mut Updater) {
+    request_survey(updater, &Bounds::from_range(VERSION_SPACE, &KeyRange::default()));
+}
+
 /// A survey is stored under its end, and its value is its position.
-pub fn request_survey(updater: &mut Updater, bounds: &Bounds) {
+fn request_survey(updater: &mut Updater, bounds: &Bounds) {
     updater.put_value(Family::Metadata, &encode_survey_key(bounds), &bounds.start);
 }
 

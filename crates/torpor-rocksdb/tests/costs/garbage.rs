@@ -146,3 +146,21 @@ fn stopped_feed_keeps_only_the_deletions_of_its_own_keys() {
     write_rows(&engine, 60..100, 20, None);
     assert_eq!(collect_rows([0, 10]), 10);
 }
+
+#[test]
+fn garbage_of_one_oversized_flush_is_released() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(directory.path(), 1 << 20).unwrap();
+    let mut rng = SmallRng::seed_from_u64(0);
+    let create_write = |index: u64| {
+        let value = rng.random::<[u8; VALUE_BYTES]>().to_vec().into();
+        let put = Mutation::Put { key: format_key(index % 20), value };
+        CommittedWrite::new(Timestamp(1 + index), Default::default(), vec![put]).into()
+    };
+    engine.write(WriteBatch {
+        writes: (0..60_000).map(create_write).collect(),
+        ..Default::default()
+    });
+    engine.flush();
+    collect_down_to(&engine, directory.path(), 150 * VALUE_BYTES as u64);
+}
