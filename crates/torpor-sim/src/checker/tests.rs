@@ -142,7 +142,7 @@ fn wrong_sum_passed_bound_or_untrue_failure_of_an_add_is_a_violation() {
     assert_eq!(check_first_add(increment), []);
     assert_eq!(
         check_first_add(Increment { max: Some(1), ..increment }),
-        [Property::Serializability]
+        [Property::Durability, Property::Serializability, Property::Feed]
     );
     assert_eq!(
         check_first_add(Increment { delta: 3, ..increment }),
