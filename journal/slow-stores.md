@@ -13,7 +13,9 @@ moved no read, and `status` showed none of them.
 
 - **A delay is the age of the oldest unfinished work at each round**, so work that never ends counts too. The protocol core
   measures it, and the simulator runs the same code. The CPU delay is a round's duration plus the lateness of its timer.
-- **The median over 2 s** replaces the minimum that links use. A throttled process has some prompt rounds.
+- **Percentiles over 2 s** replace the minimum that links use, since a throttled process has some prompt rounds. The first
+  version compared medians, and misfired when all disks became slow together: one store's median jumps a round before the
+  others'. Now a store compares its 40th percentile with its neighbors' 85th, and the result must hold for 500 ms.
 - **One cost rate serves all three delays.** With a rate for each resource, a store that is busy with reads would see late
   syncs at the same log rate as its neighbors, and call itself slow.
 - **A verdict outlasts its evidence** by 4 to 64 s, since a store without reads has no slow reads.

@@ -27,7 +27,7 @@ pub type DelaysMs = [Option<u16>; Slowness::LOCAL.len()];
 /// Covers the last two seconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreSpeed {
-    /// The medians over the rounds.
+    /// A high percentile over the rounds.
     pub delays_ms: DelaysMs,
     /// The estimated cost of the work that the store has received, in microseconds per second.
     pub cost_rate: u32,

@@ -17,6 +17,12 @@ const MIN_DELAY_RATIO: u16 = 5;
 const MAX_LOAD_RATIO: f64 = 1.1;
 /// No store is busy at this cost per second.
 const LIGHT_LOAD: Cost = Cost::of_gets(1000);
+/// A store compares a typical delay of its own with a long one of each neighbor. A delay that begins
+/// or ends everywhere then shows in the neighbors' figures earlier and for longer.
+const OWN_PERCENTILE: usize = 40;
+const PUBLISHED_PERCENTILE: usize = 85;
+/// Covers the age of the neighbors' figures, and work that reaches them later.
+const CONFIRMATION_DURATION: Duration = Duration::from_millis(500);
 const MIN_SAMPLE_COUNT: usize = 5;
 /// The evidence can leave with the load, so a verdict outlasts it. This doubles with each relapse.
 const MIN_VERDICT_DURATION: Duration = Duration::from_secs(4);
@@ -31,7 +37,8 @@ pub(crate) struct SpeedSample {
 
 impl SpeedSample {
     pub fn record_delay(&mut self, cause: Slowness, delay: Duration) {
-        self.delays_ms[cause as usize] = Some(delay.as_millis().try_into().unwrap_or(u16::MAX));
+        let longest_ms = &mut self.delays_ms[cause as usize];
+        *longest_ms = Some(delay.as_millis().try_into().unwrap_or(u16::MAX)).max(*longest_ms);
     }
 
     pub fn add_sample(&mut self, other: Self) {
@@ -63,6 +70,9 @@ pub(super) struct SpeedComparison {
     /// The oldest first. That one only marks the start of the interval.
     samples: VecDeque<(MonotonicTime, SpeedSample)>,
     speed: StoreSpeed,
+    own_delays_ms: DelaysMs,
+    /// Since when every round has found this store slower.
+    slower_since: Option<MonotonicTime>,
     /// It is kept after its end for as long as another would count as a relapse.
     verdict: Option<Verdict>,
 }
@@ -79,10 +89,17 @@ impl SpeedComparison {
         if interval >= SLOW_DURATION {
             let samples = || self.samples.iter().skip(1).map(|(_, sample)| sample);
             let cost: u64 = samples().map(|sample| sample.cost.0).sum();
+            let find_delays = |percentile| {
+                std::array::from_fn(|index| {
+                    find_percentile(
+                        samples().filter_map(|it| it.delays_ms[index]).collect(),
+                        percentile,
+                    )
+                })
+            };
+            self.own_delays_ms = find_delays(OWN_PERCENTILE);
             self.speed = StoreSpeed {
-                delays_ms: std::array::from_fn(|index| {
-                    find_median(samples().filter_map(|it| it.delays_ms[index]).collect())
-                }),
+                delays_ms: find_delays(PUBLISHED_PERCENTILE),
                 cost_rate: (cost as f64 / interval.as_secs_f64()) as u32,
             };
         }
@@ -103,7 +120,11 @@ impl SpeedComparison {
             return None;
         }
         let cause = Slowness::LOCAL.into_iter().find(|it| self.is_slower(*it, neighbors));
-        if let Some(cause) = cause.filter(|it| *it != Slowness::Cpu || !has_uncounted_work) {
+        let cause = cause.filter(|it| *it != Slowness::Cpu || !has_uncounted_work);
+        self.slower_since = cause.and(self.slower_since.or(Some(now)));
+        if let Some((cause, since)) = cause.zip(self.slower_since)
+            && now - since >= CONFIRMATION_DURATION
+        {
             let relapse_count = self
                 .verdict
                 .as_ref()
@@ -114,8 +135,8 @@ impl SpeedComparison {
     }
 
     fn is_slower(&self, cause: Slowness, neighbors: &[Option<StoreSpeed>]) -> bool {
-        let (index, StoreSpeed { delays_ms, cost_rate }) = (cause as usize, self.speed);
-        let Some(delay_ms) = delays_ms[index] else { return false };
+        let (index, cost_rate) = (cause as usize, self.speed.cost_rate);
+        let Some(delay_ms) = self.own_delays_ms[index] else { return false };
         let measured = neighbors.iter().flatten().filter(|it| it.delays_ms[index].is_some());
         let mut faster =
             measured.clone().filter(|it| it.delays_ms[index] <= Some(delay_ms / MIN_DELAY_RATIO));
@@ -127,9 +148,9 @@ impl SpeedComparison {
     }
 }
 
-fn find_median(mut values: Vec<u16>) -> Option<u16> {
+fn find_percentile(mut values: Vec<u16>, percentile: usize) -> Option<u16> {
     let count = values.len();
-    (count >= MIN_SAMPLE_COUNT).then(|| *values.select_nth_unstable((count - 1) / 2).1)
+    (count >= MIN_SAMPLE_COUNT).then(|| *values.select_nth_unstable(count * percentile / 100).1)
 }
 
 #[cfg(test)]
@@ -189,6 +210,22 @@ mod tests {
     }
 
     #[test]
+    fn delay_that_begins_and_ends_at_all_stores_makes_none_slow() {
+        for offset in -8..=8 {
+            let [mut store, mut neighbor] = <[TestStore; 2]>::default();
+            let get_delay_ms = |round: i32| if (40..80).contains(&round) { 300 } else { 1 };
+            for round in 0..120 {
+                let published = neighbor.comparison.speed.delays_ms[Slowness::Syncs as usize];
+                let neighbors = [published.map(|delay_ms| (delay_ms, 0)); 2];
+                let verdict =
+                    store.run_round(Slowness::Syncs, (get_delay_ms(round), 0), &neighbors);
+                assert_eq!(verdict, None, "round {round}, offset {offset}");
+                neighbor.run_round(Slowness::Syncs, (get_delay_ms(round + offset), 0), &[]);
+            }
+        }
+    }
+
+    #[test]
     fn verdict_ignores_a_short_delay_and_lasts_longer_after_each_relapse() {
         let mut store = TestStore::default();
         let mut run_round =
@@ -197,7 +234,7 @@ mod tests {
         for (pause_s, expected_s) in [(0, 4), (5, 8), (5, 16), (100, 4)] {
             assert!((0..10 * pause_s).all(|_| run_round(2).is_none()));
             assert!((0..20).any(|_| run_round(500).is_some()));
-            // The median needs up to a second to fall.
+            // The percentile needs up to a second to fall.
             let round_count = 1 + (0..).take_while(|_| run_round(2).is_some()).count();
             assert_eq!(round_count / 10, expected_s);
         }

@@ -246,7 +246,7 @@ impl Worker {
 
     fn handle_log_synced(&mut self, sequence: u64) {
         self.context.ownership.handle_log_synced(sequence);
-        self.context.output.speed_meter.record_sync(sequence);
+        self.context.output.speed_meter.record_sync(self.context.env.now, sequence);
         while let Some(mut after_sync) = self.context.output.log.take_synced(sequence) {
             self.visit_prefetched(
                 &after_sync.persisted,

@@ -33,11 +33,13 @@ impl SpeedMeter {
     pub fn record_append(&mut self, now: MonotonicTime, sequence: u64, byte_count: usize) {
         self.add_cost(Cost::of_log_bytes(byte_count));
         self.unsynced_records.push_back((now, sequence));
-        self.sample.record_delay(Slowness::Syncs, Duration::ZERO);
     }
 
-    pub fn record_sync(&mut self, sequence: u64) {
-        while self.unsynced_records.pop_front_if(|record| record.1 <= sequence).is_some() {}
+    pub fn record_sync(&mut self, now: MonotonicTime, sequence: u64) {
+        while let Some((appended_at, _)) = self.unsynced_records.pop_front_if(|it| it.1 <= sequence)
+        {
+            self.sample.record_delay(Slowness::Syncs, now - appended_at);
+        }
     }
 
     /// The read counts as running until the result is dropped.
@@ -51,7 +53,7 @@ impl SpeedMeter {
         })
     }
 
-    /// Once a round. Each delay is the age of the oldest unfinished work, so one that never ends counts too.
+    /// Once a round. The age of unfinished work counts as a delay, since it may never end.
     pub fn take_sample(&mut self, now: MonotonicTime) -> SpeedSample {
         self.running_reads.retain(|(_, guard)| guard.strong_count() > 0);
         if let Some((started_at, _)) = self.running_reads.front() {
