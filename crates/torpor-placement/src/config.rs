@@ -59,8 +59,8 @@ pub struct SchedulerTuning {
     /// A move whose learner has not caught up after this long is canceled. The region's next move
     /// gets twice as long.
     pub move_timeout: Duration,
-    /// A store with fewer log entries per second sheds no write load.
-    pub min_hot_write_rate: u64,
+    /// A store whose hot regions cost fewer microseconds of CPU time per second sheds none.
+    pub min_hot_cost_rate: u32,
     /// The most operations in progress in the cluster.
     pub max_operations: usize,
     /// No repair or drain starts a move that involves a store at this limit.
@@ -90,7 +90,7 @@ impl Default for SchedulerTuning {
             merge_delay: Duration::from_secs(5 * 60),
             settle_delay: Duration::from_secs(3),
             move_timeout: Duration::from_secs(10 * 60),
-            min_hot_write_rate: 2000,
+            min_hot_cost_rate: 40_000,
             max_operations: 2048,
             repair_limit: MoveLimit { move_count: 256, size_bytes: 256 << 20 },
             balance_limit: MoveLimit { move_count: 48, size_bytes: 96 << 20 },

@@ -50,6 +50,8 @@ pub struct RegionReport {
     pub replica: ReplicaId,
     /// Only from a leader.
     pub statistics: Option<RegionStatistics>,
+    /// From any replica that causes a notable part of its store's work, every few seconds.
+    pub load: Option<ReplicaLoad>,
     /// The replica has lost the keys in the range of `descriptor`, and its store asks whether it may
     /// delete their rows. Such a report changes no route.
     pub is_retained: bool,
@@ -64,7 +66,7 @@ impl RegionReport {
     /// Returns whether no route, replica or split waits for this report. Its descriptor also has a
     /// report without statistics.
     pub fn is_statistics_only(&self) -> bool {
-        self.statistics.as_ref().is_some_and(|statistics| statistics.split_key.is_none())
+        self.statistics.as_ref().map_or(self.load.is_some(), |it| it.split_key.is_none())
     }
 }
 
@@ -81,6 +83,14 @@ pub struct RegionStatistics {
     pub write_rate: u32,
     /// The region is too large or too busy, and asks to be split here.
     pub split_key: Option<Key>,
+}
+
+/// The estimated cost of a replica's requests, in microseconds of CPU time per second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaLoad {
+    pub read_cost_rate: u32,
+    /// Only from a leader.
+    pub write_cost_rate: Option<u32>,
 }
 
 /// The history that stores may drop. Each field never decreases.
@@ -229,6 +239,8 @@ pub struct StoreReport {
     pub incarnation: u64,
     pub health: Health,
     pub slowness: Option<Slowness>,
+    /// As [`StoreSpeed::cost_rate`](crate::slowness::StoreSpeed::cost_rate).
+    pub cost_rate: u32,
     pub is_disk_full: bool,
     /// `None` until the store has measured it.
     pub disk_space: Option<DiskSpace>,

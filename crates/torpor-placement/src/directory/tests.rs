@@ -165,6 +165,7 @@ fn reports_in_any_order_converge_and_never_remove_a_live_replica() {
             regions.iter().any(|it| it.id == report.descriptor.id && it.has_voter(report.replica))
         };
         let make_report = |descriptor: &RegionDescriptor| RegionReport {
+            load: None,
             is_retained: false,
             descriptor: descriptor.clone(),
             replica: descriptor.voters[0].replica,
@@ -233,6 +234,7 @@ fn error_for_an_unreported_region_does_not_depend_on_its_boundaries() {
         ] {
             let epoch = Epoch(parent.epoch.0 + 2);
             let report = RegionReport {
+                load: None,
                 is_retained: false,
                 descriptor: RegionDescriptor { id, epoch, range, ..parent.clone() },
                 replica: parent.voters[0].replica,

@@ -262,13 +262,14 @@ impl Pass<'_, '_> {
         routes
     }
 
-    /// A hot region moves only if that also evens out the write load.
+    /// A hot region moves only if that also evens out the CPU cost.
     fn choose_region(&mut self, route: Route, mean: ZoneMean) -> Option<Region> {
         let regions = self.sample_regions(route.copyset, SAMPLE_SIZE, |pass, region| {
-            let write_rate = u64::from(pass.scheduler.hot_regions.get_write_rate(region.record.id));
+            let cost =
+                pass.scheduler.hot_regions.get_load(region.record.id, route.from).replica_cost;
             let [from, to] =
-                [route.from, route.to].map(|store| pass.view.get_store(store).write_rate);
-            pass.scheduler.is_settled(region) && (write_rate == 0 || to + write_rate < from)
+                [route.from, route.to].map(|store| pass.view.get_store(store).load.replica_cost);
+            pass.scheduler.is_settled(region) && (cost == 0 || to + cost < from)
         });
         let (from, to) = (self.view.get_store(route.from), self.view.get_store(route.to));
         let gains = regions.into_iter().map(|region| (mean.get_gain(&region, from, to), region));

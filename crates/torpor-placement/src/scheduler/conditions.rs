@@ -17,6 +17,7 @@ pub(super) struct Condition {
     /// Draining, removed, or down for longer than the timeout. Its replicas must move.
     pub is_leaving: bool,
     pub is_full: bool,
+    pub is_slow: bool,
     /// Its weight is 0 unless the store is in service.
     pub allocation: Allocation,
 }
@@ -85,11 +86,13 @@ impl StoreConditions {
                 }
                 now - outage.counted_since >= directory.settings.store_down_timeout
             };
+            let report = liveness.get_latest_report(id).unwrap_or_default();
             let condition = Condition {
                 is_up,
                 is_healthy: liveness.get_healthy_duration(id).is_some(),
                 is_leaving: has_timed_out || store.state != StoreState::Active,
-                is_full: liveness.get_latest_report(id).is_some_and(|report| report.is_disk_full),
+                is_full: report.is_disk_full,
+                is_slow: report.slowness.is_some(),
                 allocation: Allocation::default(),
             };
             zones.entry(&store.info.zone).or_default().push((id, condition));

@@ -1,70 +1,126 @@
-//! The regions that report a write rate, and the balancing of that load.
+//! The regions whose replicas report a load.
+//!
+//! They do so every 5 s, so nothing here is replicated: a new leader soon has it again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_proto::placement::RegionStatistics;
-use torpor_proto::region::RegionAction;
+use torpor_proto::placement::RegionReport;
 use torpor_proto::{Key, NodeId, RegionId};
 
-use super::capacity::SpaceClass;
-use super::pass::Pass;
-use super::view::StoreView;
 use crate::clock::RunningTime;
-use crate::config::MoveLimit;
-use crate::directory::{Region, to_copyset};
+use crate::directory::Region;
 
-/// A busy leader reports every 5 s, so a rate is not replicated: a new leader soon has it again.
 const RATE_TIMEOUT: Duration = Duration::from_secs(12);
-/// Stores report no rate below this, except along with a change of size.
+/// Stores report no lower rate of log entries, except along with a change of size.
 const MIN_WRITE_RATE: u32 = 50;
-/// A region is relocated for its load only once that has lasted, and then not again for a while.
+/// A region is relocated for its load only once that has lasted.
 const MIN_HOT_DURATION: Duration = Duration::from_secs(8);
-const RELOCATION_COOLDOWN: Duration = Duration::from_secs(60);
-/// A store sheds load while it has this many times the mean.
-const OVERLOAD_FACTOR: f64 = 1.25;
-/// Rates are noisy, so two stores must differ by this many times the rate that changes sides.
-const MIN_GAIN_FACTOR: f64 = 1.5;
-/// A store that lags more has no capacity left for a relocation.
-const MAX_RESOLVED_LAG_MS: u64 = 500;
-const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Default)]
+struct Rate {
+    value: u32,
+    reported_at: RunningTime,
+}
+
+impl Rate {
+    /// It falls gradually, because the first report of a new replica or leader covers only part of its window.
+    fn update(&mut self, value: u32, now: RunningTime) {
+        *self = Self { value: value.max(self.value / 4 * 3), reported_at: now };
+    }
+}
+
+/// What replicas add to their store. Costs are estimated microseconds of CPU time per second.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Load {
+    /// Log entries per second.
+    pub write_rate: i64,
+    /// Of reads, and of applying writes. It moves with a replica.
+    pub replica_cost: i64,
+    /// Of proposing writes, and of confirming reads. It moves with a leadership.
+    pub leader_cost: i64,
+}
 
 pub(super) struct HotRegion {
+    /// The preferred leader first.
     pub stores: [NodeId; 3],
-    pub write_rate: u32,
-    start_key: Key,
+    pub start_key: Key,
     hot_since: RunningTime,
-    reported_at: RunningTime,
+    write_rate: Rate,
+    write_cost: Rate,
+    /// In the order of `stores`.
+    read_costs: [Rate; 3],
+}
+
+impl HotRegion {
+    pub fn has_lasted(&self, now: RunningTime) -> bool {
+        now >= self.hot_since + MIN_HOT_DURATION
+    }
+
+    /// Reads stay in their zone, so a new store among `stores` takes over those of a replaced one.
+    fn get_read_costs(&self, stores: [NodeId; 3]) -> [Rate; 3] {
+        let mut replaced_indexes = (0..3).filter(|index| !stores.contains(&self.stores[*index]));
+        stores.map(|store| {
+            let index =
+                self.stores.iter().position(|it| *it == store).or_else(|| replaced_indexes.next());
+            index.map_or_else(Rate::default, |index| self.read_costs[index])
+        })
+    }
+
+    /// Returns the load of each of `stores`, if they held the region and the first one led it.
+    pub fn list_loads(&self, stores: [NodeId; 3]) -> [(NodeId, Load); 3] {
+        let read_costs = self.get_read_costs(stores).map(|rate| i64::from(rate.value));
+        let write_cost = i64::from(self.write_cost.value);
+        let leader_cost = write_cost + read_costs.iter().sum::<i64>() / 4;
+        std::array::from_fn(|index| {
+            let load = Load {
+                write_rate: self.write_rate.value.into(),
+                replica_cost: write_cost + read_costs[index],
+                leader_cost: if index == 0 { leader_cost } else { 0 },
+            };
+            (stores[index], load)
+        })
+    }
+
+    pub fn get_load(&self, store: NodeId) -> Load {
+        let mut loads = self.list_loads(self.stores).into_iter();
+        loads.find(|it| it.0 == store).map(|it| it.1).unwrap_or_default()
+    }
+
+    pub fn get_total_cost(&self) -> i64 {
+        self.list_loads(self.stores).iter().map(|(_, load)| load.replica_cost).sum()
+    }
 }
 
 #[derive(Default)]
 pub(super) struct HotRegions {
     regions: BTreeMap<RegionId, HotRegion>,
-    next_plan_at: RunningTime,
 }
 
 impl HotRegions {
-    /// Returns whether `region` is hot.
-    pub fn handle_report(
-        &mut self,
-        region: &Region,
-        statistics: Option<&RegionStatistics>,
-        now: RunningTime,
-    ) -> bool {
+    pub fn handle_report(&mut self, region: &Region, report: &RegionReport, now: RunningTime) {
         let (id, stores) = (region.record.id, region.record.get_stores());
-        match statistics.map(|statistics| statistics.write_rate) {
-            Some(write_rate @ MIN_WRITE_RATE..) => {
-                let hot_since = self.regions.get(&id).map_or(now, |known| known.hot_since);
+        let write_rate = report.statistics.as_ref().map(|it| it.write_rate);
+        if report.load.is_some() || write_rate >= Some(MIN_WRITE_RATE) {
+            self.regions.entry(id).or_insert_with(|| {
                 let start_key = Key::copy_from_slice(&region.range.start);
-                self.regions.insert(
-                    id,
-                    HotRegion { stores, write_rate, start_key, hot_since, reported_at: now },
-                );
-            }
-            Some(_) => self.remove_region(id),
-            None => _ = self.regions.entry(id).and_modify(|known| known.stores = stores),
+                let (write_rate, write_cost, read_costs) = Default::default();
+                HotRegion { stores, start_key, hot_since: now, write_rate, write_cost, read_costs }
+            });
         }
-        self.regions.contains_key(&id)
+        let Some(hot) = self.regions.get_mut(&id) else { return };
+        (hot.read_costs, hot.stores) = (hot.get_read_costs(stores), stores);
+        if let Some(rate) = write_rate {
+            let value = if rate >= MIN_WRITE_RATE { rate } else { 0 };
+            hot.write_rate = Rate { value, reported_at: now };
+        }
+        let reporter = report.descriptor.find_store(report.replica);
+        if let Some((load, index)) =
+            report.load.zip(stores.iter().position(|it| Some(*it) == reporter))
+        {
+            hot.read_costs[index].update(load.read_cost_rate, now);
+            load.write_cost_rate.into_iter().for_each(|rate| hot.write_cost.update(rate, now));
+        }
     }
 
     pub fn remove_region(&mut self, id: RegionId) {
@@ -72,130 +128,31 @@ impl HotRegions {
     }
 
     pub fn remove_expired(&mut self, now: RunningTime) {
-        self.regions.retain(|_, region| now < region.reported_at + RATE_TIMEOUT);
-    }
-
-    pub fn get_write_rate(&self, id: RegionId) -> u32 {
-        self.regions.get(&id).map_or(0, |region| region.write_rate)
-    }
-
-    pub fn list_regions(&self) -> impl Iterator<Item = (RegionId, &HotRegion)> {
-        self.regions.iter().map(|(id, region)| (*id, region))
-    }
-}
-
-fn is_worth_relocating(write_rate: u32, from_rate: u64, to_rate: u64) -> bool {
-    from_rate as f64 - to_rate as f64 > MIN_GAIN_FACTOR * f64::from(write_rate)
-}
-
-impl Pass<'_, '_> {
-    /// Relieves each overloaded store of one replica, and of one leader.
-    pub fn plan_write_balance(&mut self) {
-        let hot_regions = &mut self.scheduler.hot_regions;
-        if hot_regions.regions.is_empty() || self.context.now < hot_regions.next_plan_at {
-            return;
-        }
-        hot_regions.next_plan_at = self.context.now + PLANNING_INTERVAL;
-        for zone in self.view.zones.clone() {
-            for from in self.list_overloaded_stores(&zone, |store| store.write_rate) {
-                // The hottest region has the most history to copy, and its leader the least time for it.
-                self.relocate_hot_region(from, 1, |pass, hot| pass.choose_hot_move(from, hot));
+        self.regions.retain(|_, HotRegion { write_rate, write_cost, read_costs, .. }| {
+            let mut has_load = false;
+            for rate in read_costs.iter_mut().chain([write_rate, write_cost]) {
+                if now >= rate.reported_at + RATE_TIMEOUT {
+                    rate.value = 0;
+                }
+                has_load |= rate.value > 0;
             }
-        }
-        let stores = Vec::from_iter(self.view.list_stores());
-        for from in self.list_overloaded_stores(&stores, |store| store.leader_write_rate) {
-            self.relocate_hot_region(from, 0, |pass, hot| pass.choose_hot_leader(from, hot));
-        }
-    }
-
-    /// Returns the busiest first.
-    fn list_overloaded_stores(
-        &self,
-        stores: &[NodeId],
-        get_rate: fn(&StoreView) -> u64,
-    ) -> Vec<NodeId> {
-        let in_service =
-            stores.iter().filter(|it| self.view.get_store(**it).condition.is_in_service());
-        let mut rates =
-            Vec::from_iter(in_service.map(|it| (get_rate(self.view.get_store(*it)), *it)));
-        let mean =
-            rates.iter().map(|(rate, _)| *rate as f64).sum::<f64>() / rates.len().max(1) as f64;
-        let min_rate =
-            self.context.get_tuning().min_hot_write_rate.max((OVERLOAD_FACTOR * mean) as u64);
-        rates.retain(|(rate, _)| *rate > min_rate);
-        rates.sort_unstable();
-        rates.into_iter().rev().map(|(_, store)| store).collect()
-    }
-
-    /// Starts the action that `choose_action` gives for the hottest possible region on `store`, after
-    /// the first `skip_count`.
-    fn relocate_hot_region(
-        &mut self,
-        store: NodeId,
-        skip_count: usize,
-        choose_action: impl Fn(&Self, &HotRegion) -> Option<RegionAction>,
-    ) {
-        if !self.can_continue() {
-            return;
-        }
-        let (now, regions) = (self.context.now, &self.scheduler.hot_regions.regions);
-        let is_late = |store| {
-            self.context
-                .liveness
-                .get_latest_report(store)
-                .is_some_and(|it| it.resolved_lag_ms > MAX_RESOLVED_LAG_MS)
-        };
-        let mut candidates = Vec::from_iter(regions.iter().filter(|(_, hot)| {
-            hot.stores.contains(&store)
-                && now >= hot.hot_since + MIN_HOT_DURATION
-                && self.view.is_in_service(hot.stores)
-                && !hot.stores.into_iter().any(is_late)
-        }));
-        candidates.sort_by_key(|(_, hot)| std::cmp::Reverse(hot.write_rate));
-        let mut cost = regions.len() / 4;
-        let choice = candidates.into_iter().skip(skip_count).find_map(|(id, hot)| {
-            cost += self.view.get_zone(store).len();
-            let action = choose_action(self, hot)?;
-            let region = self.context.directory.regions.get_region(&hot.start_key);
-            let is_current = region.record.id == *id && region.record.get_stores() == hot.stores;
-            (is_current && self.scheduler.is_settled(&region)).then_some((region, action))
+            has_load
         });
-        self.spend_budget(cost);
-        if let Some((region, action)) = choice {
-            self.scheduler.start_cooldown(region.record.id, now + RELOCATION_COOLDOWN);
-            self.start_operation(&region, action);
-        }
     }
 
-    fn choose_hot_move(&self, from: NodeId, hot: &HotRegion) -> Option<RegionAction> {
-        // These stores are the busiest, so each takes part in one such move at a time.
-        let limit = MoveLimit { move_count: 1, ..self.context.get_tuning().balance_limit };
-        let view = &self.view;
-        let targets = view.get_zone(from).iter().copied().filter(|to| {
-            let target = view.get_store(*to);
-            target.condition.has_space_for(SpaceClass::Balancing)
-                && target.is_below_limit(limit)
-                && is_worth_relocating(
-                    hot.write_rate,
-                    view.get_store(from).write_rate,
-                    target.write_rate,
-                )
-        });
-        let get_cost = |to: &NodeId| {
-            (
-                view.get_neighbor_penalty(to_copyset(hot.stores), from, *to),
-                view.get_store(*to).write_rate,
-            )
-        };
-        let to = targets.min_by_key(get_cost).filter(|_| view.can_send(hot.stores, limit))?;
-        Some(RegionAction::Move { from, to })
+    pub fn has_many_writes(&self, id: RegionId) -> bool {
+        self.regions.get(&id).is_some_and(|region| region.write_rate.value > 0)
     }
 
-    fn choose_hot_leader(&self, from: NodeId, hot: &HotRegion) -> Option<RegionAction> {
-        let get_rate = |store: &NodeId| self.view.get_store(*store).leader_write_rate;
-        let to = hot.stores.into_iter().min_by_key(get_rate)?;
-        (hot.stores[0] == from
-            && is_worth_relocating(hot.write_rate, get_rate(&from), get_rate(&to)))
-        .then_some(RegionAction::PreferLeader(to))
+    pub fn find_region(&self, id: RegionId) -> Option<&HotRegion> {
+        self.regions.get(&id)
+    }
+
+    pub fn get_load(&self, id: RegionId, store: NodeId) -> Load {
+        self.regions.get(&id).map(|region| region.get_load(store)).unwrap_or_default()
+    }
+
+    pub fn list_regions(&self) -> impl ExactSizeIterator<Item = (RegionId, &HotRegion)> {
+        self.regions.iter().map(|(id, region)| (*id, region))
     }
 }

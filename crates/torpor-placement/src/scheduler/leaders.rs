@@ -43,13 +43,12 @@ impl Pass<'_, '_> {
         routes.sort_unstable_by(|a, b| b.cmp(a));
         for (_, _, copyset, from, to) in routes.into_iter().take(MAX_TRIED_ROUTES) {
             let regions = self.sample_regions(copyset, 1, |pass, region| {
-                let write_rate =
-                    u64::from(pass.scheduler.hot_regions.get_write_rate(region.record.id));
-                let [from_rate, to_rate] =
-                    [from, to].map(|it| pass.view.get_store(it).leader_write_rate);
+                let cost = pass.scheduler.hot_regions.get_load(region.record.id, from).leader_cost;
+                let [from_cost, to_cost] =
+                    [from, to].map(|it| pass.view.get_store(it).load.leader_cost);
                 region.record.voters[0].store == from
                     && pass.scheduler.is_settled(region)
-                    && (write_rate == 0 || to_rate + write_rate < from_rate)
+                    && (cost == 0 || to_cost + cost < from_cost)
             });
             if let Some(region) = regions.first() {
                 self.start_operation(region, RegionAction::PreferLeader(to));

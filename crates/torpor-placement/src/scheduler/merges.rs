@@ -181,7 +181,7 @@ impl Pass<'_, '_> {
     fn continue_merge(&mut self, boundary: &Key, merge: &mut RunningMerge) -> Option<()> {
         let regions = find_neighbors(&self.context.directory.regions, boundary)?;
         let is_expected = |(region, id): (&Region, RegionId)| {
-            let is_idle = self.scheduler.hot_regions.get_write_rate(id) == 0;
+            let is_idle = !self.scheduler.hot_regions.has_many_writes(id);
             region.record.id == id
                 && (merge.is_manual || is_idle)
                 && self.view.is_in_service(region.record.get_stores())

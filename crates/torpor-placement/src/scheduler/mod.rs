@@ -12,6 +12,7 @@ mod disaster;
 mod evacuation;
 mod hot_regions;
 mod leaders;
+mod load_balance;
 mod majority;
 mod merges;
 mod node_requests;
@@ -127,6 +128,7 @@ pub(crate) struct Scheduler {
     /// The previous `RETRY_INTERVAL` had a burst of size updates, so balancing ignores bytes.
     are_sizes_arriving: bool,
     next_tick_at: RunningTime,
+    next_load_plan_at: RunningTime,
     pass_timer: PassTimer,
     next_retry_at: RunningTime,
 }
@@ -198,8 +200,8 @@ impl Scheduler {
             self.hot_regions.remove_region(descriptor.id);
             self.start_cooldown(descriptor.id, context.now + context.get_tuning().settle_delay);
         }
-        let is_hot =
-            self.hot_regions.handle_report(&region, report.statistics.as_ref(), context.now);
+        self.hot_regions.handle_report(&region, report, context.now);
+        let is_hot = self.hot_regions.has_many_writes(descriptor.id);
         self.merges.watch_boundaries(&region, is_split || is_hot, context);
         if let Some(key) = report.statistics.as_ref().and_then(|it| it.split_key.as_ref()) {
             self.start_split(&region, key, context);

@@ -231,7 +231,7 @@ impl Scheduler {
         let Context { directory, config, .. } = *context;
         let mut view = View::from_directory(directory, &self.conditions);
         for (_, region) in self.hot_regions.list_regions() {
-            view.add_write_rate(region.stores, region.write_rate.into());
+            view.add_load(region, region.stores, 1);
         }
         let unfinished = (directory.list_stores()).filter(|it| {
             it.state == StoreState::Removed && view.get_store(it.info.id).replica_count > 0
@@ -281,7 +281,7 @@ fn summarize_node(info: &NodeInfo, view: &View, context: &Context) -> NodeSummar
         replica_count: store.replica_count,
         preferred_leader_count: store.leader_count,
         size_bytes: store.size_bytes,
-        write_rate: store.write_rate,
+        write_rate: store.load.write_rate as u64,
         neighbor_count: store.count_neighbors() as u32,
         incoming_move_count: 0,
         outgoing_move_count: 0,

@@ -33,7 +33,7 @@ impl<'a, 'b> Pass<'a, 'b> {
         if self.context.directory.settings.is_balancing_enabled {
             self.plan_replica_balance();
             self.plan_leader_balance();
-            self.plan_write_balance();
+            self.plan_load_balance();
         }
         self.spent_budget < PASS_BUDGET
     }
@@ -51,10 +51,11 @@ impl<'a, 'b> Pass<'a, 'b> {
     pub fn start_operation(&mut self, region: &Region, action: RegionAction) {
         let stores = region.record.get_stores();
         let final_stores = apply_action(stores, &action);
-        let write_rate = i64::from(self.scheduler.hot_regions.get_write_rate(region.record.id));
         self.view.relocate_region(region, final_stores);
-        self.view.add_write_rate(stores, -write_rate);
-        self.view.add_write_rate(final_stores, write_rate);
+        if let Some(hot) = self.scheduler.hot_regions.find_region(region.record.id) {
+            self.view.add_load(hot, hot.stores, -1);
+            self.view.add_load(hot, final_stores, 1);
+        }
         if let RegionAction::Move { to, .. } = action {
             self.view.add_move(region, to);
         }

@@ -5,7 +5,7 @@ use torpor_proto::NodeId;
 use torpor_proto::region::RegionAction;
 
 use super::conditions::{Condition, StoreConditions};
-use super::hot_regions::HotRegions;
+use super::hot_regions::{HotRegion, HotRegions, Load};
 use super::operations::Operations;
 use crate::config::MoveLimit;
 use crate::directory::{Copyset, CopysetTotals, Directory, Region, to_copyset};
@@ -20,8 +20,7 @@ pub(super) struct StoreView {
     pub replica_count: u64,
     pub leader_count: u64,
     pub size_bytes: u64,
-    pub write_rate: u64,
-    pub leader_write_rate: u64,
+    pub load: Load,
     /// Indexes into [`View::copysets`]. Some may have become empty.
     copyset_indexes: Vec<usize>,
     /// Each with the number of nonempty copysets that it shares with this store.
@@ -76,12 +75,12 @@ impl View {
         for (id, hot_region) in hot_regions.list_regions() {
             let stores =
                 operations.find_operation(id).map(|operation| operation.get_final_stores());
-            view.add_write_rate(stores.unwrap_or(hot_region.stores), hot_region.write_rate.into());
+            view.add_load(hot_region, stores.unwrap_or(hot_region.stores), 1);
         }
         view
     }
 
-    /// Ignores the operations in progress and the write load.
+    /// Ignores the operations in progress and the hot regions.
     pub fn from_directory(directory: &Directory, conditions: &StoreConditions) -> Self {
         let mut view = Self::default();
         let mut zone_indexes = FxHashMap::default();
@@ -158,14 +157,13 @@ impl View {
         }
     }
 
-    /// `write_rate` is negative to take it away.
-    pub fn add_write_rate(&mut self, stores: [NodeId; 3], write_rate: i64) {
-        for (index, store) in stores.into_iter().enumerate() {
-            let store = self.get_store_mut(store);
-            store.write_rate = store.write_rate.saturating_add_signed(write_rate);
-            if index == 0 {
-                store.leader_write_rate = store.leader_write_rate.saturating_add_signed(write_rate);
-            }
+    /// Adds the load that `region` would cause on `stores`, or takes it away if `sign` is -1.
+    pub fn add_load(&mut self, region: &HotRegion, stores: [NodeId; 3], sign: i64) {
+        for (store, load) in region.list_loads(stores) {
+            let total = &mut self.get_store_mut(store).load;
+            total.write_rate += sign * load.write_rate;
+            total.replica_cost += sign * load.replica_cost;
+            total.leader_cost += sign * load.leader_cost;
         }
     }
 

@@ -9,6 +9,7 @@ mod directory;
 mod disk_sizes;
 mod failover;
 mod healing;
+mod hot_regions;
 mod mock_stores;
 mod operating;
 mod random_faults;

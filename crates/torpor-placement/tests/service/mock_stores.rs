@@ -10,7 +10,7 @@ use torpor_proto::audit::{CopysetAudit, ReplicaAudit};
 use torpor_proto::operator::{OperatorRequest, OperatorResponse, Progress};
 use torpor_proto::placement::{
     BatchId, CollectionPoint, DiskSpace, FromPlacement, NodeAddresses, PlacementRequest,
-    PlacementResponse, RegionReport, RegionStatistics, StoreReport, ToPlacement,
+    PlacementResponse, RegionReport, RegionStatistics, ReplicaLoad, StoreReport, ToPlacement,
 };
 use torpor_proto::region::{
     MovePhase, Peer, RegionAction, RegionCommand, RegionDescriptor, ReplicaMove,
@@ -36,6 +36,15 @@ pub struct MockRegion {
     pub descriptor: RegionDescriptor,
     pub size_bytes: u64,
     pub write_rate: u32,
+    pub entry_cost: u32,
+    /// By zone index.
+    pub read_cost_rates: [u32; 3],
+}
+
+impl MockRegion {
+    pub fn get_write_cost_rate(&self) -> u32 {
+        self.write_rate * self.entry_cost
+    }
 }
 
 #[derive(Default)]
@@ -93,8 +102,16 @@ impl MockCluster {
         );
         mock.cluster.run_for_ms(100);
         for descriptor in mock.list_routes(MEMBER_IDS[0]) {
-            mock.regions
-                .insert(descriptor.id, MockRegion { descriptor, size_bytes: 0, write_rate: 0 });
+            mock.regions.insert(
+                descriptor.id,
+                MockRegion {
+                    descriptor,
+                    size_bytes: 0,
+                    write_rate: 0,
+                    entry_cost: 30,
+                    read_cost_rates: [0; 3],
+                },
+            );
         }
         mock.run_for_seconds(3);
         mock
@@ -277,6 +294,7 @@ impl MockCluster {
             {
                 self.set_statistics(id, size_bytes, write_rate, None);
             }
+            self.queue_load_reports();
         }
         let now = self.cluster.now;
         for (&id, store) in self.stores.iter_mut().filter(|(_, store)| !store.is_down) {
@@ -482,9 +500,36 @@ impl MockCluster {
     ) {
         let delay =
             Duration::from_millis(self.cluster.rng.random_range(0..=self.max_report_delay_ms));
-        let report =
-            RegionReport { descriptor, replica: peer.replica, statistics, is_retained: false };
+        let report = RegionReport {
+            descriptor,
+            replica: peer.replica,
+            statistics,
+            load: None,
+            is_retained: false,
+        };
         self.stores.get_mut(&peer.store).unwrap().queue.push((self.cluster.now + delay, report));
+    }
+
+    fn queue_load_reports(&mut self) {
+        let regions = self.regions.values();
+        for region in regions.filter(|it| it.write_rate > 0 || it.read_cost_rates != [0; 3]) {
+            let leader = self.find_leader(&region.descriptor);
+            for &voter in &region.descriptor.voters {
+                let store = self.stores.get_mut(&voter.store).unwrap();
+                let load = ReplicaLoad {
+                    read_cost_rate: region.read_cost_rates[store.zone_index],
+                    write_cost_rate: (leader == Some(voter)).then(|| region.get_write_cost_rate()),
+                };
+                let report = RegionReport {
+                    descriptor: region.descriptor.clone(),
+                    replica: voter.replica,
+                    statistics: None,
+                    load: Some(load),
+                    is_retained: false,
+                };
+                store.queue.push((self.cluster.now, report));
+            }
+        }
     }
 
     /// Returns the first live voter, if a majority is live.

@@ -29,7 +29,13 @@ fn create_report(descriptor: &RegionDescriptor, size_bytes: Option<u64>) -> Regi
         split_key: None,
     });
     let replica = descriptor.voters[0].replica;
-    RegionReport { descriptor: descriptor.clone(), replica, statistics, is_retained: false }
+    RegionReport {
+        descriptor: descriptor.clone(),
+        replica,
+        statistics,
+        load: None,
+        is_retained: false,
+    }
 }
 
 /// Reports the next epoch of `descriptor`, and returns the time until the answer.

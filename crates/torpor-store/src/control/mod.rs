@@ -212,6 +212,7 @@ impl Control {
         StoreReport {
             health: self.summary.status.health,
             slowness: self.liveness.find_slowness(),
+            cost_rate: self.summary.speed.cost_rate,
             silent_neighbors: std::array::from_fn(|_| silent_neighbors.next()),
             outage: self.outage_observer.find_outage(now),
             ..self.latest_report.get_report(now)

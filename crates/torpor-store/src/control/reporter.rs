@@ -63,6 +63,7 @@ impl ReportQueue {
             && older.descriptor.epoch == report.descriptor.epoch
         {
             report.statistics = report.statistics.or(older.statistics);
+            report.load = report.load.or(older.load);
         }
         self.reports.insert(id, report);
     }
@@ -167,7 +168,13 @@ mod tests {
             voters: Default::default(),
             replica_move: None,
         };
-        RegionReport { descriptor, replica: ReplicaId(1), statistics, is_retained: false }
+        RegionReport {
+            descriptor,
+            replica: ReplicaId(1),
+            statistics,
+            load: None,
+            is_retained: false,
+        }
     }
 
     fn create_statistics(split_key: Option<Key>) -> Option<RegionStatistics> {

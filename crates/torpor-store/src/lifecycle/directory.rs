@@ -50,7 +50,13 @@ impl Replica {
 
     pub(crate) fn send_report(&self, statistics: Option<RegionStatistics>, context: &mut Context) {
         let descriptor = self.state.descriptor.clone();
-        let report = RegionReport { descriptor, replica: self.id, statistics, is_retained: false };
+        let report = RegionReport {
+            descriptor,
+            replica: self.id,
+            statistics,
+            load: None,
+            is_retained: false,
+        };
         match self.has_unconfirmed_recovery() {
             true => context.output.send_to_control_after_sync(ControlEvent::Report(vec![report])),
             false => context.output.region_reports.push(report),

@@ -134,6 +134,7 @@ impl RangeOwnership {
                 descriptor: copy.state.descriptor,
                 replica: copy.replica,
                 statistics: None,
+                load: None,
                 is_retained: true,
             });
         }

@@ -153,6 +153,7 @@ impl Worker {
             return self.start_request(pending);
         };
         self.context.output.speed_meter.add_cost(cost);
+        self.region_costs.record_request(pending.request.region, class, cost);
         let (state, now) = (self.get_class_state(class), self.context.env.now);
         // Only writes are ever closed. Their caller must learn of another leader, however long that lasts.
         if state == ClassState::Closed

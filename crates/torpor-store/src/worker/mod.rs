@@ -14,6 +14,7 @@ mod leader_wait;
 mod log_writer;
 mod output;
 mod prefetch;
+mod region_costs;
 mod round;
 mod round_progress;
 mod speed_meter;
@@ -36,6 +37,7 @@ use self::key_index::KeyIndex;
 use self::leader_wait::{LeaderWaits, MAX_LEADER_WAIT};
 pub(crate) use self::output::{Output, Ticket, TicketHolder};
 pub use self::prefetch::PrefetchDepth;
+use self::region_costs::RegionCosts;
 use self::round::{MemoryUse, RunningRound};
 use crate::io::{WorkerAction, WorkerInput};
 use crate::lifecycle::{
@@ -64,6 +66,7 @@ pub struct Worker {
     pub(crate) checkpoints: Checkpoints,
     deferred_messages: DeferredMessages,
     leader_waits: LeaderWaits,
+    region_costs: RegionCosts,
     memory_use: MemoryUse,
     running_round: Option<Box<RunningRound>>,
     slowest_search: SlowestSearch,
@@ -84,6 +87,7 @@ impl Worker {
             checkpoints: Checkpoints::default(),
             deferred_messages: DeferredMessages::new(),
             leader_waits: LeaderWaits::default(),
+            region_costs: RegionCosts::default(),
             memory_use: MemoryUse::default(),
             running_round: None,
             slowest_search: SlowestSearch::default(),

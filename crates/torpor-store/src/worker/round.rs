@@ -136,6 +136,7 @@ impl Worker {
         self.check_doubts();
         self.report_expired_history();
         self.check_retained_copies();
+        self.report_region_costs();
         self.check_hand_overs();
         self.record_congestion();
         self.send_feed_frames();
