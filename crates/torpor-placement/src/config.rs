@@ -61,6 +61,8 @@ pub struct SchedulerTuning {
     pub move_timeout: Duration,
     /// A store whose hot regions cost fewer microseconds of CPU time per second sheds none.
     pub min_hot_cost_rate: u32,
+    /// Below this mean cost of a store, few messages would share a packet, and hot regions get no homes.
+    pub min_home_cost_rate: u32,
     /// The most operations in progress in the cluster.
     pub max_operations: usize,
     /// No repair or drain starts a move that involves a store at this limit.
@@ -91,6 +93,7 @@ impl Default for SchedulerTuning {
             settle_delay: Duration::from_secs(3),
             move_timeout: Duration::from_secs(10 * 60),
             min_hot_cost_rate: 40_000,
+            min_home_cost_rate: 20_000,
             max_operations: 2048,
             repair_limit: MoveLimit { move_count: 256, size_bytes: 256 << 20 },
             balance_limit: MoveLimit { move_count: 48, size_bytes: 96 << 20 },

@@ -262,14 +262,16 @@ impl Pass<'_, '_> {
         routes
     }
 
-    /// A hot region moves only if that also evens out the CPU cost.
+    /// A hot region moves only if that also evens out the CPU cost, and if it has no home.
     fn choose_region(&mut self, route: Route, mean: ZoneMean) -> Option<Region> {
         let regions = self.sample_regions(route.copyset, SAMPLE_SIZE, |pass, region| {
             let cost =
                 pass.scheduler.hot_regions.get_load(region.record.id, route.from).replica_cost;
             let [from, to] =
                 [route.from, route.to].map(|store| pass.view.get_store(store).load.replica_cost);
-            pass.scheduler.is_settled(region) && (cost == 0 || to + cost < from)
+            pass.scheduler.is_settled(region)
+                && (cost == 0 || to + cost < from)
+                && pass.scheduler.homes.find_home(region.record.id).is_none()
         });
         let (from, to) = (self.view.get_store(route.from), self.view.get_store(route.to));
         let gains = regions.into_iter().map(|region| (mean.get_gain(&region, from, to), region));

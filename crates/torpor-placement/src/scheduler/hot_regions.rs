@@ -87,6 +87,11 @@ impl HotRegion {
         loads.find(|it| it.0 == store).map(|it| it.1).unwrap_or_default()
     }
 
+    /// Returns the cost of the busiest replica.
+    pub fn get_max_cost(&self) -> i64 {
+        self.list_loads(self.stores).iter().map(|(_, load)| load.replica_cost).fold(0, i64::max)
+    }
+
     pub fn get_total_cost(&self) -> i64 {
         self.list_loads(self.stores).iter().map(|(_, load)| load.replica_cost).sum()
     }

@@ -39,7 +39,9 @@ impl Pass<'_, '_> {
             return;
         }
         self.scheduler.next_load_plan_at = self.context.now + PLANNING_INTERVAL;
-        self.plan_hot_replicas();
+        if !self.plan_homes() {
+            self.plan_hot_replicas();
+        }
         let get_cost: CostSelector = |load| load.leader_cost;
         let stores = Vec::from_iter(self.view.list_stores());
         for from in self.list_overloaded_stores(&stores, get_cost) {
@@ -105,8 +107,16 @@ impl Pass<'_, '_> {
         }
         let (now, regions) = (self.context.now, self.scheduler.hot_regions.list_regions());
         let mut budget = regions.len() / 4;
-        let mut candidates = Vec::from_iter(regions.filter(|(_, hot)| {
-            hot.stores.contains(&store) && hot.has_lasted(now) && self.can_relocate(hot.stores)
+        let mut candidates = Vec::from_iter(regions.filter(|(id, hot)| {
+            // The cooldown would stop a region on its way to its home.
+            hot.stores.contains(&store)
+                && self
+                    .scheduler
+                    .homes
+                    .find_home(*id)
+                    .is_none_or(|home| home == to_copyset(hot.stores))
+                && hot.has_lasted(now)
+                && self.can_relocate(hot.stores)
         }));
         candidates.sort_by_cached_key(|(_, hot)| Reverse(get_cost(hot.get_load(store))));
         let choice = candidates.into_iter().skip(skip_count).find_map(|(id, hot)| {

@@ -10,6 +10,7 @@ mod capacity;
 mod conditions;
 mod disaster;
 mod evacuation;
+mod homes;
 mod hot_regions;
 mod leaders;
 mod load_balance;
@@ -40,6 +41,7 @@ use torpor_proto::{Error, Key, NodeId, RegionId, Timestamp};
 use self::audits::Audits;
 use self::balance::Imbalances;
 use self::conditions::StoreConditions;
+use self::homes::Homes;
 use self::hot_regions::HotRegions;
 use self::majority::RemovalRequest;
 pub(crate) use self::majority::find_replica_defect;
@@ -101,6 +103,7 @@ pub(crate) struct Scheduler {
     operations: Operations,
     merges: Merges,
     hot_regions: HotRegions,
+    homes: Homes,
     replica_imbalances: Imbalances,
     leader_imbalances: Imbalances,
     /// Balancing leaves these regions alone until then.
@@ -306,6 +309,7 @@ impl Scheduler {
             self.next_retry_at = now + RETRY_INTERVAL;
             self.cooldowns.retain(|_, end| now < *end);
             self.hot_regions.remove_expired(now);
+            self.homes.remove_cold_regions(&self.hot_regions);
             self.stalled_stores.clear();
             self.is_pass_needed |= self.are_sizes_arriving;
             self.are_sizes_arriving =

@@ -1,13 +1,18 @@
-//! The balance of the CPU cost of reads and writes.
+//! The balance of the CPU cost of reads and writes, and the homes of hot regions.
 
-use torpor_proto::RegionId;
+use std::collections::{BTreeMap, BTreeSet};
+
+use torpor_proto::operator::OperatorRequest;
+use torpor_proto::{NodeId, RegionId};
 
 use crate::balancing::{assert_balanced, start_loaded_cluster};
 use crate::mock_stores::MockCluster;
 
-/// Returns the cost of each live store of one zone.
+/// Returns the cost of each store of one zone, except drained ones.
 fn list_store_costs(mock: &MockCluster, zone_index: usize) -> Vec<u32> {
-    let stores = mock.stores.iter().filter(|(_, it)| it.zone_index == zone_index && !it.is_down);
+    let stores = mock.stores.iter();
+    let stores =
+        stores.filter(|(id, it)| it.zone_index == zone_index && mock.count_replicas(id.0) > 0);
     Vec::from_iter(stores.map(|(store, _)| {
         let regions = mock.regions.values().filter(|it| it.descriptor.find_peer(*store).is_some());
         regions.map(|it| it.read_cost_rates[zone_index] + it.get_write_cost_rate()).sum()
@@ -47,4 +52,83 @@ fn few_large_writes_are_spread() {
         assert!(costs.iter().all(|cost| *cost <= 11 * 10_000), "{costs:?}");
     }
     assert_balanced(&mut mock, "large writes");
+}
+
+/// Gives 30 scattered regions for each store the load and the skew of the Remora mix.
+fn start_skewed_cluster(stores_per_zone: usize, load_percent: u32) -> MockCluster {
+    let hot_count = 30 * stores_per_zone as u64;
+    let mut mock = MockCluster::start(1, Default::default(), stores_per_zone, 17 * hot_count);
+    let get_share = |rank: u64, skew: f64| {
+        let get_weight = |rank: u64| (rank as f64).powf(-skew);
+        let scale = stores_per_zone as f64 * f64::from(load_percent) / 100.0;
+        scale * get_weight(rank) / (1..=hot_count).map(get_weight).sum::<f64>()
+    };
+    for rank in 1..=hot_count {
+        let region = mock.regions.get_mut(&RegionId(17 * rank)).unwrap();
+        region.write_rate = (1900.0 * get_share(rank, 0.6)) as u32;
+        region.read_cost_rates = [(27_000.0 * get_share(rank, 0.99)) as u32; 3];
+    }
+    mock.run_for_seconds(15);
+    mock
+}
+
+/// Returns the most neighbors with which a store shares hot regions, and the highest cost over the mean.
+fn measure_hot_layout(mock: &mut MockCluster) -> (usize, f64) {
+    let duration = mock.run_until_idle();
+    let mut neighbors = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+    for region in mock.regions.values().filter(|region| region.write_rate > 0) {
+        let stores = || region.descriptor.voters.iter().map(|voter| voter.store);
+        stores().for_each(|store| neighbors.entry(store).or_default().extend(stores()));
+    }
+    let link_count = neighbors.values().map(|stores| stores.len() - 1).max().unwrap();
+    let costs = list_store_costs(mock, 0);
+    let mean_cost = f64::from(costs.iter().sum::<u32>()) / costs.len() as f64;
+    let cost_ratio = f64::from(*costs.iter().max().unwrap()) / mean_cost;
+    let move_count = mock.moved_replica_count;
+    println!(
+        "{link_count} busy links, cost ratio {cost_ratio:.2}, {move_count} moves, {duration:.0?}"
+    );
+    (link_count, cost_ratio)
+}
+
+fn assert_hot_layout(mock: &mut MockCluster, expected_link_count: usize) {
+    let (link_count, cost_ratio) = measure_hot_layout(mock);
+    assert_eq!(link_count, expected_link_count);
+    assert!(cost_ratio <= 1.25, "the busiest store has {cost_ratio:.2} times the mean cost");
+}
+
+#[test]
+fn hot_regions_gather_on_two_links_and_stay_there_through_failures() {
+    let mut mock = start_skewed_cluster(7, 100);
+    assert_hot_layout(&mut mock, 2);
+    let move_count = mock.moved_replica_count;
+    assert!(move_count <= 2 * 210, "{move_count} moves");
+    assert_eq!(assert_balanced(&mut mock, "homes"), 14);
+
+    mock.get_store(4).is_down = true;
+    let leader = mock.cluster.get_roles()[0];
+    mock.cluster.restart_member(leader);
+    mock.run_for_seconds(30);
+    mock.get_store(4).is_down = false;
+    mock.run_for_seconds(30);
+    assert_eq!(mock.moved_replica_count, move_count);
+}
+
+#[test]
+fn homes_follow_added_and_drained_stores() {
+    let mut mock = start_skewed_cluster(4, 100);
+    assert_hot_layout(&mut mock, 2);
+    mock.add_stores(2);
+    mock.run_for_seconds(60);
+    assert_hot_layout(&mut mock, 2);
+    mock.complete_request(OperatorRequest::Drain(NodeId(4)));
+    mock.run_for_seconds(60);
+    assert_hot_layout(&mut mock, 4);
+}
+
+#[test]
+fn light_load_moves_no_region() {
+    let mut mock = start_skewed_cluster(4, 10);
+    mock.run_for_seconds(30);
+    assert_eq!(mock.moved_replica_count, 0);
 }
