@@ -1,7 +1,7 @@
-//! Gathers the hot regions on one copyset of each store, its *home*.
+//! Gathers the hot regions on two copysets of each store, its *homes*.
 //!
 //! A store writes to each link once for all the messages that have collected for it. Its packets
-//! therefore follow the number of its busy links, which a home reduces to two. The idle regions stay
+//! therefore follow the number of its busy links, which homes reduce to four. The idle regions stay
 //! spread over all neighbors, so a repair still has many sources.
 
 use std::cmp::Reverse;
@@ -19,6 +19,8 @@ use super::view::View;
 use crate::config::MoveLimit;
 use crate::directory::{Copyset, to_copyset};
 
+/// One home saves few more packets, and doubles the load that each survivor of a failure takes.
+const HOMES_PER_STORE: usize = 2;
 /// With fewer stores in a zone, a store has few neighbors anyway.
 const MIN_ZONE_SIZE: usize = 4;
 /// The idle regions must be numerous enough to keep the replica counts balanced.
@@ -70,8 +72,8 @@ impl Homes {
     }
 }
 
-/// Takes disjoint copysets, those with the highest cost first. So existing homes outlast a change of
-/// the stores or of the placement leader. Stores of a smaller zone get a second home.
+/// Takes layers of disjoint copysets, those with the highest cost first. So existing homes outlast a change of
+/// the stores or of the placement leader. Stores of a smaller zone get further homes.
 fn choose_copysets(
     zones: &[Vec<NodeId>; 3],
     view: &View,
@@ -85,20 +87,25 @@ fn choose_copysets(
     }
     let mut candidates = Vec::from_iter(costs);
     candidates.sort_by_key(|(_, cost)| Reverse(*cost));
-    let mut home_counts = FxHashMap::from_iter(stores().map(|store| (store, 0)));
-    let mut homes = BTreeSet::new();
-    for (copyset, _) in candidates {
-        if copyset.iter().all(|store| home_counts.get(store) == Some(&0)) {
-            home_counts.extend(copyset.map(|store| (store, 1)));
-            homes.insert(copyset);
-        }
-    }
-    while stores().any(|store| home_counts[&store] == 0) {
-        let copyset = zones.each_ref().map(|zone| {
-            *zone.iter().min_by_key(|store| home_counts[store]).expect("the zone has a store")
+    let mut homes = BTreeSet::<Copyset>::new();
+    for _ in 0..HOMES_PER_STORE {
+        candidates.retain(|(copyset, _)| {
+            homes.iter().all(|home| copyset.iter().filter(|it| home.contains(it)).count() < 2)
         });
-        home_counts.extend(copyset.map(|store| (store, home_counts[&store] + 1)));
-        homes.insert(to_copyset(copyset));
+        let mut home_counts = FxHashMap::from_iter(stores().map(|store| (store, 0)));
+        for &(copyset, _) in &candidates {
+            if copyset.iter().all(|store| home_counts.get(store) == Some(&0)) {
+                home_counts.extend(copyset.map(|store| (store, 1)));
+                homes.insert(copyset);
+            }
+        }
+        while stores().any(|store| home_counts[&store] == 0) {
+            let copyset = zones.each_ref().map(|zone| {
+                *zone.iter().min_by_key(|store| home_counts[store]).expect("the zone has a store")
+            });
+            home_counts.extend(copyset.map(|store| (store, home_counts[&store] + 1)));
+            homes.insert(to_copyset(copyset));
+        }
     }
     homes
 }
