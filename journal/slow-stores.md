@@ -18,6 +18,9 @@ moved no read, and `status` showed none of them.
   others'. Now a store compares its 40th percentile with its neighbors' 85th, and the result must hold for 500 ms.
 - **One cost rate serves all three delays.** With a rate for each resource, a store that is busy with reads would see late
   syncs at the same log rate as its neighbors, and call itself slow.
+- **Two faster neighbors must have the same load.** One sufficed at first. On 21 machines, a store then redirected 730 reads/s
+  while another was cut off, and the busiest served 3,620/s against a median of 1,600. That version also gave verdicts without
+  any fault in three of five runs, on machines that were up to 90% busy.
 - **A verdict outlasts its evidence** by 4 to 64 s, since a store without reads has no slow reads.
 - **Leaderships leave by the existing rule for slow links**, which needs a fast link between the other two voters. A new
   `Health` value would have made the store suspect itself, and blocked `ok-to-stop` and repairs.
@@ -28,5 +31,5 @@ moved no read, and `status` showed none of them.
 With real processes and syncs of 5 s, the read p99 went from 9.2 to 10.2 ms (one run). In the simulator, a store has no read
 and no leadership 3 to 4 s after each of five faults.
 
-**Not detected:** a store that is several times slower but stays under the least delays, and the store with the highest load
-among its neighbors, unless that load is light. A stall still counts there.
+**Not detected:** a store that is several times slower but stays under the least delays, and the two stores with the highest load
+among their neighbors, unless that load is light. A stall still counts there.

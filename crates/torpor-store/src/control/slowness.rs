@@ -15,6 +15,8 @@ const MIN_SLOW_DELAYS: [Duration; 3] = [FAST_LATENCY, SLOW_LATENCY, FAST_LATENCY
 const MIN_DELAY_RATIO: u16 = 5;
 /// Two stores have the same load up to this ratio.
 const MAX_LOAD_RATIO: f64 = 1.1;
+/// This many faster neighbors must have that load. A single one may share this store's hot regions.
+const MIN_COMPARABLE_NEIGHBORS: usize = 2;
 /// No store is busy at this cost per second.
 const LIGHT_LOAD: Cost = Cost::of_gets(1000);
 /// A store compares a typical delay of its own with a long one of each neighbor. A delay that begins
@@ -138,13 +140,15 @@ impl SpeedComparison {
         let (index, cost_rate) = (cause as usize, self.speed.cost_rate);
         let Some(delay_ms) = self.own_delays_ms[index] else { return false };
         let measured = neighbors.iter().flatten().filter(|it| it.delays_ms[index].is_some());
-        let mut faster =
+        let faster =
             measured.clone().filter(|it| it.delays_ms[index] <= Some(delay_ms / MIN_DELAY_RATIO));
+        let has_same_load = |it: &&StoreSpeed| {
+            u64::from(cost_rate) <= LIGHT_LOAD.0
+                || f64::from(cost_rate) <= MAX_LOAD_RATIO * f64::from(it.cost_rate)
+        };
         Duration::from_millis(delay_ms.into()) >= MIN_SLOW_DELAYS[index]
-            && faster.clone().count() > (measured.count() / 2).max(1)
-            && (u64::from(cost_rate) <= LIGHT_LOAD.0
-                || faster
-                    .any(|it| f64::from(cost_rate) <= MAX_LOAD_RATIO * f64::from(it.cost_rate)))
+            && faster.clone().count() > measured.count() / 2
+            && faster.filter(has_same_load).count() >= MIN_COMPARABLE_NEIGHBORS
     }
 }
 
@@ -196,6 +200,7 @@ mod tests {
             ("light load", (200, 10_000), &[idle, idle], true),
             ("one failed neighbor", (200, HEAVY_LOAD), &[fast, idle, fast, None], true),
             ("busy", (200, HEAVY_LOAD * 5 / 4), &[fast, fast], false),
+            ("two busy stores", (200, HEAVY_LOAD), &[fast, idle, idle, None], false),
             ("short delay", (40, HEAVY_LOAD), &[fast, fast], false),
             ("slow neighbors", (200, HEAVY_LOAD), &[fast, fast, slow, slow], false),
             ("failed zone", (200, HEAVY_LOAD), &[fast, fast, None, None], false),
