@@ -16,7 +16,7 @@ version.
 - **Index packs** expire by bucket: whole files are dropped, and a filter takes the rest.
 - **Idle data** is compacted once a third of all versions can be garbage. The estimate counts every
   expired version, so append-only data is also rewritten, at geometrically growing intervals. The
-  estimate is not persisted.
+  estimate is not persisted. [Samples](garbage-samples.md) have since replaced it.
 - **The point** is stored in the marker file before anything uses it. Storing it in RocksDB would need
   a flush of the write buffer every few seconds.
 - **Range deletion** rewrites the packs that overlap the range, so reads need no list of deleted ranges.

@@ -86,3 +86,34 @@ Tiered compaction is the first thing to retry if the disk's bandwidth becomes th
 A scan of buffered rows searched the partition's tree twice for each row, under a new lock. It now copies chunks of 16
 to 1,024 rows in one pass. A page no longer clones each key, which allocated, and a forward scan of flushed rows steps
 through a row in one loop. [performance-of-0.1.0.md](performance-of-0.1.0.md#corners) has their combined result.
+
+## Tuning after partitioned filters
+
+The aim was to halve the cost of flushes, compactions and row cache misses. **It is missed: the kept changes only pay for the
+[partitions](cold-reads.md).** Each row is one run of `remora_mix --txn-per-s 500000 --duration-s 4 --memory-mib 2400` on two cores
+of a busy machine, in µs of CPU. Commit 50823733 has the variants behind environment variables, and 8dfbb5c1 removes them.
+
+| Build | Hot get | Cold get | Scan | Background, per transaction | Bytes written | Kept |
+| --- | --- | --- | --- | --- | --- | --- |
+| Whole filters | 8.7 | 44 | 96 | 14.4 | 1,012 | |
+| Partitions | 10.8 | 56 | 103 | 14.4 | 1,008 | Yes |
+| Also a Bloom filter in each partition of the buffer | 9.4 | 47 | 104 | 14.8 | 1,009 | Yes, and in each row below |
+| Index restart interval 2 instead of 16 | 9.2 | 45 | 101 | 15.0 | 1,012 | As 4 |
+| Blocks of 8 KiB | 8.8 | 43 | 96 | 13.0 | 977 | Yes |
+| Buffer partitions of 192 versions | 8.9 | 44 | 93 | 19.7 | 1,519 | No |
+| Level 0 uncompressed | 9.3 | 49 | 105 | 13.9 | 1,391 | No |
+| 8 files in level 0 | 10.3 | 55 | 121 | 10.9 | 700 | No: the reads lose what compaction gains |
+| LZ4 acceleration 4 | 9.8 | 52 | 112 | 22.5 | 2,077 | No |
+
+Three alternating runs of the first and the final build show no difference beyond the noise, so the gain of the larger blocks is
+less than the tenth that one run suggested. Runs with about 1,450 bytes or more probably include another compaction, and so say
+little about their variant.
+
+| Build | Hot get | Cold get | Scan | Background | Bytes written |
+| --- | --- | --- | --- | --- | --- |
+| First | 9.5, 9.3, 9.8 | 47, 46, 51 | 101, 99, 124 | 15.6, 15.1, 20.5 | 1,009, 1,009, 1,453 |
+| Final | 9.4, 9.7, 9.7 | 46, 47, 47 | 106, 108, 110 | 19.5, 14.5, 14.3 | 1,456, 972, 980 |
+
+In a profile, the thread that fills the memtable has a fifth of the background time, and LZ4 a quarter. Table files without the
+memtable could save only part of that fifth, and had gained 1.3 µs above, so they were not built again. Larger flushes were not
+measured again either.
