@@ -49,17 +49,20 @@ about two of all 6,000 would have failed, so these runs show no change in that r
 
 The simulator computes the utilization for `FlushPolicy` from the CPU time that it charges, with one core per worker.
 
+## Group commit and frame admission
+
+The simulator took the witness's snapshot at another point than the server, deleted segments before the batch's write, and skipped
+`Witness::admit` for witness messages. Sharing the code changes its crash points, so equal digests could prove only the first
+step: moving `GroupCommit` and `PeerAdmission` out of the server left those of seeds 0..40 equal. The simulator then adopted both in a
+commit of its own, and every script and 200 new seeds passed.
+
+[The event loop](event-loop.md) has since replaced the pacers above.
+
 ## What still differs
 
 | Behavior | Server | Simulator |
 | --- | --- | --- |
-| Pacing of client streams, and reads handled on the receiving thread | Yes | No |
+| Client replies and coordinator calls wait for the tick | Yes | No |
+| One connection for each worker | Yes | One for all, which faults reorder |
 | The gateway's two memory budgets | Yes | No |
-| Fencing of removed nodes, and ignoring an unknown node's objection | Yes | No |
-| `Witness::admit` for a frame with only witness messages | Called | Not called |
-| The witness's snapshot for a new segment | Taken at the request; first in the segment | Taken at the write; last in the batch |
-| Deletion of old segments | After a sync of the earlier appends | Before the write of the same batch |
-
-The last four rows are why `PeerAdmission` and `GroupCommit` are not extracted yet. Sharing that code changes the simulator's
-log records and its crash points, so equal digests cannot prove it. Change the simulator to the server's order first, run seeds,
-and move the code afterwards.
+| Fencing of removed nodes | Yes | The same code, but no scenario recovers the placement service, so it fences nobody |

@@ -97,7 +97,7 @@ even under overload.
 | Change | Result |
 | --- | --- |
 | One client per load thread, and routes loaded before the measurement | The unchanged stores went from 260,000 to 345,000 operations/s, and from 100 to 71 µs. **This is a change of the benchmark, and the largest gain** |
-| [Coalescing](../crates/torpor-api/src/coalescer.rs) on `Direct` streams | Request messages per store fell from 17,400 to 9,100 a second at 100,000 operations/s, and from 19,600 to 7,900 at 200,000. The gRPC threads went from 4.6 to 4.0 cores. Read p50 rose from 3.3 to 4.0 ms, so the interval was cut from 500 to 350 µs |
+| Coalescing on `Direct` streams | Request messages per store fell from 17,400 to 9,100 a second at 100,000 operations/s, and from 19,600 to 7,900 at 200,000. The gRPC threads went from 4.6 to 4.0 cores. Read p50 rose from 3.3 to 4.0 ms, so the interval was cut from 500 to 350 µs |
 | [Prefetching](../crates/torpor-store/src/worker/prefetch.rs) the replicas, partitions and cached rows of a batch; freeing old writes between rounds; sorting only the buffered versions that a read needs | Together, the workers went from 8.1 to 7.3 cores at 200,000 operations/s |
 | Freed pages kept resident, in 4 arenas | 78.6 to 71.1 µs at 200,000, and the worst lag from 395 to 315 ms. Kept, with a decay of two minutes and 8 arenas |
 | Reads of an idle worker run on the delivering thread | Three of a get's eight thread wake-ups are gone. See the [light-load figures](performance-of-0.1.0.md#light-load) |

@@ -104,7 +104,7 @@ a `Batch` stream, the unanswered writes may have committed. A connection that tr
 ## Packets
 
 On a small machine a packet costs more CPU time than the request in it. So do a log sync and a thread's wake-up. A busy node
-therefore [spaces out](../../crates/torpor-node/src/flush/rule.rs) those that are frequent.
+therefore [spaces out](../event-loop.md) those that are frequent.
 
 | Spaced | By up to | While the machine's CPU use exceeds | And their rate for each core exceeds |
 | --- | --- | --- | --- |
