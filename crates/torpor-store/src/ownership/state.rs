@@ -25,6 +25,8 @@ pub(crate) enum Holder {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Operation {
     Importing,
+    /// Another holder has released the key during the import, so it may have rows.
+    ImportingOverRows,
     /// A crash can still undo the release.
     Releasing,
     Deleting,
@@ -69,7 +71,7 @@ impl KeyState {
 
     /// Returns `None` if `event` is impossible in this state.
     pub fn apply_event(mut self, event: Event) -> Option<Self> {
-        use Operation::{Deleting, Importing, Releasing};
+        use Operation::{Deleting, Importing, ImportingOverRows, Releasing};
         match (event, self.operation) {
             (Event::Acquire(Holder::Replica), _) => self.replica_count += 1,
             (Event::Acquire(Holder::RetainedCopy), _) => self.copy_count += 1,
@@ -84,9 +86,16 @@ impl KeyState {
             }
             (Event::Release(Holder::Import) | Event::CancelImport, Some(Importing))
             | (Event::FinishDeletion, Some(Deleting)) => self.operation = None,
+            (Event::Release(Holder::Import) | Event::CancelImport, Some(ImportingOverRows)) => {
+                self.operation = Some(Importing);
+                return self.apply_event(Event::Release(Holder::Import));
+            }
             (Event::SyncRelease, Some(Releasing)) => self.operation = Some(Deleting),
             (Event::ReleaseIfVacant, _) => {}
             _ => return None,
+        }
+        if matches!(event, Event::Release(_)) && self.operation == Some(Importing) {
+            self.operation = Some(ImportingOverRows);
         }
         if self.is_vacant() && matches!(event, Event::Release(_) | Event::ReleaseIfVacant) {
             self.operation = Some(Releasing);
