@@ -50,3 +50,26 @@ hot regions took 4,343 moves, and no store ended with more than 17 neighbors.
 
 **Second question for separate machines:** with the adaptive tick and two homes, does a store stay under 4,500 packets/s and 55%
 CPU, at half of the median latencies of 0.2.0, and without a false verdict of slowness?
+
+## The answer (commit e6243816)
+
+No: all three targets were missed. No store was found slow. The builds alternated in one new cluster, with the same load. The
+figures cover seconds 35 to 55 of the new build, after its moves, and 20 s of 0.2.0. Latencies are medians over the seconds.
+
+| Build | Round trip p50, ms | Store's packets/s | CPU, % | Member's packets/s | Read p50, p99, ms | Transaction p50, p99 | Worst lag of the run, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| New | 1.8 | 5,070 | 58 | 3,700 | 13, 63 | 36, 146 | 0.7 |
+| 0.2.0 | 1.7 | 5,330 | 63 | 6,220 | 21, 140 | 55, 312 | 0.5 |
+| New | 2.1 | 5,200 | 56 | 4,960 | 14, 77 | 42, 184 | 0.6 |
+| 0.2.0 | 2.2 | 5,420 | 66 | 7,080 | 26, 167 | 59, 396 | 0.6 |
+| New | 2.7 | 5,330 | 62 | 5,060 | 19, 162 | 48, 429 | 0.9 |
+| 0.2.0 | 2.7 | 5,450 | 65 | 7,290 | 31, 216 | 68, 457 | 0.7 |
+
+Every run served 99.99% without a violation. A load machine sent 8,100 to 8,500 packets/s. A new store wrote about 2,070 times a
+second to clients and 1,600 times to stores. Its tick was 3 to 4 ms, whereas the earlier interval of 8 ms had given 1,000 such writes.
+
+## Reads spread slowly
+
+With real processes, 16 regions that were busy with reads were divided 10 to 6, 13 to 3 and 16 to 0 in the three zones after 52 s.
+By the code, a move that ends within the planning interval starts no further pass, so the next waits for a report. And the
+first zone takes the only move that the shared stores allow. The mock stores' test loads one zone, and missed this.
