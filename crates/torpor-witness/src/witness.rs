@@ -2,13 +2,13 @@
 
 mod certification;
 mod divergence;
-mod heartbeats;
 mod member_certification;
 mod registration;
 mod routing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use torpor_proto::codec::{self, DecodeError};
@@ -27,6 +27,9 @@ use crate::{
     Action, Incarnation, RECORD_INTERVAL, StaleReason, Stamp, Status, WitnessConfig, WitnessSets,
     ZoneId,
 };
+
+/// A peer that has sent nothing for this long gets no heartbeats, so a removed one costs nothing.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The origin of a message.
 struct Sender {
@@ -226,9 +229,6 @@ impl Witness {
         match message.body {
             Body::Registration if can_register => self.register_peer(&sender),
             Body::Registered(_) if !has_senders_sets => {}
-            Body::Empty if is_verified && message.probe.is_none() && message.answer.is_none() => {
-                self.answer_heartbeat(now, &sender)
-            }
             body if is_verified => self.handle_body(now, &sender, body),
             _ => {}
         }
@@ -282,9 +282,6 @@ impl Witness {
                 self.handle_member_position(now, sender, end, needs_relays);
             }
             Body::MemberPositionLogged(end) => {
-                if end.member == self.config.node && route.is_empty() {
-                    self.member_certification.record_direct_answer(now, *node);
-                }
                 self.handle_logged_member_position(*node, route, end)
             }
             Body::MemberPositionCertified(MemberLogEnd { member, position, epoch, .. }) => {
@@ -473,6 +470,15 @@ impl Witness {
         self.record_position = self.synced_position;
         let record = self.take_record();
         self.actions.push(Action::AppendLog { record });
+    }
+
+    /// Keeps the stamps that stores and members remember of each other recent, whatever other traffic there is.
+    fn send_heartbeats(&mut self, now: MonotonicTime) {
+        let recent_nodes = self.peers.get_recent_nodes(now, CONTACT_TIMEOUT);
+        let stores = recent_nodes.filter(|node| self.is_member() && !self.config.is_member(*node));
+        for to in Vec::from_iter(self.config.get_other_members().chain(stores)) {
+            self.send_through(&[], to, self.create_heartbeat(to));
+        }
     }
 
     fn create_heartbeat(&self, to: NodeId) -> Message {
