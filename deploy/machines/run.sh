@@ -1,56 +1,79 @@
 #!/usr/bin/env bash
-# Runs one machine's part of a test cluster. Every machine runs the same command with its own address.
+# Runs one machine's part of a test cluster. Every machine runs the same command with its own ADDRESS.
 #
-# Usage: run.sh MACHINES_FILE ADDRESS ACTION [ARGUMENT...]
+# Usage: run.sh ACTION [ARGUMENT...]
 #
-# MACHINES_FILE has one line per machine: ROLE ZONE ADDRESS, where ROLE is placement, store or load.
+#   start [FLAG...]                start this machine's sampler and node in the background
+#   init [FLAG...]                 create the cluster; only the first load machine acts
+#   bench RUN_ID [FLAG...]         run this load machine's share of `torpor bench`
+#   client COMMAND [ARGUMENT...]   run a client command of `torpor` against the cluster
+#   pause SECONDS                  stop this machine's node with SIGSTOP, then resume it
+#   kill-leader SECONDS [FLAG...]  kill this machine's node if it is the placement leader, then restart it
+#   mark NAME                      record an event, such as a partition, that starts a period of the summary
+#   stop                           kill the node and the sampler, and compress their output
 #
-#   start DATA_DIRECTORY [FLAG...]   start this machine's node, if it has one, in the foreground
-#   init [FLAG...]                   create the cluster; only the first load machine acts
-#   bench RUN_ID [FLAG...]           run this load machine's share of `torpor bench`
-#   client COMMAND [ARGUMENT...]     run a client command of `torpor` against the cluster
-#   sample                           print this machine's CPU, traffic and counters every second
-#   pause PROCESS_ID START SECONDS   stop a node with SIGSTOP at the Unix time START, then resume it
-#   endpoints                        print the value for --endpoints
+#   MACHINES_FILE      one line per machine: ROLE ZONE ADDRESS, where ROLE is placement, store or load
+#   ADDRESS            this machine's address in that file
+#   DATA_DIRECTORY     the node's data
+#   OUTPUT_DIRECTORY   logs, samples and reports. Give summarize.py those of all machines
+#   TORPOR             the binary (default: target/release/torpor)
 #
 # The nodes listen on ports 7400 to 7402 without TLS, so use it only on a private test network.
-# TORPOR names the binary (default: target/release/torpor).
 set -euo pipefail
 
-machines_file=$1 address=$2 action=$3
-shift 3
-torpor=${TORPOR:-$(dirname "$0")/../../target/release/torpor}
+: "${MACHINES_FILE:?}" "${ADDRESS:?}" "${DATA_DIRECTORY:?}" "${OUTPUT_DIRECTORY:?}"
+action=${1:-}
+shift || true
+script_directory=$(dirname "$0")
+torpor=${TORPOR:-$script_directory/../../target/release/torpor}
 
 list_addresses() {
-    awk -v role="$1" '$1 == role { print $3 }' "$machines_file"
+    awk -v role="$1" '$1 == role { print $3 }' "$MACHINES_FILE"
 }
 
 list_endpoints() {
-    list_addresses "$1" | head -n 9 | sed 's/$/:7400/' | paste -s -d ,
+    list_addresses "$1" | sed -n '1,9s/$/:7400/p' | paste -s -d ,
 }
 
 # Prints a store in another zone. The machines' choices are spread over those stores.
 choose_remote_store() {
-    awk -v zone="$zone" -v address="$address" '
+    awk -v zone="$zone" -v address="$ADDRESS" '
         $3 == address { line = NR }
         $1 == "store" && $2 != zone { stores[count++] = $3 }
-        END { print stores[line % count] }' "$machines_file"
+        END { print stores[line % count] }' "$MACHINES_FILE"
 }
 
-if ! read -r role zone _ < <(awk -v address="$address" '$3 == address' "$machines_file"); then
-    echo "$machines_file has no line for the address $address" >&2
+record_event() {
+    echo "$(date +%s.%3N) $1" >>"$OUTPUT_DIRECTORY/events.txt"
+}
+
+# Usage: signal_process SIGNAL node|sampler
+signal_process() {
+    kill "-$1" "$(<"$OUTPUT_DIRECTORY/$2.pid")"
+}
+
+start_node() {
+    [[ $role == placement ]] || set -- --endpoints "$(list_endpoints placement)" "$@"
+    "$torpor" "$role" --data-dir "$DATA_DIRECTORY" --zone "$zone" --advertise "$ADDRESS" \
+        --listen 0.0.0.0:7400 --peer-listen 0.0.0.0:7401 --http-listen 0.0.0.0:7402 --insecure "$@" \
+        >>"$OUTPUT_DIRECTORY/node.log" 2>&1 &
+    echo $! >"$OUTPUT_DIRECTORY/node.pid"
+}
+
+if ! read -r role zone _ < <(awk -v address="$ADDRESS" '$3 == address' "$MACHINES_FILE"); then
+    echo "$MACHINES_FILE has no line for the address $ADDRESS" >&2
     exit 2
 fi
-load_index=$(list_addresses load | awk -v address="$address" '$0 == address { print NR - 1 }')
+load_index=$(list_addresses load | awk -v address="$ADDRESS" '$0 == address { print NR - 1 }')
+mkdir -p "$OUTPUT_DIRECTORY"
+ulimit -n "$(ulimit -H -n)"
 
 case $action in
 start)
-    [[ $role != load ]] || exit 0
-    data_directory=$1
-    shift
-    [[ $role == placement ]] || set -- --endpoints "$(list_endpoints placement)" "$@"
-    exec "$torpor" "$role" --data-dir "$data_directory" --zone "$zone" --advertise "$address" \
-        --listen 0.0.0.0:7400 --peer-listen 0.0.0.0:7401 --http-listen 0.0.0.0:7402 --insecure "$@"
+    [[ $role == load ]] || start_node "$@"
+    "$script_directory/sample.py" "$ADDRESS" "$(choose_remote_store)" "$OUTPUT_DIRECTORY/node.pid" \
+        >>"$OUTPUT_DIRECTORY/$role.jsonl" 2>>"$OUTPUT_DIRECTORY/sampler.log" &
+    echo $! >"$OUTPUT_DIRECTORY/sampler.pid"
     ;;
 init)
     [[ $load_index == 0 ]] || exit 0
@@ -59,26 +82,46 @@ init)
     ;;
 bench)
     [[ -n $load_index ]] || exit 0
-    exec "$torpor" bench --endpoints "$(list_endpoints store)" --allow-remote --zone "$zone" \
-        --processes "$(list_addresses load | wc -l)" --process-index "$load_index" --run-id "$@"
+    # Only the first process has the merged report.
+    [[ $load_index == 0 ]] && extension=report.json || extension=part.json
+    exec "$torpor" bench --endpoints "$(list_endpoints store)" --allow-remote --zone "$zone" --json \
+        --processes "$(list_addresses load | wc -l)" --process-index "$load_index" --run-id "$@" \
+        >"$OUTPUT_DIRECTORY/$1.$extension" 2>"$OUTPUT_DIRECTORY/$1.log"
     ;;
 client)
     TORPOR_ENDPOINTS=$(list_endpoints store) exec "$torpor" "$@"
     ;;
-sample)
-    exec "$(dirname "$0")/sample.py" "$address" "$(choose_remote_store)"
-    ;;
 pause)
-    sleep "$(awk -v start="$2" -v now="$(date +%s.%N)" 'BEGIN { print (start > now ? start - now : 0) }')"
-    kill -STOP "$1"
-    sleep "$3"
-    kill -CONT "$1"
+    record_event "$role-paused"
+    signal_process STOP node
+    sleep "$1"
+    signal_process CONT node
+    record_event "$role-resumed"
     ;;
-endpoints)
-    list_endpoints store
+kill-leader)
+    [[ $role == placement ]] || exit 0
+    "$script_directory/sample.py" --is-leader || exit 0
+    # Every member must have looked before another one wins the election.
+    sleep 2
+    record_event leader-killed
+    signal_process KILL node
+    sleep "$1"
+    shift
+    start_node "$@"
+    record_event leader-restarted
+    ;;
+mark)
+    record_event "$1"
+    ;;
+stop)
+    for name in node sampler; do
+        [[ ! -f $OUTPUT_DIRECTORY/$name.pid ]] || signal_process KILL "$name" || true
+        rm -f "$OUTPUT_DIRECTORY/$name.pid"
+    done
+    find "$OUTPUT_DIRECTORY" \( -name '*.jsonl' -o -name '*.log' \) -size +0 -exec gzip -f {} +
     ;;
 *)
-    echo "unknown action $action; give start, init, bench, client, sample, pause or endpoints" >&2
+    echo "unknown action \"$action\"; give start, init, bench, client, pause, kill-leader, mark or stop" >&2
     exit 2
     ;;
 esac

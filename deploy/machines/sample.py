@@ -1,54 +1,34 @@
 #!/usr/bin/env python3
-"""Prints one CSV row a second about this machine and its node, until it is terminated.
+"""Prints one JSON line a second about this machine and its node, until it is terminated.
 
-Usage: sample.py ADDRESS PEER_ADDRESS
+Usage: sample.py ADDRESS PEER_ADDRESS PID_FILE
+       sample.py --is-leader
 
 ADDRESS is this machine's. The round trip is that of a refused TCP connection to PEER_ADDRESS, so it
-involves no process there. Counters are cumulative, and a value that is unavailable is empty.
+involves no process there. A line has only the values that have changed. Names that end in `_total`
+are cumulative. With --is-leader, the exit status says whether the node is the placement leader.
 """
 
 import fcntl
+import json
+import os
+import re
 import socket
 import sys
 import time
 import urllib.request
+from collections import Counter
 from pathlib import Path
 
 METRICS_URL = "http://127.0.0.1:7402/metrics"
 CLOSED_PORT = 7403
-TIMEOUT_S = 0.3
+TIMEOUT_S = 0.5
 SIOCGIFADDR = 0x8915
-METRICS = [
-    "process_cpu_seconds_total",
-    "process_resident_memory_bytes",
-    "peer_socket_writes_total",
-    "direct_batches_total",
-    "direct_requests_total",
-    "worker_batches_total",
-    "log_syncs_total",
-    "log_sync_microseconds_total",
-    "region_messages_total",
-    "wakeups_total",
-    "elections_total",
-    "suspicions_total",
-    "timestamp_requests_total",
-    "reads_total",
-    "reads_refused_total",
-    "overloads_total",
-    "commits_total",
-    "feed_catch_up_batches_total",
-    "retransmissions_total",
-    "moves_total",
-    "snapshots_total",
-    "snapshot_bytes_total",
-    "replicas",
-    "leaders",
-    "awake_replicas",
-    "placement_leader",
-    "regions_under_replicated",
-]
 TRAFFIC_COUNTERS = ["tx_bytes", "tx_packets", "rx_bytes", "rx_packets"]
-MACHINE_COLUMNS = ["time", "busy_ticks", "total_ticks", *TRAFFIC_COUNTERS, "round_trip_ms"]
+TCP_COUNTERS = ["OutSegs", "TCPOrigDataSent", "RetransSegs", "ActiveOpens", "PassiveOpens"]
+# Metrics are summed over the other labels.
+KEPT_LABELS = re.compile(r'\b(?:kind|destination_role|code)="([^"]*)"')
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
 
 def find_interface(address: str) -> str:
@@ -64,18 +44,34 @@ def find_interface(address: str) -> str:
     sys.exit(f"no interface of this machine has the address {address}")
 
 
-def read_cpu_ticks() -> list[int]:
-    """Returns the busy and the total ticks of all cores. Waiting for a disk is not busy."""
+def read_machine_counters(interface: str) -> dict[str, float]:
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-    return [sum(ticks) - ticks[3] - ticks[4], sum(ticks)]
+    # Waiting for a disk is not busy.
+    values = {"busy_ticks_total": sum(ticks) - ticks[3] - ticks[4], "all_ticks_total": sum(ticks)}
+    for name in TRAFFIC_COUNTERS:
+        path = Path("/sys/class/net", interface, "statistics", name)
+        values[f"{name}_total"] = int(path.read_text())
+    for path in (Path("/proc/net/snmp"), Path("/proc/net/netstat")):
+        rows = [line.split() for line in path.read_text().splitlines() if line.startswith("Tcp")]
+        for name, value in zip(*rows, strict=True):
+            if name in TCP_COUNTERS:
+                values[f"tcp/{name}_total"] = int(value)
+    return values
 
 
-def read_traffic(interface: str) -> list[int]:
-    directory = Path("/sys/class/net", interface, "statistics")
-    return [int((directory / name).read_text()) for name in TRAFFIC_COUNTERS]
+def read_thread_cpu_seconds(pid_file: Path) -> dict[str, float]:
+    """Sums the threads whose names differ only in a number."""
+    ticks: Counter[str] = Counter()
+    try:
+        for path in Path("/proc", pid_file.read_text().strip(), "task").iterdir():
+            name, _, fields = (path / "stat").read_text().partition("(")[2].rpartition(")")
+            ticks[name.rstrip("-0123456789")] += sum(map(int, fields.split()[11:13]))
+    except OSError:
+        return {}
+    return {f"thread_cpu/{name}_total": count / TICKS_PER_SECOND for name, count in ticks.items()}
 
 
-def measure_round_trip_ms(peer_address: str) -> str:
+def measure_round_trip(peer_address: str) -> dict[str, float]:
     with socket.socket() as connection:
         connection.settimeout(TIMEOUT_S)
         start_time = time.monotonic()
@@ -84,26 +80,40 @@ def measure_round_trip_ms(peer_address: str) -> str:
         except ConnectionRefusedError:
             pass
         except OSError:
-            return ""
-        return f"{(time.monotonic() - start_time) * 1000:.2f}"
+            return {}
+        return {"round_trip_ms": round((time.monotonic() - start_time) * 1000, 3)}
 
 
-def read_metrics() -> list[str]:
+def read_metrics() -> dict[str, float]:
     try:
         with urllib.request.urlopen(METRICS_URL, timeout=TIMEOUT_S) as response:
             lines = response.read().decode().splitlines()
     except OSError:
-        lines = []
-    values = dict(line.removeprefix("torpor_").rpartition(" ")[::2] for line in lines)
-    return [values.get(name, "") for name in METRICS]
+        return {}
+    values: dict[str, float] = {}
+    for line in lines:
+        series, _, value = line.removeprefix("torpor_").rpartition(" ")
+        name, _, labels = series.partition("{")
+        if line.startswith("#") or name.endswith("_bucket") or value == "NaN":
+            continue
+        key = "/".join([name.removesuffix("_total"), *KEPT_LABELS.findall(labels)])
+        key += "_total" if name.endswith(("_total", "_sum", "_count")) else ""
+        values[key] = round(values.get(key, 0) + float(value), 6)
+    return values
 
 
 def main() -> None:
+    if sys.argv[1] == "--is-leader":
+        sys.exit(0 if read_metrics().get("placement_leader") else 1)
     interface, peer_address = find_interface(sys.argv[1]), socket.gethostbyname(sys.argv[2])
-    print(*MACHINE_COLUMNS, *METRICS, sep=",")
+    previous: dict[str, float] = {}
     while True:
-        machine = [f"{time.time():.2f}", *read_cpu_ticks(), *read_traffic(interface)]
-        print(*machine, measure_round_trip_ms(peer_address), *read_metrics(), sep=",", flush=True)
+        values = {"time": round(time.time(), 3), **read_machine_counters(interface)}
+        values |= read_metrics() | read_thread_cpu_seconds(Path(sys.argv[3]))
+        values |= measure_round_trip(peer_address)
+        changes = {name: value for name, value in values.items() if previous.get(name, 0) != value}
+        print(json.dumps(changes, separators=(",", ":")), flush=True)
+        previous |= values
         # Each machine keeps the phase of its start, so the machines do not sample in step.
         time.sleep(1)
 

@@ -1,76 +1,146 @@
 #!/usr/bin/env python3
-"""Summarizes the output of sample.py from many machines, by role, for one period.
+"""Summarizes a run of run.sh, from the output directories of all its machines.
 
-Usage: summarize.py START END FILE...
-
-START and END are Unix times in seconds. A file is named ROLE.csv or ROLE.csv.gz. Each line shows
-the distribution of one figure over the machines of a role. Counters become rates per second, and a
-machine whose node restarted in the period counts from zero again.
+Each event starts a period. A period's latencies are the medians of its seconds' percentiles. Its
+machine figures are the median and the maximum of each role, and counters become rates per second.
 """
 
-import csv
+import argparse
 import gzip
+import json
+import re
 import statistics
-import sys
 from collections import defaultdict
+from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
+ROLES = ("store", "placement", "load")
+MAIN_FIGURES = r"machine_cpu|process_cpu|[rt]x_packets|^socket_writes/|^tick_seconds"
+LATENCIES = ("read_p50_ms", "read_p99_ms", "txn_p50_ms", "txn_p99_ms")
+# The clients connect and load their routes in this first period.
+START_DURATION_S = 10
 
-def read_columns(path: Path, start: float, end: float) -> dict[str, list[tuple[float, float]]]:
-    """Returns the (time, value) pairs of each column."""
-    columns = defaultdict(list)
-    with (gzip.open if path.suffix == ".gz" else open)(path, "rt") as file:
-        for row in csv.DictReader(file):
-            if start <= (time := float(row.pop("time"))) <= end:
-                for name, value in row.items():
-                    if value:
-                        columns[name].append((time, float(value)))
-    return columns
+Sample = dict[str, float]
 
 
-def compute_rate(samples: list[tuple[float, float]]) -> float:
-    steps = pairwise(value for _, value in samples)
-    increase = sum(after - before if after >= before else after for before, after in steps)
-    return increase / (samples[-1][0] - samples[0][0])
+@dataclass
+class Machine:
+    name: str
+    role: str
+    # Each has only the values that have changed since the previous one.
+    samples: list[Sample]
+
+    def compute_figures(self, start: float, end: float) -> dict[str, float]:
+        """Returns the rate of each counter and the mean of each gauge between two Unix times."""
+        values: Sample = {}
+        sums: Sample = defaultdict(float)
+        duration = 0.0
+        for sample in self.samples:
+            before, values = values, values | sample
+            if before.get("time", 0) < start or values["time"] > end:
+                continue
+            step = values["time"] - before["time"]
+            duration += step
+            for name, value in values.items():
+                if name.endswith("_total"):
+                    # A restarted node counts from zero again.
+                    sums[name.removesuffix("_total") + "/s"] += max(0, value - before.get(name, 0))
+                elif name != "time":
+                    sums[name] += value * step
+        if not duration:
+            return {}
+        busy_fraction = sums.pop("busy_ticks/s") / sums.pop("all_ticks/s")
+        figures = {name: value / duration for name, value in sums.items()}
+        return {"machine_cpu_percent": 100 * busy_fraction, **figures}
 
 
-def compute_figures(columns: dict[str, list[tuple[float, float]]]) -> dict[str, float]:
-    figures = {}
-    for name, samples in columns.items():
-        values = [value for _, value in samples]
-        if len(samples) < 2:
-            continue
-        if name == "round_trip_ms":
-            figures["round_trip_median_ms"] = statistics.median(values)
-        elif name.endswith(("_total", "_ticks")) or name.startswith(("tx_", "rx_")):
-            figures[name.removesuffix("_total") + "/s"] = compute_rate(samples)
-        else:
-            figures[name + "_max"] = max(values)
-    if "total_ticks/s" in figures:
-        busy_fraction = figures.pop("busy_ticks/s") / figures.pop("total_ticks/s")
-        figures = {"machine_cpu_percent": 100 * busy_fraction, **figures}
-    return figures
+def read_machines(directories: list[Path]) -> list[Machine]:
+    machines = []
+    for directory in directories:
+        for path in directory.glob("*.jsonl*"):
+            with (gzip.open if path.suffix == ".gz" else open)(path, "rt") as file:
+                samples = [json.loads(line) for line in file if line.endswith("\n")]
+            machines.append(Machine(str(directory), path.name.split(".")[0], samples))
+    return machines
+
+
+def read_events(directories: list[Path], start: float) -> list[tuple[int, str]]:
+    """Returns each event's second of the load, and its name."""
+    paths = [path for directory in directories for path in directory.glob("events.txt")]
+    rows = [line.split() for path in paths for line in path.read_text().splitlines()]
+    return [(int(float(time) - start), name) for time, name in rows]
+
+
+def describe_seconds(seconds: list[dict]) -> str:
+    served_count = sum(second["transactions"] + second["reads"] for second in seconds)
+    error_count = sum(second["errors"] for second in seconds)
+    latencies = [statistics.median(second[name] for second in seconds) for name in LATENCIES]
+    return (
+        f"{served_count / len(seconds):.0f}/s, {error_count} errors, "
+        + "read p50 {:.1f} p99 {:.0f} ms, transaction p50 {:.1f} p99 {:.0f} ms, ".format(*latencies)
+        + f"worst lag {max(second['resolved_lag_max_ms'] for second in seconds):.0f} ms"
+    )
+
+
+def print_machine_figures(machines: list[Machine], start: float, end: float, pattern: str) -> None:
+    round_trips = [
+        sample["round_trip_ms"]
+        for machine in machines
+        for sample in machine.samples
+        if start <= sample["time"] <= end and "round_trip_ms" in sample
+    ]
+    if len(round_trips) > 1:
+        percentiles = statistics.quantiles(round_trips, n=100, method="inclusive")
+        print(f"  round trip p50 {percentiles[49]:.1f} p99 {percentiles[98]:.1f} ms")
+    for role in ROLES:
+        figures = {
+            machine.name: machine.compute_figures(start, end)
+            for machine in machines
+            if machine.role == role
+        }
+        for name in sorted({name for values in figures.values() for name in values}):
+            column = {machine: values.get(name, 0) for machine, values in figures.items()}
+            highest = max(column, key=column.__getitem__)
+            if re.search(pattern, name) and column[highest]:
+                median = statistics.median(column.values())
+                print(f"  {role:10}{name:48}{median:14.4f}{column[highest]:16.4f}  {highest}")
 
 
 def main() -> None:
-    start, end = float(sys.argv[1]), float(sys.argv[2])
-    by_role: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
-    round_trips = []
-    for path in map(Path, sys.argv[3:]):
-        columns = read_columns(path, start, end)
-        round_trips += [value for _, value in columns["round_trip_ms"]]
-        for name, value in compute_figures(columns).items():
-            by_role[path.name.split(".")[0]][name].append(value)
-    percentiles = statistics.quantiles(round_trips, n=100)
-    print("round trip, ms:", *(f"p{rank} {percentiles[rank - 1]:.2f}" for rank in (50, 90, 99)))
-    for role, figures in sorted(by_role.items()):
-        heading = f"{role}: {len(figures['machine_cpu_percent'])} machines"
-        print(f"{heading:36}", *(f"{name:>14}" for name in ("min", "median", "mean", "max")))
-        for name, values in figures.items():
-            if any(values):
-                summary = (min, statistics.median, statistics.mean, max)
-                print(f"  {name:34}", *(f"{function(values):14.3f}" for function in summary))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("run_id", help="the RUN_ID of `run.sh bench`")
+    parser.add_argument("directories", type=Path, nargs="+")
+    parser.add_argument("--figures", default=MAIN_FIGURES, help="a regular expression of names")
+    parser.add_argument("--period", type=int, nargs=2, metavar=("START", "END"), help="in seconds")
+    parser.add_argument("--timeline", action="store_true", help="also print each second")
+    options = parser.parse_args()
+
+    paths = [directory / f"{options.run_id}.report.json" for directory in options.directories]
+    paths = [path for path in paths if path.exists()]
+    if len(paths) != 1:
+        parser.error(f"expected one report of the run {options.run_id!r}, found {len(paths)}")
+    report = json.loads(paths[0].read_text())
+    start, timeline = report["start_unix_ms"] / 1000, report["timeline"]
+    print(
+        f"served {100 * report['served_fraction']:.3f}%,",
+        *(f"{name} {report[name]}," for name in (*LATENCIES, "resolved_lag_max_ms")),
+        f"errors {report['errors_by_code']}, violations {report['violations']},",
+        f"incomplete checks {report['incomplete_checks']}",
+    )
+
+    events = [(0, "start"), (START_DURATION_S, "steady"), *read_events(options.directories, start)]
+    events = sorted(event for event in events if 0 <= event[0] < len(timeline))
+    events.append((len(timeline), "end"))
+    if options.period:
+        events = [(second, "period") for second in options.period]
+    machines = read_machines(options.directories)
+    for (first, name), (last, _) in pairwise(events):
+        if seconds := timeline[first:last]:
+            print(f"{first} to {last} s, {name}: {describe_seconds(seconds)}")
+            print_machine_figures(machines, start + first, start + last, options.figures)
+            for second in seconds if options.timeline else []:
+                print(f"  {second['second']:4} {describe_seconds([second])}")
 
 
 if __name__ == "__main__":
