@@ -54,8 +54,16 @@ impl ChildSearch {
                 let child = child.filter(|child| !stored.is_region_known(*child));
                 self.children.extend(child.map(|child| (child, (region, index))));
             }
-            LogItem::Snapshot(record) if record.applied == RegionRecord::INITIAL_POSITION => {
-                self.children.remove(&record.state.descriptor.id);
+            LogItem::Snapshot(record) | LogItem::LogOnly(record, _) => {
+                let region = record.state.descriptor.id;
+                // The item has replaced the log, so a later `Applied` is about other entries.
+                let replaced = (region, LogIndex(0))..=(region, LogIndex(u64::MAX));
+                self.appended_splits.extract_if(replaced, |_, _| true).for_each(drop);
+                if record.applied == RegionRecord::INITIAL_POSITION
+                    && matches!(item, LogItem::Snapshot(_))
+                {
+                    self.children.remove(&region);
+                }
             }
             _ => {}
         }

@@ -208,3 +208,21 @@ fn child_whose_lock_precedes_the_log_serves_only_if_it_is_trusted() {
     recovery.trust_child(CHILD);
     assert!(is_child_complete());
 }
+
+#[test]
+fn split_that_a_snapshot_has_replaced_has_no_child() {
+    let mut store = CrashedStore::new();
+    store.log.clear();
+    store.append_command(PARENT, create_split("c", GRANDCHILD));
+    let mut record = store.records[&PARENT].clone();
+    let index = record.applied.index.next();
+    (record.applied, record.hard_state.term) = (LogPosition { index, term: Term(4) }, Term(4));
+    let items = vec![
+        LogItem::Snapshot(Box::new(record.clone())),
+        LogItem::Applied { region: PARENT, index },
+    ];
+    store.log.push(codec::encode(&items));
+    let region_records = vec![(PARENT, codec::encode(&StoredRegion::Replica(record)))];
+    store.engine.write(WriteBatch { region_records, ..WriteBatch::default() });
+    assert!(store.replay_log().list_unrecorded_children().is_empty());
+}
