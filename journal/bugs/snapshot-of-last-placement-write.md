@@ -15,8 +15,11 @@ A member starts on the answers of all other members, or of every store outside o
   region, would add a round trip between zones to the first timestamp of a term and to each decision.
 - Nothing is sent while the third member answers within 5 ms of the commit, or before the stores.
 - Nothing is held until the regions exist, since no store runs before that.
-- `node list`, the checks of `ok-to-stop` and of an old disk, a key's location, and the join of a new member are not held. The last
-  must work with one zone of stores, so that the missing member can be replaced.
+- `node list`, the checks of `ok-to-stop` and of an old disk, and a key's location are not held.
+- At first a new member's join was not held either, since the missing member must be replaceable with one zone of stores. Seed 41001227 lost
+  such a join: the leader answered within 9 ms, returned to an earlier snapshot, and formed a majority with the predecessor. The successor ran
+  with an ID that the service could issue again. The join now follows the rule of the replacement's later phases: it waits until it is safe, or
+  for 3 s if the predecessor stays down, which declares that member lost. Letting the successor repeat its join would not protect its ID.
 - The first version blocked `recover --placement`, which waited for a restarted survivor, which waited for the lost stores. Three process
   tests showed that. A member that has waited for 5 s now counts as a survivor that does not run. A model's independent test had found the
   same wait after the loss of two zones, before this change: `operations/recover_accepts_restarted_survivor`.

@@ -27,7 +27,7 @@ pub(crate) enum DirectoryRequest {
 }
 
 impl DirectoryRequest {
-    /// The exceptions only diagnose, or replace the member that keeps the state from becoming safe.
+    /// The exceptions only diagnose, or tell a member's successor why it cannot join.
     pub fn needs_safe_state(&self) -> bool {
         use OperatorRequest::{CheckRetirement, CheckStop, ListNodes, Locate};
         !matches!(

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use torpor_proto::LogIndex;
+use torpor_proto::placement::PlacementResponse;
 use torpor_proto::region::MovePhase;
-use torpor_proto::{LogIndex, NodeId};
 use torpor_raft::RaftGroup;
 
 use super::Leadership;
@@ -27,7 +28,7 @@ impl Leadership {
         if applied_index >= self.directory_index
             && let Some(command) = (self.continue_replacement(raft, context))
                 .or_else(|| self.scheduler.take_directory_command(context))
-                .or_else(|| self.run_requests(context))
+                .or_else(|| self.run_requests(raft, context))
         {
             self.directory_index = raft.propose(Command::Directory(command).encode());
         }
@@ -55,7 +56,7 @@ impl Leadership {
             MovePhase::Learning => {
                 self.followers.is_caught_up(context.now, change.to, raft.get_commit().index)
             }
-            _ => self.confirm_phase(change.from, raft, context),
+            _ => self.confirm_phase(raft, context),
         };
         let membership = membership.advance_replacement();
         is_ready.then_some(DirectoryCommand::SetMembership { membership, joined: None })
@@ -63,22 +64,20 @@ impl Leadership {
 
     /// Returns `true` once, when no old disk can take a majority back before the current phase. The old
     /// voters could otherwise elect a leader beside that of the new ones.
-    ///
-    /// Without `predecessor` that needs stores of two zones. If it stays down, its replacement declares it lost.
-    fn confirm_phase(&mut self, predecessor: NodeId, raft: &RaftGroup, context: &Context) -> bool {
+    fn confirm_phase(&mut self, raft: &RaftGroup, context: &Context) -> bool {
         let next_entry = (raft.get_last_index().next(), context.now);
         let (index, start_time) = *self.phase_confirmation.get_or_insert(next_entry);
-        let mut others =
-            context.directory.membership.list_members().filter(|it| *it != predecessor);
         let is_confirmed = self.held_outputs.get_safe_index() >= index
-            || (context.now >= start_time + PHASE_CERTIFICATION_TIMEOUT
-                && context.liveness.is_down(predecessor)
-                && others.all(|it| raft.get_matched_index(to_replica_id(it)) >= index));
+            || is_predecessor_lost(index, start_time, raft, context);
         self.phase_confirmation.take_if(|_| is_confirmed).is_some()
     }
 
     /// Answers requests until one needs a command.
-    fn run_requests(&mut self, context: &mut Context) -> Option<DirectoryCommand> {
+    fn run_requests(
+        &mut self,
+        raft: &RaftGroup,
+        context: &mut Context,
+    ) -> Option<DirectoryCommand> {
         let (directory, config, liveness) = (context.directory, context.config, context.liveness);
         while let Some((origin, (request, matched_key_count))) = self.directory_queue.0.front_mut()
         {
@@ -107,7 +106,16 @@ impl Leadership {
                 Ok(Step::Respond(response)) => Ok(response),
                 Err(error) => Err(error),
             };
-            let answers = match request.needs_safe_state() {
+            let is_held = match result {
+                // An old disk could otherwise lose the join, and the successor's ID would be issued again.
+                Ok(PlacementResponse::JoinedMember { .. }) => {
+                    let index = raft.get_applied().index;
+                    !(self.held_outputs.find_wait_start())
+                        .is_some_and(|start| is_predecessor_lost(index, start, raft, context))
+                }
+                _ => request.needs_safe_state(),
+            };
+            let answers = match is_held {
                 true => &mut self.answers,
                 false => &mut self.safe_answers,
             };
@@ -118,4 +126,22 @@ impl Leadership {
         }
         None
     }
+}
+
+/// Without the predecessor, an entry becomes safe only through stores of two zones. If the entry at `index`
+/// has waited for that since `start_time` and the predecessor stays down, its replacement declares it lost.
+fn is_predecessor_lost(
+    index: LogIndex,
+    start_time: RunningTime,
+    raft: &RaftGroup,
+    context: &Context,
+) -> bool {
+    let membership = context.directory.membership;
+    membership.replacement.is_some_and(|change| {
+        let mut other_voters =
+            membership.list_members().filter(|it| *it != change.from && membership.can_lead(*it));
+        context.now >= start_time + PHASE_CERTIFICATION_TIMEOUT
+            && context.liveness.is_down(change.from)
+            && other_voters.all(|it| raft.get_matched_index(to_replica_id(it)) >= index)
+    })
 }

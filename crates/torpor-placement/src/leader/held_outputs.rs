@@ -108,6 +108,11 @@ impl HeldOutputs {
         awaited_index.map_or(RunningTime::MAX, |(_, deadline)| deadline)
     }
 
+    /// Returns since when an applied entry has been overdue to become safe.
+    pub(super) fn find_wait_start(&self) -> Option<RunningTime> {
+        self.awaited_index.map(|(_, deadline)| deadline)
+    }
+
     pub fn get_safe_index(&self) -> LogIndex {
         self.safe_index
     }

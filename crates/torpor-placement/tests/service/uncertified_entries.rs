@@ -1,5 +1,7 @@
 //! What two members withhold while no store certifies their positions.
 
+use std::time::Duration;
+
 use torpor_placement::{Member, Tuning};
 use torpor_proto::NodeId;
 use torpor_proto::placement::{FromPlacement, StoreReport, ToPlacement};
@@ -38,6 +40,18 @@ fn leader_that_is_elected_during_a_replacement_replicates_once_the_votes_are_cer
         cluster.run_for_ms(3000);
         let current_ts = get_member(&mut cluster, follower).estimate_current_ts();
         assert_eq!(current_ts > previous_ts, can_certify);
+    }
+}
+
+#[test]
+fn uncertified_join_is_answered_only_if_the_predecessor_stays_down() {
+    for can_certify in [true, false] {
+        let (mut cluster, [leader, _, lost]) = start_without_third_member();
+        cluster.can_certify = can_certify;
+        let start_time = cluster.now;
+        let mut results = (0..10).map(|_| join_member(&mut cluster, leader, 1000, lost, None));
+        assert!(results.any(|result| result.is_ok()));
+        assert_eq!(cluster.now < start_time + Duration::from_secs(3), can_certify);
     }
 }
 
