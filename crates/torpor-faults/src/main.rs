@@ -116,7 +116,7 @@ async fn record_history(args: RecordArgs) -> Result<()> {
         "--duration is {:?}, above the limit of {MAX_RECORD_DURATION:?}",
         args.duration
     );
-    let recorder = Recorder::start(RecorderOptions {
+    let mut recorder = Recorder::start(RecorderOptions {
         endpoints: args.endpoints,
         history_path: args.output.clone(),
         split_prefix: args.split_prefix,

@@ -181,7 +181,7 @@ impl Recorder {
 
     /// Stops the load, reads every key back at every live replica, and lets every consumer reach the
     /// end. One more consumer replays the whole feed from the change index.
-    pub async fn finish(mut self) -> Result<()> {
+    pub async fn finish(&mut self) -> Result<()> {
         let (recording, timeout) = (self.recording.clone(), self.recovery_timeout);
         recording.is_load_stopped.store(true, Relaxed);
         while let Some(result) = self.workload_tasks.join_next().await {
@@ -232,6 +232,11 @@ impl Recording {
         }
         *self.regions.lock() = regions;
         Ok(())
+    }
+
+    /// As of the last refresh.
+    pub fn list_regions(&self) -> Vec<RegionDescriptor> {
+        self.regions.lock().clone()
     }
 
     /// Returns the stores of the voters of `key`, as of the last refresh.

@@ -4,6 +4,7 @@
 mod bulk;
 mod command;
 mod damage;
+mod diagnosis;
 mod disaster;
 mod disaster_changes;
 mod disaster_load;
@@ -204,13 +205,17 @@ pub async fn run_scenario(scenario: Scenario, options: &SuiteOptions) -> Result<
 }
 
 async fn run_and_check(scenario: Scenario, directory: &Path, options: &SuiteOptions) -> Result<()> {
-    let testbed = Testbed::start(directory, scenario.get_store_count(), options).await?;
+    let mut testbed = Testbed::start(directory, scenario.get_store_count(), options).await?;
     let recording = testbed.recording.clone();
     // A stall can be the symptom of a wrong answer, so the history is checked in any case.
     let run_result = match scenario {
-        Scenario::BulkData => run_bulk_commands(testbed, directory, options).await,
-        _ => run_faults(scenario, testbed, options.form).await,
+        Scenario::BulkData => run_bulk_commands(&mut testbed, directory, options).await,
+        _ => run_faults(scenario, &mut testbed, options.form).await,
     };
+    if run_result.is_err() {
+        println!("{}", testbed.describe_cluster().await);
+    }
+    drop(testbed);
     recording.history.flush()?;
     let lag_limit = (options.form == Form::Long).then_some(LAG_LIMIT);
     let mut report = check_history(&read_history(&directory.join(HISTORY_FILE))?, lag_limit)?;
@@ -224,14 +229,14 @@ async fn run_and_check(scenario: Scenario, directory: &Path, options: &SuiteOpti
 }
 
 async fn run_bulk_commands(
-    mut testbed: Testbed,
+    testbed: &mut Testbed,
     directory: &Path,
     options: &SuiteOptions,
 ) -> Result<()> {
     testbed.disable_balancing().await?;
     // Six commands meet each fault, and a failover takes about a second.
     testbed.fault_duration = testbed.fault_duration.min(Duration::from_secs(3));
-    let mut run = BulkRun::start(&testbed, directory, options).await?;
+    let mut run = BulkRun::start(testbed, directory, options).await?;
     let faults: &[_] = match options.form {
         Form::Short => &[BulkFault::KillNodes],
         Form::Long => &[BulkFault::KillNodes, BulkFault::PauseAll],
@@ -239,7 +244,7 @@ async fn run_bulk_commands(
     for fault in faults {
         let start = Instant::now();
         testbed.record_event(Event::Fault(format!("{fault} during bulk commands")));
-        let result = run.run_commands(&mut testbed, *fault).await;
+        let result = run.run_commands(testbed, *fault).await;
         testbed.check_no_node_has_exited().and(result).with_context(|| format!("fault {fault}"))?;
         println!("{}: {fault:?} took {:.1?}", Scenario::BulkData, start.elapsed());
     }
@@ -247,16 +252,14 @@ async fn run_bulk_commands(
     testbed.finish().await
 }
 
-async fn run_faults(scenario: Scenario, mut testbed: Testbed, form: Form) -> Result<()> {
+async fn run_faults(scenario: Scenario, testbed: &mut Testbed, form: Form) -> Result<()> {
     let (mut faults, long_faults) = scenario.list_faults();
     if form == Form::Long {
         faults.extend(long_faults);
         faults.shuffle(&mut testbed.rng);
     }
     let region_changes = match scenario {
-        Scenario::RegionChanges | Scenario::StoreRemoval => {
-            Some(RegionChanges::start(&mut testbed))
-        }
+        Scenario::RegionChanges | Scenario::StoreRemoval => Some(RegionChanges::start(testbed)),
         _ => testbed.disable_balancing().await.map(|()| None)?,
     };
     testbed.wait_until_recovered().await?;

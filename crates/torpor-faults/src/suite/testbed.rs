@@ -101,7 +101,7 @@ impl Testbed {
     }
 
     /// Ends the load and the history, and then compares all replicas.
-    pub async fn finish(self) -> Result<()> {
+    pub async fn finish(&mut self) -> Result<()> {
         self.recorder.finish().await?;
         self.command_line.verify_replicas().await
     }
