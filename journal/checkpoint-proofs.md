@@ -51,8 +51,10 @@ says as much as the check that a timestamp jump starts. Using it fixed that scri
 ## Cost
 
 - No event waits. Each feed sends one request a second, which the members batch into commits.
-- Each page of an initial scan waits for one commit, as does a start from a stored position. A scan of 400,000 rows of 210 bytes took
-  1.31 to 1.40 s with 0.2.0 and 1.11 to 1.32 s afterwards. Those were three runs each, not alternated, on loopback and busy cores. Distant zones were not measured.
+- An initial scan waits for one commit in each page that enters a region, and in its last one. So does a start from a stored position.
+- At first every page waited. A scan of 400,000 rows of 210 bytes hid that: 1.31 to 1.40 s with 0.2.0, and 1.11 to 1.32 s afterwards (three runs each, not alternated).
+  But a store that is short of memory reads pages of 32 KiB. `paused_replays_delay_a_scan.py` then waited for up to 800 commits, and took 0.7 to 8.9 s instead of
+  0.2 to 0.4 s (three runs each, side by side on busy cores). A read's barrier covers its whole range, so the bound after a region's first page proves the others.
 - After every node was killed during an import of 10 KB values, a feed verified its last checkpoint and caught up in 0.77 s (one run).
 - Backups and exports no longer wait for 250 ms, or read a digest. An acknowledgement is one request instead of two.
 - After a restart, a checkpoint without a bound of its own is refused with other keys, and waits for all of its regions.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use torpor_proto::feed::Shard;
 use torpor_proto::limits::MAX_READ_KEYS;
 use torpor_proto::read::Row;
+use torpor_proto::timeline::TimelineStatus;
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
 use crate::router::MAX_TRANSFER_DURATION;
@@ -32,6 +33,22 @@ pub(super) struct Page {
     pub rows: Vec<Row>,
     /// `None` completes the scan.
     pub next_key: Option<Key>,
+    /// A replica has confirmed that these keys have all of their commits in the snapshot.
+    pub last_read_range: Option<KeyRange>,
+}
+
+/// A bound that was requested after a read of `range`. A disk with that bound has the snapshot of the
+/// whole range, so it also proves the later pages that end in it.
+#[derive(Clone)]
+pub(super) struct ScanProof {
+    pub range: KeyRange,
+    pub status: TimelineStatus,
+}
+
+impl ScanProof {
+    pub fn covers_page(&self, page: &Page) -> bool {
+        page.next_key.as_ref().is_some_and(|key| self.range.contains(key))
+    }
 }
 
 /// Shared with the read of the next page, which is prepared before the limit is known. Zero is no limit.
@@ -96,7 +113,7 @@ impl PageRequest {
         limit: Arc<ReadLimit>,
     ) -> Result<Page, Error> {
         let Some(range) = self.find_remainder(&self.scan_key) else {
-            return Ok(Page { rows: Vec::new(), next_key: None });
+            return Ok(Page { rows: Vec::new(), next_key: None, last_read_range: None });
         };
         let scan = Scan { range, is_reverse: false, row_limit: limit.estimate_row_limit() };
         let options = ReadOptions { freshness: Freshness::At(self.read_ts), store: None };
@@ -110,11 +127,11 @@ impl PageRequest {
                 MAX_TRANSFER_DURATION,
             );
             match router.run_until_stalled(PAGE_TIMEOUT, read).await {
-                Ok(page) => {
+                Ok((page, last_read_range)) => {
                     let rows = page.rows.into_iter().map(|scanned| scanned.row).collect();
                     let remainder = page.remaining.and_then(|it| self.find_remainder(&it.start));
                     let next_key = remainder.map(|range| range.start);
-                    return Ok(limit.truncate_page(Page { rows, next_key }));
+                    return Ok(limit.truncate_page(Page { rows, next_key, last_read_range }));
                 }
                 Err(error) if error.is_retryable() => router.wait_for_feed_retry().await,
                 Err(error) => return Err(error),

@@ -51,7 +51,7 @@ pub use self::event::{FeedEvent, RegionTable};
 use self::frontier::{Frontier, TICK_INTERVAL};
 use self::gap_filter::GapFilter;
 use self::history_checks::{BOUND_INTERVAL, EndBound, Frames, HISTORY_CALL_TIMEOUT, HistoryCall};
-use self::initial_scan::{Page, PageRequest, ReadLimit};
+use self::initial_scan::{Page, PageRequest, ReadLimit, ScanProof};
 pub use self::named::CreateFeedOptions;
 use self::options::Subscription;
 pub use self::options::{Delivery, FeedOptions, FeedStart, NamedShard};
@@ -148,7 +148,7 @@ enum Completion {
         /// The feed's value before the read.
         restart_id: TimelineId,
         page: Result<Page, Error>,
-        /// Has a bound that follows the read.
+        /// Has a bound that follows the first read of each of the page's regions.
         status: Option<TimelineStatus>,
     },
     RescanPage(Result<Page, Error>),
@@ -228,7 +228,7 @@ impl<N: Network> Feed<N> {
         };
         feed.schedule_tick(now);
         feed.schedule_discovery();
-        feed.continue_scan(start.scan_key.as_ref());
+        feed.continue_scan(start.scan_key.as_ref(), None);
         feed
     }
 
@@ -376,15 +376,15 @@ impl<N: Network> Feed<N> {
             }
             Completion::Discovery => self.schedule_discovery(),
             Completion::ScanPage { scan_key, restart_id, page, status } => {
-                let bound_ts = status
-                    .and_then(|it| self.accept_bound(&it).filter(|_| it.restart_id == restart_id));
-                match (page?, bound_ts) {
-                    (page, Some(bound_ts)) => self.deliver_scan_page(page, bound_ts),
-                    (_, None) => self.continue_scan(Some(&scan_key)),
+                let status = status
+                    .filter(|it| self.accept_bound(it).is_some() && it.restart_id == restart_id);
+                match (page?, status) {
+                    (page, Some(status)) => self.deliver_scan_page(page, status),
+                    (_, None) => self.continue_scan(Some(&scan_key), None),
                 }
             }
             Completion::RescanPage(page) => {
-                let Page { rows, next_key } = page?;
+                let Page { rows, next_key, .. } = page?;
                 self.events.push(FeedEvent::RescanPage(rows));
                 match next_key {
                     Some(key) => self.continue_rescan(&key),
@@ -579,8 +579,8 @@ impl<N: Network> Feed<N> {
         }));
     }
 
-    /// No digest describes rows, so each page waits for a bound.
-    fn continue_scan(&mut self, scan_key: Option<&Key>) {
+    /// No digest describes rows, so a page waits for a bound unless `proof` covers it.
+    fn continue_scan(&mut self, scan_key: Option<&Key>, proof: Option<ScanProof>) {
         self.is_scanning = scan_key.is_some();
         let Some(scan_key) = scan_key.cloned() else { return };
         let request =
@@ -589,18 +589,23 @@ impl<N: Network> Feed<N> {
         let (router, restart_id) = (self.router.clone(), self.timeline_guard.get_restart_id());
         self.next_page_read = Some(Box::pin(async move {
             let page = read.await;
-            let status = router.raise_bound(None, HISTORY_CALL_TIMEOUT).await.ok();
+            let status = match (proof, &page) {
+                (Some(proof), Ok(page)) if proof.covers_page(page) => Some(proof.status),
+                _ => router.raise_bound(None, HISTORY_CALL_TIMEOUT).await.ok(),
+            };
             Completion::ScanPage { scan_key, restart_id, page, status }
         }));
     }
 
-    fn deliver_scan_page(&mut self, Page { mut rows, next_key }: Page, bound_ts: Timestamp) {
+    fn deliver_scan_page(&mut self, page: Page, status: TimelineStatus) {
+        let Page { mut rows, next_key, last_read_range } = page;
         let max_bytes = self.read_limit.get_max_bytes();
         if let Some(row) = rows.last_mut().filter(|row| row.value.len() > max_bytes) {
             replace_with_placeholder(&mut row.value);
         }
-        self.continue_scan(next_key.as_ref());
-        self.digests.record_scan_bound(bound_ts);
+        self.digests.record_scan_bound(status.bound_ts);
+        let proof = last_read_range.map(|range| ScanProof { range, status });
+        self.continue_scan(next_key.as_ref(), proof);
         self.checkpoints.add_digest(self.digests.get_delivered_digest(self.start_ts));
         let checkpoint =
             Box::new(Checkpoint { scan_key: next_key, ..self.get_checkpoint(self.start_ts) });

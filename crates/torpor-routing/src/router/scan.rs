@@ -72,6 +72,8 @@ struct PageBuilder<'a> {
     byte_count: usize,
     consistency: Consistency,
     remaining: Option<KeyRange>,
+    /// The range of the latest response, which lies in one region.
+    last_read_range: Option<KeyRange>,
 }
 
 impl PageBuilder<'_> {
@@ -93,6 +95,7 @@ impl PageBuilder<'_> {
     /// the page now covers all of `read_range`.
     fn add_response(&mut self, read_range: &KeyRange, response: ReadResponse) -> bool {
         let mut last_covered_key = response.last_covered_key;
+        self.last_read_range = Some(read_range.clone());
         for row in response.rows {
             if self.is_full() {
                 last_covered_key = self.rows.last().map(|last| last.row.key.clone());
@@ -118,7 +121,7 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<ScanPage, Error> {
         let ranges = [scan.range.clone()];
-        self.scan_ranges(scan, &ranges, Shard::ALL, options, timeout / 4, timeout).await
+        Ok(self.scan_ranges(scan, &ranges, Shard::ALL, options, timeout / 4, timeout).await?.0)
     }
 
     /// Is [`Router::scan`] with a checkpoint from which a feed continues the rows of this page, and those
@@ -151,7 +154,7 @@ impl<N: Network> Router<N> {
 
     /// Like [`Router::scan`], for the rows in `selected_ranges` whose visible version was written by
     /// `shard`. The scan ends with the last of them, and a reverse one has only one. The page is
-    /// extended only for `fill_duration`.
+    /// extended only for `fill_duration`. Also returns the range of its last read.
     pub(crate) async fn scan_ranges(
         &self,
         scan: Scan,
@@ -160,7 +163,7 @@ impl<N: Network> Router<N> {
         options: ReadOptions,
         fill_duration: Duration,
         timeout: Duration,
-    ) -> Result<ScanPage, Error> {
+    ) -> Result<(ScanPage, Option<KeyRange>), Error> {
         let Scan { range, is_reverse, row_limit } = scan.clone();
         ReadTarget::Scan { range, is_reverse, row_limit, shard }.validate()?;
         let start_time = self.get_network().now();
@@ -171,6 +174,7 @@ impl<N: Network> Router<N> {
             shard,
             rows: Vec::new(),
             byte_count: 0,
+            last_read_range: None,
             consistency: self.choose_snapshot(options.freshness),
         };
         // The first response fixes the snapshot, so the first step reads one region.
@@ -199,7 +203,7 @@ impl<N: Network> Router<N> {
             Consistency::At(read_ts) if !page.scan.range.is_empty() => read_ts,
             _ => self.choose_read_ts(options.freshness, timeout).await?,
         };
-        Ok(ScanPage { rows: page.rows, read_ts, remaining: page.remaining })
+        Ok((ScanPage { rows: page.rows, read_ts, remaining: page.remaining }, page.last_read_range))
     }
 
     /// Reads the first `region_count` regions of `range` in parallel, and adds them to `page`.

@@ -197,6 +197,32 @@ fn rows_from_just_after_a_copy_are_continued_only_after_a_crash() {
     }
 }
 
+/// Each bound is one commit of the placement service.
+#[test]
+fn initial_scan_in_small_pages_waits_for_one_bound_in_each_region() {
+    let script = &mut Script::new(ClusterConfig::default());
+    let keys = [REGION, NEXT_REGION].map(|region| (0..20).map(move |it| get_key(region, it)));
+    let commit = script.start_commit(&Vec::from_iter(keys.into_iter().flatten()), "row");
+    script.wait_for_commit(commit);
+    let client = script.consumer;
+    let bounds = script.execute(client, async |session| {
+        let options = FeedOptions { has_initial_scan: true, ..FeedOptions::default() };
+        let mut feed = session.get_router().subscribe(options, TIMEOUT).await.unwrap();
+        feed.limit_reads(Some(1));
+        let mut bounds = Vec::new();
+        while feed.is_scanning() {
+            for event in feed.read_events().await.unwrap() {
+                if let FeedEvent::ScanPage { rows, checkpoint } = event {
+                    bounds.extend(rows.iter().map(|_| checkpoint.get_history_position().bound_ts));
+                }
+            }
+        }
+        bounds
+    });
+    let row_counts = Vec::from_iter(bounds.chunk_by(PartialEq::eq).map(<[_]>::len));
+    assert_eq!(row_counts, [20, 20], "the rows have the bounds {bounds:?}");
+}
+
 #[test]
 fn region_without_a_majority_delays_the_verification_and_never_ends_it() {
     for is_rollback in [false, true] {
