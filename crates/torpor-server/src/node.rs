@@ -396,6 +396,7 @@ impl Node {
                     let message = NodeMessage::Witness(payload);
                     for lane in self.transport.list_lanes(to) {
                         if lane != Lane::Bulk {
+                            self.transport.get_link(to, lane).record_announcement();
                             outbox.add_message(to, lane, &message);
                         }
                     }

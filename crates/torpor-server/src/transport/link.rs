@@ -90,6 +90,22 @@ struct LinkState {
     unacknowledged_sweeps: Option<u32>,
     /// The sweeps that found no connection, since the last probe.
     disconnected_sweeps: u32,
+    announcement_count: u64,
+    /// Its value at the greeting of `connection`.
+    greeted_announcement_count: u64,
+}
+
+impl LinkState {
+    /// Runs when frames are dropped. No later frame may overtake a dropped announcement, and the greeting
+    /// of the next connection repeats it.
+    fn close_outdated_connection(&mut self) {
+        if self.greeted_announcement_count < self.announcement_count
+            && let Some(connection) = &mut self.connection
+        {
+            connection.writer = None;
+            connection.closed.cancel();
+        }
+    }
 }
 
 pub struct Link {
@@ -150,6 +166,7 @@ impl Link {
         let mut state = self.state.lock();
         if is_oversized || state.queue.count_bytes() >= MAX_QUEUE_BYTES || state.is_unreachable {
             metrics.add(Metric::PeerFramesDropped, 1);
+            state.close_outdated_connection();
             return false;
         }
         // The stamp is read after the messages were created, so it covers every log record that
@@ -238,6 +255,11 @@ impl Link {
         self.take_writer(&mut state)
     }
 
+    /// Precedes the frame of an announcement, which updates the connection's greeting.
+    pub fn record_announcement(&self) {
+        self.state.lock().announcement_count += 1;
+    }
+
     pub fn get_generation(&self) -> u64 {
         self.state.lock().generation
     }
@@ -267,15 +289,22 @@ impl Link {
             closed: closed.clone(),
             incomplete_label,
         });
-        let greeting = codec::encode(&self.transport.get_handler().create_greeting(self.peer));
+        // An announcement after the greeting's creation would go to the replaced connection.
+        let (mut state, greeting) = loop {
+            let announcement_count = self.state.lock().announcement_count;
+            let greeting = codec::encode(&self.transport.get_handler().create_greeting(self.peer));
+            let state = self.state.lock();
+            if state.announcement_count == announcement_count {
+                break (state, greeting);
+            }
+        };
         let mut greeting_frame = Vec::new();
         frame::append_frame(&mut greeting_frame, &self.transport.get_stamp(), &greeting);
-
-        let mut state = self.state.lock();
         state.generation = state.generation.max(rank.generation);
         if state.connection.as_ref().is_none_or(|current| current.rank < rank) {
             mem::swap(&mut state.connection, &mut other);
             state.queue.prepend_segment(greeting_frame.into());
+            state.greeted_announcement_count = state.announcement_count;
         }
         state.is_unreachable = false;
         state.unanswered_sweeps = state.unanswered_sweeps.map(|_| 0);
@@ -415,6 +444,9 @@ impl Link {
         let mut state = self.state.lock();
         state.is_unreachable = state.connection.is_none();
         if state.is_unreachable || self.is_silent(&state) {
+            if !state.queue.is_empty() {
+                state.close_outdated_connection();
+            }
             self.drop_queue(&mut state);
         }
     }

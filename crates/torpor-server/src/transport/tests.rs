@@ -253,6 +253,24 @@ async fn queue_of_a_stuck_peer_drops_frames_and_spares_the_other_lane() {
 }
 
 #[tokio::test]
+async fn frame_after_a_dropped_announcement_follows_a_new_greeting() {
+    let (first, mut second) = start_pair(TEST_TIMEOUT).await;
+    assert!(first.send_payload(2, "before"));
+    assert_eq!(second.receive_payload().await, "before");
+    // No task runs meanwhile, so the queue fills.
+    let payload = Bytes::from(vec![0; 1 << 20]);
+    while first.send_payload(2, payload.clone()) {}
+    first.transport.get_link(NodeId(2), Lane::Worker(0)).record_announcement();
+    assert!(!first.send_payload(2, "announcement"));
+    wait_until(|| {
+        first.send_payload(2, "after");
+        std::iter::from_fn(|| second.received.try_recv().ok()).any(|payload| payload == "after")
+    })
+    .await;
+    assert!(second.get_metric(Metric::PeerConnectionsOpened) > 1, "the connection has stayed open");
+}
+
+#[tokio::test]
 async fn call_fails_before_its_deadline_when_the_port_is_closed() {
     let first = TestNode::start(1, TEST_TIMEOUT).await;
     let closed_socket = tokio::net::TcpSocket::new_v4().unwrap();
