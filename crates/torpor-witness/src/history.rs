@@ -47,9 +47,12 @@ impl History {
     }
 
     pub fn find_end(&self, incarnation: Incarnation) -> Option<Stamp> {
-        let index =
-            self.ends.binary_search_by_key(&incarnation.counter, |end| end.incarnation.counter);
-        Some(self.ends[index.ok()?]).filter(|end| end.incarnation == incarnation)
+        self.find_end_by_counter(incarnation.counter).filter(|end| end.incarnation == incarnation)
+    }
+
+    pub fn find_end_by_counter(&self, counter: u64) -> Option<Stamp> {
+        let index = self.ends.binary_search_by_key(&counter, |end| end.incarnation.counter);
+        Some(self.ends[index.ok()?])
     }
 
     pub fn get_recent_ends(&self) -> &[Stamp] {

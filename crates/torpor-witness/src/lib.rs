@@ -57,6 +57,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use message::has_lineages;
 use serde::{Deserialize, Serialize};
 use torpor_proto::NodeId;
 use torpor_proto::message::NodeMessage;

@@ -66,6 +66,11 @@ pub(crate) enum Body {
     MemberPositionCertified(MemberLogEnd),
     /// Each lineage has served.
     Observations(Vec<Observation>),
+    /// The sender has registered without `excluded`. In its log, that incarnation counter ends at `end`.
+    Exclusion {
+        excluded: Stamp,
+        end: Stamp,
+    },
 }
 
 /// States that `member` has synced its Raft log up to `position`, which `leader` waits for.
@@ -77,4 +82,10 @@ pub(crate) struct MemberLogEnd {
     pub position: LogPosition,
     /// Only a quorum of this epoch certifies the position.
     pub epoch: WitnessEpoch,
+}
+
+/// Returns whether the `payload` of a witness message announces lineages.
+pub fn has_lineages(payload: &[u8]) -> bool {
+    let body = torpor_proto::codec::decode(payload).map(|message: Message| message.body);
+    matches!(body, Ok(Body::Observations(observations)) if !observations.is_empty())
 }

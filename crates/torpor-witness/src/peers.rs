@@ -71,6 +71,15 @@ impl Peer {
         self.find_pending_registration().or(self.remembered)
     }
 
+    /// Falls back to `end`, if the peer is held to a stamp that its registration has excluded.
+    pub fn replace_excluded_stamp(&mut self, excluded: Stamp, end: Stamp) {
+        self.registered.take_if(|stamp| *stamp == excluded);
+        if self.remembered == Some(excluded) {
+            self.remembered = Some(end);
+            self.lineage.retain(|_| end.incarnation == excluded.incarnation);
+        }
+    }
+
     /// Returns whether `stamp` is newer than the remembered one.
     fn remember_stamp(&mut self, stamp: Stamp) -> bool {
         let get_order = |stamp: Stamp| (stamp.incarnation.counter, stamp.position);

@@ -202,6 +202,7 @@ impl Witness {
             self.handle_objection(&sender, remembered, reason);
             return Ok(());
         }
+        self.resolve_exclusion(node, message.remembered, &message.body);
         if stamp.is_serving() {
             self.check_divergence(&Observation { node, stamp, ends: message.ends.clone() });
         }
@@ -320,6 +321,7 @@ impl Witness {
         }
         if is_excluded {
             self.peers.get_or_insert(sender.node).is_superseded = true;
+            self.send_exclusion(sender, remembered);
         } else {
             self.become_stale(reason);
         }

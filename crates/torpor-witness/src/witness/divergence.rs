@@ -1,10 +1,10 @@
 //! Spreads the lineages of serving nodes, and stops this node if one lacks a stamp that it has seen.
 
 use bytes::Bytes;
-use torpor_proto::stamp::Observation;
+use torpor_proto::stamp::{Observation, Stamp};
 use torpor_proto::{NodeId, codec};
 
-use super::Witness;
+use super::{Sender, Witness};
 use crate::message::{Body, Message};
 use crate::{Action, StaleReason};
 
@@ -55,6 +55,33 @@ impl Witness {
         let lineages =
             self.peers.list_lineages().filter(|it| it.node != to && self.has_same_role(it.node));
         Body::Observations(lineages.take(MAX_GREETING_LINEAGE_COUNT).collect())
+    }
+
+    /// A peer of the other role does not stop for a lost stamp, and would never verify this node again. It may
+    /// forget an excluded one, since the registration covers every stamp that can be certified.
+    pub(super) fn send_exclusion(&mut self, objector: &Sender, excluded: Stamp) {
+        if !self.has_same_role(objector.node)
+            && let Some(end) = self.history.find_end_by_counter(excluded.incarnation.counter)
+        {
+            self.send_body(&objector.route, objector.node, Body::Exclusion { excluded, end });
+        }
+    }
+
+    /// Takes either side's next step after [`Self::send_exclusion`]. This node's log covers `remembered`.
+    pub(super) fn resolve_exclusion(
+        &mut self,
+        node: NodeId,
+        remembered: Option<Stamp>,
+        body: &Body,
+    ) {
+        if self.has_same_role(node) {
+            return;
+        }
+        let peer = self.peers.get_or_insert(node);
+        peer.is_superseded &= remembered.is_none();
+        if let Body::Exclusion { excluded, end } = *body {
+            peer.replace_excluded_stamp(excluded, end);
+        }
     }
 
     /// A store and a placement member share no Raft group.

@@ -4,7 +4,7 @@ use torpor_log::MemoryDisk;
 use torpor_proto::NodeId;
 use torpor_witness::{StaleReason, Status};
 
-use crate::cluster::{COORDINATOR, Cluster, LATENCY_MS, MEMBERS, STORES};
+use crate::cluster::{COORDINATOR, Cluster, LATENCY_MS, MEMBERS, STORES, get_all_nodes};
 
 const RESTORED_ZONE: [NodeId; 2] = [MEMBERS[0], STORES[0]];
 const INFORMED_ZONE: [NodeId; 2] = [MEMBERS[1], STORES[1]];
@@ -167,6 +167,37 @@ fn diverged_node_admits_no_frame_of_a_peer_that_continued_with_the_old_disk() {
             cluster.run_for(LATENCY_MS);
             assert!(matches!(cluster.get_status(informed), Status::Stale(_)));
             assert!(!cluster.admitted_counts.contains_key(&(uninformed, informed)));
+        }
+    }
+}
+
+#[test]
+fn witness_of_the_other_role_forgets_a_stamp_that_a_registration_has_excluded() {
+    for (restored, witness) in [(MEMBERS[0], STORES[1]), (STORES[0], MEMBERS[1])] {
+        let mut cluster = Cluster::create_serving(0);
+        cluster.run_for(500);
+        cluster.cut_links(restored, get_all_nodes().filter(|node| *node != witness));
+        let old_disk = cluster.copy_disk(restored);
+        cluster.write_data(restored);
+        cluster.send_frame(restored, witness, None);
+        cluster.crash_node(restored);
+        cluster.run_for(LATENCY_MS);
+        cluster.heal_links();
+        cluster.cut_links(witness, get_all_nodes());
+        cluster.start_with_disk(restored, old_disk);
+        cluster.run_for(3000);
+        cluster.heal_links();
+        cluster.run_for(3000);
+        cluster.assert_all_serving();
+
+        cluster.admitted_counts.clear();
+        for (from, to) in [(restored, witness), (witness, restored)] {
+            cluster.send_frame(from, to, None);
+            cluster.run_for(LATENCY_MS);
+            assert!(
+                cluster.admitted_counts.contains_key(&(from, to)),
+                "{to} drops the frames of {from}"
+            );
         }
     }
 }
