@@ -138,6 +138,10 @@ impl Environment {
             digest.add_packet(&packet);
         }
         let nodes = (packet.from, packet.to);
+        // A server's connection delivers nothing after lost lineages, and the next one repeats them.
+        let is_greeting = self.network.has_fault(packet.from, packet.to)
+            && matches!(packet.get_message(), Some(NodeMessage::Witness(payload))
+            if torpor_witness::has_lineages(payload));
         let description = packet.get_message().filter(|_| self.trace.is_enabled());
         let description = description.map(|message| (find_topic(message), format_message(message)));
         let fate = match self.network.transmit(self.now, &mut self.random, packet) {
@@ -145,7 +149,13 @@ impl Environment {
                 self.queue.push(time, Event::Arrival(packet));
                 Ok(time - self.now)
             }
-            Transit::Lost => Err("lost"),
+            Transit::Lost => {
+                if is_greeting {
+                    let greeted_peers = &mut self.greeted_peers[nodes.0.0 as usize];
+                    *greeted_peers = *greeted_peers - nodes.1;
+                }
+                Err("lost")
+            }
             Transit::Held => Err("held"),
         };
         if let Some((topic, text)) = description {

@@ -99,6 +99,10 @@ impl SimulatedNetwork {
         }
     }
 
+    pub fn has_fault(&self, from: NodeId, to: NodeId) -> bool {
+        self.faulty_receivers[from.0 as usize].contains(to)
+    }
+
     pub fn is_connection_intact(&self, packet: &Packet) -> bool {
         packet.sent_at >= self.links[get_link_index(packet.from, packet.to)].connected_at
     }
@@ -116,8 +120,7 @@ impl SimulatedNetwork {
         let arrival = now + latency + random.draw_duration(latency);
         let (mut delay, mut is_reordered) = (Duration::ZERO, false);
         let mut transfer_duration = Duration::ZERO;
-        let has_fault = self.faulty_receivers[from.0 as usize].contains(to);
-        for fault in if has_fault { &self.faults[..] } else { &[] } {
+        for fault in if self.has_fault(from, to) { &self.faults[..] } else { &[] } {
             match *fault {
                 _ if !fault.get_links().is_some_and(|links| links.contains(from, to)) => {}
                 Fault::HoldMessages(_, filter) => {

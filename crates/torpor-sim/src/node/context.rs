@@ -111,12 +111,15 @@ impl Context<'_> {
         let greeted_peers = &mut self.environment.greeted_peers[from.0 as usize];
         if let Some(server) = server.filter(|_| !greeted_peers.contains(to)) {
             *greeted_peers = *greeted_peers | to;
-            let message = NodeMessage::Witness(server.admission.get_witness().create_greeting(to));
+            let greeting = NodeMessage::Witness(server.admission.get_witness().create_greeting(to));
             self.environment.send_payload(
                 from,
                 to,
-                Payload::Message { stamp, message, cluster_ms: None },
+                Payload::Message { stamp, message: greeting, cluster_ms: None },
             );
+            if !self.environment.greeted_peers[from.0 as usize].contains(to) {
+                return self.environment.observe_message(from, to, &message);
+            }
         }
         let cluster_ms = self.machine.cluster_clock.find_confirmed_time_ms(self.get_now());
         let cluster_ms = cluster_ms.filter(|_| is_client(to));
