@@ -44,6 +44,8 @@ pub(crate) struct Envelope {
     pub forwarded_messages: Vec<ForwardedMessage>,
     /// The sender leads, and asks the receiver to have each of its syncs certified.
     pub needs_certification: bool,
+    /// A running process links the sender to a timeline of the log, so no rollback is unrecorded.
+    pub has_seen_live_timeline: bool,
     pub body: Body,
 }
 
@@ -103,6 +105,8 @@ pub(crate) enum Body {
         transfer: LeaderSequence,
         chunk_index: u64,
     },
+    /// The sender has restarted or given up since it acknowledged a chunk of this transfer.
+    SnapshotAbandoned(LeaderSequence),
     /// The sender has applied the removal of the receiver.
     Removal,
     /// A read of the directory, from a member whose own state is not current.

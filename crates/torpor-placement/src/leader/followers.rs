@@ -228,6 +228,13 @@ impl Followers {
         self.find_follower_mut(to)?.snapshot.as_mut()
     }
 
+    /// The next retransmission then starts another transfer.
+    pub fn abandon_snapshot(&mut self, to: NodeId, transfer: LeaderSequence) {
+        if let Some(follower) = self.find_follower_mut(to) {
+            follower.snapshot.take_if(|snapshot| snapshot.is_past_first_chunk(transfer));
+        }
+    }
+
     /// Returns the last entry that no reachable follower still needs.
     pub fn get_discardable_index(&self, now: RunningTime) -> Option<LogIndex> {
         let reachable = self.followers.iter().filter(|follower| follower.is_reachable(now));

@@ -41,6 +41,11 @@ impl SnapshotSender {
         self.chunks[0].applied.index
     }
 
+    /// Until then, a repetition of the first chunk starts `transfer` again.
+    pub fn is_past_first_chunk(&self, transfer: LeaderSequence) -> bool {
+        self.chunks[0].transfer == transfer && self.chunks[0].index > 0
+    }
+
     pub fn has_timed_out(&self, now: RunningTime) -> bool {
         now >= self.progressed_at + SNAPSHOT_TIMEOUT
     }

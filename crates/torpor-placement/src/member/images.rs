@@ -119,7 +119,9 @@ impl Member {
         if index == 0 {
             self.start_snapshot(transfer);
         }
-        let Phase::ReceivingSnapshot(snapshot) = &mut self.images.phase else { return };
+        let Phase::ReceivingSnapshot(snapshot) = &mut self.images.phase else {
+            return self.outbox.push((leader, Body::SnapshotAbandoned(transfer)));
+        };
         if snapshot.transfer != transfer || index > snapshot.next_index {
             return;
         }

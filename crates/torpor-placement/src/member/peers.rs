@@ -41,6 +41,7 @@ impl Member {
             heard_stores,
             forwarded_messages,
             needs_certification,
+            has_seen_live_timeline,
             body,
         } = envelope;
         // An unknown sender is heard, since it may have joined after what this member has applied.
@@ -68,6 +69,8 @@ impl Member {
             (self.leadership, self.certification_leader) = (None, None);
             self.election.restart_election(self.clock.running);
         }
+        self.has_seen_live_timeline |=
+            has_seen_live_timeline && self.state.directory.membership.has_member(from);
         if needs_certification && is_admitted && term == self.get_term() {
             self.certification_leader = Some(from);
         } else {
@@ -128,7 +131,11 @@ impl Member {
                     snapshot.handle_ack(now, transfer, chunk_index);
                 }
             }
+            (Body::SnapshotAbandoned(transfer), Some(leadership)) => {
+                leadership.followers.abandon_snapshot(from, transfer);
+            }
             (Body::Presence | Body::Removal, _)
+            | (Body::SnapshotAbandoned(_), None)
             | (Body::Resignation { .. }, Some(_))
             | (Body::HeartbeatAck { .. } | Body::SnapshotAck { .. }, None) => {}
         }
@@ -353,6 +360,7 @@ impl Member {
                 heard_stores,
                 forwarded_messages,
                 needs_certification,
+                has_seen_live_timeline: self.has_seen_live_timeline,
                 body,
             });
             self.actions.push(Action::Send {

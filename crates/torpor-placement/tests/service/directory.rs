@@ -235,6 +235,26 @@ fn member_that_is_behind_gets_a_snapshot_and_recovers_from_it() {
 }
 
 #[test]
+fn member_that_restarts_during_its_snapshot_gets_another_without_a_timeout() {
+    let tuning = Tuning { log_tail_bytes: 1024, chunk_bytes: 1024, ..Tuning::default() };
+    let mut cluster = Cluster::start(1, tuning);
+    let lagging = MEMBER_IDS[2];
+    cluster.crash_member(lagging);
+    cluster.run_for_ms(1000);
+    join_stores(&mut cluster, [2, 2, 2]);
+    create_regions(&mut cluster, &make_split_keys(5000));
+    cluster.restart_member(lagging);
+    let has_chunks = (0..1000).any(|_| {
+        cluster.run_for_ms(1);
+        cluster.get_node(lagging).records.concat().len() > 10 * 1024
+    });
+    assert!(has_chunks && cluster.sum_counter(Counter::SnapshotsInstalled) == 0);
+    cluster.restart_member(lagging);
+    cluster.run_for_ms(1500);
+    assert_eq!(cluster.sum_counter(Counter::SnapshotsInstalled), 1);
+}
+
+#[test]
 fn checkpoints_bound_the_log() {
     let mut cluster = Cluster::start(1, Tuning { checkpoint_log_bytes: 2048, ..Tuning::default() });
     cluster.run_for_ms(100_000);

@@ -90,3 +90,26 @@ fn member_with_a_late_link_to_its_leader_serves_through_the_other_follower() {
         assert_eq!(script.get_placement_leader(), Some(leader));
     });
 }
+
+/// The leader is elected during the second replacement, so it replicates nothing until the votes are certified.
+#[test]
+fn vote_of_a_member_that_missed_a_replacement_is_certified_during_the_next_one() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let leader = script.get_placement_leader().unwrap();
+        let [replaced, outdated] = (script.get_members() - leader).to_vec().try_into().unwrap();
+        let absence = script.cut_links(outdated, NodeSet::ALL - script.get_stores());
+        let joining = script.start_member_replacement(replaced);
+        let successor = script.finish_member_join(joining);
+        script.wait_until(2 * MAX_LAG, |it| !it.is_replacing_member());
+        let joining = script.start_member_replacement(leader);
+        script.finish_member_join(joining);
+        script.advance(5 * MILLISECOND);
+        script.cut_power(leader);
+        script.advance(SECOND);
+        script.repair(absence);
+
+        script.wait_until(MAX_LAG, |it| it.get_placement_leader() == Some(successor));
+        assert!(script.is_replacing_member());
+        script.wait_until(MAX_LAG, |it| it.get_lag() < SECOND);
+    });
+}

@@ -213,7 +213,7 @@ fn initial_scan_in_small_pages_waits_for_one_bound_in_each_region() {
         while feed.is_scanning() {
             for event in feed.read_events().await.unwrap() {
                 if let FeedEvent::ScanPage { rows, checkpoint } = event {
-                    bounds.extend(rows.iter().map(|_| checkpoint.get_history_position().bound_ts));
+                    bounds.extend(rows.iter().map(|_| checkpoint.digest.unwrap().bound_ts));
                 }
             }
         }
@@ -312,4 +312,29 @@ fn position_needs_no_verification_if_a_running_member_or_store_links_the_timelin
             FeedOptions { ranges: vec![KeyRange::from_key(&script.key)], ..FeedOptions::default() };
         assert_refused_if(false, resume_feed(script, &other_keys, &checkpoint));
     }
+}
+
+#[test]
+fn restarted_leader_records_no_restart_if_its_voter_has_kept_running() {
+    let script = &mut Script::new(ClusterConfig::default());
+    let consumer = Consumer::start(script, FeedOptions::default(), FeedStart::Now);
+    script.advance(SECOND);
+    let (checkpoint, members) = (consumer.get_checkpoint(), script.get_members());
+    let leader = script.get_placement_leader().unwrap();
+    // No store reports, and only `leader` can win, since its log becomes the longest.
+    script.cut_links(members, script.get_stores());
+    script.cut_power((members - leader).to_vec()[0]);
+    let cut = script.cut_links(leader, members);
+    script.advance(300 * MILLISECOND);
+    script.repair(cut);
+    let crash = script.cut_power(leader);
+    script.repair(crash);
+    script.advance(SECOND);
+    script.attest_disk(leader);
+    script.wait_until(MAX_LAG, |it| it.get_placement_leader() == Some(leader));
+    script.advance(100 * MILLISECOND);
+    script.repair_all();
+    let other_keys =
+        FeedOptions { ranges: vec![KeyRange::from_key(&script.key)], ..FeedOptions::default() };
+    assert_refused_if(false, resume_feed(script, &other_keys, &checkpoint));
 }

@@ -128,8 +128,10 @@ impl Witness {
     /// Returns the other members and twice the required stores, or at a store two of each zone. Half were
     /// heard last, and so are likely to be reachable. The others take turns, in case a disk hangs.
     fn choose_member_witnesses(&self, now: MonotonicTime, end: MemberLogEnd) -> BTreeSet<NodeId> {
+        // A member that has missed a replacement learns of its leader's membership only after this certification.
+        let members = self.config.get_other_members().chain([end.leader]);
         let mut nodes =
-            BTreeSet::from_iter(self.config.get_other_members().filter(|_| self.is_member()));
+            BTreeSet::from_iter(members.filter(|it| self.is_member() && *it != self.config.node));
         for (stores, required_count) in self.sets.list_zones() {
             let find_contact =
                 |store: &NodeId| Some((self.peers.get_contact_time(*store)?, *store));
