@@ -48,6 +48,7 @@ mod routes;
 mod silent_merges;
 mod slow_nodes;
 mod slow_stores;
+mod stalled_changes;
 mod stop_evidence;
 mod stored_log;
 mod timestamp_service;

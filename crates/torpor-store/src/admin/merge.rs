@@ -56,19 +56,19 @@ impl Replica {
             end_key: source.range.end,
         };
         self.propose_admin(AdminCommand::PrepareMerge(source), context);
-        let has_slow_link = self.state.descriptor.voters.iter().any(|voter| {
-            context
-                .env
-                .liveness
-                .find_answering(voter.store)
-                .is_some_and(|it| it.round_trip_rounds > 0)
-        });
+        let has_slow_link = self.has_slow_link(context);
         if let Some(administration) = self.get_administration() {
             let is_retry = std::mem::take(&mut administration.has_rolled_back_merge);
             let timeout = MERGE_TIMEOUT * (1 + u32::from(has_slow_link) + u32::from(is_retry));
             administration.merge_deadline = Some(context.env.now + timeout);
             administration.merge_ready_voters.clear();
         }
+    }
+
+    pub(crate) fn has_slow_link(&self, context: &Context) -> bool {
+        let voters = self.state.descriptor.voters.iter();
+        let mut neighbors = voters.filter_map(|it| context.env.liveness.find_answering(it.store));
+        neighbors.any(|neighbor| neighbor.round_trip_rounds > 0)
     }
 
     /// Once a round interval, and after every step. Every local message waits for the log, so it also
@@ -134,7 +134,9 @@ impl Replica {
             return (!self.is_log_only()).then_some(SourceStatus::Frozen(self.state.summary));
         } else if self.is_leader() && self.state.merge.is_none() {
             self.wake(context);
-            if self.can_begin_change(context) {
+            // A log-only follower reports no freeze, so the source would stall until the rollback.
+            let log_only_follower = context.log_only_followers.find_follower(self.get_region_id());
+            if self.can_begin_change(context) && log_only_follower.is_none() {
                 self.try_freeze(query.target, context);
             }
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use torpor_proto::check::{LinkState, Probation};
+use torpor_proto::check::{Health, LinkState, Probation};
 use torpor_proto::message::RegionBody;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::Peer;
@@ -32,6 +32,18 @@ impl Replica {
 
     /// Takes the view's step, unless that is a campaign. Returns whether it is.
     fn needs_campaign(&self, trigger: Trigger, context: &mut Context) -> bool {
+        // A joint voter needs only its own evidence, so without timestamps each would depose the other.
+        let liveness = &context.env.liveness;
+        if self.state.descriptor.is_joint()
+            && trigger != Trigger::Required
+            && liveness.status.health == Health::NoTimestamps
+            && self.get_claimant().is_some_and(|leader| {
+                self.get_view(context).get_fitness(leader) == Some(Fitness::Unfit)
+                    && liveness.can_replicate_to(leader)
+            })
+        {
+            return false;
+        }
         // The view judges this store by the old voters, which such a replica does not need.
         if let Some(exit) = self.find_joint_exit().filter(|_| self.may_campaign()) {
             return context.env.liveness.status.health.can_follow()

@@ -60,6 +60,12 @@ impl Replica {
             && links.any(|link| context.env.liveness.can_replicate_to(link.peer.store));
         let may_step_down =
             self.is_leader() && (can_commit || !self.has_answering_majority(&context.env.liveness));
+        // A merge over fast links ends within the stall timeout, unless its messages do not reach this leader.
+        // After one election the freeze is no longer the last entry, so a blocked target causes no more.
+        let awaits_merge = self.state.is_frozen()
+            && self.get_empty_entry_count() == 0
+            && !self.has_slow_link(context)
+            && self.has_faster_majority(context);
         let Activity::Awake(awake) = &mut self.activity else { return };
         let commit_index = awake.group.get_majority_index();
         let has_uncommitted_entry = commit_index < awake.group.get_last_index();
@@ -67,7 +73,8 @@ impl Replica {
         // leader may already have used up most of the time.
         let is_frozen_on_probation = self.state.is_frozen()
             && context.env.liveness.status.probation == Some(Probation::AfterStall);
-        let is_waiting = may_step_down && (has_uncommitted_entry || is_frozen_on_probation);
+        let is_waiting =
+            may_step_down && (has_uncommitted_entry || is_frozen_on_probation || awaits_merge);
         if !is_waiting || awake.commit_progress.0 != commit_index {
             awake.commit_progress = (commit_index, context.env.running_time);
         }
