@@ -5,11 +5,11 @@
 use torpor_proto::election::{ElectionItem, ElectionList, ElectionStep};
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::operator::{OperatorRequest, Setting};
-use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
-use torpor_proto::region::MovePhase;
+use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage, WonElection};
+use torpor_proto::region::{MovePhase, ReplicaStatus};
 use torpor_proto::{NodeId, Term};
 use torpor_routing::Freshness;
-use torpor_sim::{ClusterConfig, Fault, NodeSet, filters, get_key};
+use torpor_sim::{ClusterConfig, Fault, NodeSet, filters};
 
 use crate::fixture::*;
 use crate::old_disks::WITNESS_MESSAGES;
@@ -283,7 +283,7 @@ fn successor_of_a_failed_member_catches_up_once_the_election_is_certified() {
     }
 }
 
-/// A lock needs no certification, so the first leader commits it. Only its notices reach `third`.
+/// A lock needs no certification, so the first leader can commit one. Only its notice reaches `third`.
 #[test]
 fn late_commit_notice_of_the_first_leader_commits_no_entry_of_the_second() {
     for seed in 0..8 {
@@ -295,21 +295,11 @@ fn late_commit_notice_of_the_first_leader_commits_no_entry_of_the_second() {
         script.hold_messages(first_leader, third, filters::APPENDS);
         script.hold_messages(first_leader, third, filters::CHECKS);
         script.hold_messages(third, voter, filters::CAMPAIGN_STARTS);
-        let notices = script.hold_messages(first_leader, third, filters::COMMIT_NOTICES);
+        let ReplicaStatus { applied_index: index, term, .. } = script.get_status(REGION, voter);
+        let last = Some(LogPosition { index, term });
         let term = forget_vote_after(script, |script| {
             script.advance(20 * MILLISECOND);
-            let acceptances =
-                script.hold_messages(voter, first_leader, filters::APPEND_ACCEPTANCES);
-            let draft = create_draft(&[get_key(REGION, 5), get_key(NEXT_REGION, 5)], "first");
-            let client = script.find_client(first_leader);
-            script.spawn(client, async |session| session.commit(draft).await);
-            script.expect_message(filters::LOCK_REQUESTS);
-            script.advance(500 * MILLISECOND);
-            script.repair(acceptances);
-            script.expect_message(filters::COMMIT_NOTICES);
-            script.advance(MILLISECOND);
             script.inject(Fault::PauseProcess(first_leader));
-            script.cut_power(client);
             script.get_status(REGION, first_leader).term
         });
         script.wait_until(MAX_LAG, |it| it.get_status(REGION, voter).leader == Some(voter));
@@ -322,10 +312,16 @@ fn late_commit_notice_of_the_first_leader_commits_no_entry_of_the_second() {
         script.spawn(client, async move |session| session.put(key, "second").await);
         script.advance(50 * MILLISECOND);
         let applied_index = script.get_status(REGION, third).applied_index;
-        script.repair(notices);
+        let descriptor = script.inspect_replica(REGION, third).unwrap().0;
+        let [from, to] = [first_leader, third].map(|it| descriptor.find_peer(it).unwrap().replica);
+        let body = RegionBody::CommitNotice(LogPosition { index: applied_index.next(), term });
+        let election = Some(WonElection { term, last });
+        let notice = RegionMessage { election, ..RegionMessage::new(REGION, from, to, body) };
+        script.deliver_message(first_leader, third, NodeMessage::Region(notice));
         script.advance(50 * MILLISECOND);
         let status = script.get_status(REGION, third);
         assert_eq!(status.applied_index, applied_index, "an uncommitted entry is applied");
+        assert!(status.term > term, "the notice has not reached the gate");
     }
 }
 
@@ -437,6 +433,9 @@ fn late_append_of_a_forgotten_term_replaces_no_acknowledged_write() {
     script.cut_links(successor, voter);
     script.replace_disk(voter, old_disk);
     script.repair(cut);
+    // A retry would append another entry, and log the write's commit with it.
+    script.wait_until(MAX_LAG, |it| it.get_serving_nodes().contains(voter));
+    script.advance(100 * MILLISECOND);
     put_second_value(script);
 
     let cut = script.cut_links(leader, voter);

@@ -105,6 +105,8 @@ fn forget_first_entry<T>(
     observe: impl FnOnce(&mut Script, NodeId, Timestamp) -> T,
 ) -> T {
     let script = &mut Script::new(ClusterConfig { seed, ..ClusterConfig::default() });
+    // The order decides which follower wins.
+    script.followers.rotate_left(seed as usize % 2);
     let (leader, [restored, partner]) = script.get_roles();
     let (members, key) = (script.get_members(), script.key.clone());
     if !is_listed {

@@ -51,6 +51,20 @@ fn write_that_only_one_replica_has_synced_is_not_acknowledged() {
     }
 }
 
+/// The acceptances of every voter need no certification, which would wait for the sync too.
+#[test]
+fn write_that_no_follower_has_synced_is_not_acknowledged() {
+    run_script(|script| {
+        for follower in script.followers {
+            script.inject(Fault::HangDisk(follower));
+        }
+        let put = script.start_put("unsynced");
+        script.expect_message(filters::APPENDS);
+        script.advance(50 * MILLISECOND);
+        assert!(!put.has_ended());
+    });
+}
+
 #[test]
 fn vote_survives_a_power_loss() {
     run_script(assert_vote_is_durable);
