@@ -108,13 +108,32 @@ load, one stall reached 3.25 s and two starts 5.3 s. Under limited bandwidth, on
 
 `feed-resume`, `overwrite` and a large cluster were not run again.
 
-## Seeds from 31000000
+## Seeds from 31000000 and 41000000
 
-Of 10,000 seeds at 4a30ae9b, 11 failed. Seed 31006954 was [a wrong resolved timestamp](../uncertified-terms.md#the-gate-must-withdraw-a-claim). The others have no diagnosis:
+Of 10,000 seeds from 31000000, 11 failed at 4a30ae9b. Seed 31006954 was [a wrong resolved timestamp](../uncertified-terms.md#the-gate-must-withdraw-a-claim).
+Of 5,000 from 41000000, 9 failed at 45c49103. The other ten replay there too. Each fix has a mutation that its test detects.
 
-| Failure | Seeds |
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 31002361 | Two joint voters without timestamps deposed each other, up to every 40 ms. The seed's lag has the first open cause below | Such a voter does not replace an unfit leader |
+| 31002863 | A restarted placement leader won again before any store had reported, and recorded a restart. A feed then needed collected history | Its voters tell it that they have kept running |
+| 31006579 | A member had abandoned its snapshot, and ignored the next chunks until the leader's timeout of 3 s | It answers them with `SnapshotAbandoned` |
+| 41000232 | A frozen leader got checks but no region messages, so it missed the rollback | On fast links it steps down after 1.15 s, once for each freeze |
+| 41001747 | A store had seen a stamp that a restored member lost. Only peers of one role stop for that, so the store never verified the member again, whose next start waited for ever | The member tells it that its registration has excluded the stamp |
+| 41001774 | A member had missed one replacement, and did not ask the unknown leader to witness its vote. The gate stayed closed | It asks its leader |
+| 41002825 | A source froze although a log-only follower could not report that | It does not freeze |
+| 41001171, on a later build | The announcement of a restored member's lineage was lost, and later frames arrived. The diverged member kept voting, until an assertion stopped it | The transport closes a connection that drops frames after an announcement, and the simulator greets again. It has a transport test, and no mutation |
+
+These remain open.
+
+| Seeds | Cause |
 | --- | --- |
-| Lag above 3 s | 31001296, 31002361, 31005656, 31006579, 31006778, 31009358 |
-| A new store's request to join times out | 31002899, 31005995 |
-| A valid checkpoint gets `too_old` | 31002863 |
-| A message of an idle region | 31008681 |
+| 31001296, 31002361, 31005656, 31006778, 31009358 | One member is unreachable, and the other two reach witness stores of at most one zone directly. In the first three, timestamps then stop. We infer that their bound is not certified, and did not trace the witnesses. In 31001296 timestamps continued for 1.4 s |
+| 31002899, 31005995, 41000147 | After a zone's restore, one of its nodes serves and supersedes a store of another zone, while one of its stores is refused. We infer that a region thus loses two voters, which blocks the replacement's join |
+| 41001227 | A member's join is answered before it is safe, and an old disk loses it. The successor runs without being a member |
+| 41004585 | 3.04 s of lag: a new leader inherits a joint configuration, over links of 170 ms |
+| 41000371 | Timestamps lagged by 0.35 s, so a fresh read had a `read_ts` below its staleness bound. The API allows that, and the checker only during faults of the members |
+| 31008681 | Late answers to a read's repeated query, as in 3052 |
+| 41003739 | An election without a budget after a partial cut. Not traced further |
+
+A later build with these fixes failed 8 of 4,000 seeds from 42000000. None is traced: 42000867, 42002652 and 42003525 (recovery), 42003019 (lag), and 42000970, 42001437, 42002092 and 42002475 (elections without a budget).
