@@ -431,8 +431,10 @@ impl Node {
             }
         }
         self.witness_timer.schedule(Some(witness.poll_timeout()));
+        // Another thread can then admit the announced node. Its output must follow the announcement.
+        let links = outbox.enqueue_output();
         drop(admission);
-        outbox.send_output();
+        links.flush();
         // A member locks the witness while it holds its own lock.
         let Some(core) = self.get_core() else { return };
         for action in core_actions {
