@@ -15,6 +15,7 @@ use torpor_engine::WriteBatch;
 use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_proto::{KeyRange, RegionId, Timestamp, codec, cpu_cache};
 
+use crate::boundaries::Boundaries;
 use crate::database::Summary;
 use crate::format::{
     Bounds, EngineKey, RETRY_SPACE, VERSION_SPACE, encode_retry_key, encode_retry_value,
@@ -31,7 +32,7 @@ pub struct WriteBuffer {
     /// The number of the flush that will take this buffer.
     flush_number: u64,
     /// The first row prefix of each partition but the first, without the space byte.
-    boundaries: Vec<EngineKey>,
+    boundaries: Boundaries,
     partitions: Vec<RwLock<Partition>>,
     region_records: Mutex<BTreeMap<RegionId, Vec<u8>>>,
     pub log_pages: BufferedLogPages,
@@ -44,10 +45,10 @@ pub struct WriteBuffer {
 }
 
 impl WriteBuffer {
-    pub fn new(flush_number: u64, boundaries: Vec<EngineKey>) -> Self {
+    pub fn new(flush_number: u64, boundaries: Boundaries) -> Self {
         Self {
             flush_number,
-            partitions: (0..=boundaries.len()).map(|_| RwLock::default()).collect(),
+            partitions: (0..=boundaries.count_keys()).map(|_| RwLock::default()).collect(),
             boundaries,
             region_records: Mutex::default(),
             log_pages: BufferedLogPages::default(),
@@ -73,10 +74,10 @@ impl WriteBuffer {
         });
         boundaries.dedup();
         // A buffer that was flushed early says too little about the keys to come.
-        let is_small = boundaries.len() < self.boundaries.len() / 2;
+        let is_small = boundaries.len() < self.boundaries.count_keys() / 2;
         Self::new(
             self.flush_number + 1,
-            if is_small { self.boundaries.clone() } else { boundaries },
+            if is_small { self.boundaries.clone() } else { Boundaries::new(boundaries) },
         )
     }
 
@@ -103,13 +104,16 @@ impl WriteBuffer {
     }
 
     fn find_partition(&self, key: &[u8]) -> usize {
-        self.boundaries.partition_point(|boundary| **boundary <= key[1..])
+        self.boundaries.find_partition(&key[1..])
     }
 
     fn get_partitions(&self, bounds: &Bounds) -> &[RwLock<Partition>] {
         let is_unbounded = bounds.end[0] > bounds.start[0];
-        let last =
-            if is_unbounded { self.boundaries.len() } else { self.find_partition(&bounds.end) };
+        let last = if is_unbounded {
+            self.boundaries.count_keys()
+        } else {
+            self.find_partition(&bounds.end)
+        };
         &self.partitions[self.find_partition(&bounds.start)..=last]
     }
 

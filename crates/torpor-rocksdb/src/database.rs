@@ -353,7 +353,7 @@ mod tests {
             };
             let mut batch = torpor_engine::WriteBatch::default();
             batch.writes.extend(timestamps.map(create_write));
-            let buffer = WriteBuffer::new(flush_number, Vec::new());
+            let buffer = WriteBuffer::new(flush_number, Default::default());
             buffer.insert_batch(&mut batch);
             database.store_buffer(&buffer, buffer.extend_summary(Summary::default()));
         };
@@ -387,7 +387,7 @@ mod tests {
                 database.db.flush_cf_opt(database.get_handle(Family::Deletions), &options).unwrap();
             }
             let summary = Summary { flush_number, ..Summary::default() };
-            database.store_buffer(&WriteBuffer::new(flush_number, Vec::new()), summary);
+            database.store_buffer(&WriteBuffer::new(flush_number, Default::default()), summary);
             assert!(!database.has_unflushed_memtables(), "flush {flush_number} is not durable");
         }
     }

@@ -4,6 +4,7 @@
 //! buffer to RocksDB in key order, and derives the change index on the way.
 
 mod background;
+mod boundaries;
 mod buffer;
 mod changes;
 mod collector;

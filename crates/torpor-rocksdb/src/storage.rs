@@ -86,7 +86,7 @@ impl Storage {
     pub fn open(directory: &Path, budget: MemoryBudget) -> Result<Self, OpenError> {
         let (database, summary) = Database::open(directory, budget)?;
         initialize_ledger(&database, summary.flush_number == 0);
-        let buffer = WriteBuffer::new(summary.flush_number + 1, Vec::new());
+        let buffer = WriteBuffer::new(summary.flush_number + 1, Default::default());
         let layers = Layers { buffers: vec![Arc::new(buffer)], summary };
         let collection_point = AtomicCollectionPoint::default();
         collection_point.raise_to(database.filter_state.durable_point.get_point());
