@@ -8,8 +8,9 @@ pub(crate) fn to_library_entry(index: u64, entry: Entry) -> eraftpb::Entry {
     eraftpb::Entry { index, term: entry.term.0, data: entry.data, ..Default::default() }
 }
 
-pub(crate) fn from_library_entry(entry: &eraftpb::Entry) -> Entry {
-    Entry { term: Term(entry.term), data: entry.data.clone() }
+/// Leaves `entry` without data. A clone would cost two atomic updates.
+pub(crate) fn take_library_entry(entry: &mut eraftpb::Entry) -> Entry {
+    Entry { term: Term(entry.term), data: std::mem::take(&mut entry.data) }
 }
 
 pub(crate) fn to_library_message(from: ReplicaId, message: RaftMessage) -> Message {
@@ -53,14 +54,14 @@ pub(crate) fn to_library_message(from: ReplicaId, message: RaftMessage) -> Messa
     output
 }
 
-pub(crate) fn from_library_message(message: &Message) -> RaftMessage {
+pub(crate) fn take_library_message(message: &mut Message) -> RaftMessage {
     let position = LogPosition { index: LogIndex(message.index), term: Term(message.log_term) };
     let is_granted = !message.reject;
     let body = match message.msg_type {
         MessageType::MsgAppend => RaftBody::Append {
             previous: position,
             commit: LogIndex(message.commit),
-            entries: message.entries.iter().map(from_library_entry).collect(),
+            entries: message.entries.iter_mut().map(take_library_entry).collect(),
         },
         MessageType::MsgAppendResponse if message.reject => RaftBody::AppendRejected {
             index: position.index,

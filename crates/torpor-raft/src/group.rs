@@ -11,7 +11,7 @@ use torpor_proto::{LogIndex, ReplicaId, Term, cpu_cache};
 
 use self::commit_hold::CommitHold;
 use crate::convert::{
-    from_library_entry, from_library_message, to_library_entry, to_library_message,
+    take_library_entry, take_library_message, to_library_entry, to_library_message,
 };
 use crate::log_tail::{AppliedEntries, DurableState, HardState, LogAppend, LogTail, make_snapshot};
 use crate::{Admission, Configuration, Receiver};
@@ -110,6 +110,14 @@ impl RaftGroup {
                 progress.become_replicate();
             }
         }
+    }
+
+    /// Loads the term, the role and the applied position into the CPU's cache.
+    pub fn prefetch_state(&self) {
+        cpu_cache::prefetch(&self.raft.term);
+        cpu_cache::prefetch(&self.raft.state);
+        cpu_cache::prefetch(&self.raft.store().applied);
+        cpu_cache::prefetch(&self.commit_hold.unsafe_first_index);
     }
 
     /// Loads the log's ends and the followers' progress into the CPU's cache.
@@ -509,8 +517,9 @@ impl RaftGroup {
             return Vec::new();
         }
         let context = raft::GetEntriesContext::empty(false);
-        let entries = self.raft.raft_log.entries(previous.index.0 + 1, MAX_APPEND_BYTES, context);
-        entries.iter().flatten().map(from_library_entry).collect()
+        let mut entries =
+            self.raft.raft_log.entries(previous.index.0 + 1, MAX_APPEND_BYTES, context);
+        entries.iter_mut().flatten().map(take_library_entry).collect()
     }
 
     /// Appends another follower's `entries`, if the log holds `previous`. That acknowledges nothing, and
@@ -551,7 +560,7 @@ impl RaftGroup {
             hard_state,
             commit: LogIndex(log.committed),
             first_index: LogIndex(log.unstable.offset),
-            entries: log.unstable_entries().iter().map(from_library_entry).collect(),
+            entries: log.unstable.entries.iter_mut().map(take_library_entry).collect(),
         };
         if let Some(last) = append.get_last_position() {
             log.store.append(append.first_index, &append.entries);
@@ -606,12 +615,12 @@ impl RaftGroup {
             (is_leader && message.term == term)
                 || !matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
         });
-        self.raft.msgs.drain(..).map(|library_message| {
+        self.raft.msgs.drain(..).map(|mut library_message| {
             let to = ReplicaId(library_message.to as u32);
             if library_message.msg_type == MessageType::MsgSnapshot {
                 return Outgoing::Snapshot { to };
             }
-            let message = from_library_message(&library_message);
+            let message = take_library_message(&mut library_message);
             let needs_sync = !matches!(
                 message.body,
                 RaftBody::Append { .. }

@@ -38,7 +38,13 @@ impl Worker {
             }
             prefetch(replica.get_links());
             if let Activity::Awake(awake) = &replica.activity {
-                prefetch(&**awake);
+                match depth {
+                    PrefetchDepth::State => {
+                        awake.group.prefetch_state();
+                        prefetch(&awake.pipeline);
+                    }
+                    PrefetchDepth::Queues => prefetch(&**awake),
+                }
                 awake_replicas.push((awake, depth));
             }
         }
