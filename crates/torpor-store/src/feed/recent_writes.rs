@@ -15,6 +15,8 @@ const RETAINED_ROUNDS: u32 = 25;
 /// Up to this many more are kept while half the budget is free. A consumer that has fallen behind
 /// in an overload then catches up without the engine, which would add to the overload.
 const EXTRA_ROUNDS: f64 = 75.0;
+/// Reading this many adjacent writes costs about as much as the cache misses of one binary search.
+const MAX_LINEAR_STEPS: usize = 64;
 
 pub(crate) struct RecentWrites {
     /// `writes` holds every applied write above this timestamp.
@@ -89,9 +91,17 @@ impl RecentWrites {
         if from < self.floor_ts {
             return None;
         }
-        let count_through = |timestamp| self.writes.partition_point(|it| it.commit_ts <= timestamp);
-        let writes = self.writes.range(count_through(from)..count_through(to.max(from)));
-        Some(writes.map(|recent| &recent.write))
+        let end = self.count_writes_through(to.max(from));
+        Some(self.writes.range(self.count_writes_through(from)..end).map(|recent| &recent.write))
+    }
+
+    /// Validation and live feeds ask for recent timestamps, and only the newest writes are in the CPU's cache.
+    fn count_writes_through(&self, timestamp: Timestamp) -> usize {
+        let mut newest_writes = self.writes.iter().rev().take(MAX_LINEAR_STEPS);
+        match newest_writes.position(|it| it.commit_ts <= timestamp) {
+            Some(later_count) => self.writes.len() - later_count,
+            None => self.writes.partition_point(|it| it.commit_ts <= timestamp),
+        }
     }
 
     /// Returns the first key of up to about `count` evenly spaced writes.
