@@ -188,7 +188,7 @@ impl Measurements {
     pub fn merge(&mut self, other: &Self, is_feed_partitioned: bool) {
         self.duration = self.duration.max(other.duration);
         self.client_cpu += other.client_cpu;
-        self.socket_writes.client_count += other.socket_writes.client_count;
+        self.socket_writes.clients.add_counts(other.socket_writes.clients);
         self.timeline.resize_with(self.timeline.len().max(other.timeline.len()), Interval::default);
         for (interval, other_interval) in self.timeline.iter_mut().zip(&other.timeline) {
             let lags = [&interval.resolved_lag, &other_interval.resolved_lag];

@@ -30,7 +30,7 @@ use crate::preload::{Partition, PreloadKind};
 use crate::process_group::ProcessGroup;
 use crate::report::{Figures, Report};
 use crate::shard::{RunContext, Shard};
-use crate::socket_writes::{SocketWriteCounts, count_client_writes};
+use crate::socket_writes::{ClientTraffic, SocketWriteCounts};
 use crate::store::{Cluster, Scan, Store};
 use crate::value::{ValueEncoder, WriteId};
 
@@ -259,7 +259,7 @@ impl<S: Store> Session<S> {
         let metrics_before = ClusterMetrics::scrape(addresses, credentials.as_ref()).await;
         self.take_interval();
         let (start_time, cpu_before) = (Instant::now(), get_process_cpu());
-        let writes_before = count_client_writes();
+        let traffic_before = ClientTraffic::measure_since(ClientTraffic::default());
         let start_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let schedule = Schedule { load, burst: self.options.workload.burst, start_time, duration };
         let (cluster, options) = (self.cluster.clone(), self.options.clone());
@@ -283,8 +283,8 @@ impl<S: Store> Session<S> {
             }
         };
         timeline.push(self.take_interval());
-        let (client_cpu, write_count) =
-            (get_process_cpu() - cpu_before, count_client_writes() - writes_before);
+        let (client_cpu, traffic) =
+            (get_process_cpu() - cpu_before, ClientTraffic::measure_since(traffic_before));
         let metrics = ClusterMetrics::scrape(addresses, credentials.as_ref()).await;
         Ok(Measurements {
             start_unix_ms,
@@ -294,7 +294,7 @@ impl<S: Store> Session<S> {
             timeline,
             client_cpu,
             server_cpu: metrics.get_cpu_since(&metrics_before),
-            socket_writes: SocketWriteCounts::new(write_count, &metrics_before, &metrics),
+            socket_writes: SocketWriteCounts::new(traffic, &metrics_before, &metrics),
         })
     }
 

@@ -23,9 +23,9 @@ pub use gateway::{AsyncPermit, AsyncWindow, Gateway, GatewayNetwork, Host};
 pub use network::{CallError, Network, SLOW_TRANSFER_DURATION};
 pub use router::{
     BlockingRegion, ClusterChange, ClusterOverview, CommitRequest, Contention, DeletePrefixOptions,
-    DeletionCounts, Freshness, GetResult, LostRegion, MAX_FEED_LAG_MS, MultiGetResult, Problem,
-    ReadOptions, RecoveryReport, RegionInfo, Reservation, ReservedWriter, Router, Scan, ScanPage,
-    ScanRow,
+    DeletionCounts, Freshness, GetResult, LostRegion, MAX_FEED_LAG_MS, MAX_PING_DELAY,
+    MultiGetResult, Problem, ReadOptions, RecoveryReport, RegionInfo, Reservation, ReservedWriter,
+    Router, Scan, ScanPage, ScanRow, is_watched_request,
 };
 use torpor_proto::route_page;
 pub use transaction::Transaction;

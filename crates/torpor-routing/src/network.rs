@@ -61,6 +61,12 @@ pub trait Network: Send + Sync + 'static {
         MonotonicTime::default()
     }
 
+    /// Returns false while the network has not yet found `node` silent itself. A busy process can leave a
+    /// request unsent, or its reply unread, for longer than any timeout.
+    fn is_silence_confirmed(&self, _node: NodeId) -> bool {
+        true
+    }
+
     /// Returns the neighbors that a store's failure detector does not hear, or `None` for a client and
     /// for a store without replicas, which have no neighbors.
     fn list_silent_neighbors(&self) -> Option<Vec<NodeId>> {

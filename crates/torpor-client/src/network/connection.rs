@@ -1,11 +1,10 @@
-//! One established stream to a node: batching, reply matching, deadlines and silence detection.
+//! One established stream to a node: reply matching and deadlines.
 //!
-//! A caller encodes its request into the outbox, and the HTTP/2 task takes all that has accumulated
-//! whenever it runs. So a lone request leaves at once, and a [`Coalescer`] makes a busy stream's
-//! batches larger. A call has no
-//! timer: one sweep expires them all, and runs only when a deadline or a check for silence is due.
+//! A caller encodes its request into the [`Outbox`]. One task sends the batches, delivers the replies
+//! and tracks the [`Silence`]. A call has no timer: one sweep expires all that are due.
 
-use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::task::{Context, Poll, Waker};
@@ -14,25 +13,25 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::timeout_at;
-use torpor_api::direct::{
-    Coalescer, Envelope, Handshake, TARGET_BATCH_BYTES, append_entry, decode_batch,
-};
-use torpor_proto::codec::DecodeError;
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Sleep, sleep_until};
+use torpor_api::direct::{Handshake, decode_batch};
 use torpor_proto::request::{Reply, Request};
 use torpor_proto::{Error, MonotonicTime};
-use torpor_routing::CallError;
+use torpor_routing::{CallError, is_watched_request};
 use torpor_tls::Credentials;
 
-use super::SILENCE_TIMEOUT;
 use super::clock::Clock;
-use super::dial::{DialError, OpenStream, Target, open_stream};
+use super::counters;
+use super::dial::{DialError, Target, open_stream};
+use super::outbox::Outbox;
+use super::silence::Silence;
+use super::stream::{EnvelopeStream, StreamClosed};
 use super::transfer::TransferProgress;
 
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(25);
-/// A ping tells a slow request from a silent node. It leaves half of the timeout for its answer.
-const PING_DELAY: Duration = SILENCE_TIMEOUT.checked_div(2).unwrap();
+/// Bounds how long an abandoned call counts as pending, and keeps a retired connection open.
+const MAX_SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PENDING_CALLS: usize = 1 << 16;
 const MAX_OUTBOX_BYTES: usize = 32 << 20;
 
@@ -55,10 +54,7 @@ pub struct Connection {
 
 struct Shared {
     state: Mutex<State>,
-    /// Makes the sweep choose its next time again.
-    activity: Notify,
     health: watch::Sender<Health>,
-    clock: Arc<Clock>,
     progress: Arc<TransferProgress>,
 }
 
@@ -67,97 +63,49 @@ struct State {
     outbox: Outbox,
     pending_calls: FxHashMap<u64, PendingCall>,
     next_id: u64,
-    /// Since bytes last moved to or from the node. It omits the time by which sweeps were late, so that
-    /// a pause of this process is not blamed on the node.
-    silence: Duration,
-    swept_transfer_time: MonotonicTime,
-    /// `None` while the connection is idle.
-    next_sweep_time: Option<Instant>,
+    /// `None` while no call is pending.
+    sweep_time: Option<Instant>,
+    silence: Silence,
+    has_unsent_ping: bool,
+    driver_waker: Option<Waker>,
     is_retired: bool,
     is_closed: bool,
 }
 
 struct PendingCall {
     deadline: Instant,
+    /// The router pings the node while this call waits.
+    is_watched: bool,
     reply_sender: oneshot::Sender<Reply>,
-}
-
-#[derive(Default)]
-struct Outbox {
-    full_batches: VecDeque<Bytes>,
-    full_batch_bytes: usize,
-    open_batch: Vec<u8>,
-    open_request_count: usize,
-    coalescer: Coalescer,
-    sender_waker: Option<Waker>,
-}
-
-impl Outbox {
-    fn close_batch(&mut self) {
-        let capacity = self.open_batch.len().min(TARGET_BATCH_BYTES / 16);
-        let batch = std::mem::replace(&mut self.open_batch, Vec::with_capacity(capacity));
-        self.open_request_count = 0;
-        self.full_batch_bytes += batch.len();
-        self.full_batches.push_back(batch.into());
-    }
-
-    fn prepend_request(&mut self, id: u64, request: &Request) {
-        let mut batch = Vec::new();
-        append_entry(&mut batch, id, request);
-        self.full_batch_bytes += batch.len();
-        self.full_batches.push_front(batch.into());
-    }
-
-    /// Returns how many of the connection's `pending_count` calls have left the open batch.
-    fn count_sent_calls(&self, pending_count: usize) -> usize {
-        pending_count.saturating_sub(self.open_request_count)
-    }
-
-    /// Returns the sender's waker, unless it would only wait for the coalescer.
-    fn take_due_waker(&mut self, pending_count: usize) -> Option<Waker> {
-        let is_due = !self.full_batches.is_empty()
-            || self.coalescer.needs_wake_up(self.count_sent_calls(pending_count));
-        self.sender_waker.take_if(|_| is_due)
-    }
-
-    fn poll_batch(&mut self, context: &mut Context<'_>, pending_count: usize) -> Poll<Bytes> {
-        if self.full_batches.is_empty()
-            && self.coalescer.poll_ready(context, self.count_sent_calls(pending_count)).is_ready()
-            && !self.open_batch.is_empty()
-        {
-            self.close_batch();
-            self.coalescer.record_send();
-        }
-        let Some(batch) = self.full_batches.pop_front() else {
-            self.sender_waker = Some(context.waker().clone());
-            return Poll::Pending;
-        };
-        self.full_batch_bytes -= batch.len();
-        Poll::Ready(batch)
-    }
 }
 
 impl Connection {
     /// Dials `target`, and returns once the node has accepted the stream.
     pub async fn open(target: &Target) -> Result<(Self, Handshake), DialError> {
-        let shared = Arc::new(Shared {
-            progress: Arc::default(),
-            state: Mutex::default(),
-            activity: Notify::new(),
-            health: watch::Sender::new(Health::Responsive),
-            clock: target.clock.clone(),
-        });
         let principal_changes = target.credentials.as_ref().map(Credentials::watch_principal);
-        let stream =
-            open_stream(target, shared.progress.clone(), shared.clone().stream_batches()).await?;
-        let identity = stream.identity;
-        tokio::spawn(shared.clone().run_receiver(stream));
+        let progress = Arc::<TransferProgress>::default();
+        let (stream, identity) = open_stream(target, progress.clone()).await?;
+        let health = watch::Sender::new(Health::Responsive);
+        let shared = Arc::new(Shared { state: Mutex::default(), health, progress });
+        let driver = Driver {
+            shared: shared.clone(),
+            stream,
+            clock: target.clock.clone(),
+            observed_transfer_time: MonotonicTime::default(),
+            replies: Vec::new(),
+            reply_senders: Vec::new(),
+        };
+        tokio::spawn(Box::new(driver).run_until_closed());
         let slow_transfer_time = target.slow_transfer_time.clone();
         Ok((Self { shared, slow_transfer_time, principal_changes }, identity))
     }
 
     pub fn get_transfer_time(&self) -> MonotonicTime {
         self.shared.progress.get_time()
+    }
+
+    pub fn get_health(&self) -> Health {
+        *self.shared.health.borrow()
     }
 
     pub fn watch_health(&self) -> watch::Receiver<Health> {
@@ -170,188 +118,184 @@ impl Connection {
         request: &Request,
         deadline: Instant,
     ) -> Result<oneshot::Receiver<Reply>, CallError> {
-        let (reply_sender, reply_receiver) = oneshot::channel();
+        let ((reply_sender, reply_receiver), now) = (oneshot::channel(), Instant::now());
         let mut state = self.shared.state.lock();
+        let pending_count = state.pending_calls.len();
         if state.is_closed
-            || state.silence >= SILENCE_TIMEOUT
-            || state.pending_calls.len() >= MAX_PENDING_CALLS
+            || state.silence == Silence::Confirmed
+            || pending_count >= MAX_PENDING_CALLS
         {
             return Err(CallError::NotSent);
         }
         let is_ping = matches!(request, Request::Ping);
         // The node answers, so `NotSent` would only move the load to a proxy and its peer links.
-        if state.outbox.full_batch_bytes >= MAX_OUTBOX_BYTES && !is_ping {
+        if state.outbox.count_closed_bytes() >= MAX_OUTBOX_BYTES && !is_ping {
             let message = format!(
                 "this client has over {MAX_OUTBOX_BYTES} unsent bytes for the store; lower the request rate"
             );
             _ = reply_sender.send(Err(Error::Overloaded(message)));
             return Ok(reply_receiver);
         }
-        let id = state.next_id;
+        if is_ping
+            || matches!(request, Request::Forward { request, .. } if **request == Request::Ping)
+        {
+            counters::record_ping();
+        }
+        let (id, is_watched) = (state.next_id, is_watched_request(request));
         state.next_id += 1;
-        state.pending_calls.insert(id, PendingCall { deadline, reply_sender });
-        if is_ping && !state.outbox.full_batches.is_empty() {
-            state.outbox.prepend_request(id, request);
-        } else {
-            append_entry(&mut state.outbox.open_batch, id, request);
-            state.outbox.open_request_count += 1;
-        }
-
-        if request.is_urgent() {
-            state.outbox.coalescer.skip_interval();
-        }
-        if state.outbox.open_batch.len() >= TARGET_BATCH_BYTES {
-            state.outbox.close_batch();
-        }
-        let pending_count = state.pending_calls.len();
-        let sender_waker = state.outbox.take_due_waker(pending_count);
-        let needs_sweep = state
-            .next_sweep_time
-            .is_none_or(|time| time.saturating_duration_since(deadline) > MIN_SWEEP_INTERVAL);
+        state.pending_calls.insert(id, PendingCall { deadline, is_watched, reply_sender });
+        state.outbox.push_request(id, request, pending_count, now);
+        state.has_unsent_ping |= is_ping;
+        state.sweep_time = Some(state.sweep_time.unwrap_or(now + MAX_SWEEP_INTERVAL).min(deadline));
+        let driver_waker = state.driver_waker.take();
         drop(state);
 
-        if needs_sweep {
-            self.shared.activity.notify_one();
-        }
-        if let Some(waker) = sender_waker {
-            waker.wake();
-        }
+        driver_waker.into_iter().for_each(Waker::wake);
         Ok(reply_receiver)
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.shared.state.lock().is_retired = true;
-        self.shared.activity.notify_one();
+        let mut state = self.shared.state.lock();
+        state.is_retired = true;
+        let driver_waker = state.driver_waker.take();
+        drop(state);
+        driver_waker.into_iter().for_each(Waker::wake);
     }
 }
 
-impl Shared {
-    fn stream_batches(self: Arc<Self>) -> impl futures::Stream<Item = Envelope> {
-        futures::stream::poll_fn(move |context| {
-            let state = &mut *self.state.lock();
-            let batch = state.outbox.poll_batch(context, state.pending_calls.len());
-            batch.map(|payload| Some(Envelope::new(payload)))
-        })
+impl State {
+    fn sweep_calls(&mut self, now: Instant) {
+        if self.sweep_time.is_some_and(|time| time <= now) {
+            let calls = &mut self.pending_calls;
+            calls.retain(|_, call| call.deadline > now && !call.reply_sender.is_closed());
+            let deadlines = calls.values().map(|call| call.deadline);
+            let due_time = deadlines.fold(now + MAX_SWEEP_INTERVAL, Instant::min);
+            self.sweep_time = Some(due_time.max(now + MIN_SWEEP_INTERVAL));
+        }
+        self.sweep_time.take_if(|_| self.pending_calls.is_empty());
     }
 
-    async fn run_receiver(self: Arc<Self>, mut stream: OpenStream) {
-        let receive_replies = async {
-            let mut replies = Vec::new();
-            while let Ok(Some(envelope)) = stream.replies.message().await {
-                self.progress.record_complete_message();
-                if let Some(cluster_ms) = envelope.cluster_time_ms {
-                    self.clock.record_cluster_time(cluster_ms);
-                }
-                if self.deliver_replies(&envelope, &mut replies).is_err() {
-                    break;
-                }
+    fn update_silence(&mut self, has_contact: bool, now: Instant) {
+        if has_contact {
+            self.silence = Silence::Idle;
+        }
+        if !self.pending_calls.is_empty() {
+            self.silence.expect_reply(now);
+        }
+        if std::mem::take(&mut self.has_unsent_ping) {
+            self.silence.record_ping(now);
+        }
+        let is_watched = |call: &PendingCall| call.is_watched && !call.reply_sender.is_closed();
+        if self.silence.handle_timeout(now, || self.pending_calls.values().any(is_watched)) {
+            // The node answers an empty batch at once.
+            self.outbox.prepend_batch(Bytes::new());
+            counters::record_ping();
+        }
+    }
+}
+
+/// The task of one connection.
+struct Driver {
+    shared: Arc<Shared>,
+    stream: EnvelopeStream,
+    clock: Arc<Clock>,
+    observed_transfer_time: MonotonicTime,
+    /// Scratch buffers, so that decoding and waking callers both happen outside the lock.
+    replies: Vec<(u64, Reply)>,
+    reply_senders: Vec<Option<oneshot::Sender<Reply>>>,
+}
+
+impl Driver {
+    async fn run_until_closed(mut self: Box<Self>) {
+        let mut timer = pin!(None::<Sleep>);
+        poll_fn(|context| {
+            let Ok(wake_time) = self.exchange_messages(context) else { return Poll::Ready(()) };
+            let wake_time = wake_time.map(tokio::time::Instant::from);
+            // A timer that is too early is kept, since every reply postpones the wake time.
+            let is_kept =
+                |timer: &Sleep| !timer.is_elapsed() && Some(timer.deadline()) <= wake_time;
+            if !(*timer).as_ref().is_some_and(is_kept) {
+                timer.set(wake_time.map(sleep_until));
             }
-        };
-        tokio::select! {
-            biased;
-            () = receive_replies => {}
-            () = self.sweep_until_drained() => {}
-        }
-        // Dropping the pending calls fails them.
-        *self.state.lock() = State { is_closed: true, ..State::default() };
-        self.health.send_replace(Health::Closed);
+            if timer.as_mut().as_pin_mut().is_some_and(|timer| timer.poll(context).is_ready()) {
+                context.waker().wake_by_ref();
+            }
+            Poll::Pending
+        })
+        .await;
     }
 
-    /// `replies` is a scratch buffer. Decoding and waking callers both happen outside the lock.
-    fn deliver_replies(
-        &self,
-        envelope: &Envelope,
-        replies: &mut Vec<(u64, Reply)>,
-    ) -> Result<(), DecodeError> {
-        for entry in decode_batch(&envelope.payload) {
-            replies.push(entry?);
+    /// Returns when the next timeout is due.
+    fn exchange_messages(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Result<Option<Instant>, StreamClosed> {
+        // Taken before the socket is read, so that no call expires whose reply had arrived by then.
+        let now = Instant::now();
+        loop {
+            self.stream.poll_socket(context);
+            self.deliver_replies()?;
+            let transfer_time = self.shared.progress.get_time();
+            let has_contact =
+                std::mem::replace(&mut self.observed_transfer_time, transfer_time) != transfer_time;
+            let mut state = self.shared.state.lock();
+            let was_silent = state.silence == Silence::Confirmed;
+            state.update_silence(has_contact, now);
+            if was_silent != (state.silence == Silence::Confirmed) {
+                let health = if was_silent { Health::Responsive } else { Health::Silent };
+                self.shared.health.send_replace(health);
+            }
+            state.sweep_calls(now);
+            if state.is_retired && state.pending_calls.is_empty() {
+                return Err(StreamClosed);
+            }
+            let has_due_batch = state.outbox.has_due_batch(now);
+            if !has_due_batch || !self.stream.poll_capacity(context) {
+                state.driver_waker.get_or_insert_with(|| context.waker().clone());
+                let flush_time = state.outbox.get_flush_time().filter(|_| !has_due_batch);
+                let times = [flush_time, state.sweep_time, state.silence.get_deadline()];
+                return Ok(times.into_iter().flatten().min());
+            }
+            let batch = state.outbox.take_batch(now);
+            drop(state);
+            self.stream.send_payload(batch)?;
         }
-        let mut state = self.state.lock();
-        state.outbox.coalescer.requested_interval =
-            Duration::from_micros(envelope.send_interval_us.into());
-        self.end_silence(&mut state);
-        let calls: Vec<_> = replies.iter().map(|(id, _)| state.pending_calls.remove(id)).collect();
-        drop(state);
+    }
 
-        for (call, (_, reply)) in calls.into_iter().zip(replies.drain(..)) {
-            // The call can have expired, and its caller can have been dropped.
-            if let Some(call) = call {
-                let _ = call.reply_sender.send(reply);
+    fn deliver_replies(&mut self) -> Result<(), StreamClosed> {
+        while let Some(envelope) = self.stream.take_envelope()? {
+            self.shared.progress.record_complete_message();
+            if let Some(cluster_ms) = envelope.cluster_time_ms {
+                self.clock.record_cluster_time(cluster_ms);
+            }
+            for entry in decode_batch(&envelope.payload) {
+                self.replies.push(entry.map_err(|_| StreamClosed)?);
+            }
+            let mut state = self.shared.state.lock();
+            state.outbox.requested_interval =
+                Duration::from_micros(envelope.send_interval_us.into());
+            let calls = self.replies.iter().map(|(id, _)| state.pending_calls.remove(id));
+            self.reply_senders.extend(calls.map(|call| Some(call?.reply_sender)));
+            drop(state);
+
+            for (sender, (_, reply)) in self.reply_senders.drain(..).zip(self.replies.drain(..)) {
+                // The call can have expired, and its caller can have been dropped.
+                if let Some(sender) = sender {
+                    _ = sender.send(reply);
+                }
             }
         }
         Ok(())
     }
+}
 
-    /// Returns once the connection is retired and has no pending call.
-    async fn sweep_until_drained(&self) {
-        loop {
-            self.activity.notified().await;
-            loop {
-                let interval = self.wait_for_sweep().await;
-                let mut state = self.state.lock();
-                self.sweep_calls(&mut state, interval);
-                if state.is_retired && state.pending_calls.is_empty() {
-                    return;
-                }
-                if state.next_sweep_time.is_none() {
-                    break;
-                }
-            }
-        }
-    }
-
-    /// Returns the planned length of the wait.
-    async fn wait_for_sweep(&self) -> Duration {
-        let start_time = Instant::now();
-        loop {
-            let sweep_time = {
-                let mut state = self.state.lock();
-                let delay = if state.silence < PING_DELAY {
-                    PING_DELAY - state.silence
-                } else {
-                    PING_DELAY
-                };
-                let deadlines = state.pending_calls.values().map(|call| call.deadline);
-                let due_time = deadlines.fold(start_time + delay, Instant::min);
-                *state.next_sweep_time.insert(due_time.max(start_time + MIN_SWEEP_INTERVAL))
-            };
-            if timeout_at(sweep_time.into(), self.activity.notified()).await.is_err() {
-                return sweep_time - start_time;
-            }
-        }
-    }
-
-    fn end_silence(&self, state: &mut State) {
-        if std::mem::take(&mut state.silence) >= SILENCE_TIMEOUT {
-            self.health.send_replace(Health::Responsive);
-        }
-    }
-
-    fn sweep_calls(&self, state: &mut State, mut interval: Duration) {
-        let transfer_time = self.progress.get_time();
-        if std::mem::replace(&mut state.swept_transfer_time, transfer_time) != transfer_time {
-            self.end_silence(state);
-            interval = interval.min(self.clock.get_time() - transfer_time);
-        }
-        // Silence keeps counting after the calls have expired, until the node answers the ping.
-        if state.pending_calls.is_empty() && state.silence.is_zero() {
-            state.next_sweep_time = None;
-            return;
-        }
-        let now = Instant::now();
-        state.pending_calls.retain(|_, call| call.deadline > now && !call.reply_sender.is_closed());
-        let previous_silence = state.silence;
-        state.silence += interval;
-        if previous_silence < PING_DELAY && state.silence >= PING_DELAY {
-            state.silence = PING_DELAY;
-            state.outbox.full_batches.push_front(Bytes::new());
-            if let Some(waker) = state.outbox.sender_waker.take() {
-                waker.wake();
-            }
-        } else if previous_silence < SILENCE_TIMEOUT && state.silence >= SILENCE_TIMEOUT {
-            self.health.send_replace(Health::Silent);
-        }
+impl Drop for Driver {
+    fn drop(&mut self) {
+        let closed_state = State { is_closed: true, ..State::default() };
+        // Dropping the pending calls fails them.
+        let _state = std::mem::replace(&mut *self.shared.state.lock(), closed_state);
+        self.shared.health.send_replace(Health::Closed);
     }
 }

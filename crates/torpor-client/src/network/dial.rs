@@ -1,25 +1,23 @@
 //! Opens one `Direct` stream on its own TCP connection.
 
-use std::error::Error as _;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
-use futures::future::BoxFuture;
-use futures::{Stream, TryFutureExt};
-use hyper_util::rt::TokioIo;
+use http::Uri;
+use http::header::{CONTENT_TYPE, TE};
 use parking_lot::Mutex;
-use tokio_util::sync::{CancellationToken, DropGuard};
-use tonic::transport::Endpoint;
-use tonic::{Code, Status, Streaming};
-use torpor_api::MAX_MESSAGE_BYTES;
-use torpor_api::direct::direct_client::DirectClient;
-use torpor_api::direct::{Envelope, FEED_HEADER, Handshake};
+use tonic::metadata::{GRPC_CONTENT_TYPE, MetadataMap};
+use tonic::{Code, Status};
+use torpor_api::direct::{FEED_HEADER, Handshake};
 use torpor_tls::{ConnectFailure, Credentials, FailureKind};
 
 use super::clock::Clock;
+use super::counters;
+use super::stream::EnvelopeStream;
 use super::transfer::{ObservedConnection, TransferProgress};
 
+const EXCHANGE_PATH: &str = "/torpor.v1.Direct/Exchange";
 /// Large enough that flow control never stalls a stream within one cross-zone round trip.
 const WINDOW_BYTES: u32 = 16 << 20;
 
@@ -45,74 +43,73 @@ pub fn create_dial_error(cause: impl ToString) -> DialError {
 }
 
 impl Target {
-    fn convert_status(&self, status: Status) -> DialError {
-        match status.source() {
-            Some(source) => DialError::classify(source, self.credentials.as_ref()),
-            None if status.code() == Code::ResourceExhausted => {
-                DialError { cause: status.message().into(), kind: FailureKind::Overloaded }
-            }
-            None if status.message().is_empty() => create_dial_error(status.code()),
-            None => create_dial_error(status.message()),
+    fn build_request(&self) -> Option<http::Request<()>> {
+        let mut headers = MetadataMap::new();
+        self.expected.write(&mut headers);
+        if self.is_feed {
+            headers.insert(FEED_HEADER, 1.into());
+        }
+        let mut request = http::Request::post(parse_address(&self.address)?);
+        *request.headers_mut()? = headers.into_headers();
+        request.header(CONTENT_TYPE, GRPC_CONTENT_TYPE).header(TE, "trailers").body(()).ok()
+    }
+
+    fn classify_error(&self, error: h2::Error) -> DialError {
+        match error.get_io() {
+            Some(error) => DialError::classify(error, self.credentials.as_ref()),
+            None => DialError::classify(&error, self.credentials.as_ref()),
         }
     }
 }
 
-/// A stream that the node has accepted. Dropping it closes the socket.
-pub struct OpenStream {
-    pub identity: Handshake,
-    pub replies: Streaming<Envelope>,
-    _transport_guard: DropGuard,
-}
-
-/// Runs the HTTP/2 tasks of one socket until the token is cancelled. A graceful close would wait
-/// for the peer, so every dial of a paused node would leak a socket.
-#[derive(Clone)]
-struct CancellableExecutor(CancellationToken);
-
-impl hyper::rt::Executor<BoxFuture<'static, ()>> for CancellableExecutor {
-    fn execute(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(self.0.clone().run_until_cancelled_owned(task));
+fn convert_status(status: Status) -> DialError {
+    match status.code() {
+        Code::ResourceExhausted => {
+            DialError { cause: status.message().into(), kind: FailureKind::Overloaded }
+        }
+        code if status.message().is_empty() => create_dial_error(code),
+        _ => create_dial_error(status.message()),
     }
 }
 
-/// Returns the gRPC endpoint of `address`, or `None` if that is not `host:port`.
-pub fn parse_address(address: &str) -> Option<Endpoint> {
-    let endpoint = Endpoint::from_shared(format!("http://{address}")).ok()?;
-    let uri = endpoint.uri();
-    (uri.port().is_some() && uri.host() != Some("") && uri.path() == "/").then_some(endpoint)
+/// Returns the URI of the `Direct` stream at `address`, or `None` if that is not `host:port`.
+pub fn parse_address(address: &str) -> Option<Uri> {
+    let uri = Uri::try_from(format!("http://{address}{EXCHANGE_PATH}")).ok()?;
+    (uri.port().is_some() && uri.host() != Some("") && uri.path() == EXCHANGE_PATH).then_some(uri)
 }
 
+/// Returns the stream and the node's identity, once the node has accepted the stream.
 pub async fn open_stream(
     target: &Target,
     progress: Arc<TransferProgress>,
-    requests: impl Stream<Item = Envelope> + Send + 'static,
-) -> Result<OpenStream, DialError> {
-    let cancellation = CancellationToken::new();
-    let transport_guard = cancellation.clone().drop_guard();
-    let dialed_target = target.clone();
-    let connect = move |_| {
-        ObservedConnection::dial(dialed_target.clone(), progress.clone()).map_ok(TokioIo::new)
-    };
-    let channel = parse_address(&target.address)
-        .ok_or_else(|| create_dial_error("the address is not host:port"))?
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(WINDOW_BYTES)
-        .executor(CancellableExecutor(cancellation))
-        .connect_with_connector(tower::service_fn(connect))
-        .await
+) -> Result<(EnvelopeStream, Handshake), DialError> {
+    let request =
+        target.build_request().ok_or_else(|| create_dial_error("the address is not host:port"))?;
+    counters::record_dial();
+    let socket = (ObservedConnection::dial(target.clone(), progress).await)
         .map_err(|error| DialError::classify(&error, target.credentials.as_ref()))?;
-
-    let mut request = tonic::Request::new(requests);
-    target.expected.write(request.metadata_mut());
-    if target.is_feed {
-        request.metadata_mut().insert(FEED_HEADER, 1.into());
+    let exchange_headers = async {
+        let (mut client, mut transport) = h2::client::Builder::new()
+            .initial_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES)
+            .enable_push(false)
+            .handshake(socket)
+            .await?;
+        let (mut response, requests) = client.send_request(request, false)?;
+        // A stream's copy of an I/O error lacks the TLS alert, so the transport's is preferred.
+        let response = tokio::select! {
+            biased;
+            result = &mut transport => result.and(response.await),
+            response = &mut response => response,
+        };
+        Ok((transport, requests, response?.into_parts()))
+    };
+    let (transport, requests, (head, replies)) =
+        exchange_headers.await.map_err(|error| target.classify_error(error))?;
+    if let Some(status) = Status::from_header_map(&head.headers) {
+        return Err(convert_status(status));
     }
-    let mut client = DirectClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-    let convert_status = |status| target.convert_status(status);
-    let response = client.exchange(request).await.map_err(convert_status)?;
-    Ok(OpenStream {
-        identity: Handshake::read(response.metadata()).map_err(convert_status)?,
-        replies: response.into_inner(),
-        _transport_guard: transport_guard,
-    })
+    let identity =
+        Handshake::read(&MetadataMap::from_headers(head.headers)).map_err(convert_status)?;
+    Ok((EnvelopeStream::new(transport, requests, replies), identity))
 }

@@ -1,8 +1,10 @@
 //! Keeps one working connection to a node, for as long as there are calls for it.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -18,6 +20,7 @@ use torpor_tls::FailureKind;
 use super::SILENCE_TIMEOUT;
 use super::connection::{Connection, Health};
 use super::dial::Target;
+use super::redial::RedialQueue;
 
 /// Dials overlap, so a slow one can still succeed. This bounds their number.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -40,6 +43,7 @@ pub struct Link {
 
 struct Shared {
     target: Target,
+    redials: Arc<RedialQueue>,
     state: watch::Sender<LinkState>,
     /// Notified by each call that finds no working connection.
     demand: Notify,
@@ -58,9 +62,15 @@ pub enum LinkState {
 type Submission = Result<oneshot::Receiver<Reply>, CallError>;
 
 impl Link {
-    pub fn new(runtime: &Handle, target: Target, state: LinkState) -> Self {
+    pub fn new(
+        runtime: &Handle,
+        redials: &Arc<RedialQueue>,
+        target: Target,
+        state: LinkState,
+    ) -> Self {
         let shared = Arc::new(Shared {
             target,
+            redials: redials.clone(),
             state: watch::Sender::new(state),
             demand: Notify::new(),
             tls_refusal: Mutex::default(),
@@ -82,6 +92,15 @@ impl Link {
         match &*self.shared.state.borrow() {
             LinkState::Connected(connection) => connection.get_transfer_time(),
             LinkState::Disconnected | LinkState::Unreachable => MonotonicTime::default(),
+        }
+    }
+
+    /// A dial in progress is no evidence: its failure ends the calls that wait for it.
+    pub fn is_silence_confirmed(&self) -> bool {
+        match &*self.shared.state.borrow() {
+            LinkState::Connected(connection) => connection.get_health() != Health::Responsive,
+            LinkState::Unreachable => true,
+            LinkState::Disconnected => false,
         }
     }
 
@@ -159,11 +178,22 @@ impl Shared {
                 Health::Responsive => health.changed().await.ok()?,
                 Health::Silent => tokio::select! {
                     change = health.changed() => change.ok()?,
-                    connection = sleep(REPLACEMENT_DELAY).then(|()| self.dial_while_demanded()) => {
-                        return connection;
-                    }
+                    connection = self.dial_replacement() => return connection,
                 },
             }
+        }
+    }
+
+    async fn dial_replacement(&self) -> Option<Connection> {
+        sleep(REPLACEMENT_DELAY).await;
+        self.wait_for_redial_turn().await;
+        self.dial_while_demanded().await.inspect(|_| self.redials.report_recovery())
+    }
+
+    /// A feed's link does not wait, since its recovery from a partition bounds the lag.
+    async fn wait_for_redial_turn(&self) {
+        if !self.target.is_feed {
+            self.redials.wait_for_turn().await;
         }
     }
 
@@ -184,16 +214,23 @@ impl Shared {
         redials.set_missed_tick_behavior(MissedTickBehavior::Delay);
         redials.reset();
         let mut last_demand = Instant::now();
+        let mut turn = pin!(Fuse::terminated());
         loop {
             tokio::select! {
                 biased;
                 Some(result) = dials.next() => match result {
-                    Ok(Ok((connection, _))) => return Some(connection),
+                    Ok(Ok((connection, _))) => {
+                        if matches!(*self.state.borrow(), LinkState::Unreachable) {
+                            self.redials.report_recovery();
+                        }
+                        return Some(connection);
+                    }
                     Ok(Err(error)) if error.kind == FailureKind::Tls => {
                         *self.tls_refusal.lock() = Some(error.cause);
                     }
                     Ok(Err(_)) | Err(_) => *self.tls_refusal.lock() = None,
                 },
+                () = &mut turn => dials.push(start_dial(DIAL_TIMEOUT)),
                 due_time = redials.tick() => {
                     let is_process_busy = due_time.elapsed() > MAX_TIMER_DELAY;
                     if is_process_busy && !dials.is_empty() && !self.target.is_feed {
@@ -205,11 +242,11 @@ impl Shared {
                         return None;
                     }
                     let accept_time = *self.target.accept_time.lock();
-                    if dials.is_empty()
+                    let is_due = dials.is_empty()
                         || self.target.is_feed
-                        || accept_time.is_none_or(|time| time.elapsed() >= ACCEPTED_DIAL_INTERVAL)
-                    {
-                        dials.push(start_dial(DIAL_TIMEOUT));
+                        || accept_time.is_none_or(|time| time.elapsed() >= ACCEPTED_DIAL_INTERVAL);
+                    if is_due && turn.is_terminated() {
+                        turn.set(self.wait_for_redial_turn().fuse());
                     }
                 }
             }

@@ -3,14 +3,19 @@
 //! - [`discovery`] finds the cluster through its endpoints, and [`rediscovery`] repeats that.
 //! - A [`link`] keeps one working connection to a node, and dials on demand.
 //! - A [`connection`] batches requests, matches replies and enforces deadlines.
-//! - [`dial`] opens the gRPC stream.
+//! - [`dial`] opens the gRPC [`stream`].
 
 mod clock;
 mod connection;
+mod counters;
 mod dial;
 mod discovery;
 mod link;
+mod outbox;
+mod redial;
 mod rediscovery;
+mod silence;
+mod stream;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -30,8 +35,10 @@ use torpor_proto::{ClusterId, Error, MonotonicTime, NodeId};
 use torpor_routing::{CallError, Network};
 
 use self::clock::Clock;
+pub use self::counters::{count_dials, count_pings};
 use self::dial::Target;
 use self::link::{Link, LinkState};
+use self::redial::RedialQueue;
 use self::rediscovery::Rediscovery;
 use crate::{ClientConfig, Credentials};
 
@@ -45,6 +52,7 @@ pub struct DirectNetwork {
     clock: Arc<Clock>,
     runtime: Handle,
     nodes: RwLock<FxHashMap<NodeId, Arc<NodeLinks>>>,
+    redials: Arc<RedialQueue>,
     rediscovery: Rediscovery,
 }
 
@@ -67,6 +75,7 @@ impl DirectNetwork {
             clock: discovery.clock,
             runtime: Handle::current(),
             nodes: RwLock::default(),
+            redials: Arc::default(),
             rediscovery: Rediscovery::new(config, topology.cluster),
         };
         let mut nodes = network.nodes.write();
@@ -115,9 +124,10 @@ impl DirectNetwork {
         Arc::new(NodeLinks {
             advertised_address: node.addresses.client.clone(),
             slow_transfer_time: target.slow_transfer_time.clone(),
-            requests: Link::new(&self.runtime, target.clone(), state),
+            requests: Link::new(&self.runtime, &self.redials, target.clone(), state),
             feed_polls: Link::new(
                 &self.runtime,
+                &self.redials,
                 Target { is_feed: true, ..target },
                 LinkState::Disconnected,
             ),
@@ -185,6 +195,10 @@ impl Network for DirectNetwork {
     fn get_transfer_time(&self, node: NodeId) -> MonotonicTime {
         let nodes = self.nodes.read();
         nodes.get(&node).map(|links| links.requests.get_transfer_time()).unwrap_or_default()
+    }
+
+    fn is_silence_confirmed(&self, node: NodeId) -> bool {
+        self.nodes.read().get(&node).is_none_or(|links| links.requests.is_silence_confirmed())
     }
 
     fn get_slow_transfer_time(&self, node: NodeId) -> MonotonicTime {

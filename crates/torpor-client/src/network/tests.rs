@@ -11,7 +11,7 @@ use torpor_api::direct::direct_server::{Direct, DirectServer};
 use torpor_api::direct::{Envelope, accept_handshake, append_entry, decode_batch};
 use torpor_proto::placement::{NodeAddresses, NodeRole, PlacementResponse};
 use torpor_proto::request::Response;
-use torpor_proto::{ErrorCode, Timestamp};
+use torpor_proto::{ErrorCode, RegionId, Timestamp};
 
 use super::*;
 
@@ -21,7 +21,7 @@ const CLUSTER: ClusterId = ClusterId(77);
 const NODE: NodeId = NodeId(4);
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Answers `GetTopology` and `GetTimestamp`, and holds any other request forever.
+/// Answers `GetTopology`, `GetTimestamp` and `Ping`, and holds any other request forever.
 #[derive(Default)]
 struct MockNode {
     address: String,
@@ -30,6 +30,9 @@ struct MockNode {
     /// Streams with a lower index than this send nothing more, like one behind a partition.
     silenced_stream_count: AtomicUsize,
     batch_count: AtomicUsize,
+    /// Includes the refused streams.
+    dial_count: AtomicUsize,
+    held_count: AtomicUsize,
 }
 
 impl MockNode {
@@ -66,7 +69,11 @@ impl MockNode {
                 Request::Placement(_) => {
                     Response::Placement(Box::new(PlacementResponse::Topology(self.get_topology())))
                 }
-                _ => continue,
+                Request::Ping => Response::Done,
+                _ => {
+                    self.held_count.fetch_add(1, SeqCst);
+                    continue;
+                }
             };
             append_entry(&mut replies, id, &Reply::Ok(response));
         }
@@ -88,6 +95,7 @@ impl Direct for MockService {
         &self,
         request: tonic::Request<Streaming<Envelope>>,
     ) -> Result<tonic::Response<Self::ExchangeStream>, Status> {
+        self.0.dial_count.fetch_add(1, SeqCst);
         let headers = accept_handshake(request.metadata(), self.0.cluster, NODE)?;
         let node = self.0.clone();
         let stream_index = node.stream_count.fetch_add(1, SeqCst);
@@ -213,6 +221,45 @@ async fn node_that_accepts_connections_but_is_slow_gets_few_dials() {
         listener.set_nonblocking(true).unwrap();
         let dial_count = listener.incoming().take_while(Result::is_ok).count() as u64;
         assert!(dial_count <= 2 + start_time.elapsed().as_secs(), "{dial_count} dials");
+    }
+}
+
+#[tokio::test]
+async fn failed_nodes_share_the_redials_of_one_client() {
+    const NODE_COUNT: u32 = 50;
+    let (node, start_time) = (MockNode::start().await, Instant::now());
+    let (network, mut topology) = (node.connect().await, node.get_topology());
+    // The mock refuses every stream that expects one of these IDs.
+    let ids = (100..100 + NODE_COUNT).map(NodeId);
+    topology.nodes = ids.clone().map(|id| NodeInfo { id, ..topology.nodes[0].clone() }).collect();
+    network.learn_topology(&topology);
+    let first_count = node.dial_count.load(SeqCst) + NODE_COUNT as usize;
+    for id in ids {
+        let result = network.call(id, Request::Ping, network.now() + TEST_TIMEOUT).await;
+        assert_eq!(result, Err(CallError::NotSent));
+    }
+    while node.dial_count.load(SeqCst) < first_count + 4 {
+        tokio::time::sleep(SILENCE_TIMEOUT).await;
+    }
+    let redial_count = (node.dial_count.load(SeqCst) - first_count) as u128;
+    assert!(redial_count <= 1 + start_time.elapsed().as_millis() / 125, "{redial_count} redials");
+}
+
+#[tokio::test]
+async fn busy_client_sends_a_waiting_request_only_once() {
+    let node = MockNode::start().await;
+    let router = torpor_routing::Router::new(node.connect().await, None, node.get_topology());
+    let block_thread = async {
+        for _ in 0..5 {
+            std::thread::sleep(SILENCE_TIMEOUT);
+            tokio::task::yield_now().await;
+        }
+        tokio::time::sleep(2 * SILENCE_TIMEOUT).await;
+    };
+    tokio::select! {
+        biased;
+        result = router.inspect_replica(RegionId(1), NODE, TEST_TIMEOUT) => panic!("{result:?}"),
+        () = block_thread => assert_eq!(node.held_count.load(SeqCst), 1),
     }
 }
 

@@ -13,6 +13,7 @@ use torpor_proto::{Error, MonotonicTime, NodeId};
 use super::cache::Invalidation;
 use super::health::{PING_DELAY, Path, SILENCE_TIMEOUT};
 use super::keep_alive::find_large_txn;
+use super::pings::is_watched_request;
 use super::{MAX_TRANSFER_DURATION, Retry, Router};
 use crate::network::run_until;
 use crate::route_page::{Position, Route};
@@ -120,6 +121,8 @@ impl<N: Network> Router<N> {
             match call.inspect(|_| drop(in_flight_guard)).await {
                 TryResult::Final(reply) => {
                     self.shared.retry_budget.record_success(now);
+                    self.shared.silence_pings.record_success(now);
+                    self.shared.latency_pings.record_success(now);
                     if target == Target::Leader && path.node != route.stores[0] {
                         self.shared.routes.write().set_leader(key, route.region, path.node);
                     }
@@ -342,18 +345,14 @@ impl<N: Network> Router<N> {
             request.required_grant = self.caller.required_grant;
         }
         request.set_timeout(retry.deadline - send_time);
-        let loss_timeout =
-            matches!(request, Request::Region(_) | Request::Coordinate(_) | Request::GetRoutes(_))
-                .then(|| {
-                    LOSS_TIMEOUT
-                        .max(LOSS_TIMEOUT_PER_COST * health.get_shedder(&request).1.0 as u32)
-                });
+        let loss_timeout = is_watched_request(&request).then(|| {
+            LOSS_TIMEOUT.max(LOSS_TIMEOUT_PER_COST * health.get_shedder(&request).1.0 as u32)
+        });
         let result = if self.should_outlast_transfer(path, retry, send_time) {
             Box::pin(self.call_slow_path(path, request, silence_timeout, loss_timeout, retry)).await
         } else if let Some(loss_timeout) = loss_timeout {
             let call = self.call_path(path, request, retry.deadline.min(send_time + loss_timeout));
-            match select(pin!(call), pin!(self.wait_for_silence(path, send_time, silence_timeout)))
-                .await
+            match select(pin!(call), pin!(self.watch_call(path, send_time, silence_timeout))).await
             {
                 Either::Left((result, _)) => result,
                 Either::Right(_) => Err(CallError::NoReply),
@@ -409,7 +408,7 @@ impl<N: Network> Router<N> {
         loop {
             let start_time = network.now();
             let silence = match loss_timeout {
-                Some(_) => self.wait_for_silence(path, start_time, silence_timeout).left_future(),
+                Some(_) => self.watch_call(path, start_time, silence_timeout).left_future(),
                 None => pending().right_future(),
             };
             let deadline = retry.deadline.min(start_time + loss_timeout.unwrap_or(silence_timeout));
@@ -433,42 +432,6 @@ impl<N: Network> Router<N> {
             {
                 return Err(CallError::NoReply);
             }
-        }
-    }
-
-    /// Returns once nothing has arrived on `path` for `timeout`, not even the answer to a ping. The
-    /// calls that wait on one path share their pings.
-    pub(crate) async fn wait_for_silence(
-        &self,
-        path: Path,
-        mut silence_start: MonotonicTime,
-        timeout: Duration,
-    ) {
-        let (network, health) = (self.get_network(), self.shared.nodes.get_health(path.node));
-        let breaker = health.get_breaker(path);
-        // On a slow link, a ping waits behind a large request or reply.
-        let get_contact_time = || match path.proxy {
-            None => breaker.get_reply_time().max(network.get_transfer_time(path.node)),
-            Some(_) => breaker.get_reply_time(),
-        };
-        loop {
-            network.sleep_until(silence_start + PING_DELAY).await;
-            if get_contact_time() <= silence_start {
-                // Counted from now, so that a pause of this process is not blamed on the node.
-                let ping_time = network.now();
-                let deadline = ping_time + timeout.saturating_sub(PING_DELAY);
-                if !breaker.claim_ping(ping_time) {
-                    network.sleep_until(deadline).await;
-                } else if let Ok(Ok(_)) =
-                    Box::pin(self.call_path(path, Request::Ping, deadline)).await
-                {
-                    health.record_reply(path, ping_time, network.now());
-                }
-            }
-            if get_contact_time() <= silence_start {
-                return;
-            }
-            silence_start = get_contact_time();
         }
     }
 

@@ -18,6 +18,7 @@ mod nodes;
 mod operate;
 mod operator_call;
 mod overview;
+mod pings;
 mod preference;
 mod problems;
 mod read;
@@ -57,6 +58,8 @@ pub(crate) use self::nodes::Location;
 use self::nodes::NodeTable;
 pub use self::operate::ClusterChange;
 pub use self::overview::{BlockingRegion, ClusterOverview, Contention};
+use self::pings::PingBudget;
+pub use self::pings::{MAX_PING_DELAY, is_watched_request};
 pub use self::problems::{MAX_FEED_LAG_MS, Problem};
 pub use self::read::{Freshness, GetResult, MultiGetResult, ReadOptions};
 pub(crate) use self::reserve::MAX_RESERVED_KEYS;
@@ -98,6 +101,9 @@ struct Shared<N> {
     /// Until this time, every try outlasts a slow transfer.
     slow_link_deadline: AtomicU64,
     retry_budget: RetryBudget,
+    /// Separate budgets, so that the search for a slow node cannot delay a failover.
+    silence_pings: PingBudget,
+    latency_pings: PingBudget,
 }
 
 impl<N> Router<N> {
@@ -136,6 +142,8 @@ impl<N: Network> Router<N> {
             range_search_time: AtomicU64::new(network.now().0),
             slow_link_deadline: AtomicU64::default(),
             retry_budget: RetryBudget::default(),
+            silence_pings: PingBudget::default(),
+            latency_pings: PingBudget::default(),
             network,
         };
         Self::from_parts(Arc::new(shared), CallerSettings::default())

@@ -98,8 +98,11 @@ impl Preference {
     }
 
     fn is_slow(&self, now: MonotonicTime) -> bool {
-        self.has_only_slow_replies(now, SLOW_DURATION)
-            && self.late_ping_count.load(Relaxed) >= MIN_LATE_PING_COUNT
+        self.has_only_slow_replies(now, SLOW_DURATION) && self.has_late_pings()
+    }
+
+    fn has_late_pings(&self) -> bool {
+        self.late_ping_count.load(Relaxed) >= MIN_LATE_PING_COUNT
     }
 
     fn is_fast(&self, now: MonotonicTime) -> bool {
@@ -167,12 +170,27 @@ impl<N: Network> Router<N> {
         if !stores.iter().any(is_delayed) {
             return Vec::new();
         }
+        // While the delayed stores answer their pings, the latency of the others decides nothing.
+        let needs_comparison = (stores.iter().filter(|store| is_delayed(store)))
+            .any(|store| self.get_preference(*store).late_ping_count.load(Relaxed) > 0);
+        let budget = &self.shared.latency_pings;
         let is_due = |store: &NodeId| {
             let preference = self.get_preference(*store);
-            (is_delayed(store)
-                || get_age(&preference.fast_reply_time, now)
-                    .is_none_or(|age| age > 2 * PING_INTERVAL))
-                && claim_interval(&preference.probe_time, now, PING_INTERVAL)
+            let is_needed = match *store == receiver {
+                // The request itself shows a recovery.
+                true => is_delayed(store) && !preference.has_late_pings(),
+                false => {
+                    let age = get_age(&preference.fast_reply_time, now);
+                    needs_comparison && age.is_none_or(|age| age > 2 * PING_INTERVAL)
+                }
+            };
+            let is_due = is_needed
+                && budget.has_capacity(now)
+                && claim_interval(&preference.probe_time, now, PING_INTERVAL);
+            if is_due {
+                budget.charge_ping(now);
+            }
+            is_due
         };
         stores.iter().copied().filter(is_due).collect()
     }

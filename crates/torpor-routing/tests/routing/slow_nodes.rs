@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use torpor_proto::NodeId;
-use torpor_routing::{ReadOptions, Router};
+use torpor_proto::request::Request;
+use torpor_routing::{MAX_PING_DELAY, ReadOptions, Router};
 
-use crate::mock::{Cluster, MockNode, TIMEOUT, make_key, run_test};
+use crate::mock::{Cluster, MockNode, TIMEOUT, make_commit, make_key, run_test};
 
 const LOCAL_STORE: NodeId = NodeId(1);
 const LOCAL_MEMBER: NodeId = NodeId(7);
@@ -54,6 +55,26 @@ fn reads_stay_at_a_store_that_is_busy_or_as_slow_as_the_others() {
             assert_eq!(count_local_reads(&cluster, &router, 8).await, [1000; 8]);
         });
     }
+}
+
+#[test]
+fn client_of_a_busy_cluster_sends_few_pings_and_still_leaves_a_frozen_store() {
+    run_test(0, 6, async |cluster| {
+        let router = cluster.create_router("a");
+        router.load_routes(TIMEOUT).await.unwrap();
+        cluster.lock().faults.queue_delays = (1..=6).map(|id| (NodeId(id), 2 * DELAY)).collect();
+        let commits = (0..600).map(async |index| {
+            cluster.sleep(Duration::from_millis(100) * index as u32).await;
+            router.commit(make_commit(&[index % 6 * 10], "value"), TIMEOUT).await.unwrap();
+        });
+        join_all(commits).await;
+        let ping_count = cluster.take_call_count(|_, request| *request == Request::Ping);
+        assert!(ping_count < 220, "{ping_count} pings for 600 commits in 60 s");
+
+        cluster.lock().faults.frozen.insert(LOCAL_STORE);
+        let read = router.get(make_key(0), ReadOptions::default(), 2 * MAX_PING_DELAY);
+        assert_ne!(read.await.unwrap().store, LOCAL_STORE);
+    });
 }
 
 #[test]

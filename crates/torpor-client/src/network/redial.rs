@@ -1,0 +1,41 @@
+//! Limits how often one client dials nodes that do not answer. A lost zone can have hundreds.
+
+use std::time::Duration;
+
+use tokio::sync::{Mutex, Notify};
+use tokio::time::{Instant, sleep_until};
+
+/// Up to two links keep their own interval.
+const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(125);
+
+pub struct RedialQueue {
+    /// The mutex admits its waiters in FIFO order.
+    next_dial_time: Mutex<Instant>,
+    recovery: Notify,
+}
+
+impl Default for RedialQueue {
+    fn default() -> Self {
+        Self { next_dial_time: Mutex::new(Instant::now()), recovery: Notify::new() }
+    }
+}
+
+impl RedialQueue {
+    pub async fn wait_for_turn(&self) {
+        let turn = async {
+            let mut next_dial_time = self.next_dial_time.lock().await;
+            sleep_until(*next_dial_time).await;
+            *next_dial_time = Instant::now() + MIN_REDIAL_INTERVAL;
+        };
+        tokio::select! {
+            biased;
+            () = self.recovery.notified() => {}
+            () = turn => {}
+        }
+    }
+
+    /// Admits every waiter, since nodes that fail together usually return together.
+    pub fn report_recovery(&self) {
+        self.recovery.notify_waiters();
+    }
+}
