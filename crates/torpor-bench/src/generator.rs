@@ -24,6 +24,20 @@ pub enum Operation {
     ScanEvents(RowIndex),
 }
 
+impl Operation {
+    /// Returns the first row whose state the checks read.
+    pub fn find_row(self) -> Option<RowIndex> {
+        match self {
+            Self::AppendEvent(row)
+            | Self::ReadModifyWrite(row)
+            | Self::Transfer { source: row, .. }
+            | Self::Get(row)
+            | Self::ScanEvents(row) => Some(row),
+            Self::Put(_) | Self::GetCold { .. } => None,
+        }
+    }
+}
+
 pub struct Generator {
     key_space: Arc<KeySpace>,
     /// Transactions write only the shipments of this partition.

@@ -29,6 +29,7 @@ mod timer;
 mod torpor_store;
 mod unary_store;
 mod value;
+mod worker_pool;
 pub mod workload;
 
 pub use capacity::{CapacityReport, find_capacity, measure_rates};

@@ -4,16 +4,16 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand_distr::Exp1;
-use tokio::sync::Semaphore;
-use tokio::task::spawn_local;
+use tokio::task::JoinSet;
 
 use crate::shard::Shard;
 use crate::store::Store;
 use crate::timer::PreciseTimer;
+use crate::worker_pool::{Arrival, WorkerPool};
 use crate::workload::Burst;
 
 /// Bounds a shard's memory when the store stalls. Further arrivals count as errors.
@@ -59,28 +59,31 @@ pub struct Schedule {
 
 /// Returns when every operation has finished, with the time from the start until the last was sent.
 pub async fn run_schedule<S: Store>(shard: Rc<Shard<S>>, schedule: Schedule) -> Result<Duration> {
-    let slots = Rc::new(Semaphore::new(MAX_IN_FLIGHT_COUNT as usize));
-    let sending_duration = match schedule.load {
+    match schedule.load {
         Load::Open { rate } => {
-            start_arrivals(&shard, &slots, schedule, rate).await?;
-            schedule.start_time.elapsed()
+            let mut pool = WorkerPool::new(shard.clone());
+            start_arrivals(&shard, &mut pool, schedule, rate).await?;
+            let sending_duration = schedule.start_time.elapsed();
+            pool.finish_operations().await.map(|()| sending_duration)
         }
         Load::Closed { concurrency } => {
+            ensure!(
+                concurrency <= MAX_IN_FLIGHT_COUNT as usize,
+                "a load thread would have {concurrency} callers, above the limit of {MAX_IN_FLIGHT_COUNT}; raise --threads"
+            );
+            let mut callers = JoinSet::new();
             for caller_index in 0..concurrency {
-                spawn_with_slot(&shard, &slots, move |shard| {
-                    run_caller(shard, schedule, caller_index)
-                });
+                callers.spawn_local(run_caller(shard.clone(), schedule, caller_index));
             }
-            schedule.duration
+            callers.join_all().await;
+            Ok(schedule.duration)
         }
-    };
-    drop(slots.acquire_many(MAX_IN_FLIGHT_COUNT).await?);
-    Ok(sending_duration)
+    }
 }
 
 async fn start_arrivals<S: Store>(
-    shard: &Rc<Shard<S>>,
-    slots: &Rc<Semaphore>,
+    shard: &Shard<S>,
+    pool: &mut WorkerPool<S>,
     schedule: Schedule,
     rate: f64,
 ) -> Result<()> {
@@ -111,9 +114,10 @@ async fn start_arrivals<S: Store>(
                 let message = "a load thread is saturated; raise --threads";
                 shard.recorder.lock().record_error("not_sent".into(), &message);
             } else {
-                spawn_with_slot(shard, slots, move |shard| async move {
-                    shard.execute(client_index, operation, scheduled_time).await;
-                });
+                if let Some(row) = operation.find_row() {
+                    shard.context.checker.prefetch_row(row);
+                }
+                pool.start_operation(Arrival { client_index, operation, scheduled_time });
             }
             client_index += 1;
             arrival = draw_arrival(arrival, rate, burst, rng);
@@ -133,24 +137,6 @@ async fn run_caller<S: Store>(shard: Rc<Shard<S>>, schedule: Schedule, caller_in
         // An operation that fails without waiting must not starve the thread.
         tokio::task::coop::consume_budget().await;
     }
-}
-
-/// Spawns a task that holds one of `slots`, or records an error if none is free.
-fn spawn_with_slot<S: Store, F: Future<Output = ()> + 'static>(
-    shard: &Rc<Shard<S>>,
-    slots: &Rc<Semaphore>,
-    create_task: impl FnOnce(Rc<Shard<S>>) -> F + 'static,
-) {
-    let Ok(slot) = slots.try_acquire() else {
-        let message = format_args!("a load thread has {MAX_IN_FLIGHT_COUNT} operations in flight");
-        return shard.recorder.lock().record_error("not_sent".into(), &message);
-    };
-    slot.forget();
-    let (shard, slots) = (shard.clone(), slots.clone());
-    spawn_local(async move {
-        create_task(shard).await;
-        slots.add_permits(1);
-    });
 }
 
 /// Returns the arrival after `previous`. Bursts use thinning: candidates arrive at the burst rate,

@@ -59,14 +59,14 @@ impl<S: Store> Shard<S> {
     ) {
         let clients = self.get_clients();
         let client = &clients[client_index % clients.len()];
-        // The futures of scans and transactions are boxed, so that the task of a get stays small.
+        // The futures of scans and updates are boxed, so that every task stays small.
         let result = match operation {
             Operation::Get(row) => self.get_row(client, row).await.map(Some),
             Operation::GetCold { rank, index } => {
                 self.get_cold_row(client, rank, index).await.map(Some)
             }
             Operation::ScanEvents(row) => Box::pin(self.scan_events(client, row)).await.map(Some),
-            _ => Box::pin(self.run_transaction(client, operation)).await.map(|()| None),
+            _ => self.run_transaction(client, operation).await.map(|()| None),
         };
         let latency = scheduled_time.elapsed();
         let mut recorder = self.recorder.lock();

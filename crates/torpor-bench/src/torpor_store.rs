@@ -20,6 +20,8 @@ pub struct TorporStore {
     client: Client,
     timeout: Duration,
     zone: String,
+    /// The ascending nodes that `zone` had when the client connected.
+    local_nodes: Vec<NodeId>,
 }
 
 /// Fails unless every one of `addresses` resolves only to loopback addresses.
@@ -68,6 +70,9 @@ impl TorporStore {
     }
 
     pub(crate) fn get_locality(&self, store: NodeId) -> Locality {
+        if self.local_nodes.binary_search(&store).is_ok() {
+            return Locality::Local;
+        }
         let nodes = &self.client.get_router().get_topology().nodes;
         match nodes.binary_search_by_key(&store, |node| node.id) {
             Ok(index) if nodes[index].zone == self.zone => Locality::Local,
@@ -82,7 +87,10 @@ impl Store for TorporStore {
     async fn connect(config: &ClientConfig, zone: &str) -> Result<Self, Error> {
         let client =
             Client::connect(ClientConfig { zone: Some(zone.into()), ..config.clone() }).await?;
-        Ok(Self { client, timeout: config.timeout, zone: zone.into() })
+        let topology = client.get_topology();
+        let local_nodes =
+            topology.nodes.iter().filter(|it| it.zone == zone).map(|it| it.id).collect();
+        Ok(Self { client, timeout: config.timeout, zone: zone.into(), local_nodes })
     }
 
     async fn load_routes(&self) -> Result<(), Error> {

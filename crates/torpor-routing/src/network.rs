@@ -25,7 +25,8 @@ pub trait Network: Send + Sync + 'static {
     /// Sends `request` to `node`, at most once, and waits for its reply.
     ///
     /// The implementation enforces `deadline`. It may be about 25 ms late, so a periodic sweep can
-    /// replace a timer for each call. The future can be dropped at any time.
+    /// replace a timer for each call. The request can leave before the future is polled, and the
+    /// future can be dropped at any time.
     fn call(
         &self,
         node: NodeId,

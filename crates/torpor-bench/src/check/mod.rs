@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use torpor_proto::Timestamp;
+use torpor_proto::{Timestamp, cpu_cache};
 
 pub use self::feed::FeedChecker;
 use self::history::History;
@@ -178,6 +178,10 @@ impl Checker {
             let description = format_args!("a read returned {version:?}, which the feed lacks");
             self.report(ViolationKind::UncommittedRead, description);
         }
+    }
+
+    pub fn prefetch_row(&self, row: RowIndex) {
+        cpu_cache::prefetch(self.get_row(row));
     }
 
     fn get_row(&self, row: RowIndex) -> &Mutex<RowState> {

@@ -4,7 +4,7 @@
 //! and tracks the [`Silence`]. A call has no timer: one sweep expires all that are due.
 
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::task::{Context, Poll, Waker};
@@ -79,6 +79,17 @@ struct PendingCall {
     reply_sender: oneshot::Sender<Reply>,
 }
 
+pub struct PendingReply(oneshot::Receiver<Reply>);
+
+impl Future for PendingReply {
+    type Output = Result<Reply, CallError>;
+
+    #[inline]
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.0).poll(context).map_err(|_| CallError::NoReply)
+    }
+}
+
 impl Connection {
     /// Dials `target`, and returns once the node has accepted the stream.
     pub async fn open(target: &Target) -> Result<(Self, Handshake), DialError> {
@@ -112,12 +123,8 @@ impl Connection {
         self.shared.health.subscribe()
     }
 
-    /// Queues `request`. The receiver fails at `deadline`, or when the connection closes.
-    pub fn submit(
-        &self,
-        request: &Request,
-        deadline: Instant,
-    ) -> Result<oneshot::Receiver<Reply>, CallError> {
+    /// Queues `request`. The reply fails at `deadline`, or when the connection closes.
+    pub fn submit(&self, request: &Request, deadline: Instant) -> Result<PendingReply, CallError> {
         let ((reply_sender, reply_receiver), now) = (oneshot::channel(), Instant::now());
         let mut state = self.shared.state.lock();
         let pending_count = state.pending_calls.len();
@@ -134,7 +141,7 @@ impl Connection {
                 "this client has over {MAX_OUTBOX_BYTES} unsent bytes for the store; lower the request rate"
             );
             _ = reply_sender.send(Err(Error::Overloaded(message)));
-            return Ok(reply_receiver);
+            return Ok(PendingReply(reply_receiver));
         }
         if is_ping
             || matches!(request, Request::Forward { request, .. } if **request == Request::Ping)
@@ -144,14 +151,17 @@ impl Connection {
         let (id, is_watched) = (state.next_id, is_watched_request(request));
         state.next_id += 1;
         state.pending_calls.insert(id, PendingCall { deadline, is_watched, reply_sender });
+        let old_flush_time = state.outbox.get_flush_time();
         state.outbox.push_request(id, request, pending_count, now);
         state.has_unsent_ping |= is_ping;
         state.sweep_time = Some(state.sweep_time.unwrap_or(now + MAX_SWEEP_INTERVAL).min(deadline));
-        let driver_waker = state.driver_waker.take();
+        let needs_wake_up =
+            state.outbox.has_due_batch(now) || state.outbox.get_flush_time() != old_flush_time;
+        let driver_waker = state.driver_waker.take_if(|_| needs_wake_up);
         drop(state);
 
         driver_waker.into_iter().for_each(Waker::wake);
-        Ok(reply_receiver)
+        Ok(PendingReply(reply_receiver))
     }
 }
 
@@ -235,6 +245,7 @@ impl Driver {
         // Taken before the socket is read, so that no call expires whose reply had arrived by then.
         let now = Instant::now();
         loop {
+            self.send_due_batch(context, now)?;
             self.stream.poll_socket(context);
             self.deliver_replies()?;
             let transfer_time = self.shared.progress.get_time();
@@ -258,10 +269,21 @@ impl Driver {
                 let times = [flush_time, state.sweep_time, state.silence.get_deadline()];
                 return Ok(times.into_iter().flatten().min());
             }
-            let batch = state.outbox.take_batch(now);
-            drop(state);
-            self.stream.send_payload(batch)?;
         }
+    }
+
+    fn send_due_batch(
+        &mut self,
+        context: &mut Context<'_>,
+        now: Instant,
+    ) -> Result<(), StreamClosed> {
+        let mut state = self.shared.state.lock();
+        if !state.outbox.has_due_batch(now) || !self.stream.poll_capacity(context) {
+            return Ok(());
+        }
+        let batch = state.outbox.take_batch(now);
+        drop(state);
+        self.stream.send_payload(batch)
     }
 
     fn deliver_replies(&mut self) -> Result<(), StreamClosed> {

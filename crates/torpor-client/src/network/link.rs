@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::{MissedTickBehavior, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use torpor_proto::MonotonicTime;
@@ -18,7 +18,7 @@ use torpor_routing::CallError;
 use torpor_tls::FailureKind;
 
 use super::SILENCE_TIMEOUT;
-use super::connection::{Connection, Health};
+use super::connection::{Connection, Health, PendingReply};
 use super::dial::Target;
 use super::redial::RedialQueue;
 
@@ -59,7 +59,7 @@ pub enum LinkState {
     Connected(Connection),
 }
 
-type Submission = Result<oneshot::Receiver<Reply>, CallError>;
+type Submission = Result<PendingReply, CallError>;
 
 impl Link {
     pub fn new(
@@ -80,12 +80,15 @@ impl Link {
     }
 
     pub async fn call(&self, request: &Request, deadline: Instant) -> Result<Reply, CallError> {
-        let submission = match self.try_submit(request, deadline) {
-            Some(submission) => submission,
-            // Boxed, so that this rare path does not enlarge the future of every call.
-            None => Box::pin(self.submit_after_dial(request, deadline)).await,
-        };
-        submission?.await.map_err(|_| CallError::NoReply)
+        let mut state_changes = self.shared.state.subscribe();
+        loop {
+            if let Some(submission) = self.try_submit(request, deadline) {
+                return submission?.await;
+            }
+            if tokio::time::timeout_at(deadline.into(), state_changes.changed()).await.is_err() {
+                return Err(CallError::NotSent);
+            }
+        }
     }
 
     pub fn get_transfer_time(&self) -> MonotonicTime {
@@ -113,7 +116,7 @@ impl Link {
     }
 
     /// Returns `None` if the call must wait for a dial.
-    fn try_submit(&self, request: &Request, deadline: Instant) -> Option<Submission> {
+    pub fn try_submit(&self, request: &Request, deadline: Instant) -> Option<Submission> {
         let submission = match &*self.shared.state.borrow() {
             LinkState::Connected(connection) => Some(connection.submit(request, deadline)),
             LinkState::Unreachable => Some(Err(CallError::NotSent)),
@@ -123,18 +126,6 @@ impl Link {
             self.shared.demand.notify_one();
         }
         submission
-    }
-
-    async fn submit_after_dial(&self, request: &Request, deadline: Instant) -> Submission {
-        let mut state_changes = self.shared.state.subscribe();
-        loop {
-            if let Some(submission) = self.try_submit(request, deadline) {
-                return submission;
-            }
-            if tokio::time::timeout_at(deadline.into(), state_changes.changed()).await.is_err() {
-                return Err(CallError::NotSent);
-            }
-        }
     }
 }
 

@@ -23,8 +23,9 @@ mod transfer;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures::future::Either;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -95,6 +96,32 @@ impl DirectNetwork {
         Ok((network, topology))
     }
 
+    async fn dial_and_call(
+        &self,
+        node: NodeId,
+        request: Request,
+        deadline: Instant,
+    ) -> Result<Reply, CallError> {
+        let links = self.nodes.read().get(&node).cloned().ok_or(CallError::NotSent)?;
+        let link = links.select_link(&request);
+        let result = link.call(&request, deadline).await;
+        if let Request::Placement(request) = &request
+            && matches!(**request, PlacementRequest::GetTopologyAbove(_))
+        {
+            let last_node = self.nodes.read().keys().max().copied();
+            if matches!(result, Ok(Ok(_))) {
+                self.rediscovery.end_outage();
+            } else if let Some(topology) = self.rediscovery.handle_failure(&self.runtime, last_node)
+            {
+                return Ok(Ok(Response::Placement(PlacementResponse::Topology(topology).into())));
+            }
+        }
+        match result {
+            Err(CallError::NotSent) => self.find_tls_error(link).map(Err).ok_or(CallError::NotSent),
+            result => result,
+        }
+    }
+
     /// Returns a final error if TLS refuses `link` and another node, and no node is connected. Retries
     /// would hide the cause, and a feed retries without a limit. One refusing node is only skipped.
     fn find_tls_error(&self, link: &Link) -> Option<Error> {
@@ -146,34 +173,25 @@ impl NodeLinks {
 }
 
 impl Network for DirectNetwork {
-    async fn call(
+    fn call(
         &self,
         node: NodeId,
         request: Request,
         deadline: MonotonicTime,
-    ) -> Result<Reply, CallError> {
-        let links = self.nodes.read().get(&node).cloned().ok_or(CallError::NotSent)?;
-        let link = links.select_link(&request);
-        let result = link.call(&request, self.clock.convert_to_instant(deadline)).await;
-        if let Request::Placement(request) = &request
-            && matches!(**request, PlacementRequest::GetTopologyAbove(_))
+    ) -> impl Future<Output = Result<Reply, CallError>> + Send {
+        let deadline = self.clock.convert_to_instant(deadline);
+        if !matches!(request, Request::Placement(_))
+            && let Some(links) = self.nodes.read().get(&node)
+            && let Some(Ok(reply)) = links.select_link(&request).try_submit(&request, deadline)
         {
-            let last_node = self.nodes.read().keys().max().copied();
-            if matches!(result, Ok(Ok(_))) {
-                self.rediscovery.end_outage();
-            } else if let Some(topology) = self.rediscovery.handle_failure(&self.runtime, last_node)
-            {
-                return Ok(Ok(Response::Placement(PlacementResponse::Topology(topology).into())));
-            }
+            return Either::Left(reply);
         }
-        match result {
-            Err(CallError::NotSent) => self.find_tls_error(link).map(Err).ok_or(CallError::NotSent),
-            result => result,
-        }
+        // Boxed, so that this rare path does not enlarge the future of every call.
+        Either::Right(Box::pin(self.dial_and_call(node, request, deadline)))
     }
 
-    async fn sleep_until(&self, deadline: MonotonicTime) {
-        tokio::time::sleep_until(self.clock.convert_to_instant(deadline).into()).await;
+    fn sleep_until(&self, deadline: MonotonicTime) -> impl Future<Output = ()> + Send {
+        tokio::time::sleep_until(self.clock.convert_to_instant(deadline).into())
     }
 
     fn now(&self) -> MonotonicTime {

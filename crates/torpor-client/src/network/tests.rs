@@ -1,7 +1,6 @@
 //! Tests of the network against a mock node.
 
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::Instant;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;

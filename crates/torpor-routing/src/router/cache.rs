@@ -1,10 +1,8 @@
 //! The route cache: disjoint pages of regions, with gaps where nothing has been loaded.
 
-use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use smallvec::SmallVec;
 use torpor_proto::{Epoch, Key, KeyRange, MonotonicTime, NodeId, RegionId};
 
 use crate::ranges::find_overlapping;
@@ -12,11 +10,38 @@ use crate::route_page::{Position, RoutePage};
 
 #[derive(Default)]
 pub(super) struct RouteCache {
-    /// By start key, each with its load time. Short keys are inline, so that a search does not follow a
-    /// pointer for each.
-    pages: BTreeMap<SmallVec<[u8; 24]>, (RoutePage, MonotonicTime)>,
+    /// Each with its load time.
+    pages: BTreeMap<PageStart, (RoutePage, MonotonicTime)>,
     /// The removed routes whose ranges have not been loaded since, by start key.
     invalidations: BTreeMap<Key, (KeyRange, Invalidation)>,
+}
+
+/// A key whose first bytes compare as integers, without a pointer or a call. It sorts as the key does.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct PageStart {
+    prefix: (u64, u64, u64),
+    suffix: Suffix,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Suffix {
+    /// The whole key, since the prefix is padded with zeros.
+    Key(Box<Key>),
+    /// Above every key with the same prefix.
+    Unbounded,
+}
+
+impl PageStart {
+    fn new(key: &[u8]) -> Self {
+        Self { prefix: pack_prefix(key), suffix: Suffix::Key(Key::copy_from_slice(key).into()) }
+    }
+}
+
+fn pack_prefix(key: &[u8]) -> (u64, u64, u64) {
+    let mut words = [[0; 8]; 3];
+    let length = key.len().min(size_of_val(&words));
+    words.as_flattened_mut()[..length].copy_from_slice(&key[..length]);
+    words.map(u64::from_be_bytes).into()
 }
 
 /// A route has failed, so an equal one from a store's cache is of no use.
@@ -38,19 +63,19 @@ impl RouteCache {
     /// Returns the gap around `position`, which is not cached.
     pub fn find_gap(&self, position: Position) -> KeyRange {
         let start = self.find_preceding_page(position).map(RoutePage::get_end).unwrap_or_default();
-        let bounds = (Bound::Included(&start[..]), Bound::Unbounded);
-        let next_page = self.pages.range::<[u8], _>(bounds).next();
+        let next_page = self.pages.range(PageStart::new(&start)..).next();
         let end = next_page.map(|(_, (page, _))| page.get_start()).unwrap_or_default();
         KeyRange::new(start, end)
     }
 
     pub fn find_load_time(&self, position: Position) -> Option<MonotonicTime> {
-        let (page, load_time) = find_preceding(&self.pages, position)?;
+        let (page, load_time) = self.find_preceding_entry(position)?;
         page.find_index(position).map(|_| *load_time)
     }
 
     pub fn find_invalidation(&self, position: Position) -> Option<Invalidation> {
-        let (range, invalidation) = find_preceding(&self.invalidations, position)?;
+        let bounds = (Bound::Unbounded, get_upper_bound(position));
+        let (_, (range, invalidation)) = self.invalidations.range::<[u8], _>(bounds).next_back()?;
         position.is_within(range).then_some(*invalidation)
     }
 
@@ -62,7 +87,7 @@ impl RouteCache {
         for start in Vec::from_iter(invalidations.map(|(range, _)| range.start.clone())) {
             self.invalidations.remove(&start);
         }
-        self.pages.insert(page.get_bound(0).into(), (page, now));
+        self.pages.insert(PageStart::new(page.get_bound(0)), (page, now));
     }
 
     /// Removes the region that holds `key`, if it is `region` and has not been replaced by a later epoch.
@@ -86,8 +111,7 @@ impl RouteCache {
 
     /// Records the leader of the region that holds `key`, if that is `region`.
     pub fn set_leader(&mut self, key: &[u8], region: RegionId, leader: NodeId) {
-        let bounds = (Bound::Unbounded, Bound::Included(key));
-        if let Some((_, (page, _))) = self.pages.range_mut::<[u8], _>(bounds).next_back()
+        if let Some((_, (page, _))) = self.pages.range_mut(..=PageStart::new(key)).next_back()
             && let Some(index) = page.find_index(Position::At(key))
             && page.routes[index].region == region
         {
@@ -96,12 +120,26 @@ impl RouteCache {
     }
 
     fn find_preceding_page(&self, position: Position) -> Option<&RoutePage> {
-        find_preceding(&self.pages, position).map(|(page, _)| page)
+        self.find_preceding_entry(position).map(|(page, _)| page)
+    }
+
+    /// Returns the last page that starts at or below `position`.
+    fn find_preceding_entry(&self, position: Position) -> Option<&(RoutePage, MonotonicTime)> {
+        // Unless a page starts with the same prefix, the rest of the key need not be copied.
+        if let key @ [_, ..] = position.get_key() {
+            let bound = PageStart { prefix: pack_prefix(key), suffix: Suffix::Unbounded };
+            let (start, entry) = self.pages.range(..&bound).next_back()?;
+            if start.prefix != bound.prefix {
+                return Some(entry);
+            }
+        }
+        let bounds = (Bound::Unbounded, get_upper_bound(position).map(PageStart::new));
+        self.pages.range(bounds).next_back().map(|(_, entry)| entry)
     }
 
     fn remove_range(&mut self, range: &KeyRange) {
         while let Some(&(ref page, load_time)) =
-            find_preceding(&self.pages, Position::Before(&range.end))
+            self.find_preceding_entry(Position::Before(&range.end))
         {
             let overlap = page.find_overlap(range);
             if overlap.is_empty() {
@@ -109,22 +147,37 @@ impl RouteCache {
             }
             let kept_pages = [0..overlap.start, overlap.end..page.routes.len()]
                 .map(|indexes| page.copy_regions(indexes));
-            self.pages.remove(&page.get_start()[..]);
+            self.pages.remove(&PageStart::new(page.get_bound(0)));
             let kept_pages = kept_pages.into_iter().flatten();
-            self.pages.extend(kept_pages.map(|page| (page.get_bound(0).into(), (page, load_time))));
+            self.pages.extend(
+                kept_pages.map(|page| (PageStart::new(page.get_bound(0)), (page, load_time))),
+            );
         }
     }
 }
 
-/// Returns the last value whose start key is at or below `position`.
-fn find_preceding<'a, K: Borrow<[u8]> + Ord, V>(
-    values: &'a BTreeMap<K, V>,
-    position: Position,
-) -> Option<&'a V> {
-    let upper_bound = match position {
+/// Bounds the start keys of the ranges that begin at or below `position`.
+fn get_upper_bound(position: Position<'_>) -> Bound<&[u8]> {
+    match position {
         Position::At(key) => Bound::Included(key),
         Position::Before([]) => Bound::Unbounded,
         Position::Before(end) => Bound::Excluded(end),
-    };
-    values.range::<[u8], _>((Bound::Unbounded, upper_bound)).next_back().map(|(_, value)| value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn page_starts_sort_as_their_keys() {
+        let stems =
+            [0, 7, 8, 23, 24, 25].into_iter().flat_map(|length| [0, 1].map(|it| vec![it; length]));
+        let keys = Vec::from_iter(
+            stems.flat_map(|stem| [&[][..], &[0], &[255]].map(|end| [&stem, end].concat())),
+        );
+        for (left, right) in keys.iter().flat_map(|left| keys.iter().map(move |it| (left, it))) {
+            assert_eq!(PageStart::new(left).cmp(&PageStart::new(right)), left.cmp(right));
+        }
+    }
 }

@@ -31,6 +31,7 @@ mod route_server;
 mod scan;
 mod slow_links;
 mod store_routes;
+mod tries;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

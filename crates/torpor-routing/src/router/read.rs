@@ -125,10 +125,18 @@ impl<N: Network> Router<N> {
             let read_ts = self.choose_read_ts(options.freshness, timeout).await?;
             return Ok(MultiGetResult { results: Vec::new(), read_ts });
         }
+        let deadline = self.compute_deadline(timeout);
+        if let [key] = keys {
+            let (target, consistency) =
+                (ReadTarget::Keys(keys.into()), self.choose_snapshot(options.freshness));
+            let response =
+                self.read_region(key, &target, consistency, options.store, deadline).await?;
+            let results = vec![GetResult::from_response(&response, key)];
+            return Ok(MultiGetResult { results, read_ts: get_read_ts(&response)? });
+        }
         let mut sorted_keys = keys.to_vec();
         sorted_keys.sort_unstable();
         sorted_keys.dedup();
-        let deadline = self.compute_deadline(timeout);
         let responses = self.read_sorted_keys(&sorted_keys, options, deadline).await?;
         let results = keys.iter().map(|key| {
             let (_, response) = &responses[responses.partition_point(|part| part.0 <= key) - 1];
