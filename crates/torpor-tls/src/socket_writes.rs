@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -19,6 +20,8 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 /// For each kind and role. It covers a store's neighbors, and every store of a small cluster.
 const MAX_NAMED_DESTINATIONS: usize = 32;
 const OTHER_DESTINATIONS: &str = "other";
+/// Linux's shortest delay of an acknowledgement.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
 
 static REMOTE_WRITE_COUNT: AtomicU64 = AtomicU64::new(0);
 static REGISTRY: Mutex<Registry> = Mutex::new(Registry(BTreeMap::new()));
@@ -136,6 +139,7 @@ impl SocketLabel {
 pub struct CountedSocket<S = TcpStream> {
     pub(crate) socket: S,
     pub(crate) label: SocketLabel,
+    write_time: Instant,
 }
 
 impl CountedSocket {
@@ -150,12 +154,25 @@ impl CountedSocket {
         let is_remote = addresses.is_some_and(|(local, peer)| {
             local.ip() != peer.ip() && !peer.ip().to_canonical().is_loopback()
         });
-        Self { socket, label: SocketLabel { counter: Arc::new(Mutex::new(counter)), is_remote } }
+        let label = SocketLabel { counter: Arc::new(Mutex::new(counter)), is_remote };
+        Self { socket, label, write_time: Instant::now() }
     }
 
     pub fn split_socket(self) -> (OwnedReadHalf, CountedSocket<OwnedWriteHalf>) {
         let (reader, socket) = self.socket.into_split();
-        (reader, CountedSocket { socket, label: self.label })
+        (reader, CountedSocket { socket, label: self.label, write_time: self.write_time })
+    }
+}
+
+impl<S: AsRef<TcpStream>> CountedSocket<S> {
+    fn finish_write(&mut self, write: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        let previous_time = std::mem::replace(&mut self.write_time, Instant::now());
+        if self.write_time - previous_time >= ACKNOWLEDGEMENT_DELAY {
+            // After a pause, Linux acknowledges the next packet at once, although a write could carry that.
+            #[cfg(target_os = "linux")]
+            let _ = self.socket.as_ref().set_quickack(false);
+        }
+        self.label.record_write(write)
     }
 }
 
@@ -169,14 +186,14 @@ impl AsyncRead for CountedSocket {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for CountedSocket<S> {
+impl<S: AsyncWrite + AsRef<TcpStream> + Unpin> AsyncWrite for CountedSocket<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let write = Pin::new(&mut self.socket).poll_write(context, bytes);
-        self.label.record_write(write)
+        self.finish_write(write)
     }
 
     fn poll_write_vectored(
@@ -185,7 +202,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for CountedSocket<S> {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let write = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
-        self.label.record_write(write)
+        self.finish_write(write)
     }
 
     fn is_write_vectored(&self) -> bool {
