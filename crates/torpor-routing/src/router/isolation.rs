@@ -5,7 +5,7 @@ use std::future::ready;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::future::{Either, join_all, select};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use torpor_proto::NodeId;
@@ -13,6 +13,7 @@ use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
 use torpor_proto::request::Request;
 
 use super::Router;
+use super::health::SILENCE_TIMEOUT;
 use super::nodes::Distance;
 use crate::Network;
 
@@ -53,6 +54,21 @@ impl<N: Network> Router<N> {
         let topology = self.get_topology();
         let stores = topology.nodes.iter().filter(|node| neighbors.contains(&node.id));
         Some(BTreeSet::from_iter(stores.map(|store| &store.zone)).len() >= 2)
+    }
+
+    /// Replaces the failure detector at a store without neighbors. It always pings the same store of each
+    /// other zone, so that it opens few connections.
+    pub async fn has_two_silent_zones(&self) -> bool {
+        let (network, topology) = (self.get_network(), self.get_topology());
+        let mut stores = Vec::from_iter(topology.list_nodes(NodeRole::Store));
+        let get_distance = |store: &NodeInfo| self.shared.nodes.get_distance(store.id);
+        let own_index = stores.iter().position(|it| get_distance(it) == Distance::SameProcess);
+        stores.rotate_left(own_index.unwrap_or(0));
+        stores.retain(|store| get_distance(store) == Distance::OtherZone);
+        let probed_stores = BTreeMap::from_iter(stores.iter().map(|store| (&store.zone, store.id)));
+        let deadline = self.compute_deadline(SILENCE_TIMEOUT);
+        let pings = probed_stores.into_values().map(|id| network.call(id, Request::Ping, deadline));
+        join_all(pings).await.iter().filter(|result| result.is_err()).count() >= 2
     }
 
     /// Returns a few other stores of each zone, first those that are known not to answer.

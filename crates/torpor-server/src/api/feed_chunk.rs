@@ -110,7 +110,7 @@ impl<N: Network> FeedEncoder<N> {
             while let Some(next_ts) = unread.first().map(|it| it.next_ts) {
                 let keys = Vec::from_iter(unread.iter().map(|it| it.key.clone()));
                 let read = self.router.read_old_values(&keys, next_ts);
-                for value in run_unless_isolated(&self.router, read).await? {
+                for value in run_unless_isolated(None, read).await? {
                     let placeholder = unread.split_off_first_mut().expect("each value has a key");
                     // Only a disaster recovery changes a snapshot. The resumed feed reports its gap.
                     let Some(value) = value.filter(|it| matches_placeholder(it, placeholder.value))

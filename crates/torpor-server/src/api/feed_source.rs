@@ -11,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::Error;
 use torpor_proto::limits::{MAX_READ_BYTES, MAX_RESOLVED_LAG_MS, MAX_VALUE_BYTES};
-use torpor_routing::{Feed, FeedEvent, Network, Router};
+use torpor_routing::{Feed, FeedEvent, Network};
 
 use super::isolation::run_unless_isolated;
 use crate::clock;
@@ -43,7 +43,6 @@ enum Admission {
 
 pub struct FeedSource<N> {
     pub feed: Feed<N>,
-    pub router: Router<N>,
     pub limits: Arc<SharedLimits>,
     /// This call's share of `feed_event_memory`.
     pub memory: Arc<MemoryAccount>,
@@ -75,7 +74,8 @@ impl<N: Network> FeedSource<N> {
             // A call that waits for memory holds none, so such calls cannot block each other.
             drop((charge, admission));
             admission = self.wait_for_capacity(&mut lag_marker).await;
-            let read = run_unless_isolated(&self.router, self.feed.read_events());
+            let lag_ms = (!self.feed.is_scanning()).then(|| self.measure_lag_ms());
+            let read = run_unless_isolated(lag_ms, self.feed.read_events());
             let result = hold_until_stall(&mut admission, read).await;
             // The permits bound the number of large events above the budget.
             let is_large = |event: &FeedEvent| event.count_bytes() > MAX_MINIMAL_EVENT_BYTES;
@@ -87,10 +87,14 @@ impl<N: Network> FeedSource<N> {
         }
     }
 
+    fn measure_lag_ms(&self) -> u64 {
+        clock::get_cluster_ms().saturating_sub(self.feed.get_resolved_ts().physical_ms())
+    }
+
     /// Feeds that are behind share one memory budget, and take turns so that they delay no live one.
     async fn wait_for_capacity(&mut self, lag_marker: &mut Option<Arc<()>>) -> Option<Admission> {
-        let Self { feed, limits, memory, .. } = self;
-        let lag_ms = clock::get_cluster_ms().saturating_sub(feed.get_resolved_ts().physical_ms());
+        let lag_ms = self.measure_lag_ms();
+        let Self { feed, limits, memory } = self;
         let (mut buffer_bytes, mut admission) = (limits.memory.get_limit_bytes(), None);
         let mut read_bytes = None;
         if lag_ms > MAX_RESOLVED_LAG_MS || feed.is_scanning() {

@@ -65,7 +65,7 @@ pub async fn serve_feed<N: Network>(
     let empty_response = Ok(encode_message(&v1::FeedResponse { events: Vec::new(), session }));
     let first_chunks = stream::iter(start.consumer.map(|_| empty_response));
     let (limits, memory) = (client.limits.clone(), client.limits.feed_event_memory.open_account());
-    let source = FeedSource { feed, router, limits, memory: memory.clone() }.spawn_reader();
+    let source = FeedSource { feed, limits, memory: memory.clone() }.spawn_reader();
     let later_chunks = record_delivery(convert_feed(source, checkpoints, format)?, recorder)
         .map_ok(move |mut events| {
             let _held = (&permit, &request_charge);
