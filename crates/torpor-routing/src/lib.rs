@@ -20,7 +20,7 @@ pub use feed::{
     matches_placeholder,
 };
 pub use gateway::{AsyncPermit, AsyncWindow, Gateway, GatewayNetwork, Host};
-pub use network::{CallError, Network, SLOW_TRANSFER_DURATION};
+pub use network::{CallError, Network, ProbeState, SLOW_TRANSFER_DURATION};
 pub use router::{
     BlockingRegion, ClusterChange, ClusterOverview, CommitRequest, Contention, DeletePrefixOptions,
     DeletionCounts, Freshness, GetResult, LostRegion, MAX_FEED_LAG_MS, MAX_PING_DELAY,

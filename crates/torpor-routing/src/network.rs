@@ -20,6 +20,15 @@ pub enum CallError {
     NoReply,
 }
 
+/// Whether a node owes the answer to a ping or a dial.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProbeState {
+    Idle,
+    /// Also while the network postpones its ping because of congestion.
+    Pending,
+    Failed,
+}
+
 /// The network, the clocks and the randomness of one process.
 pub trait Network: Send + Sync + 'static {
     /// Sends `request` to `node`, at most once, and waits for its reply.
@@ -62,10 +71,10 @@ pub trait Network: Send + Sync + 'static {
         MonotonicTime::default()
     }
 
-    /// Returns false while the network has not yet found `node` silent itself. A busy process can leave a
-    /// request unsent, or its reply unread, for longer than any timeout.
-    fn is_silence_confirmed(&self, _node: NodeId) -> bool {
-        true
+    /// Returns the network's own view of `node`, if it has one. A router then waits for its verdict, since
+    /// a busy process can leave a request unsent, or its reply unread, for longer than any timeout.
+    fn get_probe_state(&self, _node: NodeId) -> Option<ProbeState> {
+        None
     }
 
     /// Returns the neighbors that a store's failure detector does not hear, or `None` for a client and

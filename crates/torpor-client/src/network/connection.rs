@@ -18,10 +18,9 @@ use tokio::time::{Sleep, sleep_until};
 use torpor_api::direct::{Handshake, decode_batch};
 use torpor_proto::request::{Reply, Request};
 use torpor_proto::{Error, MonotonicTime};
-use torpor_routing::{CallError, is_watched_request};
+use torpor_routing::{CallError, ProbeState, is_watched_request};
 use torpor_tls::Credentials;
 
-use super::clock::Clock;
 use super::counters;
 use super::dial::{DialError, Target, open_stream};
 use super::outbox::Outbox;
@@ -101,7 +100,7 @@ impl Connection {
         let driver = Driver {
             shared: shared.clone(),
             stream,
-            clock: target.clock.clone(),
+            target: target.clone(),
             observed_transfer_time: MonotonicTime::default(),
             replies: Vec::new(),
             reply_senders: Vec::new(),
@@ -115,8 +114,13 @@ impl Connection {
         self.shared.progress.get_time()
     }
 
-    pub fn get_health(&self) -> Health {
-        *self.shared.health.borrow()
+    pub fn get_probe_state(&self) -> ProbeState {
+        let state = self.shared.state.lock();
+        match state.silence {
+            silence if silence.is_confirmed() || state.is_closed => ProbeState::Failed,
+            Silence::Idle | Silence::Waiting { .. } if !state.has_unsent_ping => ProbeState::Idle,
+            _ => ProbeState::Pending,
+        }
     }
 
     pub fn watch_health(&self) -> watch::Receiver<Health> {
@@ -128,10 +132,7 @@ impl Connection {
         let ((reply_sender, reply_receiver), now) = (oneshot::channel(), Instant::now());
         let mut state = self.shared.state.lock();
         let pending_count = state.pending_calls.len();
-        if state.is_closed
-            || state.silence == Silence::Confirmed
-            || pending_count >= MAX_PENDING_CALLS
-        {
+        if state.is_closed || state.silence.is_confirmed() || pending_count >= MAX_PENDING_CALLS {
             return Err(CallError::NotSent);
         }
         let is_ping = matches!(request, Request::Ping);
@@ -187,9 +188,9 @@ impl State {
         self.sweep_time.take_if(|_| self.pending_calls.is_empty());
     }
 
-    fn update_silence(&mut self, has_contact: bool, now: Instant) {
-        if has_contact {
-            self.silence = Silence::Idle;
+    fn update_silence(&mut self, target: &Target, has_contact: bool, now: Instant) {
+        if has_contact && let Some(delay) = self.silence.record_contact(now) {
+            target.silence_timeout.record_answer(delay, now);
         }
         if !self.pending_calls.is_empty() {
             self.silence.expect_reply(now);
@@ -198,7 +199,13 @@ impl State {
             self.silence.record_ping(now);
         }
         let is_watched = |call: &PendingCall| call.is_watched && !call.reply_sender.is_closed();
-        if self.silence.handle_timeout(now, || self.pending_calls.values().any(is_watched)) {
+        if self.silence.get_deadline().is_some_and(|deadline| deadline <= now)
+            && self.silence.handle_timeout(
+                now,
+                target.get_silence_timeout(),
+                self.pending_calls.values().any(is_watched),
+            )
+        {
             // The node answers an empty batch at once.
             self.outbox.prepend_batch(Bytes::new());
             counters::record_ping();
@@ -210,7 +217,7 @@ impl State {
 struct Driver {
     shared: Arc<Shared>,
     stream: EnvelopeStream,
-    clock: Arc<Clock>,
+    target: Target,
     observed_transfer_time: MonotonicTime,
     /// Scratch buffers, so that decoding and waking callers both happen outside the lock.
     replies: Vec<(u64, Reply)>,
@@ -252,9 +259,9 @@ impl Driver {
             let has_contact =
                 std::mem::replace(&mut self.observed_transfer_time, transfer_time) != transfer_time;
             let mut state = self.shared.state.lock();
-            let was_silent = state.silence == Silence::Confirmed;
-            state.update_silence(has_contact, now);
-            if was_silent != (state.silence == Silence::Confirmed) {
+            let was_silent = state.silence.is_confirmed();
+            state.update_silence(&self.target, has_contact, now);
+            if was_silent != state.silence.is_confirmed() {
                 let health = if was_silent { Health::Responsive } else { Health::Silent };
                 self.shared.health.send_replace(health);
             }
@@ -290,7 +297,7 @@ impl Driver {
         while let Some(envelope) = self.stream.take_envelope()? {
             self.shared.progress.record_complete_message();
             if let Some(cluster_ms) = envelope.cluster_time_ms {
-                self.clock.record_cluster_time(cluster_ms);
+                self.target.clock.record_cluster_time(cluster_ms);
             }
             for entry in decode_batch(&envelope.payload) {
                 self.replies.push(entry.map_err(|_| StreamClosed)?);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use http::Uri;
 use http::header::{CONTENT_TYPE, TE};
@@ -12,6 +12,8 @@ use tonic::{Code, Status};
 use torpor_api::direct::{FEED_HEADER, Handshake};
 use torpor_tls::{ConnectFailure, Credentials, FailureKind};
 
+use super::SILENCE_TIMEOUT;
+use super::adaptive_timeout::AdaptiveTimeout;
 use super::clock::Clock;
 use super::counters;
 use super::stream::EnvelopeStream;
@@ -32,6 +34,8 @@ pub struct Target {
     pub clock: Arc<Clock>,
     /// Shared by all connections to the node, since a replaced one still completes its calls.
     pub slow_transfer_time: Arc<AtomicU64>,
+    /// Shared by the links of one client.
+    pub silence_timeout: Arc<AdaptiveTimeout>,
     /// When a TCP handshake with the node last succeeded.
     pub accept_time: Arc<Mutex<Option<Instant>>>,
 }
@@ -43,6 +47,15 @@ pub fn create_dial_error(cause: impl ToString) -> DialError {
 }
 
 impl Target {
+    /// That of a feed is fixed, since its failover bounds the lag.
+    pub fn get_silence_timeout(&self) -> Duration {
+        if self.is_feed {
+            SILENCE_TIMEOUT
+        } else {
+            self.silence_timeout.get_duration(Instant::now())
+        }
+    }
+
     fn build_request(&self) -> Option<http::Request<()>> {
         let mut headers = MetadataMap::new();
         self.expected.write(&mut headers);
@@ -88,6 +101,7 @@ pub async fn open_stream(
     counters::record_dial();
     let socket = (ObservedConnection::dial(target.clone(), progress).await)
         .map_err(|error| DialError::classify(&error, target.credentials.as_ref()))?;
+    let accept_time = Instant::now();
     let exchange_headers = async {
         let (mut client, mut transport) = h2::client::Builder::new()
             .initial_window_size(WINDOW_BYTES)
@@ -106,6 +120,7 @@ pub async fn open_stream(
     };
     let (transport, requests, (head, replies)) =
         exchange_headers.await.map_err(|error| target.classify_error(error))?;
+    target.silence_timeout.record_answer(accept_time.elapsed(), Instant::now());
     if let Some(status) = Status::from_header_map(&head.headers) {
         return Err(convert_status(status));
     }

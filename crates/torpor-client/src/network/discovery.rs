@@ -14,6 +14,7 @@ use torpor_proto::{Error, NodeId};
 use torpor_tls::FailureKind;
 
 use super::SILENCE_TIMEOUT;
+use super::adaptive_timeout::AdaptiveTimeout;
 use super::clock::Clock;
 use super::connection::Connection;
 use super::dial::{DialError, Target, create_dial_error, parse_address};
@@ -29,6 +30,7 @@ pub struct Discovery {
     pub node: Option<NodeId>,
     pub connection: Connection,
     pub clock: Arc<Clock>,
+    pub silence_timeout: Arc<AdaptiveTimeout>,
     /// The endpoints that failed or stayed silent.
     pub skipped_addresses: Vec<String>,
 }
@@ -37,7 +39,8 @@ pub struct Discovery {
 /// fails or has been silent for `SILENCE_TIMEOUT`, and a silent one stays open in case it is only slow.
 pub async fn discover_cluster(config: &ClientConfig) -> Result<Discovery, Error> {
     let addresses = parse_endpoints(&config.endpoints)?;
-    let start_time = Instant::now();
+    let (start_time, silence_timeout) = (Instant::now(), Arc::<AdaptiveTimeout>::default());
+    let get_silence_timeout = || silence_timeout.get_duration(Instant::now().into());
     // With a `cluster_id`, only a node of that cluster answers, so one answer decides.
     let mut vote = ClusterVote::new(if config.cluster_id.is_some() { 1 } else { addresses.len() });
     let mut answers: Vec<Option<Discovery>> = addresses.iter().map(|_| None).collect();
@@ -49,13 +52,16 @@ pub async fn discover_cluster(config: &ClientConfig) -> Result<Discovery, Error>
     let mut silence_deadline = start_time + SILENCE_TIMEOUT;
     let cluster = loop {
         for index in (started_count..due_count).map(|number| number % addresses.len()) {
-            let attempt = timeout(ATTEMPT_TIMEOUT, fetch_topology(addresses[index], config));
+            let attempt = timeout(
+                ATTEMPT_TIMEOUT,
+                fetch_topology(addresses[index], config, silence_timeout.clone()),
+            );
             attempts.push(async move {
                 (index, attempt.await.unwrap_or_else(|_| Err(create_dial_error("no answer"))))
             });
             // Once every endpoint has an attempt open, further ones would add to the load of slow nodes.
             let repeat_count = attempts.len().saturating_sub(addresses.len()) as u32;
-            silence_deadline = Instant::now() + SILENCE_TIMEOUT * (1 + 3 * repeat_count);
+            silence_deadline = Instant::now() + get_silence_timeout() * (1 + 3 * repeat_count);
         }
         started_count = due_count;
         let is_refused = failures.iter().all(|failure| {
@@ -73,7 +79,7 @@ pub async fn discover_cluster(config: &ClientConfig) -> Result<Discovery, Error>
                 Ok(discovery) => {
                     vote.add_vote(index, discovery.topology.cluster);
                     (answers[index], failures[index]) = (Some(discovery), None);
-                    silence_deadline = Instant::now() + SILENCE_TIMEOUT;
+                    silence_deadline = Instant::now() + get_silence_timeout();
                     due_count += usize::from(has_untried_endpoint && attempts.is_empty());
                 }
                 Err(failure) => {
@@ -86,7 +92,7 @@ pub async fn discover_cluster(config: &ClientConfig) -> Result<Discovery, Error>
                 (is_silent, due_count) = (true, due_count + 1);
                 // Once there is a vote, silent endpoints must not delay the result one by one.
                 if answers.iter().any(Option::is_some) {
-                    due_count = due_count.max(addresses.len());
+                    due_count = due_count.max(addresses.len().min(2 * started_count));
                 }
                 for index in (0..started_count.min(addresses.len())).filter(|&it| answers[it].is_none()) {
                     failures[index].get_or_insert_with(|| create_dial_error("no answer"));
@@ -107,7 +113,9 @@ pub async fn discover_cluster(config: &ClientConfig) -> Result<Discovery, Error>
             return Err(describe_failures(&addresses, &failures, start_time.elapsed()));
         }
     };
-    let skipped = addresses.iter().zip(failures).filter(|(_, failure)| failure.is_some());
+    // If the answers were late too, the other endpoints are probably only slow.
+    let is_prompt = get_silence_timeout() == SILENCE_TIMEOUT;
+    let skipped = addresses.iter().zip(failures).filter(|(_, it)| is_prompt && it.is_some());
     let skipped_addresses = skipped.map(|(address, _)| address.to_string()).collect();
     let discovery = answers.into_iter().flatten().find(|it| it.topology.cluster == cluster);
     Ok(Discovery { skipped_addresses, ..discovery.expect("the chosen cluster has a vote") })
@@ -130,7 +138,11 @@ fn parse_endpoints(endpoints: &[String]) -> Result<Vec<&str>, Error> {
     Ok(addresses)
 }
 
-async fn fetch_topology(address: &str, config: &ClientConfig) -> Result<Discovery, DialError> {
+async fn fetch_topology(
+    address: &str,
+    config: &ClientConfig,
+    silence_timeout: Arc<AdaptiveTimeout>,
+) -> Result<Discovery, DialError> {
     let expected = Handshake { cluster: config.cluster_id, node: None };
     let credentials = config.credentials.clone();
     let target = Target {
@@ -140,6 +152,7 @@ async fn fetch_topology(address: &str, config: &ClientConfig) -> Result<Discover
         accept_time: Arc::default(),
         slow_transfer_time: Arc::default(),
         credentials,
+        silence_timeout,
         clock: Arc::default(),
     };
     let (connection, identity) = Connection::open(&target).await?;
@@ -149,6 +162,7 @@ async fn fetch_topology(address: &str, config: &ClientConfig) -> Result<Discover
         node: identity.node,
         connection,
         clock: target.clock,
+        silence_timeout: target.silence_timeout,
         skipped_addresses: Vec::new(),
     })
 }

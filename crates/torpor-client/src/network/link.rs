@@ -14,7 +14,7 @@ use tokio::time::{MissedTickBehavior, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use torpor_proto::MonotonicTime;
 use torpor_proto::request::{Reply, Request};
-use torpor_routing::CallError;
+use torpor_routing::{CallError, ProbeState};
 use torpor_tls::FailureKind;
 
 use super::SILENCE_TIMEOUT;
@@ -98,12 +98,14 @@ impl Link {
         }
     }
 
-    /// A dial in progress is no evidence: its failure ends the calls that wait for it.
-    pub fn is_silence_confirmed(&self) -> bool {
+    pub fn get_probe_state(&self) -> ProbeState {
         match &*self.shared.state.borrow() {
-            LinkState::Connected(connection) => connection.get_health() != Health::Responsive,
-            LinkState::Unreachable => true,
-            LinkState::Disconnected => false,
+            LinkState::Connected(connection) => match connection.get_probe_state() {
+                ProbeState::Idle if self.shared.is_congested() => ProbeState::Pending,
+                state => state,
+            },
+            LinkState::Unreachable => ProbeState::Failed,
+            LinkState::Disconnected => ProbeState::Pending,
         }
     }
 
@@ -176,15 +178,27 @@ impl Shared {
     }
 
     async fn dial_replacement(&self) -> Option<Connection> {
-        sleep(REPLACEMENT_DELAY).await;
+        sleep(REPLACEMENT_DELAY.max(self.target.get_silence_timeout())).await;
         self.wait_for_redial_turn().await;
-        self.dial_while_demanded().await.inspect(|_| self.redials.report_recovery())
+        self.dial_while_demanded().await.inspect(|_| self.report_recovery())
     }
 
     /// A feed's link does not wait, since its recovery from a partition bounds the lag.
     async fn wait_for_redial_turn(&self) {
         if !self.target.is_feed {
-            self.redials.wait_for_turn().await;
+            // Up to two links keep their own interval.
+            self.redials.wait_for_turn(self.target.get_silence_timeout() / 2).await;
+        }
+    }
+
+    /// After repeated late answers, the nodes or this process are overloaded.
+    fn is_congested(&self) -> bool {
+        self.target.silence_timeout.get_duration(Instant::now()) > 2 * SILENCE_TIMEOUT
+    }
+
+    fn report_recovery(&self) {
+        if !self.is_congested() {
+            self.redials.report_recovery();
         }
     }
 
@@ -204,7 +218,7 @@ impl Shared {
         let mut redials = tokio::time::interval(SILENCE_TIMEOUT);
         redials.set_missed_tick_behavior(MissedTickBehavior::Delay);
         redials.reset();
-        let mut last_demand = Instant::now();
+        let (start_time, mut last_demand) = (Instant::now(), Instant::now());
         let mut turn = pin!(Fuse::terminated());
         loop {
             tokio::select! {
@@ -212,7 +226,7 @@ impl Shared {
                 Some(result) = dials.next() => match result {
                     Ok(Ok((connection, _))) => {
                         if matches!(*self.state.borrow(), LinkState::Unreachable) {
-                            self.redials.report_recovery();
+                            self.report_recovery();
                         }
                         return Some(connection);
                     }
@@ -224,7 +238,9 @@ impl Shared {
                 () = &mut turn => dials.push(start_dial(DIAL_TIMEOUT)),
                 due_time = redials.tick() => {
                     let is_process_busy = due_time.elapsed() > MAX_TIMER_DELAY;
-                    if is_process_busy && !dials.is_empty() && !self.target.is_feed {
+                    let extra_time = self.target.get_silence_timeout() - SILENCE_TIMEOUT;
+                    let is_early = start_time.elapsed() < extra_time + SILENCE_TIMEOUT / 2;
+                    if (is_process_busy || is_early) && !dials.is_empty() && !self.target.is_feed {
                         continue;
                     }
                     if self.demand.notified().now_or_never().is_some() {
@@ -235,7 +251,7 @@ impl Shared {
                     let accept_time = *self.target.accept_time.lock();
                     let is_due = dials.is_empty()
                         || self.target.is_feed
-                        || accept_time.is_none_or(|time| time.elapsed() >= ACCEPTED_DIAL_INTERVAL);
+                        || accept_time.is_none_or(|time| time.elapsed() >= ACCEPTED_DIAL_INTERVAL + extra_time);
                     if is_due && turn.is_terminated() {
                         turn.set(self.wait_for_redial_turn().fuse());
                     }

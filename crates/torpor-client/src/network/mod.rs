@@ -5,6 +5,7 @@
 //! - A [`connection`] batches requests, matches replies and enforces deadlines.
 //! - [`dial`] opens the gRPC [`stream`].
 
+mod adaptive_timeout;
 mod clock;
 mod connection;
 mod counters;
@@ -33,8 +34,9 @@ use torpor_api::direct::Handshake;
 use torpor_proto::placement::{NodeInfo, PlacementRequest, PlacementResponse, Topology};
 use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{ClusterId, Error, MonotonicTime, NodeId};
-use torpor_routing::{CallError, Network};
+use torpor_routing::{CallError, Network, ProbeState};
 
+use self::adaptive_timeout::AdaptiveTimeout;
 use self::clock::Clock;
 pub use self::counters::{count_dials, count_pings};
 use self::dial::Target;
@@ -51,6 +53,7 @@ pub struct DirectNetwork {
     cluster: ClusterId,
     credentials: Option<Credentials>,
     clock: Arc<Clock>,
+    silence_timeout: Arc<AdaptiveTimeout>,
     runtime: Handle,
     nodes: RwLock<FxHashMap<NodeId, Arc<NodeLinks>>>,
     redials: Arc<RedialQueue>,
@@ -74,6 +77,7 @@ impl DirectNetwork {
             cluster: topology.cluster,
             credentials: config.credentials.clone(),
             clock: discovery.clock,
+            silence_timeout: discovery.silence_timeout,
             runtime: Handle::current(),
             nodes: RwLock::default(),
             redials: Arc::default(),
@@ -143,6 +147,7 @@ impl DirectNetwork {
             accept_time: Arc::default(),
             credentials: self.credentials.clone(),
             clock: self.clock.clone(),
+            silence_timeout: self.silence_timeout.clone(),
             slow_transfer_time: match &state {
                 LinkState::Connected(connection) => connection.slow_transfer_time.clone(),
                 LinkState::Disconnected | LinkState::Unreachable => Arc::default(),
@@ -215,8 +220,8 @@ impl Network for DirectNetwork {
         nodes.get(&node).map(|links| links.requests.get_transfer_time()).unwrap_or_default()
     }
 
-    fn is_silence_confirmed(&self, node: NodeId) -> bool {
-        self.nodes.read().get(&node).is_none_or(|links| links.requests.is_silence_confirmed())
+    fn get_probe_state(&self, node: NodeId) -> Option<ProbeState> {
+        self.nodes.read().get(&node).map(|links| links.requests.get_probe_state())
     }
 
     fn get_slow_transfer_time(&self, node: NodeId) -> MonotonicTime {

@@ -5,9 +5,6 @@ use std::time::Duration;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, sleep_until};
 
-/// Up to two links keep their own interval.
-const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(125);
-
 pub struct RedialQueue {
     /// The mutex admits its waiters in FIFO order.
     next_dial_time: Mutex<Instant>,
@@ -21,11 +18,12 @@ impl Default for RedialQueue {
 }
 
 impl RedialQueue {
-    pub async fn wait_for_turn(&self) {
+    /// The next turn follows after `interval`.
+    pub async fn wait_for_turn(&self, interval: Duration) {
         let turn = async {
             let mut next_dial_time = self.next_dial_time.lock().await;
             sleep_until(*next_dial_time).await;
-            *next_dial_time = Instant::now() + MIN_REDIAL_INTERVAL;
+            *next_dial_time = Instant::now() + interval;
         };
         tokio::select! {
             biased;

@@ -20,55 +20,77 @@ pub enum Silence {
     /// It outlasts the calls, until the node answers.
     Waiting {
         start_time: Instant,
-        ping_time: Instant,
+        check_time: Instant,
     },
     Pinged {
-        deadline: Instant,
+        ping_time: Instant,
+        check_time: Instant,
     },
     Overdue {
-        deadline: Instant,
+        ping_time: Instant,
+        check_time: Instant,
     },
-    Confirmed,
+    Confirmed {
+        ping_time: Instant,
+    },
 }
 
 impl Silence {
+    pub fn is_confirmed(self) -> bool {
+        matches!(self, Self::Confirmed { .. })
+    }
+
     pub fn get_deadline(self) -> Option<Instant> {
         match self {
-            Self::Waiting { ping_time, .. } => Some(ping_time),
-            Self::Pinged { deadline } | Self::Overdue { deadline } => Some(deadline),
-            Self::Idle | Self::Confirmed => None,
+            Self::Waiting { check_time, .. }
+            | Self::Pinged { check_time, .. }
+            | Self::Overdue { check_time, .. } => Some(check_time),
+            Self::Idle | Self::Confirmed { .. } => None,
+        }
+    }
+
+    /// Returns for how long a ping has been unanswered.
+    pub fn record_contact(&mut self, now: Instant) -> Option<Duration> {
+        match std::mem::take(self) {
+            Self::Pinged { ping_time, .. }
+            | Self::Overdue { ping_time, .. }
+            | Self::Confirmed { ping_time } => Some(now - ping_time),
+            Self::Idle | Self::Waiting { .. } => None,
         }
     }
 
     pub fn expect_reply(&mut self, now: Instant) {
         if *self == Self::Idle {
-            *self = Self::Waiting { start_time: now, ping_time: now + PING_DELAY };
+            *self = Self::Waiting { start_time: now, check_time: now + PING_DELAY };
         }
     }
 
     pub fn record_ping(&mut self, now: Instant) {
         if let Self::Waiting { start_time, .. } = *self {
             let deadline = (start_time + SILENCE_TIMEOUT).max(now + PING_DELAY);
-            *self = Self::Pinged { deadline: deadline - CONFIRMATION_DELAY };
+            *self = Self::Pinged { ping_time: now, check_time: deadline - CONFIRMATION_DELAY };
         }
     }
 
-    /// Returns whether the connection must send a ping. While `is_watched` returns true, it leaves that
-    /// to the router, which limits the pings of the whole client.
-    pub fn handle_timeout(&mut self, now: Instant, is_watched: impl FnOnce() -> bool) -> bool {
-        if self.get_deadline().is_none_or(|deadline| now < deadline) {
-            return false;
-        }
+    /// Requires that the deadline has passed, and returns whether the connection must send a ping. While
+    /// a call `is_watched`, it leaves that to the router, which limits the pings of the whole client.
+    pub fn handle_timeout(&mut self, now: Instant, timeout: Duration, is_watched: bool) -> bool {
         *self = match *self {
             Self::Waiting { start_time, .. } => {
-                if now - start_time >= MAX_PING_DELAY + SILENCE_TIMEOUT || !is_watched() {
+                if !is_watched || now - start_time >= MAX_PING_DELAY + timeout {
                     self.record_ping(now);
                     return true;
                 }
-                Self::Waiting { start_time, ping_time: now + SILENCE_TIMEOUT }
+                Self::Waiting { start_time, check_time: now + timeout }
             }
-            Self::Pinged { .. } => Self::Overdue { deadline: now + CONFIRMATION_DELAY },
-            _ => Self::Confirmed,
+            Self::Pinged { ping_time, .. } => {
+                match ping_time + (timeout - PING_DELAY - CONFIRMATION_DELAY) {
+                    check_time if now < check_time => Self::Pinged { ping_time, check_time },
+                    _ => Self::Overdue { ping_time, check_time: now + CONFIRMATION_DELAY },
+                }
+            }
+            Self::Overdue { ping_time, .. } => Self::Confirmed { ping_time },
+            state => state,
         };
         false
     }
@@ -84,10 +106,10 @@ mod tests {
         silence.expect_reply(start_time);
         loop {
             let now = silence.get_deadline().unwrap() + Duration::from_millis(timer_delay_ms);
-            if silence.handle_timeout(now, || is_watched) {
+            if silence.handle_timeout(now, SILENCE_TIMEOUT, is_watched) {
                 ping_times.push((now - start_time).as_millis());
             }
-            if silence == Silence::Confirmed {
+            if silence.is_confirmed() {
                 return (ping_times, (now - start_time).as_millis());
             }
         }

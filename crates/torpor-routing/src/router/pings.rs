@@ -9,14 +9,15 @@ use torpor_proto::request::Request;
 
 use super::Router;
 use super::health::{PING_DELAY, Path};
-use crate::Network;
+use crate::{Network, ProbeState};
 
-/// A call pings after this much silence, even if its client has used up its budget.
+/// Once a client has used up its budget, a call pings only after a silence between these two.
+const MIN_DEFERRED_PING_DELAY: Duration = Duration::from_millis(500);
 pub const MAX_PING_DELAY: Duration = Duration::from_secs(1);
 /// A ping costs this much of a budget, which time and successful requests restore.
 const PING_COST_US: u64 = 1_000_000;
 const SUCCESSES_PER_PING: u64 = 20;
-const MAX_PING_BURST: u64 = 16;
+const MAX_PING_BURST: u64 = 32;
 const MIN_CONFIRMATION_INTERVAL: Duration = Duration::from_millis(8);
 
 /// Returns whether a router pings the node while `request` waits, instead of sending it again.
@@ -33,6 +34,10 @@ pub(super) struct PingBudget {
 impl PingBudget {
     pub fn has_capacity(&self, now: MonotonicTime) -> bool {
         self.refill_time.load(Relaxed) <= now.0 + (MAX_PING_BURST - 1) * PING_COST_US
+    }
+
+    pub fn is_half_full(&self, now: MonotonicTime) -> bool {
+        self.refill_time.load(Relaxed) <= now.0 + MAX_PING_BURST / 2 * PING_COST_US
     }
 
     pub fn charge_ping(&self, now: MonotonicTime) {
@@ -70,7 +75,6 @@ impl<N: Network> Router<N> {
         self.ping_until_silent(path, silence_start, timeout, None).await;
     }
 
-    /// Only answered pings are charged to `budget`, so the loss of many nodes is noticed at once.
     async fn ping_until_silent(
         &self,
         path: Path,
@@ -85,36 +89,41 @@ impl<N: Network> Router<N> {
             None => breaker.get_reply_time().max(network.get_transfer_time(path.node)),
             Some(_) => breaker.get_reply_time(),
         };
+        let is_direct_call = budget.is_some() && path.proxy.is_none();
+        let get_probe_state = || network.get_probe_state(path.node).filter(|_| is_direct_call);
         loop {
             let is_silent = move || get_contact_time() <= silence_start;
             network.sleep_until(silence_start + PING_DELAY).await;
+            let mut ping_timeout = timeout.saturating_sub(PING_DELAY);
             if is_silent()
                 && !breaker.is_suspected()
                 && budget.is_some_and(|budget| !budget.has_capacity(network.now()))
             {
-                network.sleep_until(silence_start + MAX_PING_DELAY).await;
+                let delay = (timeout / 2).clamp(MIN_DEFERRED_PING_DELAY, MAX_PING_DELAY);
+                network.sleep_until(silence_start + delay).await;
+                ping_timeout = timeout * 2 / 3;
             }
             if is_silent() {
                 // Counted from now, so that a pause of this process is not blamed on the node.
                 let ping_time = network.now();
-                let deadline = ping_time + timeout.saturating_sub(PING_DELAY);
-                if !breaker.claim_ping(ping_time) {
+                let deadline = ping_time + ping_timeout;
+                let is_redundant = get_probe_state() == Some(ProbeState::Pending);
+                if is_redundant || !breaker.claim_ping(ping_time) {
                     network.sleep_until(deadline).await;
-                } else if let Ok(Ok(_)) = self.call_path(path, Request::Ping, deadline).await {
-                    health.record_reply(path, ping_time, network.now());
-                    budget.inspect(|budget| budget.charge_ping(network.now()));
+                } else {
+                    budget.inspect(|budget| budget.charge_ping(ping_time));
+                    if let Ok(Ok(_)) = self.call_path(path, Request::Ping, deadline).await {
+                        health.record_reply(path, ping_time, network.now());
+                    }
                 }
             }
-            let mut interval = MIN_CONFIRMATION_INTERVAL;
+            let wait_start = network.now();
             while is_silent() {
-                if budget.is_none()
-                    || path.proxy.is_some()
-                    || network.is_silence_confirmed(path.node)
-                {
+                if get_probe_state().is_none_or(|state| state == ProbeState::Failed) {
                     return;
                 }
-                network.sleep_until(self.compute_deadline(interval)).await;
-                interval = PING_DELAY.min(2 * interval);
+                let interval = MIN_CONFIRMATION_INTERVAL.max(network.now() - wait_start);
+                network.sleep_until(self.compute_deadline(interval.min(MAX_PING_DELAY))).await;
             }
             silence_start = get_contact_time();
         }

@@ -14,8 +14,8 @@ use torpor_proto::{MonotonicTime, NodeId};
 
 use super::health::{PROBE_INTERVAL, Path, SILENCE_TIMEOUT, claim_interval};
 use super::{Router, Target};
-use crate::Network;
 use crate::network::run_until;
+use crate::{Network, ProbeState};
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_LATE_PING_COUNT: u32 = 4;
@@ -179,12 +179,15 @@ impl<N: Network> Router<N> {
             let is_needed = match *store == receiver {
                 // The request itself shows a recovery.
                 true => is_delayed(store) && !preference.has_late_pings(),
+                // The rest of the budget keeps the other stores known to be fast.
+                false if preference.is_slow(now) => budget.is_half_full(now),
                 false => {
                     let age = get_age(&preference.fast_reply_time, now);
                     needs_comparison && age.is_none_or(|age| age > 2 * PING_INTERVAL)
                 }
             };
             let is_due = is_needed
+                && self.get_network().get_probe_state(*store) != Some(ProbeState::Pending)
                 && budget.has_capacity(now)
                 && claim_interval(&preference.probe_time, now, PING_INTERVAL);
             if is_due {

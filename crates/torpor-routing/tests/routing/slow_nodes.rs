@@ -69,7 +69,7 @@ fn client_of_a_busy_cluster_sends_few_pings_and_still_leaves_a_frozen_store() {
         });
         join_all(commits).await;
         let ping_count = cluster.take_call_count(|_, request| *request == Request::Ping);
-        assert!(ping_count < 220, "{ping_count} pings for 600 commits in 60 s");
+        assert!(ping_count < 250, "{ping_count} pings for 600 commits in 60 s");
 
         cluster.lock().faults.frozen.insert(LOCAL_STORE);
         let read = router.get(make_key(0), ReadOptions::default(), 2 * MAX_PING_DELAY);
