@@ -270,6 +270,10 @@ impl<N: Network> RegionCall<'_, N> {
                 shedder.record_refusal(router.caller.client, cost, router.get_network().now());
                 self.handle_overload(error, send_time, cost).await
             }
+            Error::Contended(_) => {
+                self.retry.start_pass();
+                router.back_off(self.retry).await
+            }
             _ => Ok(()),
         }
     }

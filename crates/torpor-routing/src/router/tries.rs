@@ -265,8 +265,10 @@ impl<N: Network> Router<N> {
             self.get_preference(store).start_ramp(now, Duration::MAX);
         }
         match reply {
-            // Sending it again would only add to the key's excess.
-            Err(Error::Contended(_)) => TryResult::Final(reply),
+            // Sending it again would only add to the key's excess, unless an earlier try's outcome is unknown.
+            Err(Error::Contended(_)) if !(retry.is_refusable && retry.may_have_effect) => {
+                TryResult::Final(reply)
+            }
             Err(error) if error.is_retryable() => {
                 retry.may_have_effect |= is_unavailable;
                 retry.exclude_node(path.node);

@@ -133,6 +133,26 @@ fn outcome_is_unknown_only_if_a_try_can_have_had_an_effect() {
 }
 
 #[test]
+fn commit_with_an_unanswered_try_outlasts_the_contention_after_a_failover() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        cluster.lock().model.contended_key = Some(make_key(0));
+        let commit = || router.commit(make_commit(&[0], "v"), TIMEOUT);
+        assert_eq!(commit().await, Err(Error::Contended(make_key(0))));
+
+        cluster.lock().faults.frozen.insert(NodeId(1));
+        let recover = async {
+            cluster.sleep(SECOND).await;
+            cluster.lock().faults.frozen.clear();
+            cluster.sleep(6 * SECOND).await;
+            cluster.lock().model.contended_key = None;
+        };
+        let (result, ()) = futures::join!(commit(), recover);
+        assert!(matches!(result, Ok(Outcome::Committed(_))), "{result:?}");
+    });
+}
+
+#[test]
 fn region_info_reports_a_replica_that_is_down() {
     run_test(0, 2, async |cluster| {
         cluster.lock().faults.frozen.insert(NodeId(4));

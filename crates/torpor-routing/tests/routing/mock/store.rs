@@ -51,6 +51,8 @@ pub struct Model {
     pub max_response_rows: usize,
     /// This store refuses every request for a lock.
     pub overloaded_store: Option<NodeId>,
+    /// Every commit is refused, as if this key had too many waiters.
+    pub contended_key: Option<Key>,
     /// This region refuses every lock, as if an older transaction held its keys.
     pub busy_region: Option<RegionId>,
     pub locks: Vec<(RegionId, LockRequest)>,
@@ -88,6 +90,7 @@ impl Model {
             writes: Vec::new(),
             max_response_rows: usize::MAX,
             overloaded_store: None,
+            contended_key: None,
             busy_region: None,
             locks: Vec::new(),
             retry_records: BTreeMap::new(),
@@ -263,6 +266,9 @@ impl Model {
                 if self.overloaded_store == Some(store) =>
             {
                 Err(Error::Overloaded("too many pending requests".into()))
+            }
+            RegionOperation::Commit(_) if let Some(key) = &self.contended_key => {
+                Err(Error::Contended(key.clone()))
             }
             RegionOperation::Lock(_) if self.busy_region == Some(region) => {
                 Err(Error::Busy(region))
