@@ -170,21 +170,14 @@ impl<N: Network> Router<N> {
         if !stores.iter().any(is_delayed) {
             return Vec::new();
         }
-        // While the delayed stores answer their pings, the latency of the others decides nothing.
-        let needs_comparison = (stores.iter().filter(|store| is_delayed(store)))
-            .any(|store| self.get_preference(*store).late_ping_count.load(Relaxed) > 0);
         let budget = &self.shared.latency_pings;
         let is_due = |store: &NodeId| {
             let preference = self.get_preference(*store);
-            let is_needed = match *store == receiver {
-                // The request itself shows a recovery.
-                true => is_delayed(store) && !preference.has_late_pings(),
+            let age = get_age(&preference.fast_reply_time, now);
+            let is_needed = match preference.is_slow(now) {
                 // The rest of the budget keeps the other stores known to be fast.
-                false if preference.is_slow(now) => budget.is_half_full(now),
-                false => {
-                    let age = get_age(&preference.fast_reply_time, now);
-                    needs_comparison && age.is_none_or(|age| age > 2 * PING_INTERVAL)
-                }
+                true => budget.is_half_full(now),
+                false => is_delayed(store) || age.is_none_or(|age| age > 2 * PING_INTERVAL),
             };
             let is_due = is_needed
                 && self.get_network().get_probe_state(*store) != Some(ProbeState::Pending)
