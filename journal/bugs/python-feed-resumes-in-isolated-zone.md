@@ -13,7 +13,8 @@ with its usual failover.
 That left 0.5 s for each isolated store, and 2 s for one that was tried within 2 s of the cut. Now a running call ends after 1.1 s, and a new one after 25 ms if
 the store has had no timestamp for 2 s and lacks its neighbors. The first version of that rule missed stores without replicas, which have no neighbors, and lagged by 3.3 s.
 
-**Still open.** If a zone is cut only from the other stores, and still gets timestamps, each of its stores costs 1.1 s. A consumer that tries three in a row exceeds 3 s
-(`feed_tries_three_stores_cut_from_stores.py`). Refusing new calls there at once would also refuse replays that the store can serve alone.
+A zone that was cut only from the other stores still cost 1.1 s at each of its stores, because every call ran its own check. One
+monitor now checks for the whole store, as soon as neighbors of two zones are silent. A feed whose lag is between 0.7 and 3 s
+then ends after 25 ms. A feed that still advances, and a replay that the store can serve alone, keep 500 ms for each read.
 
-**Test.** `tests/processes/limits/python_feed_resumes_in_isolated_zone.py`.
+**Tests.** `python_feed_resumes_in_isolated_zone.py` and `feed_tries_three_stores_cut_from_stores.py` in `tests/processes/limits`.
