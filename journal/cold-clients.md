@@ -72,12 +72,25 @@ each load core. No run had a violation. 0.2.0, without its initial load of all r
 | af43d62a | 21 | 15 | 9,625 | Never | 18–20% | 0.5–0.6 s |
 | af43d62a | 21 | 15 | 19,250 | Never | 5–10% | 2.5–3.9 s |
 
-**Open: 3,000 clients on 21 stores still collapse.** That is 63,000 connections on one machine, and the load threads were saturated.
-A smaller local run opened twice the connections that it needed, and had a flat profile. The probable causes are the dials and
-then the pings of each connection, but they were not counted in these runs. The last two rows are worse than the two above, and differ in the
-commit, the division of the cores and the host. So af43d62a, which delays the dials of a busy client, may be a regression. With 300
-clients on 12 stores it made no difference. Compare the two commits first. Then bound pings for each client, and try forwarding
-through an open connection while the others are dialed at a limited rate.
+## Needless failovers
+
+A busy client blamed its own delay on the nodes, and an overloaded store looked silent to every client. Each failover then
+added resends, pings and dials. Three rules limit that:
+
+1. One task owns each socket, and confirms a silence only after its ping has left and the socket has been read.
+2. Pings have a budget, and redials a queue, for the whole client. Feeds and stores are exempt.
+3. A late answer to a ping or a dial doubles the client's silence timeout, up to 4 s. It halves every 3 s.
+
+A client without ping budget notices a failure after about 0.7 s instead of 0.25 s, and a congested one after up to 9 s.
+
+| Setup | Before | Rules 1 and 2 | All three |
+| --- | --- | --- | --- |
+| 300 clients on one core, 21 stores on three, 1,500/s | No full rate in 12 s; 12,100 writes/s | Full rate after 1 s; 4,100 writes/s | Not run |
+| 1,500 clients on two cores, 9 stores on two, 5,000/s | Not run | 14% served; 8,400 dials/s | 84–93% served, no full rate; 1,600 dials/s |
+| 3,000 clients on 15 cores, 21 stores on 17, 2 million regions, 38,500/s | Not run | 8–17% served; lag 15 s | Not run |
+
+**Open: 3,000 clients have not been shown to reach their rate.** The small first setup hid the need for rule 3. Charging only
+the answered pings bounded nothing, since late answers went uncounted. The pings that a congested client now omits are unmeasured.
 
 ## What failed
 
