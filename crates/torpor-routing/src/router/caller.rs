@@ -6,6 +6,7 @@ use std::time::Duration;
 use torpor_flow::{MemoryCharge, measure_response};
 use torpor_proto::read::ReadResponse;
 use torpor_proto::request::{ClientId, GrantId};
+use torpor_proto::txn::Txn;
 use torpor_proto::{Error, MonotonicTime, Timestamp};
 
 use super::Router;
@@ -13,6 +14,7 @@ use crate::Network;
 
 /// Returns at once whether a remote caller answers within its usual round trip.
 type LivenessCheck = Arc<dyn Fn() -> bool + Send + Sync>;
+type TxnObserver = Arc<dyn Fn(&Txn) + Send + Sync>;
 
 #[derive(Clone, Default)]
 pub(super) struct CallerSettings {
@@ -24,6 +26,7 @@ pub(super) struct CallerSettings {
     pub required_grant: Option<GrantId>,
     /// If set, overload fails no call, and a call has this long after each refusal.
     pub timeout_after_refusal: Option<Duration>,
+    pub txn_observer: Option<TxnObserver>,
 }
 
 impl<N: Network> Router<N> {
@@ -32,6 +35,14 @@ impl<N: Network> Router<N> {
     pub fn with_overload_wait(&self, timeout: Duration) -> Self {
         let mut router = self.clone();
         router.caller.timeout_after_refusal = Some(timeout);
+        router
+    }
+
+    /// Returns a clone whose [`Self::commit`] passes each transaction to `observer` before it sends it. After
+    /// `OutcomeUnknown` or a dropped call, the caller can resend the last one.
+    pub fn with_txn_observer(&self, observer: impl Fn(&Txn) + Send + Sync + 'static) -> Self {
+        let mut router = self.clone();
+        router.caller.txn_observer = Some(Arc::new(observer));
         router
     }
 

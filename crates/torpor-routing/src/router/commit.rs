@@ -71,6 +71,7 @@ impl<N: Network> Router<N> {
         let may_restart = request.first_try_ms.is_none();
         let mut txn = self.prepare_dated_txn(request, timeout).await?;
         loop {
+            self.caller.txn_observer.iter().for_each(|observe_txn| observe_txn(&txn));
             match self.commit_txn(&txn, deadline - self.get_network().now()).await {
                 Err(Error::Expired(_)) if may_restart => {
                     self.restart_txn(&mut txn, deadline).await?

@@ -115,11 +115,11 @@ impl<N: Network> Router<N> {
     }
 
     /// A full queue admits the oldest reservations, so this clone's next one inherits `first_try_ms`.
-    pub(crate) fn record_refused_reservation(&self, first_try_ms: u64) {
+    pub fn record_refused_reservation(&self, first_try_ms: u64) {
         self.refused_first_try_ms.fetch_min(first_try_ms, Relaxed);
     }
 
-    pub(crate) fn take_refused_first_try_ms(&self) -> Option<u64> {
+    pub fn take_refused_first_try_ms(&self) -> Option<u64> {
         Some(self.refused_first_try_ms.swap(u64::MAX, Relaxed)).filter(|it| *it != u64::MAX)
     }
 

@@ -176,6 +176,11 @@ impl<N: Network> Transaction<N> {
         self.partition_key = Some(partition_key.into());
     }
 
+    /// Gives each read and the commit the whole timeout, however long the body runs.
+    pub fn remove_deadline(&mut self) {
+        self.deadline = MonotonicTime(u64::MAX);
+    }
+
     /// Returns the snapshot's timestamp, or `None` before the first read.
     pub fn get_read_ts(&self) -> Option<Timestamp> {
         self.read_ts
