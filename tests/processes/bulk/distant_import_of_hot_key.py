@@ -10,8 +10,9 @@ import sys
 import tempfile
 import threading
 
-import torpor
+import grpc
 from delay_proxy import round_trips_s, start_proxy
+from grpc_caller import commit_writes, create_stub
 from harness import BINARY, Cluster, enter_network_namespace, finish
 
 ROUND_TRIP_S = 0.002 if "--control" in sys.argv else float(os.environ.get("ROUND_TRIP_S", 0.25))
@@ -19,10 +20,10 @@ TIMEOUT_S = int(os.environ.get("TIMEOUT_S", 90))
 
 
 def overwrite_key():
-    with torpor.Client("127.0.0.1:7400") as client:
-        while not stop_event.wait(0.01):
-            with contextlib.suppress(torpor.TorporError):
-                client.put("k/00005", "x")
+    stub = create_stub("127.0.0.1:7400")
+    while not stop_event.wait(0.01):
+        with contextlib.suppress(grpc.RpcError):
+            commit_writes(stub, {"k/00005": b"x"})
 
 
 enter_network_namespace()

@@ -4,12 +4,14 @@ No fault. --control writes 100 bytes.
 """
 
 import contextlib
+import random
 import subprocess
 import sys
 import threading
 import time
 
-import torpor
+import grpc
+from grpc_caller import commit_writes, create_stub
 from harness import BINARY, Cluster, finish
 
 VALUE = b"x" * (100 if "--control" in sys.argv else 1_000_000)
@@ -18,11 +20,11 @@ write_times = []
 
 
 def overwrite_key(endpoints):
-    with torpor.Client(endpoints) as client:
-        while not stop_event.is_set():
-            with contextlib.suppress(torpor.TorporError):
-                client.put("k/5", VALUE)
-                write_times.append(time.time())
+    stub = create_stub(random.choice(endpoints))
+    while not stop_event.is_set():
+        with contextlib.suppress(grpc.RpcError):
+            commit_writes(stub, {"k/5": VALUE})
+            write_times.append(time.time())
 
 
 stop_event, exit_statuses = threading.Event(), []

@@ -7,8 +7,9 @@ import sys
 import tempfile
 import time
 
-import torpor
+import grpc
 from delay_proxy import round_trips_s, start_proxy
+from grpc_caller import commit_writes, create_stub
 from harness import Cluster, enter_network_namespace, finish, format_key
 
 REGION_COUNT = 3000
@@ -20,15 +21,15 @@ with tempfile.NamedTemporaryFile("w", suffix=".toml") as config_file:
     with Cluster(
         3, REGION_COUNT, ("--memory", "256MB", "--workers", "1", "--config", config_file.name)
     ):
-        client = torpor.Client([f"127.0.0.2:{port}" for port in (7400, 7403, 7406)], timeout=36)
-        writes = {format_key(index, "x"): "1" for index in range(REGION_COUNT)}
-        client.commit(writes)
+        stub = create_stub("127.0.0.2:7400")
+        writes = {format_key(index, "x"): b"1" for index in range(REGION_COUNT)}
+        commit_writes(stub, writes, timeout_s=36)
         round_trips_s.update(client=0.3 if "--control" in sys.argv else 1.3, peer=0.08)
         time.sleep(1)
         start_time, outcome = time.monotonic(), "committed"
         try:
-            client.commit(writes)
-        except torpor.TorporError as error:
-            outcome = str(error)
+            commit_writes(stub, writes, timeout_s=36)
+        except grpc.RpcError as error:
+            outcome = error.details()
         duration_s = time.monotonic() - start_time
 finish(outcome == "committed", f"expected committed, actual after {duration_s:.1f} s: {outcome}")

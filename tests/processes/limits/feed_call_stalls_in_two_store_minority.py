@@ -6,7 +6,7 @@ With --control, the store of the call is cut off alone.
 
 import json
 
-from support import IS_CONTROL, Cluster, Partition, PythonLagMonitor, finish
+from support import IS_CONTROL, Cluster, FeedCallMonitor, Partition, finish
 
 with Cluster(options=["--stores", "6"]) as cluster:
     stores = cluster.list_nodes("store")
@@ -17,7 +17,7 @@ with Cluster(options=["--stores", "6"]) as cluster:
     status = json.loads(cluster.run_command("status", "--json").stdout)
     target_id = next(it["id"] for it in status["stores"] if it["address"] == target["address"])
     cluster.run_command("move", "charge/", "--to", target_id, "--timeout", "40s").check_returncode()
-    monitor = PythonLagMonitor(stores)
+    monitor = FeedCallMonitor(stores)
     with partition.cut_links():
         lag_s = monitor.measure_max_lag_s(target, 12)
     finish(lag_s > 3, "a lag of at most 3 s", f"{lag_s} s in a partition of 12 s")

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import itertools
 import json
 import os
 import shutil
@@ -18,8 +19,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import grpc
+from grpc_caller import create_stub
 from harness import BINARY, wait_until
-from torpor import Client, TorporError
+from torpor import Client
 from torpor.v1 import torpor_pb2 as pb
 from torpor.v1 import torpor_pb2_grpc as pb_grpc
 
@@ -421,35 +423,42 @@ class Partition:
         subprocess.run(["nft", "delete", "table", "inet", "partition"], check=True)
 
 
-class PythonLagMonitor:
-    """Measures the resolved lag of a Python feed that starts at the first of `stores`."""
+class FeedCallMonitor:
+    """Measures the resolved lag of `Feed` calls, the first of which goes to the first of `stores`."""
 
     def __init__(self, stores):
-        addresses = [store["address"] for store in stores]
-        assert wait_until(lambda: self._start_feed(addresses), 30), "the first store serves no feed"
-        threading.Thread(target=self._read_batches, daemon=True).start()
+        self.stubs, self.is_closed = [create_stub(store["address"]) for store in stores], False
+        self.request = pb.FeedRequest(prefixes=[b"charge/"])
+        assert wait_until(self._start_first_call, 30), "the first store serves no feed"
+        threading.Thread(target=self._follow_feed, daemon=True).start()
 
-    def _start_feed(self, addresses):
-        """A client starts at a random endpoint, and leaves a store that is still starting."""
-        client = Client(addresses)
-        if client._connection.get_endpoint().address == addresses[0]:
-            self.feed = client.subscribe(["charge/"])
-            self.resolved_ts = next(self.feed).resolved_ts
-            if client._connection.get_endpoint().address == addresses[0]:
-                return True
-        client.close()
-        return False
+    def _start_first_call(self):
+        self.call = self.stubs[0].Feed(self.request)
+        with contextlib.suppress(grpc.RpcError):
+            return any(self._record_checkpoint(response) for response in self.call)
+
+    def _record_checkpoint(self, response):
+        events = [event.resolved for event in response.events if event.HasField("resolved")]
+        for event in events:
+            self.resolved_ts, self.request.from_checkpoint = event.ts, event.checkpoint
+        return bool(events)
 
     def measure_max_lag_s(self, writer_store, duration_s):
-        with self.feed:
+        try:
             return measure_max_lag_s(lambda: self.resolved_ts, writer_store, duration_s)
+        finally:
+            self.is_closed = True
+            self.call.cancel()
 
-    def _read_batches(self):
-        while True:
-            with contextlib.suppress(TorporError):
-                for batch in self.feed:
-                    self.resolved_ts = batch.resolved_ts
+    def _follow_feed(self):
+        for next_index in itertools.count(1):
+            with contextlib.suppress(grpc.RpcError):
+                for response in self.call:
+                    self._record_checkpoint(response)
+            time.sleep(0.005)
+            if self.is_closed:
                 return
+            self.call = self.stubs[next_index % len(self.stubs)].Feed(self.request)
 
 
 def measure_max_lag_s(get_resolved_ts, writer_store, duration_s):

@@ -3,20 +3,21 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import torpor
+from grpc_caller import create_stub
 from support import IS_CONTROL, Cluster, report_result
+from torpor.v1.torpor_pb2 import GetRequest
 
 with Cluster(split_keys=[f"k{index:05}" for index in range(1, 20000)]) as cluster:
     time.sleep(8)
-    client = torpor.Client(cluster["a1"].address)
-    client.get("a")
+    stub = create_stub(cluster["a1"].address)
+    stub.Get(GetRequest(key=b"a"), timeout=10)
     for name in [] if IS_CONTROL else ["pa", "pb", "pc"]:
         cluster[name].stop_process()
     time.sleep(2)
 
     def try_get(index):
         try:
-            return client.get(f"k{index:05}x") is None
+            return not stub.Get(GetRequest(key=b"k%05dx" % index), timeout=10).row.HasField("value")
         except Exception:
             return False
 

@@ -12,18 +12,35 @@ from harness import finish
 from support import IS_CONTROL, Cluster
 
 ROUND_TRIP_S = 0.01 if IS_CONTROL else float(os.environ.get("ROUND_TRIP_S", 0.18))
+PROLOGUE = """
+import time, grpc
+from grpc_caller import commit_writes, create_stub, fetch_timestamp
+from torpor.v1 import torpor_pb2 as pb
+stub, name = create_stub({address!r}), {name!r}
+"""
 CONSUMER = """
-client.create_feed(name)
-with client.consume_feed(name) as feed:
-    for batch in feed:
-        feed.acknowledge()
+stub.CreateFeed(pb.CreateFeedRequest(name=name, request_ts=fetch_timestamp(stub)))
+for response in stub.Feed(pb.FeedRequest(name=name, request_ts=fetch_timestamp(stub))):
+    for event in filter(lambda it: it.HasField("resolved"), response.events):
+        stub.AcknowledgeFeed(pb.AcknowledgeFeedRequest(name=name, checkpoint=event.resolved.checkpoint))
         print(flush=True)
 """
-OPERATION = os.environ.get("OPERATION", "client.seek_feed(name, after=client.put('a', '1'))")
+SEEK = """
+request = pb.SeekFeedRequest(name=name, to_ts=commit_writes(stub, {"a": b"1"}))
+deadline = time.monotonic() + 10
+while True:
+    request.request_ts = fetch_timestamp(stub)
+    try:
+        stub.SeekFeed(request, timeout=10)
+        break
+    except grpc.RpcError as error:
+        if error.code() != grpc.StatusCode.ABORTED or time.monotonic() > deadline:
+            raise SystemExit(error.details())
+"""
 
 
 def start_program(source, store, name):
-    source = f"import torpor\nclient, name = torpor.Client({store.address!r}), {name!r}\n{source}"
+    source = PROLOGUE.format(address=store.address, name=name) + source
     return subprocess.Popen(
         [sys.executable, "-c", source], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
     )
@@ -43,7 +60,7 @@ with Cluster() as cluster:
         try:
             assert consumer.stdout.readline(), consumer.stderr.read()
             start_time = time.time()
-            error = start_program(OPERATION, store, store.name).communicate()[1].splitlines()[-1:]
+            error = start_program(SEEK, store, store.name).communicate()[1].splitlines()[-1:]
         finally:
             consumer.kill()
         errors += error
