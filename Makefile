@@ -4,19 +4,19 @@ CARGO := scripts/with-rocksdb.sh cargo
 export PATH := $(PATH):$(HOME)/.cargo/bin
 PYTHON_BIN := $(CURDIR)/target/python/bin
 RUN_WITH_BINARY := TORPOR_BINARY=$(CURDIR)/target/release/torpor $(PYTHON_BIN)/python
-PROTO_DIRECTORY := crates/torpor-api/proto
 # mypy checks each of these by itself, and pytest runs in each of those.
-PYTHON_SOURCES := clients/python/src/torpor examples/billing/billing.py
+PYTHON_SOURCES := clients/python/src/torpor examples/billing/billing.py examples/feed/follow_feed.py
 PYTHON_TEST_DIRECTORIES := clients/python/tests examples/billing
-PYTHON_STUB_DIRECTORIES := clients/python/src examples/billing
+PYTHON_PACKAGE_ROOT := clients/python/src
 
 .PHONY: build dist demo test fault-test mutation-test fuzz upgrade-fixture lint prerequisites clean
-.PHONY: python-environment python-stubs python-lint python-test process-test monitoring-test
+.PHONY: python-environment python-stubs python-lint python-test python-installation-test process-test monitoring-test
 .PHONY: audit-test audit-self-test power-loss-test
 
-# Leaves the optimized binary at target/release/torpor.
+# Leaves the optimized binary at target/release/torpor. The Python client's extension module is part of the
+# same command, because by itself it would compile the shared dependencies again with other features.
 build: prerequisites
-	$(CARGO) build --release --locked -p torpor
+	$(CARGO) build --release --locked -p torpor -p torpor-python
 
 # Leaves target/dist/torpor-VERSION-linux-ARCHITECTURE.tar.gz and its checksum.
 dist: build
@@ -61,21 +61,24 @@ target/python/installed: requirements-dev.txt
 	$(PYTHON_BIN)/pip install --quiet --disable-pip-version-check -r requirements-dev.txt
 	touch $@
 
+# With `make build`, makes the package importable from clients/python/src.
 python-stubs: python-environment
-	set -e; for directory in $(PYTHON_STUB_DIRECTORIES); do \
-		PATH="$(PYTHON_BIN):$$PATH" python -m grpc_tools.protoc -I $(PROTO_DIRECTORY) \
-			--python_out=$$directory --grpc_python_out=$$directory \
-			--mypy_out=quiet:$$directory --mypy_grpc_out=quiet:$$directory \
-			torpor/v1/torpor.proto; \
-	done
+	PATH="$(PYTHON_BIN):$$PATH" python clients/python/build_backend.py
+	ln -sf ../../../../target/release/libtorpor_python.so $(PYTHON_PACKAGE_ROOT)/torpor/_native.abi3.so
 
 python-lint: python-stubs
 	$(PYTHON_BIN)/ruff format --check
 	$(PYTHON_BIN)/ruff check
-	set -e; for source in $(PYTHON_SOURCES); do $(PYTHON_BIN)/mypy $$source; done
+	set -e; for source in $(PYTHON_SOURCES); do MYPYPATH=$(PYTHON_PACKAGE_ROOT) $(PYTHON_BIN)/mypy $$source; done
 
 python-test: build python-stubs
-	set -e; for directory in $(PYTHON_TEST_DIRECTORIES); do $(PYTHON_BIN)/pytest $$directory; done
+	set -e; for directory in $(PYTHON_TEST_DIRECTORIES); do \
+		PYTHONPATH=$(CURDIR)/$(PYTHON_PACKAGE_ROOT) $(PYTHON_BIN)/pytest $$directory; \
+	done
+
+# Installs the committed Python client from a wheel and from a git URL. It compiles the client's dependencies again.
+python-installation-test: build python-stubs
+	$(PYTHON_BIN)/pytest clients/python/tests/check_installation.py
 
 # Real partitions, full disks and signals. The tests are skipped without root.
 process-test: build python-stubs

@@ -42,4 +42,6 @@ if [[ -z ${ROCKSDB_LIB_DIR:-} ]]; then
     [[ -f $library_directory/librocksdb.a ]] || build_library "$library_directory"
     export ROCKSDB_LIB_DIR=$library_directory ROCKSDB_STATIC=1
 fi
+# The Python binding uses the stable ABI. A search for an interpreter would rebuild it whenever PATH changes.
+export PYO3_NO_PYTHON=1
 exec "$@"

@@ -1,5 +1,6 @@
-"""Times the client and the generated stubs alone, alternately, and a contended counter."""
+"""Times the client beside the generated stubs, asyncio gets in each zone, and a hot counter."""
 
+import asyncio
 import os
 import statistics
 import sys
@@ -12,11 +13,11 @@ from pathlib import Path
 
 import grpc
 from local_cluster import TIMEOUT_S, LocalCluster
-from torpor import Client, ContendedError, Transaction
+from torpor import Client, ContendedError, Transaction, aio
 from torpor.v1 import torpor_pb2, torpor_pb2_grpc
 
 ROUND_COUNT = 3
-COUNTER_DURATION_S = 4.0
+DURATION_S = 4.0
 SCAN_ROW_COUNT = 200_000
 SMALL_VALUE = os.urandom(256)
 LARGE_VALUE = os.urandom(1 << 20)
@@ -82,6 +83,35 @@ def compare_clients(client: Client, stub_client: StubClient) -> None:
         print(f"| {name} | {', '.join(medians[0])} | {', '.join(medians[1])} |")
 
 
+async def measure_async_gets(cluster: LocalCluster, zone: str, task_count: int) -> None:
+    """Each task reads 10,000 keys in 100 regions in a closed loop, and checks each value."""
+    keys = [key + b"%d" % index for index in range(100) for key in REGION_KEYS]
+    async with aio.Client(cluster.stores.values(), zone=zone, timeout=TIMEOUT_S) as client:
+        await client.commit({key: key + SMALL_VALUE for key in keys})
+        old_counts, start_time, start_cpu_s = (
+            cluster.count_reads(),
+            time.monotonic(),
+            time.process_time(),
+        )
+
+        async def run_gets(offset: int) -> int:
+            count = 0
+            while time.monotonic() < start_time + DURATION_S:
+                key = keys[(offset * 997 + count) % len(keys)]
+                assert await client.get(key) == key + SMALL_VALUE
+                count += 1
+            return count
+
+        get_count = sum(await asyncio.gather(*map(run_gets, range(task_count))))
+    rate, cpu_us = (
+        get_count / (time.monotonic() - start_time),
+        (time.process_time() - start_cpu_s) * 1e6,
+    )
+    counts = {name: count - old_counts[name] for name, count in cluster.count_reads().items()}
+    local_share = counts[zone] / sum(counts.values())
+    print(f"| {zone} | {task_count} | {rate:.0f} | {cpu_us / get_count:.1f} | {local_share:.4f} |")
+
+
 def measure_counter(client: Client, thread_count: int) -> None:
     """Each thread increments one shared counter in a closed loop."""
     key, barrier = b"counter/%d" % thread_count, threading.Barrier(thread_count + 1)
@@ -95,7 +125,7 @@ def measure_counter(client: Client, thread_count: int) -> None:
             txn.put(key, str(int(txn.get(key) or 0) + 1))
 
         barrier.wait()
-        end_time = time.monotonic() + COUNTER_DURATION_S
+        end_time = time.monotonic() + DURATION_S
         while time.monotonic() < end_time:
             try:
                 client.run_transaction(increment_counter)
@@ -123,11 +153,15 @@ def main() -> None:
         address = cluster.stores["store-1"]
         options = [("grpc.enable_http_proxy", 0)]
         with (
-            Client(address, timeout=TIMEOUT_S) as client,
+            Client(address, zone=cluster.store_nodes[0]["zone"], timeout=TIMEOUT_S) as client,
             grpc.insecure_channel(address, options) as channel,
         ):
             if "--counter-only" not in sys.argv:
                 compare_clients(client, StubClient(torpor_pb2_grpc.TorporStub(channel)))
+                print("| Zone | Tasks | Gets/s | CPU µs per get | Share in the zone |")
+                for task_count in (1, 64, 512):
+                    for node in cluster.store_nodes:
+                        asyncio.run(measure_async_gets(cluster, node["zone"], task_count))
             print("| Threads | Commits/s | Attempts per commit | Least of a thread | Refusals |")
             for thread_count in (1, 64, 1000):
                 measure_counter(client, thread_count)

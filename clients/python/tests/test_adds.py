@@ -47,3 +47,15 @@ def test_transaction_reads_its_own_adds(client, prefix):
     with pytest.raises(torpor.OutOfBoundsError):
         client.run_transaction(pass_bound)
     assert client.get(stored) == b"7"
+
+
+def test_refused_add_fails_the_commit_although_the_body_has_caught_it(client, prefix):
+    def add_to_text(transaction):
+        transaction.put(prefix, "text")
+        transaction.add(prefix, 1)
+        with pytest.raises(torpor.InvalidArgumentError):
+            transaction.get(prefix)
+
+    with pytest.raises(torpor.InvalidArgumentError):
+        client.run_transaction(add_to_text)
+    assert client.get(prefix) is None

@@ -3,13 +3,9 @@
 import pytest
 import torpor
 from local_cluster import TIMEOUT_S, LocalCluster
-from torpor import _connection, _discovery
 
 
-def test_no_request_runs_in_another_cluster(cluster, client, prefix, tmp_path, monkeypatch):
-    # Every client starts at its first endpoint, and takes no slow store for a silent one.
-    monkeypatch.setattr(_connection.random, "randrange", lambda _: 0)
-    monkeypatch.setattr(_discovery, "SILENCE_TIMEOUT_S", TIMEOUT_S)
+def test_no_request_runs_in_another_cluster(cluster, client, prefix, tmp_path):
     with LocalCluster(tmp_path) as other, other.create_client() as other_client:
         endpoints = [other.stores["store-1"], cluster.stores["store-1"], cluster.stores["store-2"]]
         with torpor.Client(endpoints, timeout=TIMEOUT_S) as majority_client:

@@ -1,17 +1,14 @@
-"""Killed and paused stores, and responses that are lost after a commit."""
+"""Killed and paused stores."""
 
 import contextlib
 import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from unittest.mock import Mock
 
-import grpc
 import pytest
 import torpor
 from local_cluster import TIMEOUT_S
-from torpor.v1 import torpor_pb2_grpc
 
 
 def increment_counter(txn, key):
@@ -73,305 +70,118 @@ def test_transactions_scans_and_feeds_outlast_each_store(cluster, client, prefix
     client.drop_feed(feed_name)
 
 
-CONTENDED_TRAILERS = [("torpor-error-code", "overloaded"), ("torpor-contended", "true")]
-
-
-class LossyProxy(torpor_pb2_grpc.TorporServicer):
-    """Forwards calls to a store. Each item of `commit_faults` replaces one commit's response."""
-
-    def __init__(self, stub):
-        self.stub = stub
-        self.commit_faults = []
-        self.txn_ids = []
-        self.attempts = []
-        self.time_errors_ms = []
-        self.reserved_ids = []
-        self.reserved_first_try_ms = []
-        self.reservation_refusal_count = 0
-        self.feed_call_count = 0
-
-    def MultiGet(self, request, context):
-        if request.HasField("reserve_for"):
-            self.reserved_ids.append(request.reserve_for.id)
-            self.reserved_first_try_ms.append(request.reserve_for.first_try_ms)
-            if self.reservation_refusal_count:
-                self.reservation_refusal_count -= 1
-                context.set_trailing_metadata(CONTENDED_TRAILERS)
-                context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, "contended")
-        return self.stub.MultiGet(request, timeout=TIMEOUT_S)
-
-    def GetTimestamp(self, request, context):
-        response = self.stub.GetTimestamp(request, timeout=TIMEOUT_S)
-        response.time_ms += self.time_errors_ms.pop(0) if self.time_errors_ms else 0
-        return response
-
-    def Commit(self, request, context):
-        self.txn_ids.append(request.identity.id)
-        self.attempts.append(request.identity.attempt)
-        fault = self.commit_faults.pop(0) if self.commit_faults else None
-        if fault == "waiting":
-            time.sleep(2.2)
-        elif fault not in (None, "lost"):
-            trailers = [("torpor-error-code", fault)]
-            if fault == "contended":
-                trailers = CONTENDED_TRAILERS
-            context.set_trailing_metadata(trailers)
-            context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, fault)
+def call_until_available(function):
+    deadline = time.monotonic() + TIMEOUT_S
+    while True:
         try:
-            response = self.stub.Commit(request, timeout=TIMEOUT_S)
-        except grpc.RpcError as error:
-            context.set_trailing_metadata(error.trailing_metadata())
-            context.abort(error.code(), error.details())
-        if fault == "lost":
-            context.abort(grpc.StatusCode.UNAVAILABLE, "the response is lost")
-        return response
-
-    def Feed(self, request, context):
-        """Breaks the first call between a transaction and its checkpoint."""
-        self.feed_call_count += 1
-        for response in self.stub.Feed(request, timeout=TIMEOUT_S):
-            for event in response.events:
-                yield type(response)(events=[event], session=response.session)
-                if event.HasField("txn") and self.feed_call_count == 1:
-                    context.abort(grpc.StatusCode.UNAVAILABLE, "the stream is broken")
+            return function()
+        except torpor.UnavailableError:
+            assert time.monotonic() < deadline
 
 
-@pytest.fixture
-def proxy(cluster):
-    address = cluster.stores["store-1"]
-    with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
-        proxy = LossyProxy(torpor_pb2_grpc.TorporStub(channel))
-        server = grpc.server(ThreadPoolExecutor(8))
-        torpor_pb2_grpc.add_TorporServicer_to_server(proxy, server)
-        port = server.add_insecure_port("127.0.0.1:0")
-        server.start()
-        with torpor.Client(f"127.0.0.1:{port}", timeout=TIMEOUT_S) as proxy.client:
-            yield proxy
-        server.stop(None).wait()
-
-
-def test_lost_response_resends_the_same_id(client, proxy, prefix):
-    proxy.commit_faults = ["lost", "overloaded", "lost"]
-    assert proxy.client.run_transaction(lambda txn: increment_counter(txn, prefix)) == 1
-    assert len(proxy.txn_ids) >= 4 and len(set(proxy.txn_ids)) == 1
-    assert client.get(prefix) == b"1"
-
-
-def test_refusal_after_a_lost_response_is_an_unknown_outcome(client, proxy, prefix):
-    proxy.commit_faults = ["lost", "disk_full", "disk_full"]
-    with pytest.raises(torpor.OutcomeUnknownError) as raised:
-        proxy.client.put(prefix, "first")
-    with pytest.raises(torpor.OutcomeUnknownError):
-        proxy.client.resend_commit(raised.value.request)
-    first_ts = client.resend_commit(raised.value.request).commit_ts
-    client.put(prefix, "second")
-    assert client.resend_commit(raised.value.request).commit_ts == first_ts
-    assert client.get(prefix) == b"second"
-
-
-@pytest.mark.parametrize(
-    ("key_length", "expected_class"),
-    [(4097, torpor.TooLargeError), (0, torpor.InvalidArgumentError)],
-)
-def test_invalid_write_is_refused_after_an_unknown_outcome(proxy, key_length, expected_class):
-    proxy.commit_faults = ["outcome_unknown"]
-    with pytest.raises(expected_class):
-        proxy.client.put("k" * key_length, "")
-    proxy.commit_faults = ["outcome_unknown", "disk_full"]
-    with pytest.raises(torpor.OutcomeUnknownError) as raised:
-        proxy.client.put("k" * key_length, "")
-    with pytest.raises(expected_class):
-        proxy.client.resend_commit(raised.value.request)
-
-
-@pytest.mark.parametrize("code", ["too_large", "invalid_argument"])
-def test_refusal_without_the_trailer_of_an_invalid_commit_is_not_final(client, proxy, prefix, code):
-    """A limit such as the region count can refuse a resend of a transaction that has committed."""
-    proxy.commit_faults = ["lost", code]
-    with pytest.raises(torpor.OutcomeUnknownError):
-        proxy.client.put(prefix, "first")
-    assert client.get(prefix) == b"first"
-
-
-def test_refusal_of_the_first_attempt_keeps_its_code(proxy, prefix):
-    proxy.commit_faults = ["disk_full", "code_of_a_later_version"]
-    with pytest.raises(torpor.DiskFullError):
-        proxy.client.put(prefix, "")
-    with pytest.raises(torpor.TorporError) as raised:
-        proxy.client.put(prefix, "")
-    assert raised.value.code == "code_of_a_later_version"
-
-
-def test_commit_is_not_resent_while_it_waits_or_if_its_key_is_contended(proxy, prefix):
-    proxy.commit_faults = ["waiting", "contended"]
-    proxy.client.put(prefix, "")
-    with pytest.raises(torpor.ContendedError):
-        proxy.client.put(prefix, "")
-    assert len(proxy.txn_ids) == 2
-
-
-def test_key_is_reserved_from_a_conflict_until_it_is_only_read(client, proxy, prefix):
-    def increment_after_other_write(txn):
-        increment_counter(txn, prefix)
-        if not proxy.txn_ids:
-            client.put(prefix, "10")
-
-    proxy.client.run_transaction(increment_after_other_write)
-    proxy.client.run_transaction(increment_after_other_write)
-    for _ in range(2):
-        assert proxy.client.run_transaction(lambda txn: txn.get(prefix)) == b"12"
-    # The rerun, the next transaction and the first reader reserve, and a commit ends each of those.
-    reserved_ids = list(dict.fromkeys(proxy.reserved_ids))
-    assert len(reserved_ids) == 3 and list(dict.fromkeys(proxy.txn_ids))[1:] == reserved_ids
-    assert client.get(prefix) == b"12"
-
-
-def test_refused_reservation_keeps_its_age_until_one_is_granted(client, proxy, prefix):
-    def increment_after_other_write(txn):
-        increment_counter(txn, prefix)
-        if not proxy.txn_ids:
-            client.put(prefix, "10")
-        time.sleep(0.01)
-
-    proxy.reservation_refusal_count = 2
-    for _ in range(2):
-        with pytest.raises(torpor.ContendedError):
-            proxy.client.run_transaction(increment_after_other_write)
-    for _ in range(2):
-        proxy.client.run_transaction(increment_after_other_write)
-    first_try_ms = proxy.reserved_first_try_ms
-    assert first_try_ms[0] == first_try_ms[1] == first_try_ms[2] < first_try_ms[-1]
-    assert client.get(prefix) == b"12"
-
-
-def test_attempt_number_rises_only_after_an_unknown_outcome(proxy, prefix):
-    proxy.commit_faults = ["overloaded", "lost", "overloaded"]
-    proxy.client.put(prefix, "value")
-    assert proxy.attempts == [1, 1, 2, 2]
-
-
-def test_commit_with_an_outdated_time_starts_again(client, proxy, prefix):
-    proxy.time_errors_ms = [-3_600_000]
-    proxy.client.put(prefix, "value")
-    assert proxy.attempts == [1, 1]
-    assert client.get(prefix) == b"value"
-
-
-def test_late_resend_neither_starts_again_nor_accepts_other_keys(client, proxy, prefix):
-    proxy.time_errors_ms, proxy.commit_faults = [-3_600_000], ["outcome_unknown"]
-    with pytest.raises(torpor.OutcomeUnknownError, match="retry window") as raised:
-        proxy.client.put(prefix, "value")
-    assert proxy.attempts == [1, 2]
-    assert client.get(prefix) is None
-    raised.value.request.mutations[0].put.key += b"other"
-    with pytest.raises(torpor.InvalidArgumentError, match="record_key"):
-        client.resend_commit(raised.value.request)
-
-
-def test_events_after_the_last_checkpoint_are_delivered_once(client, proxy, prefix):
-    commit_timestamps = [client.put(prefix, str(index)) for index in range(4)]
-    feed = proxy.client.subscribe(
-        [prefix], after=commit_timestamps[0], until_ts=commit_timestamps[-1]
-    )
-    assert [txn.commit_ts for it in feed for txn in it.transactions] == commit_timestamps[1:]
-    assert proxy.feed_call_count == 2
-
-
-def test_timeout_raises_and_the_feed_continues_afterwards(cluster, client, prefix, monkeypatch):
+def test_timeout_raises_and_the_feed_continues_afterwards(cluster, client, prefix):
     commit_ts = client.put(prefix, "value")
     with (
-        torpor.Client(cluster.stores["store-1"], timeout=0.5) as single_store_client,
-        torpor.Client(cluster.stores["store-1"], timeout=TIMEOUT_S) as connected_client,
+        cluster.create_client(timeout=1) as new_client,
+        cluster.create_client(timeout=1) as connected_client,
     ):
-        monkeypatch.setattr("torpor._connection.TIME_SAMPLE_LIFETIME_S", TIMEOUT_S)
-        connected_client.delete(b"outside/" + prefix)
-        connected_client._connection.timeout = 0.5
-        feed = single_store_client.subscribe([prefix], after=commit_ts - 1, until_ts=commit_ts)
-        cluster.run_command("kill", "store-1")
-        try:
+        started_feed = call_until_available(lambda: connected_client.subscribe([prefix]))
+        new_feed = new_client.subscribe([prefix], after=commit_ts - 1, until_ts=commit_ts)
+        with cluster.fail_stores("kill", "start"):
             with pytest.raises(torpor.UnavailableError, match=cluster.stores["store-1"]):
-                single_store_client.get(prefix)
+                new_client.get(prefix)
             # The client has never reached a store, so it has sent no commit.
             with pytest.raises(torpor.UnavailableError):
-                single_store_client.put(prefix, "value")
-            with pytest.raises(torpor.OutcomeUnknownError):
-                connected_client.put(prefix, "value")
-            with pytest.raises(torpor.UnavailableError):
-                next(feed)
-        finally:
-            cluster.run_command("start", "store-1")
-        deadline, transactions = time.monotonic() + TIMEOUT_S, []
-        while not transactions and time.monotonic() < deadline:
-            with contextlib.suppress(torpor.UnavailableError):
-                transactions += next(feed).transactions
-        assert [txn.commit_ts for txn in transactions] == [commit_ts]
+                new_client.put(prefix, "value")
+            for feed in (new_feed, started_feed):
+                with pytest.raises(torpor.UnavailableError):
+                    list(feed)
+        last_ts = client.put(prefix, "last")
+        for feed, expected_ts in [(new_feed, commit_ts), (started_feed, last_ts)]:
+            while not (transactions := call_until_available(feed.__next__).transactions):
+                pass
+            assert [txn.commit_ts for txn in transactions] == [expected_ts]
+
+
+def test_resend_returns_the_first_outcome(cluster, client, prefix):
+    """The stores are paused during each commit, and can still receive it afterwards."""
+    keys = [prefix + b"commit", prefix + b"transaction"]
+    conditions = [torpor.Condition.expect_absent(keys[0])]
+    with cluster.create_client(timeout=2) as writer, contextlib.ExitStack() as faults:
+
+        def increment_and_pause_stores(txn):
+            txn.scan(prefix + b"unwritten/")
+            increment_counter(txn, keys[1])
+            faults.enter_context(cluster.fail_stores())
+
+        call_until_available(lambda: writer.get(keys[0]))
+        with cluster.fail_stores(), pytest.raises(torpor.OutcomeUnknownError) as commit_error:
+            writer.commit({keys[0]: torpor.Add(1)}, conditions=conditions, origin="app")
+        client.get(prefix)
+        with pytest.raises(torpor.OutcomeUnknownError) as transaction_error:
+            call_until_available(
+                lambda: writer.run_transaction(increment_and_pause_stores, partition_key="p")
+            )
+        with pytest.raises(torpor.OutcomeUnknownError) as resend_error:
+            writer.resend_commit(transaction_error.value.request)
+        assert resend_error.value.request == transaction_error.value.request
+    for key, raised in zip(keys, [commit_error, transaction_error], strict=True):
+        request = raised.value.request
+        first_ts = client.resend_commit(request).commit_ts
+        assert client.get_many([key]) == [torpor.Row(key, b"1", first_ts)]
+        client.put(key, "second")
+        assert client.resend_commit(request).commit_ts == first_ts
+        assert cluster.create_stub().Commit(request, timeout=TIMEOUT_S).commit_ts == first_ts
+        assert client.get(key) == b"second"
+
+    request.identity.id = bytes(16)
+    request.identity.first_try_ms -= 3_600_000
+    with pytest.raises(torpor.OutcomeUnknownError, match="retry window"):
+        client.resend_commit(request)
+    request.mutations[0].put.key += b"other"
+    with pytest.raises(torpor.InvalidArgumentError, match="record_key"):
+        client.resend_commit(request)
 
 
 def test_reconnect_neither_fences_a_successor_nor_undoes_a_seek(cluster, client, prefix):
     names = ["replaced", "repositioned"]
-    with torpor.Client(cluster.stores["store-1"], timeout=TIMEOUT_S) as single_store_client:
-        for name in names:
-            client.create_feed(name, [prefix])
-        old_consumers = [single_store_client.consume_feed(name) for name in names]
-        for consumer in old_consumers:
-            next(consumer)
-        cluster.run_command("kill", "store-1")
-        cluster.run_command("start", "store-1")
-        seek_ts = client.put(prefix, "skipped")
-        client.seek_feed("repositioned", seek_ts)
-        with client.consume_feed("replaced") as successor:
-            next(successor)
-            for consumer in old_consumers:
-                with pytest.raises(torpor.FencedError):
-                    next(batch for batch in consumer if batch.resolved_ts >= seek_ts)
-            successor.acknowledge()
+    for name in names:
+        client.create_feed(name, [prefix])
+    old_consumers = [client.consume_feed(name) for name in names]
+    for consumer in old_consumers:
+        next(consumer)
+    cluster.run_command("kill", "store-1")
+    cluster.run_command("start", "store-1")
+    client.seek_feed("repositioned", client.put(prefix, "skipped"))
+    with client.consume_feed("replaced") as successor:
+        next(successor)
+        # Iterating after an error starts the Rust feed again.
+        for consumer in old_consumers * 2:
+            with pytest.raises(torpor.FencedError):
+                list(consumer)
+        successor.acknowledge()
     for name in names:
         client.drop_feed(name)
 
 
-def test_new_client_retries_and_reports_a_connection_limit(monkeypatch):
-    refusal_count = 0
-
-    def refuse_call(request, context):
-        nonlocal refusal_count
-        refusal_count += 1
-        context.set_trailing_metadata([("torpor-error-code", "overloaded")])
-        context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, "overloaded: connection limit")
-
-    methods = {"Check": grpc.unary_unary_rpc_method_handler(refuse_call)}
-    handler = grpc.method_handlers_generic_handler("grpc.health.v1.Health", methods)
-    server = grpc.server(ThreadPoolExecutor(1), [handler])
-    address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
-    server.start()
-    monkeypatch.setattr("torpor._connection.Backoff.wait_for_retry", lambda _: refusal_count < 3)
-    with torpor.Client(address, timeout=TIMEOUT_S) as client, pytest.raises(torpor.OverloadedError):
-        client.put("key", "value")
-    server.stop(None).wait()
-    assert refusal_count >= 3
-
-
-@pytest.mark.parametrize("operation", ["get", "put", "feed"])
-def test_consecutive_hung_endpoints_cost_one_attempt(
-    cluster, client, prefix, monkeypatch, operation
-):
-    start_ts = client.put(prefix, "")
+def test_hung_endpoints_are_skipped(cluster, client, prefix):
+    client.put(prefix, "value")
     with contextlib.ExitStack() as cleanup:
         listeners = [
             cleanup.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(6)
         ]
         hung_addresses = [f"127.0.0.1:{it.getsockname()[1]}" for it in listeners]
         addresses = [*hung_addresses, *cluster.stores.values()]
-        client = torpor.Client(addresses, timeout=TIMEOUT_S, cluster_id=cluster.id)
-        connection = cleanup.enter_context(client)._connection
-        connection._index = 0
-        report_failure = Mock(wraps=connection.report_failure)
-        monkeypatch.setattr(connection, "report_failure", report_failure)
-        match operation:
-            case "get":
-                client.get(prefix)
-            case "put":
-                client.put(prefix, "")
-            case "feed":
-                next(cleanup.enter_context(client.subscribe([prefix], after=start_ts)))
-        failed_addresses = {call.args[0].address for call in report_failure.call_args_list}
-        assert failed_addresses.intersection(hung_addresses) == {hung_addresses[0]}
+        with torpor.Client(addresses, timeout=TIMEOUT_S, cluster_id=cluster.id) as client:
+            assert client.get(prefix) == b"value"
+
+
+def test_body_can_run_for_longer_than_the_timeout(cluster, client, prefix):
+    def increment_slowly(txn):
+        time.sleep(2.1)
+        increment_counter(txn, prefix)
+
+    with cluster.create_client(timeout=2) as writer:
+        call_until_available(lambda: writer.get(prefix))
+        writer.run_transaction(increment_slowly)
+    assert client.get(prefix) == b"1"

@@ -1,7 +1,6 @@
 """Plain and named feeds against a healthy cluster."""
 
 import threading
-import weakref
 
 import pytest
 import torpor
@@ -35,13 +34,6 @@ def test_feed_starts_during_subscribe_and_resumes_from_a_checkpoint(client, pref
     last_ts = client.put(prefix, "last")
     feed = client.subscribe([prefix], after=batches[-1].checkpoint, until_ts=last_ts)
     assert collect_commit_timestamps(feed) == [last_ts]
-
-
-def test_close_releases_the_call_before_the_interpreter_exits(client, prefix):
-    with client.subscribe([prefix]) as feed:
-        next(feed)
-        call = weakref.ref(feed._call)
-    assert call() is None
 
 
 def test_close_from_another_thread_ends_the_iteration(client, prefix):

@@ -1,52 +1,75 @@
-"""Writes that `close` or a signal handler ends after the store has committed them."""
+"""Calls that `close` or a signal ends while they wait for paused stores."""
+
+import contextlib
+import signal
+import threading
 
 import pytest
 import torpor
-from local_cluster import TIMEOUT_S
+
+INTERRUPTION_DELAY_S = 0.5
 
 
 @pytest.fixture
-def writer(cluster):
-    with torpor.Client(cluster.stores["store-1"], timeout=TIMEOUT_S) as writer:
+def writer(cluster, prefix):
+    with cluster.create_client() as writer:
+        writer.delete(prefix)
         yield writer
 
 
-def interrupt_commits(client, interrupt):
-    """Calls `interrupt` between each commit and its resend."""
-    stub = client._connection.get_endpoint().stub
-    send_commit = stub.Commit
+@contextlib.contextmanager
+def raise_from_signal_handler(error_class):
+    def raise_error(*_):
+        raise error_class
 
-    def commit_and_interrupt(request, **options):
-        send_commit(request, **options)
-        interrupt()
-        return send_commit(request, **options)
+    previous_handler = signal.signal(signal.SIGALRM, raise_error)
+    signal.setitimer(signal.ITIMER_REAL, INTERRUPTION_DELAY_S)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, previous_handler)
 
-    stub.Commit = commit_and_interrupt
 
-
-def test_write_that_close_interrupts_has_an_unknown_outcome(client, writer, prefix):
-    interrupt_commits(writer, writer.close)
-    with pytest.raises(torpor.OutcomeUnknownError) as raised:
-        writer.run_transaction(lambda txn: txn.put(prefix, "1"))
+def test_write_that_close_interrupts_has_an_unknown_outcome(cluster, client, writer, prefix):
+    """The timer's thread runs only if the write has released the GIL."""
+    with cluster.fail_stores():
+        threading.Timer(INTERRUPTION_DELAY_S, writer.close).start()
+        with pytest.raises(torpor.OutcomeUnknownError) as raised:
+            writer.run_transaction(lambda txn: txn.add(prefix, 1))
     with pytest.raises(torpor.OutcomeUnknownError):
         writer.resend_commit(raised.value.request)
     with pytest.raises(ValueError, match="closed"):
         writer.put(prefix, "never sent")
-    [row] = client.get_many([prefix])
-    assert client.resend_commit(raised.value.request).commit_ts == row.commit_ts
+    commit_ts = client.resend_commit(raised.value.request).commit_ts
+    assert client.get_many([prefix]) == [torpor.Row(prefix, b"1", commit_ts)]
 
 
 @pytest.mark.parametrize("error_class", [TimeoutError, KeyboardInterrupt, SystemExit])
 def test_write_that_a_signal_handler_interrupts_has_an_unknown_outcome(
-    client, writer, prefix, error_class
+    cluster, client, writer, prefix, error_class
 ):
-    def raise_error():
-        raise error_class
-
-    interrupt_commits(writer, raise_error)
     is_exit = error_class is not TimeoutError
-    with pytest.raises(error_class if is_exit else torpor.OutcomeUnknownError) as raised:
-        writer.put(prefix, "1")
+    with (
+        cluster.fail_stores(),
+        pytest.raises(error_class if is_exit else torpor.OutcomeUnknownError) as raised,
+        raise_from_signal_handler(error_class),
+    ):
+        writer.add(prefix, 1)
     error = raised.value.__cause__ if is_exit else raised.value
-    [row] = client.get_many([prefix])
-    assert client.resend_commit(error.request).commit_ts == row.commit_ts
+    commit_ts = client.resend_commit(error.request).commit_ts
+    assert client.get_many([prefix]) == [torpor.Row(prefix, b"1", commit_ts)]
+
+
+def test_interrupted_reads_raise_the_interruption_and_the_feed_continues(cluster, writer, prefix):
+    with writer.subscribe([prefix]) as feed:
+        with cluster.fail_stores():
+            for read in (lambda: writer.get(prefix), lambda: list(feed)):
+                with (
+                    pytest.raises(KeyboardInterrupt) as raised,
+                    raise_from_signal_handler(KeyboardInterrupt),
+                ):
+                    read()
+                assert raised.value.__cause__ is None
+        commit_ts = writer.put(prefix, "value")
+        assert next(txn for batch in feed for txn in batch.transactions).commit_ts == commit_ts

@@ -3,13 +3,13 @@
 import contextlib
 import functools
 import random
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
 import torpor
+from local_cluster import TIMEOUT_S
 from torpor import Condition, FailedCondition, Row
 
 
@@ -26,14 +26,17 @@ def test_reads_return_current_and_past_values(client, prefix):
     assert client.get(key) is None
 
 
-def test_client_whose_clock_is_behind_can_write(client, prefix, monkeypatch):
-    # gRPC computes its deadlines from `time.time`, so only the client's modules get this clock.
-    clock = SimpleNamespace(**vars(time) | {"time": lambda: 1.0, "time_ns": lambda: 10**9})
-    for name, module in list(sys.modules.items()):
-        if name.startswith("torpor.") and getattr(module, "time", None) is time:
-            monkeypatch.setattr(module, "time", clock)
-    client.put(prefix, "1")
-    assert client.get(prefix) == b"1"
+@pytest.mark.parametrize("zone", ["zone-a", "zone-b", "zone-c"])
+def test_reads_are_served_in_the_zone_of_the_client(cluster, prefix, zone):
+    """On a loaded machine a slow replica loses reads, so this waits for a round that it serves."""
+    deadline = time.monotonic() + TIMEOUT_S
+    with torpor.Client(cluster.stores.values(), zone=zone, timeout=TIMEOUT_S) as client:
+        while True:
+            old_count = cluster.count_reads()[zone]
+            assert all(client.get(prefix) is None for _ in range(100))
+            if cluster.count_reads()[zone] - old_count >= 100:
+                break
+            assert time.monotonic() < deadline
 
 
 def test_response_can_exceed_the_default_message_size(client, prefix):

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import torpor
-from local_cluster import LocalCluster, run_torpor
+from local_cluster import TIMEOUT_S, LocalCluster, run_torpor
 
 
 @pytest.fixture(scope="module")
@@ -62,7 +62,7 @@ def test_foreign_certificate_fails_until_it_is_replaced(tls_cluster, tmp_path):
     run_torpor("cert", "client", tls_directory, "--ca", tmp_path / "ca", "--role=admin")
     for directory in (None, tls_directory):
         client = tls_cluster.create_client(directory, timeout=1)
-        with client, pytest.raises(torpor.UnavailableError):
+        with client, pytest.raises((torpor.PermissionDeniedError, torpor.UnavailableError)):
             client.get("absent")
     with tls_cluster.create_client(tls_directory) as client, ThreadPoolExecutor() as pool:
         read = pool.submit(client.get, "absent")
@@ -72,7 +72,7 @@ def test_foreign_certificate_fails_until_it_is_replaced(tls_cluster, tmp_path):
         assert read.result() is None
 
 
-def test_renewed_rights_apply_after_a_refusal_and_invalid_files_are_ignored(tls_cluster, tmp_path):
+def test_renewed_rights_apply_and_invalid_files_are_ignored(tls_cluster, tmp_path):
     options = ["--ca", tls_cluster.directory / "tls/ca", "--role=read-write", "--prefix=a/"]
     run_torpor("cert", "client", tmp_path / "app", *options)
     with tls_cluster.create_client(tmp_path / "app") as client:
@@ -84,9 +84,11 @@ def test_renewed_rights_apply_after_a_refusal_and_invalid_files_are_ignored(tls_
                 client.put("b/1", "")
             client.put("a/1", "")
         run_torpor("cert", "client", tmp_path / "app", *options, "--prefix=b/")
-        with contextlib.suppress(torpor.PermissionDeniedError):
-            client.put("b/1", "")
-        client.put("b/1", "")
+        deadline = time.monotonic() + TIMEOUT_S
+        while client.get("a/1") is not None:
+            assert time.monotonic() < deadline
+            with contextlib.suppress(torpor.PermissionDeniedError):
+                client.commit({"a/1": None, "b/1": ""})
 
 
 def test_close_ends_a_feed_on_replaced_credentials(tls_cluster, tmp_path):

@@ -1,6 +1,6 @@
-"""The Python client of Torpor. Start with `Client`."""
+"""The Python client of Torpor. Start with `Client`, or with `aio.Client` for asyncio."""
 
-from torpor._add import Add, AddResult, FailedAdd
+from torpor import aio
 from torpor._client import Client
 from torpor._errors import (
     ConflictError,
@@ -19,9 +19,21 @@ from torpor._errors import (
     TorporError,
     UnavailableError,
 )
-from torpor._feed import Change, Feed, FeedBatch, FeedTransaction
-from torpor._messages import CommitResult, Condition, FailedCondition, Row, ScanPage
+from torpor._feed import Feed
 from torpor._transaction import Transaction
+from torpor._types import (
+    Add,
+    AddResult,
+    Change,
+    CommitResult,
+    Condition,
+    FailedAdd,
+    FailedCondition,
+    FeedBatch,
+    FeedTransaction,
+    Row,
+    ScanPage,
+)
 
 __all__ = [
     "Add",
@@ -53,4 +65,5 @@ __all__ = [
     "TorporError",
     "Transaction",
     "UnavailableError",
+    "aio",
 ]

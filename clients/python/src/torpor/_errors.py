@@ -1,9 +1,6 @@
 """One exception class for each of the API's stable error codes."""
 
-from collections.abc import Iterable
-from typing import cast
-
-import grpc
+from typing import NoReturn
 
 from torpor.v1 import torpor_pb2
 
@@ -12,10 +9,6 @@ class TorporError(Exception):
     """The base class, and the class of any `code` that this version does not know."""
 
     code = "unknown"
-    # The request's own contents caused the error, so every store refuses it at any time.
-    _is_request_invalid = False
-    # With an unknown outcome: the store's refusal of this attempt.
-    _refusal: "TorporError | None" = None
 
 
 class ConflictError(TorporError):
@@ -96,68 +89,32 @@ class OutOfBoundsError(TorporError):
 
 
 class PermissionDeniedError(TorporError):
-    """The certificate's role or prefixes do not allow the request."""
+    """The certificate is refused, or its role or prefixes do not allow the request."""
 
     code = "permission_denied"
 
 
-class TransportError(UnavailableError):
-    """The status came from gRPC itself, so the store may have executed the request."""
-
-
-class RedirectError(UnavailableError):
-    """The endpoint is a placement member, which has executed nothing and has named some stores."""
-
-    store_addresses: list[str]
-
-
-RETRYABLE_ERRORS = (UnavailableError, OverloadedError, OutcomeUnknownError)
-
 _CLASSES_BY_CODE = {error_class.code: error_class for error_class in TorporError.__subclasses__()}
-# The statuses of gRPC itself that prove that a request had no effect, and that a resend has none.
-_CLASSES_BY_STATUS = {
-    # The request is above the message size limit, and was not decoded.
-    grpc.StatusCode.OUT_OF_RANGE: TooLargeError,
-    grpc.StatusCode.UNIMPLEMENTED: InvalidArgumentError,
-}
 
 
-def convert_rpc_error(rpc_error: grpc.RpcError, address: str) -> TorporError:
-    """Returns the exception for a call that failed at the endpoint `address`."""
-    trailers = dict(cast(Iterable[tuple[str, str]], rpc_error.trailing_metadata() or ()))
-    message = f"{rpc_error.details()} (endpoint {address})"
-    if (addresses := trailers.get("torpor-stores")) is not None:
-        redirect = RedirectError(f"unavailable: {message}")
-        redirect.store_addresses = [address for address in addresses.split(",") if address]
-        return redirect
-    if (code := trailers.get("torpor-error-code")) is None:
-        error_class = _CLASSES_BY_STATUS.get(rpc_error.code(), TransportError)
-        error = error_class(f"{error_class.code}: {message}")
-        error._is_request_invalid = error_class is TooLargeError
-        return error
-
-    def build_error(code: str) -> TorporError:
-        is_contended = code == ContendedError.code and "torpor-contended" in trailers
-        error_class = ContendedError if is_contended else _CLASSES_BY_CODE.get(code, TorporError)
-        error = error_class(message)
-        error.code = code
-        return error
-
-    error = build_error(code)
-    error._is_request_invalid = "torpor-invalid-commit" in trailers
-    if (cause := trailers.get("torpor-cause")) is not None:
-        error._refusal = build_error(cause)
+def create_error(code: str, message: str, is_contended: bool) -> TorporError:
+    error_class = ContendedError if is_contended else _CLASSES_BY_CODE.get(code, TorporError)
+    error = error_class(f"{code}: {message}")
+    error.code = code
     return error
 
 
-def should_resend(error: TorporError) -> bool:
-    """Returns whether another attempt can succeed soon, and would not add to a key's queue."""
-    cause = error._refusal or error
-    return isinstance(cause, RETRYABLE_ERRORS) and not isinstance(cause, ContendedError)
-
-
-def is_final_refusal(error: BaseException) -> bool:
-    """Returns whether `error` holds for every attempt of a commit, and not only for its own."""
-    return isinstance(error, ConflictError | ExpiredError) or (
-        isinstance(error, TorporError) and error._is_request_invalid
+def raise_outcome_unknown(encoded_request: bytes, cause: BaseException) -> NoReturn:
+    """`KeyboardInterrupt`, `SystemExit` and `CancelledError` must pass, so they get a cause."""
+    request = torpor_pb2.CommitRequest.FromString(encoded_request)
+    if isinstance(cause, OutcomeUnknownError):
+        cause.request = request
+        raise cause
+    error = OutcomeUnknownError(
+        f"outcome_unknown: transaction {request.identity.id.hex()} may have committed; "
+        f"the call was interrupted by {cause!r}"
     )
+    error.request = request
+    if isinstance(cause, Exception):
+        raise error from cause
+    raise cause from error

@@ -1,0 +1,135 @@
+"""The asyncio client."""
+
+import asyncio
+import functools
+import gc
+import inspect
+import os
+
+import pytest
+import torpor
+from local_cluster import TIMEOUT_S
+
+
+def run_in_event_loop(test):
+    @functools.wraps(test)
+    def run_test(**fixtures):
+        asyncio.run(test(**fixtures))
+
+    return run_test
+
+
+@pytest.fixture
+def client(cluster):
+    client = torpor.aio.Client(cluster.stores.values(), timeout=TIMEOUT_S)
+    yield client
+    asyncio.run(client.close())
+
+
+@pytest.mark.parametrize("name", ["Client", "Feed", "Transaction"])
+def test_methods_match_those_of_the_synchronous_class(name):
+    def describe_methods(module):
+        methods = inspect.getmembers(getattr(module, name), inspect.isfunction)
+        return {
+            method_name: [
+                (it.name, it.kind, it.default)
+                for it in inspect.signature(method).parameters.values()
+            ]
+            for method_name, method in methods
+            if not method_name.startswith("_")
+        }
+
+    assert describe_methods(torpor.aio) == describe_methods(torpor)
+
+
+@run_in_event_loop
+async def test_concurrent_calls_get_their_own_results(client, prefix):
+    keys = [prefix + b"%04d" % index for index in range(1000)]
+    timestamps = await asyncio.gather(*(client.put(key, key) for key in keys))
+    assert await asyncio.gather(*map(client.get, keys)) == keys
+    rows = list(map(torpor.Row, keys, keys, timestamps))
+    assert await client.get_many(keys) == rows
+    assert [row async for row in client.scan(prefix, page_size=300)] == rows
+    assert [row async for page in client.scan_with_checkpoints(prefix) for row in page.rows] == rows
+    await client.delete(keys[0])
+    assert (await client.add(keys[0], 5)).value == 5
+    assert not await client.commit({}, conditions=[torpor.Condition.expect_absent(keys[0])])
+    with pytest.raises(torpor.InvalidArgumentError):
+        await client.get("")
+
+
+@run_in_event_loop
+async def test_concurrent_transactions_are_serialized(client, prefix):
+    async def increment_counter(txn, key):
+        count = int(await txn.get(key) or 0) + 1
+        txn.put(key, str(count))
+        return count
+
+    async def increment_counters(txn):
+        await asyncio.gather(*(increment_counter(txn, prefix + name) for name in (b"a", b"b")))
+        return [int(value) for _, value in await txn.scan(prefix)]
+
+    counts = await asyncio.gather(*(client.run_transaction(increment_counters) for _ in range(8)))
+    assert sorted(counts) == [[count, count] for count in range(1, 9)]
+
+
+@run_in_event_loop
+async def test_body_that_does_not_finish_its_work_writes_nothing(client, prefix):
+    async def write_key(txn):
+        txn.put(prefix, "value")
+
+    async def return_coroutine(txn):
+        txn.put(prefix, "value")
+        return [write_key(txn)]
+
+    async def write_in_generator(txn):
+        yield txn.put(prefix, "value")
+
+    for body in (return_coroutine, write_in_generator, lambda txn: txn.put(prefix, "value")):
+        with pytest.raises(TypeError):
+            await client.run_transaction(body)
+    assert await client.get(prefix) is None
+
+
+@run_in_event_loop
+async def test_canceled_write_has_an_unknown_outcome(cluster, client, prefix):
+    await client.delete(prefix)
+    with cluster.fail_stores(), pytest.raises(TimeoutError) as raised:
+        async with asyncio.timeout(0.5):
+            await client.add(prefix, 1)
+    commit_ts = (await client.resend_commit(raised.value.__cause__.__cause__.request)).commit_ts
+    assert await client.get_many([prefix]) == [torpor.Row(prefix, b"1", commit_ts)]
+
+
+@run_in_event_loop
+async def test_canceled_waits_of_a_feed_lose_nothing(client, prefix):
+    await client.create_feed("canceled", [prefix])
+    expected_timestamps, timestamps = [], []
+    async with client.consume_feed("canceled") as feed, asyncio.timeout(TIMEOUT_S):
+        await anext(feed)
+        while len(timestamps) < 200:
+            if len(expected_timestamps) < 200:
+                expected_timestamps.append(await client.put(prefix, ""))
+            wait = asyncio.ensure_future(anext(feed))
+            await asyncio.sleep(0.002)
+            if not wait.cancel():
+                timestamps += [txn.commit_ts for txn in wait.result().transactions]
+        await feed.acknowledge()
+    assert timestamps == expected_timestamps
+    [named_feed] = [it for it in await client.list_feeds() if it.name == "canceled"]
+    assert named_feed.shards[0].acknowledged_ts >= timestamps[-1]
+    await client.seek_feed("canceled", timestamps[0])
+    await client.drop_feed("canceled")
+
+
+def test_closed_event_loops_release_their_descriptors(client, prefix):
+    def count_descriptors():
+        gc.collect()
+        return len(os.listdir("/proc/self/fd"))
+
+    asyncio.run(client.get(prefix))
+    old_count = count_descriptors()
+    for _ in range(50):
+        asyncio.run(client.get(prefix))
+    # The client can open a few more connections.
+    assert count_descriptors() < old_count + 25
