@@ -25,9 +25,12 @@ dist: build
 demo: build
 	target/release/torpor demo
 
+# The first command also builds the binary and the extension module, with the features of the tests. `build`
+# would compile them again with other features.
 test: prerequisites
+	$(CARGO) build --release --locked --workspace --lib --tests
 	$(CARGO) test --release --locked --workspace --no-fail-fast
-	$(MAKE) python-test process-test
+	$(MAKE) --assume-old=build python-test process-test
 
 # The long form of the fault suite, about 12 minutes. `make test` includes the short form.
 fault-test: prerequisites

@@ -81,7 +81,9 @@ impl Runner {
             let run_body = async move |transaction: &mut Transaction| {
                 sent_commit.clear_txn();
                 transaction.remove_deadline();
-                sent_commit.get_partition_key().map(|key| transaction.set_partition_key(key));
+                if let Some(key) = sent_commit.get_partition_key() {
+                    transaction.set_partition_key(key);
+                }
                 let lent = Arc::new(LentTransaction {
                     transaction: Some(std::mem::replace(transaction, client.begin())).into(),
                     new_writes: Mutex::default(),
