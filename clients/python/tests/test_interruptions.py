@@ -73,3 +73,18 @@ def test_interrupted_reads_raise_the_interruption_and_the_feed_continues(cluster
                 assert raised.value.__cause__ is None
         commit_ts = writer.put(prefix, "value")
         assert next(txn for batch in feed for txn in batch.transactions).commit_ts == commit_ts
+
+
+def test_interruption_during_the_creation_of_a_batch_loses_nothing(client, prefix, monkeypatch):
+    commit_ts = client.put(prefix, "value")
+    initialize_batch = torpor.FeedBatch.__init__
+
+    def interrupt_once(*arguments):
+        monkeypatch.setattr(torpor.FeedBatch, "__init__", initialize_batch)
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(torpor.FeedBatch, "__init__", interrupt_once)
+    feed = client.subscribe([prefix], after=commit_ts - 1, until_ts=commit_ts)
+    with pytest.raises(KeyboardInterrupt):
+        next(feed)
+    assert [txn.commit_ts for batch in feed for txn in batch.transactions] == [commit_ts]

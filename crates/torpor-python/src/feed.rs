@@ -52,12 +52,24 @@ struct Reader {
     is_finished: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Batch {
     rows: Vec<v1::Row>,
     transactions: Vec<v1::FeedTxn>,
     resolved_ts: Option<u64>,
     checkpoint: String,
+}
+
+impl IntoPython for Batch {
+    fn into_python(self, py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
+        let (rows, transactions) = (self.rows.into_python(py)?, self.transactions.into_python(py)?);
+        get_classes(py)?.feed_batch.bind(py).call1((
+            rows,
+            transactions,
+            self.resolved_ts,
+            self.checkpoint,
+        ))
+    }
 }
 
 impl Reader {
@@ -209,12 +221,17 @@ impl Feed {
         let shared = &self.0.get()?.0;
         let batch = lock_mutex(&shared.batches).pop_front();
         let Some(batch) = batch.filter(|_| !shared.closing.is_cancelled()) else { return Ok(None) };
-        let (rows, transactions) =
-            (batch.rows.into_python(py)?, batch.transactions.into_python(py)?);
-        let fields = (rows, transactions, batch.resolved_ts, &batch.checkpoint);
-        let object = get_classes(py)?.feed_batch.bind(py).call1(fields)?;
-        *lock_mutex(&shared.checkpoint) = Some(batch.checkpoint);
-        Ok(Some(object))
+        // A signal that arrives during the conversion would otherwise raise with the batch already taken.
+        match batch.clone().into_python(py).and_then(|object| py.check_signals().map(|()| object)) {
+            Ok(object) => {
+                *lock_mutex(&shared.checkpoint) = Some(batch.checkpoint);
+                Ok(Some(object))
+            }
+            Err(error) => {
+                lock_mutex(&shared.batches).push_front(batch);
+                Err(error)
+            }
+        }
     }
 
     fn acknowledge(&self) -> PyResult<Call> {
