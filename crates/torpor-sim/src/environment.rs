@@ -210,6 +210,10 @@ impl Environment {
                     self.record_traffic(item.region, from, kind);
                 }
             }
+            NodeMessage::FromPlacement(FromPlacement::Timestamps { first, .. }) => {
+                let newest_ts = &mut self.recorder.history.borrow_mut().newest_issued_ts;
+                *newest_ts = (*first).max(*newest_ts);
+            }
             NodeMessage::Check(_) => {
                 self.recorder.history.borrow_mut().checks.push((self.now, from, to));
             }

@@ -57,6 +57,8 @@ pub(crate) struct History {
     /// node runs on an old copy of its disk.
     pub old_disk_messages: Vec<(VirtualTime, NodeId)>,
     pub timeline: Timeline,
+    /// The highest timestamp that starts a batch which a member has sent to a store.
+    pub newest_issued_ts: Timestamp,
     /// When connections between stores were broken. The timeline shows only faults with a duration.
     pub session_breaks: Vec<VirtualTime>,
     pub overloads: Vec<OverloadRecord>,

@@ -193,7 +193,11 @@ impl Checker<'_> {
         });
         let row = difference.and_then(|index| expected.get(index).or(read.rows.get(index)));
         let region = self.history.find_region(row.map_or(&read.spans[0].start, |row| &row.key));
-        let message = format!("a snapshot read is wrong: {read:?}, expected {expected:?}");
+        let (read_ts, expectation) = (read.read_ts, &read.expectation);
+        let message = match is_valid_ts {
+            true => format!("a snapshot read returned other rows than {expected:?}: {read:?}"),
+            false => format!("read_ts {read_ts:?} does not satisfy {expectation:?}: {read:?}"),
+        };
         Err(Property::Serializability.report(read.completed.time, region, message))
     }
 

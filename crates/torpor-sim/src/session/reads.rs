@@ -9,14 +9,16 @@ use torpor_routing::{Freshness, GetResult, MultiGetResult, Network, ReadOptions,
 
 use super::Session;
 use crate::history::{Moment, ObservedRow, ReadExpectation, ReadRecord};
+use crate::regions::get_voter_stores;
 
-/// The time after a fault of a member within which timestamps follow the clock again.
+/// The time after a fault of a member or a store within which timestamps follow the clock again.
 const CLOCK_RECOVERY_DURATION: Duration = Duration::from_secs(1);
 
 /// A read that has begun.
 pub(super) struct Invocation {
     moment: Moment,
     expectation: ReadExpectation,
+    newest_issued_ts: Timestamp,
 }
 
 impl<N: Network> Session<N> {
@@ -87,7 +89,8 @@ impl<N: Network> Session<N> {
                 )
             }
         };
-        Invocation { moment: self.recorder.take_moment(), expectation }
+        let newest_issued_ts = self.recorder.history.borrow().newest_issued_ts;
+        Invocation { moment: self.recorder.take_moment(), expectation, newest_issued_ts }
     }
 
     pub(super) fn complete_read(
@@ -103,12 +106,19 @@ impl<N: Network> Session<N> {
             let start = invocation.moment.time - CLOCK_RECOVERY_DURATION;
             let connectivity = history.timeline.get_throughout(start, self.recorder.now.get());
             let members = connectivity.members.get_nodes();
-            !connectivity.is_clique(members)
+            // While a member receives a snapshot, stores certify the bound of the timestamps.
+            let regions = history.regions.list_current();
+            let servers = regions.iter().fold(members, |nodes, it| nodes | get_voter_stores(it));
+            !connectivity.is_clique(servers)
                 || !connectivity.correct_clocks.contains_all(members | self.node)
         };
         // The bound can be above every issued timestamp. Then only a fresh snapshot qualifies.
         let expectation = match invocation.expectation {
-            ReadExpectation::NotBefore(min_ts) if read_ts < Some(min_ts) && may_lag_clock() => {
+            ReadExpectation::NotBefore(min_ts)
+                if read_ts < Some(min_ts)
+                    && read_ts > Some(invocation.newest_issued_ts)
+                    && may_lag_clock() =>
+            {
                 ReadExpectation::Fresh
             }
             expectation => expectation,

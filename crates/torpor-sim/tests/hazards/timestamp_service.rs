@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use torpor_proto::{NodeId, Timestamp};
-use torpor_sim::{Fault, Links, NodeSet};
+use torpor_routing::{Freshness, ReadOptions};
+use torpor_sim::{Fault, Links, NodeSet, VirtualTime};
 
 use crate::fixture::*;
 
@@ -226,5 +227,33 @@ fn members_that_resume_after_a_long_pause_cause_no_election() {
         script.wait_until(2 * SECOND, |script| script.get_lag() < SECOND);
         assert!(script.measure_max_lag(2 * MAX_LAG) < SECOND);
         assert_eq!(script.get_count("elections"), 0);
+    });
+}
+
+/// The members are connected, but one is late, so the stores must certify each bound.
+#[test]
+fn bounded_read_is_fresh_while_stores_delay_the_bound() {
+    run_script(|script| {
+        let (leader, followers) = script.get_roles();
+        let placement_leader = script.get_placement_leader().unwrap();
+        let late_member = (NodeSet::MEMBERS - placement_leader).to_vec()[0];
+        let links = Links::between(late_member, NodeSet::ALL - late_member);
+        script.inject(Fault::DelayLinks(links, 200 * MILLISECOND));
+        script.advance(2 * SECOND);
+        followers.into_iter().for_each(|store| _ = script.inject(Fault::HangDisk(store)));
+        let staleness = 20 * MILLISECOND;
+        let options =
+            ReadOptions { freshness: Freshness::MaxStaleness(staleness), store: Some(leader) };
+        let mut lagging_count = 0;
+        for _ in 0..20 {
+            script.advance(20 * MILLISECOND);
+            let (client, key, start_time) =
+                (script.find_client(leader), script.key.clone(), script.get_time());
+            let result =
+                script.execute(client, async move |session| session.get(key, options).await);
+            let read_time = VirtualTime::from_timestamp(result.unwrap().read_ts.unwrap());
+            lagging_count += usize::from(read_time + staleness < start_time);
+        }
+        assert!(lagging_count > 0);
     });
 }
