@@ -20,6 +20,8 @@ pub(crate) struct Message {
     pub answer: Option<Answer>,
     /// That of the origin.
     pub zone: ZoneId,
+    /// The origin's role. A store's topology can lack a new member, and lacks a removed one.
+    pub is_from_member: bool,
     /// That of the sender's witness sets.
     pub epoch: WitnessEpoch,
     /// Those sets, if the receiver may lack them.

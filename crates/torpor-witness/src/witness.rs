@@ -36,6 +36,7 @@ struct Sender {
     node: NodeId,
     stamp: Stamp,
     zone: ZoneId,
+    is_member: bool,
     /// Leads back to `node`.
     route: Route,
 }
@@ -195,7 +196,8 @@ impl Witness {
             return Ok(());
         }
         let Origin { node, stamp, return_route: route } = origin;
-        let sender = Sender { node, stamp, zone: message.zone, route };
+        let sender =
+            Sender { node, stamp, zone: message.zone, is_member: message.is_from_member, route };
         if let Some(remembered) = message.remembered
             && let Err(reason) = self.check_own_stamp(node, remembered)
         {
@@ -203,22 +205,25 @@ impl Witness {
             return Ok(());
         }
         self.resolve_exclusion(node, message.remembered, &message.body);
-        if stamp.is_serving() {
+        let can_supersede = self.can_be_superseded_by(&message);
+        if can_supersede && stamp.is_serving() {
             self.check_divergence(&Observation { node, stamp, ends: message.ends.clone() });
         }
-        if let Body::Observations(observations) = &message.body {
+        if can_supersede && let Body::Observations(observations) = &message.body {
             observations.iter().for_each(|observation| self.check_divergence(observation));
         }
         message.sets.into_iter().for_each(|sets| self.adopt_sets(sets));
         let is_own_member =
-            self.config.is_member(node) && !self.is_member() && sender.zone == self.config.zone;
+            sender.is_member && !self.is_member() && sender.zone == self.config.zone;
         // An answer counts only with the sets of its sender, which may require further answers.
         let has_senders_sets = message.epoch <= self.sets.epoch;
         let answer = message.answer.filter(|answer| answer.incarnation == self.history.current);
 
         let peer = self.peers.get_or_insert(node);
         (peer.epoch, peer.zone) = (message.epoch, Some(message.zone));
-        peer.record_ends(stamp.incarnation, &message.ends);
+        if can_supersede {
+            peer.record_ends(stamp.incarnation, &message.ends);
+        }
         peer.verify_successor(stamp.incarnation, &message.ends);
         let is_verified = peer.admit_stamp(now, stamp);
         peer.has_answered_while_serving |= is_verified && stamp.is_serving() && answer.is_some();
@@ -340,7 +345,7 @@ impl Witness {
         });
         let has_diverged = matches!(&message.body, Body::Observations(observations)
             if observations.iter().any(|it| self.proves_divergence(it)));
-        is_behind || has_diverged
+        is_behind || (has_diverged && self.can_be_superseded_by(&message))
     }
 
     /// Returns a `NodeMessage::Witness` payload to send first on a new connection. It lets `to`
@@ -511,7 +516,8 @@ impl Witness {
             || matches!(message.body, Body::Registered(_) | Body::MemberPosition { .. });
         let sets =
             (needs_sets && self.peers.get_epoch(to) < self.sets.epoch).then(|| self.sets.clone());
-        Message { zone: self.config.zone, epoch: self.sets.epoch, sets, ..message }
+        let (zone, is_from_member) = (self.config.zone, self.is_member());
+        Message { zone, is_from_member, epoch: self.sets.epoch, sets, ..message }
     }
 
     fn send_through(&mut self, route: &[NodeId], to: NodeId, message: Message) {

@@ -37,6 +37,7 @@ impl Witness {
         let payload = Bytes::from(codec::encode(&Message {
             body,
             zone: self.config.zone,
+            is_from_member: self.is_member(),
             epoch: self.sets.epoch,
             ..Message::default()
         }));
@@ -82,6 +83,11 @@ impl Witness {
         if let Body::Exclusion { excluded, end } = *body {
             peer.replace_excluded_stamp(excluded, end);
         }
+    }
+
+    /// A store neither compares nor passes on the lineages in a member's `message`.
+    pub(super) fn can_be_superseded_by(&self, message: &Message) -> bool {
+        self.is_member() || !message.is_from_member
     }
 
     /// A store and a placement member share no Raft group.

@@ -178,7 +178,8 @@ impl Witness {
                 // A region must advance if one of its stores reaches one member, so one store may relay.
                 let body = Body::MemberPosition { end, needs_relays: self.is_member() };
                 let message = self.complete_message(to, Message { body, ..Message::default() });
-                let payload = codec::encode(&Message { zone: member.zone, ..message }).into();
+                let message = Message { zone: member.zone, is_from_member: true, ..message };
+                let payload = codec::encode(&message).into();
                 let origin = Origin {
                     node: member.node,
                     stamp: member.stamp,

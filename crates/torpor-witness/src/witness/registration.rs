@@ -74,8 +74,12 @@ impl Witness {
         let is_other_zone = sender.zone != self.config.zone;
         let is_current =
             self.get_status() == Status::Serving && self.sets.epoch >= self.registration_epoch;
-        match (self.is_member(), self.config.is_member(sender.node)) {
-            (true, true) => is_other_zone && probe.last_member >= self.config.get_last_member(),
+        match (self.is_member(), sender.is_member) {
+            (true, true) => {
+                self.config.is_member(sender.node)
+                    && is_other_zone
+                    && probe.last_member >= self.config.get_last_member()
+            }
             (true, false) => false,
             (false, true) => is_other_zone || (is_current && self.can_certify_member(sender)),
             (false, false) => {

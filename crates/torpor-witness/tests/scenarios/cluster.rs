@@ -87,6 +87,8 @@ pub struct Cluster {
     /// The nodes whose position has been certified.
     certified_nodes: BTreeSet<NodeId>,
     members: Vec<NodeId>,
+    /// A member that the topology of the stores lacks.
+    unlisted_member: Option<NodeId>,
     processes: BTreeMap<NodeId, Process>,
     frames: Vec<Frame>,
     cut_links: BTreeSet<(NodeId, NodeId)>,
@@ -107,6 +109,7 @@ impl Cluster {
             held_links: BTreeSet::new(),
             certified_nodes: BTreeSet::new(),
             members: MEMBERS.to_vec(),
+            unlisted_member: None,
             processes: BTreeMap::new(),
             frames: Vec::new(),
             cut_links: BTreeSet::new(),
@@ -177,7 +180,7 @@ impl Cluster {
         })
         .unwrap();
         let config = WitnessConfig {
-            placement_members: list_zones(&self.members),
+            placement_members: self.list_known_members(node),
             ..create_config(node, self.random.random())
         };
         let (mut witness, record) = recovery.finish(config, log.get_synced_position(), self.now);
@@ -201,6 +204,21 @@ impl Cluster {
         }
         self.disks.insert(SUCCESSOR, MemoryDisk::default());
         self.start_node(SUCCESSOR);
+    }
+
+    fn list_known_members(&self, node: NodeId) -> BTreeMap<NodeId, ZoneId> {
+        let mut members: BTreeMap<_, _> = list_zones(&self.members);
+        members.retain(|it, _| self.members.contains(&node) || Some(*it) != self.unlisted_member);
+        members
+    }
+
+    /// Removes `member` from the topology of each store.
+    pub fn unlist_member(&mut self, member: NodeId) {
+        self.unlisted_member = Some(member);
+        for node in Vec::from_iter(self.processes.keys().copied()) {
+            let members = self.list_known_members(node);
+            self.get_witness_mut(node).set_placement_members(members);
+        }
     }
 
     pub fn crash_node(&mut self, node: NodeId) {

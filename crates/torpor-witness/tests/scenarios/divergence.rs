@@ -201,3 +201,39 @@ fn witness_of_the_other_role_forgets_a_stamp_that_a_registration_has_excluded() 
         }
     }
 }
+
+#[test]
+fn old_disk_of_a_member_that_the_topology_lacks_supersedes_no_store() {
+    let (restored, witness) = (MEMBERS[0], STORES[1]);
+    let mut cluster = Cluster::create_serving(0);
+    cluster.run_for(500);
+    cluster.cut_links(restored, get_all_nodes().filter(|node| *node != witness));
+    let old_disk = cluster.copy_disk(restored);
+    cluster.write_data(restored);
+    cluster.send_frame(restored, witness, None);
+    cluster.crash_node(restored);
+    cluster.run_for(LATENCY_MS);
+    cluster.unlist_member(restored);
+    cluster.heal_links();
+    cluster.cut_links(witness, get_all_nodes());
+    cluster.start_with_disk(restored, old_disk);
+    cluster.run_for(3000);
+    STORES.into_iter().for_each(|store| cluster.connect_nodes(restored, store));
+    cluster.run_for(100);
+    cluster.heal_links();
+    for node in [restored, STORES[0], STORES[2]] {
+        cluster.connect_nodes(node, witness);
+    }
+    cluster.run_for(3000);
+    cluster.assert_all_serving();
+}
+
+#[test]
+fn restored_store_does_not_register_the_member_of_its_zone_that_its_topology_lacks() {
+    let (mut cluster, old_disks) = write_in_two_zones();
+    cluster.unlist_member(MEMBERS[0]);
+    cluster.cut_links(COORDINATOR, INFORMED_ZONE);
+    cluster.start_node(COORDINATOR);
+    start_two_zones(&mut cluster, old_disks);
+    assert_eq!(RESTORED_ZONE.map(|node| cluster.get_status(node)), [Status::Starting; 2]);
+}
