@@ -23,7 +23,18 @@ the pipeline, which ends when that transaction gets a record, and with the term 
 
 A worker holds only a `CachedEngine`, which has no blocking read, so the compiler finds the next such call.
 
-## What remains
+## An exhausted write buffer
 
-`Engine::write` still blocks when the write buffer is exhausted. Admission closes before that, but a follower applies
-whatever is committed.
+`Engine::write` waited for a flush when the buffer was exhausted. Admission closes before that, but a follower applies
+whatever is committed. Since a worker's thread also reads sockets and runs coordinators, all of those waited too.
+
+| Option | Result |
+| --- | --- |
+| Skip the worker's batches | Not built. The loop would run, but reads, votes and rounds would still wait |
+| Hold back every message | Not built. The store's leaders would answer no ReadIndex request while it looks healthy |
+| Keep appending, and stop applying | Not built. The log tails would grow instead, and several rules assume that a batch applies what is committed |
+| Hold back only appends | Chosen. To Raft it is a delay in the network, so no protocol rule changes |
+
+A blocked worker used to make the store `worker_stalled`. A buffer that stays exhausted for the same time now makes it `disk_stalled`.
+That rule was first in the server's watchdog. The simulator has none, and showed what its absence costs: leaders kept resending to
+a follower that looked healthy, which broke the silence of idle regions. It is now part of the round's report.

@@ -1,4 +1,4 @@
-//! The part of an engine that a thread may use if it must not wait for a disk read.
+//! The part of an engine that a thread may use if it must not wait for a disk.
 
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use torpor_proto::txn::{RecordedOutcome, RetryKey};
 
 use crate::{CacheMiss, Engine, FlushBacklog, Version, WriteBatch};
 
-/// A worker's only handle of the engine. Each method is that of [`Engine`], and none reads the disk.
+/// A worker's only handle of the engine. Each method is that of [`Engine`], and none waits for the disk.
 pub struct CachedEngine(Arc<dyn Engine>);
 
 impl CachedEngine {
@@ -17,8 +17,8 @@ impl CachedEngine {
         Self(engine)
     }
 
-    pub fn write(&self, batch: WriteBatch) {
-        self.0.write(batch);
+    pub fn write_without_waiting(&self, batch: WriteBatch) {
+        self.0.write_without_waiting(batch);
     }
 
     pub fn get_flush_backlog(&self) -> FlushBacklog {

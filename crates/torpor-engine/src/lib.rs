@@ -93,15 +93,18 @@ pub const MAX_CHANGE_PAGE_STEPS: usize = 500_000;
 pub struct CacheMiss;
 
 /// How much has been written behind a running flush.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum FlushBacklog {
+    #[default]
     Small,
     /// The rest of the buffer takes the bulk writes that other stores admit before they learn of this.
     Moderate,
     /// The rest takes the small writes that have already been admitted, here and elsewhere.
     Large,
-    /// [`Engine::write`] will soon block.
+    /// The rest takes only what other stores have admitted.
     Critical,
+    /// [`Engine::write`] blocks, and the callers of [`Engine::write_without_waiting`] must stop.
+    Exhausted,
 }
 
 pub type HistoryReader<'a> = Box<dyn FnMut(&[u8]) -> Option<Version> + 'a>;
@@ -113,6 +116,11 @@ pub trait Engine: Send + Sync {
     /// crash keeps a region record only if it keeps every version, retry record and log page written
     /// before or with it. It can keep any subset of the unflushed region records.
     fn write(&self, batch: WriteBatch);
+
+    /// Is [`Self::write`], but returns at once at any [`FlushBacklog`].
+    fn write_without_waiting(&self, batch: WriteBatch) {
+        self.write(batch);
+    }
 
     /// Is [`Self::write`] if the collection point is at most `history_ts`, and each written key's span point
     /// is at most that or its own in `span_points`. Returns whether it wrote. Nothing is collected by a
@@ -131,7 +139,7 @@ pub trait Engine: Send + Sync {
     }
 
     /// Blocks while the write buffer is nearly full. A background writer calls it before each write,
-    /// so that the remaining space keeps the workers' writes from blocking.
+    /// so that the remaining space takes the workers' writes.
     fn wait_for_capacity(&self) {}
 
     /// It is cheap.

@@ -18,12 +18,13 @@ use torpor_proto::txn::{
 };
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId, Value, codec};
 
-use super::{CacheMiss, ChangePage, Engine, LogPageId, Version, WriteBatch};
+use super::{CacheMiss, ChangePage, Engine, FlushBacklog, LogPageId, Version, WriteBatch};
 
 pub struct MemoryEngine {
     state: RwLock<State>,
     miss_percent: u32,
     miss_rng: Mutex<SmallRng>,
+    flush_backlog: Mutex<FlushBacklog>,
 }
 
 /// `visible` is `durable` with `unflushed` applied.
@@ -86,7 +87,11 @@ impl MemoryEngine {
     pub fn with_cache_misses(seed: u64, miss_percent: u32) -> Self {
         assert!(miss_percent <= 100, "miss_percent is {miss_percent}, above 100");
         let miss_rng = Mutex::new(SmallRng::seed_from_u64(seed));
-        Self { state: RwLock::default(), miss_percent, miss_rng }
+        Self { state: RwLock::default(), miss_percent, miss_rng, flush_backlog: Mutex::default() }
+    }
+
+    pub fn set_flush_backlog(&self, backlog: FlushBacklog) {
+        *self.flush_backlog.lock() = backlog;
     }
 
     /// Returns the engine that a restart finds after a crash: everything flushed, and a prefix of
@@ -110,7 +115,12 @@ impl MemoryEngine {
 
     fn copy_with_state(&self, state: State) -> Self {
         let miss_rng = Mutex::new(self.miss_rng.lock().clone());
-        Self { state: RwLock::new(state), miss_percent: self.miss_percent, miss_rng }
+        Self {
+            state: RwLock::new(state),
+            miss_percent: self.miss_percent,
+            miss_rng,
+            flush_backlog: Mutex::default(),
+        }
     }
 }
 
@@ -350,6 +360,10 @@ impl Engine for MemoryEngine {
 
     fn delete_range(&self, range: &KeyRange) {
         self.state.write().add_update(Update::DeleteRange(range.clone()));
+    }
+
+    fn get_flush_backlog(&self) -> FlushBacklog {
+        *self.flush_backlog.lock()
     }
 
     fn flush(&self) {

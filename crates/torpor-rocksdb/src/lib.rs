@@ -142,7 +142,7 @@ impl RocksEngine {
         self.reads.advance_period()
     }
 
-    /// Returns whether [`Engine::write`] is about to block until a flush ends.
+    /// Returns whether [`Engine::write`] is about to block, and the workers to hold back appends.
     pub fn is_buffer_exhausted(&self) -> bool {
         self.storage.get_active_bytes() >= self.get_blocking_bytes() / 10 * 9
     }
@@ -153,8 +153,8 @@ impl RocksEngine {
     }
 
     fn get_blocking_bytes(&self) -> usize {
-        /// Admission cannot hold back a committed write. In a smaller buffer, each large one would block
-        /// its worker for a whole flush.
+        /// Admission cannot hold back a committed write. In a smaller buffer, each large one would hold
+        /// back the store's appends for a whole flush.
         const MIN_BLOCKING_BYTES: usize = 5 * torpor_proto::limits::MAX_TXN_BYTES;
         self.budget.max_buffer_bytes.max(MIN_BLOCKING_BYTES)
     }
@@ -237,6 +237,11 @@ impl Engine for RocksEngine {
         self.limit_buffer(self.get_blocking_bytes());
     }
 
+    fn write_without_waiting(&self, batch: WriteBatch) {
+        self.storage.insert_batch(batch);
+        self.limit_buffer(usize::MAX);
+    }
+
     fn write_unless_collected(
         &self,
         batch: WriteBatch,
@@ -262,6 +267,9 @@ impl Engine for RocksEngine {
         let MemoryBudget { buffer_bytes, max_buffer_bytes, .. } = self.budget;
         let moderate_bytes = max_buffer_bytes.saturating_sub(INBOUND_BYTES).max(buffer_bytes / 8);
         match self.storage.get_bytes_behind_flush() {
+            _ if self.storage.get_active_bytes() >= self.get_blocking_bytes() => {
+                FlushBacklog::Exhausted
+            }
             bytes if bytes >= self.get_critical_bytes() => FlushBacklog::Critical,
             bytes if bytes >= buffer_bytes / 3 * 2 => FlushBacklog::Large,
             bytes if bytes >= moderate_bytes => FlushBacklog::Moderate,

@@ -382,6 +382,18 @@ mod tests {
     }
 
     #[test]
+    fn write_without_waiting_returns_and_starts_a_flush_when_the_buffer_is_exhausted() {
+        let directory = tempfile::tempdir().unwrap();
+        let engine = RocksEngine::open(directory.path(), 13 * MIB).unwrap();
+        let paused_flushes = engine.storage.pause_flushes();
+        (0..50).for_each(|index| engine.write_without_waiting(create_batch(index)));
+        assert_eq!(engine.get_flush_backlog(), FlushBacklog::Exhausted);
+        drop(paused_flushes);
+        engine.wait_for_capacity();
+        assert_eq!(engine.get_flush_backlog(), FlushBacklog::Small);
+    }
+
+    #[test]
     fn imports_behind_a_slow_flush_leave_room_for_writes() {
         for memory_mib in [13, 66, 200] {
             let directory = tempfile::tempdir().unwrap();
@@ -413,7 +425,8 @@ mod tests {
                 set_buffers(vec![active]);
                 backlog
             });
-            assert!(backlog != FlushBacklog::Critical, "memory_mib {memory_mib}");
+            let is_closed = matches!(backlog, FlushBacklog::Critical | FlushBacklog::Exhausted);
+            assert!(!is_closed, "memory_mib {memory_mib}");
         }
     }
 }

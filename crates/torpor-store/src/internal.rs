@@ -181,7 +181,7 @@ impl Deltas {
 pub(crate) struct RoundReport {
     /// The sessions that have deltas or unsent claims.
     pub sessions: Vec<SessionReport>,
-    /// How long the oldest unsynced log write has waited.
+    /// How long the oldest unsynced log write has waited, or the write buffer has been exhausted.
     pub sync_wait: Duration,
     pub counts: StoreReport,
     pub audit: Option<ReplicaAudit>,

@@ -1,6 +1,6 @@
 //! Tells the control while the engine is stalled.
 //!
-//! No write waits for the engine's disk until the write buffer is full, and the store then only refuses
+//! No worker waits for the engine's disk, and until the write buffer is exhausted the store only refuses
 //! writes. So the log's syncs and the workers' rounds do not show such a stall.
 
 use std::fs::File;

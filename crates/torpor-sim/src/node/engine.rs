@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use torpor_engine::{CacheMiss, ChangePage, Engine, LogPageId, MemoryEngine, Version, WriteBatch};
+use torpor_engine::{
+    CacheMiss, ChangePage, Engine, FlushBacklog, LogPageId, MemoryEngine, Version, WriteBatch,
+};
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
@@ -65,6 +67,10 @@ impl Engine for RecordingEngine {
     ) -> bool {
         self.record_writes(&batch);
         self.inner.write_unless_collected(batch, history_ts, span_points)
+    }
+
+    fn get_flush_backlog(&self) -> FlushBacklog {
+        self.inner.get_flush_backlog()
     }
 
     fn flush(&self) {

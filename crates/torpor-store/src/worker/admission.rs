@@ -241,7 +241,7 @@ impl Worker {
     }
 
     /// A window follows only the fastest majority, and the engine's flush is on no request's path.
-    /// Without this rule, writes would fill a slower follower's queues, or block a worker in its engine.
+    /// Without this rule, writes would fill a slower follower's queues, or exhaust the write buffer.
     fn get_class_state(&self, class: WorkClass) -> ClassState {
         let context = &self.context;
         let throttle_delay =
@@ -252,7 +252,7 @@ impl Worker {
             WorkClass::Write | WorkClass::Lock => {
                 let is_rate_limited = context.output.admission.feed_rate_limit.is_active();
                 match (context.env.engine.get_flush_backlog(), get_congestion()) {
-                    (FlushBacklog::Critical, _) => ClassState::Closed,
+                    (FlushBacklog::Critical | FlushBacklog::Exhausted, _) => ClassState::Closed,
                     (_, Congestion::None | Congestion::ManyFeeds) if !is_rate_limited => {
                         ClassState::Open
                     }

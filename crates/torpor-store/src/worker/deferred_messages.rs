@@ -91,7 +91,11 @@ impl Worker {
 
     fn dispatch_message(&mut self, from: NodeId, message: PeerMessage) {
         match message {
-            PeerMessage::Region(message) => self.handle_message(from, message),
+            PeerMessage::Region(message) => {
+                if let Some(message) = self.held_appends.admit_message(from, message) {
+                    self.handle_message(from, message)
+                }
+            }
             PeerMessage::Elections(list) => self.handle_election_list(from, &list),
         }
     }

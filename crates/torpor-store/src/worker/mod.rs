@@ -7,6 +7,7 @@ mod deferred_messages;
 mod description;
 mod dispatch;
 mod environment;
+mod held_appends;
 mod held_replies;
 mod inspection;
 mod key_index;
@@ -32,6 +33,7 @@ use self::admission::PendingRequest;
 pub(crate) use self::context::Context;
 use self::deferred_messages::{DeferredMessages, PeerMessage};
 pub(crate) use self::environment::Environment;
+use self::held_appends::HeldAppends;
 use self::inspection::SlowestSearch;
 use self::key_index::KeyIndex;
 use self::leader_wait::{LeaderWaits, MAX_LEADER_WAIT};
@@ -65,6 +67,7 @@ pub struct Worker {
     pub(crate) vacancy_request: VacancyRequest,
     pub(crate) checkpoints: Checkpoints,
     deferred_messages: DeferredMessages,
+    held_appends: HeldAppends,
     leader_waits: LeaderWaits,
     region_costs: RegionCosts,
     memory_use: MemoryUse,
@@ -86,6 +89,7 @@ impl Worker {
             vacancy_request: VacancyRequest::default(),
             checkpoints: Checkpoints::default(),
             deferred_messages: DeferredMessages::new(),
+            held_appends: HeldAppends::default(),
             leader_waits: LeaderWaits::default(),
             region_costs: RegionCosts::default(),
             memory_use: MemoryUse::default(),
@@ -190,6 +194,7 @@ impl Worker {
     /// Runs the due timers, and turns everything since the previous flush into actions.
     pub fn flush(&mut self, now: MonotonicTime) {
         self.context.env.now = now;
+        self.release_held_appends();
         self.run_round_slice();
         self.run_election_timers();
         self.advance_replicas();
@@ -223,6 +228,7 @@ impl Worker {
             .chain(context.output.held_replies.poll_timeout())
             .chain(self.running_round.as_ref().map(|_| context.env.now))
             .chain(self.leader_waits.poll_timeout())
+            .chain(self.held_appends.poll_timeout(context.env.now))
             .min()
     }
 

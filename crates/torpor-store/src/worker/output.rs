@@ -167,7 +167,7 @@ impl Output {
 
     pub fn flush_engine_batch(&mut self, engine: &CachedEngine) {
         if !self.engine_batch.is_empty() {
-            engine.write(mem::take(&mut self.engine_batch));
+            engine.write_without_waiting(mem::take(&mut self.engine_batch));
         }
     }
 

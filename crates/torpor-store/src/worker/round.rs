@@ -149,7 +149,8 @@ impl Worker {
         let report = RoundReport {
             congestion: self.get_congestion(),
             sessions: self.context.sessions.take_reports(),
-            sync_wait: self.context.output.log.get_sync_wait(round.running_time),
+            sync_wait: (self.context.output.log.get_sync_wait(round.running_time))
+                .max(self.held_appends.get_flush_wait(round.running_time)),
             counts,
             audit: round.is_audit_requested.then(|| self.audit_replicas()),
             slowest: self.find_slowest_replica().map(Box::new),
