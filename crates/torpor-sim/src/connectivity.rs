@@ -85,6 +85,7 @@ impl Connectivity {
         if let Fault::PauseProcess(node)
         | Fault::PauseWorker { store: node, .. }
         | Fault::SlowDisk { node, .. }
+        | Fault::ExhaustWriteBuffer(node)
         | Fault::HangDisk(node) = *fault
         {
             self.stalled = self.stalled | node;
@@ -113,6 +114,7 @@ impl Connectivity {
             Fault::PauseWorker { store: node, .. }
             | Fault::SlowDisk { node, .. }
             | Fault::HandOver(node)
+            | Fault::ExhaustWriteBuffer(node)
             | Fault::HangDisk(node) => self.running = self.running - node,
             Fault::StepClock { node, .. } => self.correct_clocks = self.correct_clocks - node,
         }

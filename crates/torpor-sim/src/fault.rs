@@ -51,6 +51,8 @@ pub enum Fault {
         max_latency: Duration,
     },
     HangDisk(NodeId),
+    /// The engine reports that its write buffer is exhausted, as behind a flush that does not end.
+    ExhaustWriteBuffer(NodeId),
     /// The store refuses new data.
     FillDisk(NodeId),
     /// The node hands over its leadership, as before a stop. The repair restarts it.

@@ -138,6 +138,7 @@ pub(crate) struct Conditions {
     paused_workers: u32,
     is_disk_hung: bool,
     is_disk_full: bool,
+    is_buffer_exhausted: bool,
     is_handing_over: bool,
     extra_disk_latency: Duration,
     clock_offset_ms: i64,
@@ -157,6 +158,9 @@ impl Conditions {
                     conditions.paused_workers |= 1 << worker_index;
                 }
                 Fault::FillDisk(node) if node == id => conditions.is_disk_full = true,
+                Fault::ExhaustWriteBuffer(node) if node == id => {
+                    conditions.is_buffer_exhausted = true
+                }
                 Fault::HandOver(node) if node == id => conditions.is_handing_over = true,
                 Fault::HangDisk(node) if node == id => conditions.is_disk_hung = true,
                 Fault::SlowDisk { node, max_latency } if node == id => {
@@ -216,6 +220,10 @@ impl Node {
 
     pub fn set_conditions(&mut self, environment: &mut Environment, conditions: Conditions) {
         self.conditions = conditions;
+        self.storage.engine.set_flush_backlog(match conditions.is_buffer_exhausted {
+            true => torpor_engine::FlushBacklog::Exhausted,
+            false => torpor_engine::FlushBacklog::Small,
+        });
         if let Some(process) = &mut self.process {
             process.set_conditions(environment, conditions);
         }

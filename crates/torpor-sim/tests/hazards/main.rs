@@ -10,6 +10,7 @@ mod counterexamples;
 mod delayed_messages;
 mod disasters;
 mod distant_zones;
+mod exhausted_buffer;
 mod failover;
 mod feed;
 mod fenced_streams;
