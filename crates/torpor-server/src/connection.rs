@@ -3,9 +3,10 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
 use torpor_tls::{Connection, Peer, SocketLabel};
@@ -16,6 +17,9 @@ const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than two intervals of the gRPC server's pings, which every live client answers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(150);
 const REFUSED_CONNECTION_LIFETIME: Duration = Duration::from_secs(2);
+/// Copying a larger write would cost more than its own packet.
+const MAX_MERGED_WRITE_BYTES: usize = 4 << 10;
+const MAX_UNSENT_BYTES: usize = 32 << 10;
 
 /// Counts its live clones. Each open socket holds one.
 #[derive(Clone, Default)]
@@ -32,6 +36,11 @@ pub struct AcceptedConnection {
     /// The connection is above the limit, and stays open only to be told so.
     pub is_refused: bool,
     pub read_pacer: Option<ReadPacer>,
+    /// h2 writes and flushes every response of 256 bytes or more by itself. So the small writes of a gRPC
+    /// connection wait here for its task's next poll, which begins with a read.
+    unsent: BytesMut,
+    /// TLS may still hold bytes that have left `unsent`.
+    needs_flush: bool,
     timer: Pin<Box<Sleep>>,
     /// Bytes have arrived since `timer` was set, or the peer has made room for a blocked write.
     has_received: bool,
@@ -47,6 +56,8 @@ impl AcceptedConnection {
             connection,
             is_refused,
             read_pacer: None,
+            unsent: BytesMut::new(),
+            needs_flush: false,
             timer,
             has_received: false,
             is_write_blocked: false,
@@ -72,6 +83,23 @@ impl AcceptedConnection {
         Poll::Pending
     }
 
+    fn poll_unsent(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.unsent.is_empty() {
+            let write = Pin::new(&mut self.connection).poll_write(context, &self.unsent);
+            match ready!(self.observe_write(context, write))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                byte_count => self.unsent.advance(byte_count),
+            }
+            self.needs_flush = true;
+        }
+        if self.needs_flush {
+            let flush = Pin::new(&mut self.connection).poll_flush(context);
+            ready!(self.observe_write(context, flush))?;
+            (self.unsent, self.needs_flush) = (BytesMut::new(), false);
+        }
+        Poll::Ready(Ok(()))
+    }
+
     /// An HTTP/2 server reads nothing while a write is blocked, so that write must time out itself.
     fn observe_write<T>(
         &mut self,
@@ -93,6 +121,7 @@ impl AsyncRead for AcceptedConnection {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        let _ = self.poll_unsent(context)?;
         let Self { connection, read_pacer, .. } = &mut *self;
         let read = match read_pacer {
             Some(pacer) => pacer.poll_read(connection, context, buffer),
@@ -108,12 +137,11 @@ impl AsyncRead for AcceptedConnection {
 
 impl AsyncWrite for AcceptedConnection {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let write = Pin::new(&mut self.connection).poll_write(context, bytes);
-        self.observe_write(context, write)
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -121,6 +149,18 @@ impl AsyncWrite for AcceptedConnection {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        let byte_count = slices.iter().map(|slice| slice.len()).sum();
+        let is_merged = self.read_pacer.is_some() && byte_count <= MAX_MERGED_WRITE_BYTES;
+        if !is_merged || self.unsent.len() + byte_count > MAX_UNSENT_BYTES {
+            ready!(self.poll_unsent(context))?;
+        }
+        if is_merged {
+            if self.unsent.is_empty() {
+                context.waker().wake_by_ref();
+            }
+            slices.iter().for_each(|slice| self.unsent.extend_from_slice(slice));
+            return Poll::Ready(Ok(byte_count));
+        }
         let write = Pin::new(&mut self.connection).poll_write_vectored(context, slices);
         self.observe_write(context, write)
     }
@@ -130,11 +170,15 @@ impl AsyncWrite for AcceptedConnection {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if !self.unsent.is_empty() {
+            return Poll::Ready(Ok(()));
+        }
         let write = Pin::new(&mut self.connection).poll_flush(context);
         self.observe_write(context, write)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_unsent(context))?;
         Pin::new(&mut self.connection).poll_shutdown(context)
     }
 }

@@ -23,6 +23,7 @@ impl<N: Network> UnaryService for PublicService<N> {
             UnaryMethod::MultiGet => call_handler(request, |it| self.multi_get(it)),
             UnaryMethod::Put => call_handler(request, |it| self.put(it)),
             UnaryMethod::Delete => call_handler(request, |it| self.delete(it)),
+            UnaryMethod::Add => call_handler(request, |it| self.add(it)),
             UnaryMethod::Commit => call_handler(request, |it| self.commit(it)),
         }
     }

@@ -38,6 +38,7 @@ pub enum UnaryMethod {
     MultiGet,
     Put,
     Delete,
+    Add,
     Commit,
 }
 
