@@ -20,6 +20,9 @@ const TARGET_FRAME_BYTES: usize = 1 << 20;
 /// Leaves space in a message for the replies that precede a large one.
 const MAX_REPLY_BYTES: usize = torpor_api::MAX_MESSAGE_BYTES - (4 << 20);
 const INITIAL_BUFFER_BYTES: usize = 8 << 10;
+/// An outbox keeps this many emptied buffers, each up to this size.
+const MAX_SPARE_BUFFER_COUNT: usize = 4;
+const MAX_SPARE_BUFFER_BYTES: usize = 256 << 10;
 /// Copying a log entry of this size costs more than a separate socket write.
 const MIN_SHARED_ENTRY_BYTES: usize = 256 << 10;
 
@@ -81,6 +84,7 @@ pub struct Outbox {
     /// Keyed by the address of the queue, which the entry keeps alive.
     client_replies: FxHashMap<usize, (Arc<ReplyQueue>, Vec<u8>)>,
     unflushed: UnflushedLinks,
+    spare_buffers: Vec<Vec<u8>>,
 }
 
 /// The links that have queued frames. A caller that holds a lock flushes them after releasing it.
@@ -106,6 +110,7 @@ impl Outbox {
             peer_messages: FxHashMap::default(),
             client_replies: FxHashMap::default(),
             unflushed: UnflushedLinks::default(),
+            spare_buffers: Vec::new(),
         }
     }
 
@@ -124,7 +129,10 @@ impl Outbox {
     }
 
     fn get_peer_buffer(&mut self, to: NodeId, lane: Lane) -> &mut Vec<u8> {
-        let messages = self.peer_messages.entry((to, lane)).or_insert_with(create_buffer);
+        let messages = self
+            .peer_messages
+            .entry((to, lane))
+            .or_insert_with(|| self.spare_buffers.pop().unwrap_or_else(create_buffer));
         if messages.len() >= TARGET_FRAME_BYTES {
             self.unflushed.enqueue(self.transport.get_link(to, lane), messages);
             messages.clear();
@@ -157,8 +165,14 @@ impl Outbox {
 
     /// Moves the output into its destinations' queues, which fixes its order.
     pub fn enqueue_output(&mut self) -> UnflushedLinks {
-        for ((to, lane), messages) in self.peer_messages.drain() {
+        for ((to, lane), mut messages) in self.peer_messages.drain() {
             self.unflushed.enqueue(self.transport.get_link(to, lane), &messages);
+            if self.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT
+                && messages.capacity() <= MAX_SPARE_BUFFER_BYTES
+            {
+                messages.clear();
+                self.spare_buffers.push(messages);
+            }
         }
         for (_, (queue, replies)) in self.client_replies.drain() {
             queue.push_replies(replies);

@@ -1,5 +1,6 @@
 //! Splits a received batch among the workers, the control and the gateway.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -32,6 +33,13 @@ const MAX_GATEWAY_BYTES: usize = 256 << 20;
 const MIN_GATEWAY_REQUEST_BYTES: usize = 8 << 10;
 /// Coordinating a larger transaction would hold up an event loop.
 const MAX_INLINE_REQUEST_BYTES: usize = 64 << 10;
+/// The capacity that a worker's share keeps after a burst.
+const RETAINED_ITEM_COUNT: usize = 256;
+
+thread_local! {
+    /// Emptied by the thread's previous dispatch, and probably still in the CPU's cache.
+    static SPARE_BATCHES: Cell<Vec<WorkerBatch>> = const { Cell::new(Vec::new()) };
+}
 
 pub struct StoreCore {
     store: Arc<Store>,
@@ -75,11 +83,14 @@ impl Dispatch<'_> {
     }
 
     fn submit_batches(mut self) {
-        for (worker, batch) in self.store.workers.iter().zip(self.batches) {
+        for (worker, batch) in self.store.workers.iter().zip(&mut self.batches) {
+            batch.backlogs = None;
             if !batch.items.is_empty() {
-                worker.inbox.push_items(batch.items);
+                worker.inbox.push_items(batch.items.drain(..));
+                batch.items.shrink_to(RETAINED_ITEM_COUNT);
             }
         }
+        SPARE_BATCHES.set(self.batches);
         self.replies.send_output();
     }
 }
@@ -157,7 +168,8 @@ impl StoreCore {
 impl Core for StoreCore {
     fn handle_batch(&self, messages: Vec<ReceivedMessage>, requests: Vec<ReceivedRequest>) {
         let store = &*self.store;
-        let batches = store.workers.iter().map(|_| WorkerBatch::default()).collect();
+        let mut batches = SPARE_BATCHES.take();
+        batches.resize_with(store.workers.len(), WorkerBatch::default);
         let mut dispatch = Dispatch {
             store,
             batches,

@@ -12,6 +12,9 @@ use torpor_witness::Stamp;
 const HEADER_BYTES: usize = 8;
 /// Well above the largest request or reply, which is below 64 MiB.
 pub const MAX_PAYLOAD_BYTES: usize = 256 << 20;
+/// Estimates the length of a list of messages, whose growth would copy them all.
+const MEAN_MESSAGE_BYTES: usize = 64;
+const MAX_RESERVED_MESSAGE_COUNT: usize = 512;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
@@ -35,7 +38,8 @@ pub struct Frame {
 impl Frame {
     pub fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
         let (stamp, mut remainder) = postcard::take_from_bytes(payload)?;
-        let mut messages = Vec::new();
+        let estimated_count = remainder.len().div_ceil(MEAN_MESSAGE_BYTES);
+        let mut messages = Vec::with_capacity(estimated_count.min(MAX_RESERVED_MESSAGE_COUNT));
         while !remainder.is_empty() {
             let (message, next) = postcard::take_from_bytes(remainder)?;
             messages.push((message, remainder.len() - next.len()));
