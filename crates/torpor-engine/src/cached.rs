@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use torpor_proto::Timestamp;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::{RecordedOutcome, RetryKey};
+use torpor_proto::{Key, KeyRange, Timestamp};
 
 use crate::{CacheMiss, Engine, FlushBacklog, Version, WriteBatch};
 
@@ -27,6 +27,16 @@ impl CachedEngine {
 
     pub fn get_cached(&self, key: &[u8], read_ts: Timestamp) -> Result<Option<Version>, CacheMiss> {
         self.0.get_cached(key, read_ts)
+    }
+
+    pub fn scan_cached(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    ) -> Result<(), CacheMiss> {
+        self.0.scan_cached(range, read_ts, is_reverse, visit)
     }
 
     pub fn get_cached_outcome(&self, key: &RetryKey) -> Result<Option<RecordedOutcome>, CacheMiss> {

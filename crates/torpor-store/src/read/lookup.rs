@@ -19,6 +19,8 @@ const MAX_VISITED_KEYS: usize = 100_000;
 const SHARD_LOOKUP_COST: usize = 4;
 /// A read of more keys always goes to a task, so that it does not delay the worker.
 const MAX_INLINE_KEYS: usize = 16;
+/// A scan costs as much as ten gets, and can skip a few hundred keys before it misses.
+const MAX_INLINE_SCANS_PER_BATCH: usize = 8;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Lookup {
@@ -137,12 +139,28 @@ impl Lookup {
         matches!(&self.target, ReadTarget::Keys(keys) if keys.len() <= MAX_INLINE_KEYS)
     }
 
-    pub fn try_run_cached(&self, engine: &CachedEngine) -> Option<Result<ReadResponse, Error>> {
+    /// `scan_count` counts the scans that the worker's current batch has tried.
+    pub fn try_run_cached(
+        &self,
+        engine: &CachedEngine,
+        scan_count: &mut usize,
+    ) -> Option<Result<ReadResponse, Error>> {
         match &self.target {
             ReadTarget::Keys(keys) if keys.len() <= MAX_INLINE_KEYS => {
                 let response =
                     self.read_keys(keys, |key| engine.get_cached(key, self.get_upper_ts()));
                 Some(self.check_response(response.ok()?, engine))
+            }
+            &ReadTarget::Scan { ref range, is_reverse, row_limit, shard: Shard::ALL, .. }
+                if row_limit as usize <= MAX_INLINE_KEYS
+                    && self.overlay.is_empty()
+                    && *scan_count < MAX_INLINE_SCANS_PER_BATCH =>
+            {
+                *scan_count += 1;
+                let mut page = self.start_page(row_limit as usize);
+                let add_row = &mut |key, version| page.add(key, Some(version));
+                engine.scan_cached(range, self.get_upper_ts(), is_reverse, add_row).ok()?;
+                Some(self.check_response(page.response, engine))
             }
             _ => None,
         }

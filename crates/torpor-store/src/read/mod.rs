@@ -55,6 +55,8 @@ pub(crate) struct Reads {
     /// The gets whose request for a read index has not left the worker, by key hash, each with the
     /// term that the request carries.
     unsent_gets: FxHashMap<u32, (ReadId, Term)>,
+    /// In the current batch.
+    inline_scan_count: usize,
 }
 
 impl Reads {
@@ -64,6 +66,7 @@ impl Reads {
 
     pub fn mark_requests_sent(&mut self) {
         self.unsent_gets.clear();
+        self.inline_scan_count = 0;
     }
 }
 
@@ -132,7 +135,7 @@ impl Reader<'_> {
     /// Answers from memory, or hands the read to a thread that may block.
     fn run_lookup(&mut self, tokens: &[Token], lookup: Lookup) {
         tokens.iter().for_each(|_| self.output.counters.increment(Counter::Reads));
-        match lookup.try_run_cached(&self.env.engine) {
+        match lookup.try_run_cached(&self.env.engine, &mut self.reads.inline_scan_count) {
             Some(result) => self.reply_to_all(tokens, result.map(Response::Read)),
             None => {
                 for (&token, lookup) in tokens.iter().zip(repeat_n(lookup, tokens.len())) {
