@@ -2,10 +2,10 @@
 //!
 //! An iteration reads the loop's sockets, runs one batch of its worker, and writes each destination
 //! once. Its *overhead* is the CPU time that a later start could have shared with the next iteration:
-//! the wake-up, and the packets to destinations that get several in a row. After each iteration the
-//! loop pauses for that overhead, divided by the idle share of the machine. So the *tick*, which is the
-//! time between two iterations, grows with the load and with the cost of a packet, and an idle loop has
-//! none. `journal/event-loop.md` has the measurements.
+//! the wake-up, and the packets to destinations that get several in a row. The *tick*, which is the
+//! least time between the starts of two iterations, is that overhead divided by the idle share of the
+//! machine. So it grows with the load and with the cost of a packet, and an idle loop never pauses.
+//! `journal/event-loop.md` has the measurements.
 
 use std::time::Duration;
 
@@ -48,9 +48,9 @@ impl FlushPolicy {
             / AVERAGED_WRITE_COUNT;
     }
 
-    /// Returns the CPU time of sending one packet and receiving one.
+    /// Returns the CPU time that one write to a socket costs this machine.
     pub fn get_packet_cost(&self, load: MachineLoad) -> Duration {
-        2 * self.mean_write_duration + load.external_packet_cost
+        self.mean_write_duration + load.external_packet_cost
     }
 
     /// Returns when the next iteration may start, or `None` if it may start now. No input ends the pause.
@@ -64,10 +64,10 @@ impl FlushPolicy {
     ) -> Option<MonotonicTime> {
         // The wake-up costs about as much as a packet.
         let packet_count = 1 + std::mem::take(&mut self.mergeable_write_count);
-        let pause = (self.get_packet_cost(load) * packet_count).div_f32(load.get_idle_share());
+        let tick = (self.get_packet_cost(load) * packet_count).div_f32(load.get_idle_share());
         let earliest_end =
             MonotonicTime(start_time.0.saturating_sub(BURST_ALLOWANCE.as_micros() as u64));
-        let pause_end = self.pause_end.max(earliest_end) + (now - start_time) + pause;
+        let pause_end = self.pause_end.max(earliest_end) + tick;
         self.pause_end =
             pause_end.min(if has_backlog { now } else { now.max(start_time + MAX_TICK) });
         (self.pause_end >= now + MIN_PAUSE).then_some(self.pause_end)
@@ -116,13 +116,13 @@ mod tests {
 
     #[test]
     fn tick_grows_with_the_links_the_utilization_and_the_packet_cost() {
-        assert_eq!(settle_tick(LOOPBACK, 2, 0, false), Some(16));
-        assert_eq!(settle_tick(LOOPBACK, 14, 0, false), Some(40));
+        assert_eq!(settle_tick(LOOPBACK, 2, 0, false), None);
+        assert_eq!(settle_tick(LOOPBACK, 19, 0, false), Some(20));
         assert_eq!(
-            settle_tick(MachineLoad { utilization: 0.75, ..LOOPBACK }, 2, 0, false),
-            Some(34)
+            settle_tick(MachineLoad { utilization: 0.75, ..LOOPBACK }, 19, 0, false),
+            Some(80)
         );
-        assert_eq!(settle_tick(SMALL_MACHINE, 2, 0, false), Some(130));
+        assert_eq!(settle_tick(SMALL_MACHINE, 2, 0, false), Some(114));
         assert_eq!(settle_tick(SMALL_MACHINE, 14, 0, false), Some(400));
     }
 

@@ -162,7 +162,7 @@ pub fn collect_gauges(event_loops: &[Arc<EventLoop>]) -> [Gauge; 2] {
         ),
         Gauge(
             "packet_cost_seconds",
-            "The estimated CPU time of sending one packet and receiving one.",
+            "The estimated CPU time that one write to a socket costs this machine.",
             find_max(|it| &it.packet_cost_ns) / 1e9,
         ),
     ]
