@@ -6,6 +6,7 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use postcard::experimental::serialized_size;
+use postcard::ser_flavors::Flavor;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -31,7 +32,34 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Appends the encoding of `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("writing to a Vec cannot fail");
+    postcard::serialize_with_flavor(value, Appender(buffer)).expect("writing to a Vec cannot fail")
+}
+
+/// Most slices are integers of a few bytes, which cost less to push than a call of `memcpy`.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        const MAX_VARINT_BYTES: usize = 10;
+        match bytes.len() <= MAX_VARINT_BYTES {
+            true => bytes.iter().for_each(|&byte| self.0.push(byte)),
+            false => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
