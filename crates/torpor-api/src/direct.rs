@@ -121,7 +121,10 @@ pub fn decode_batch<T: DeserializeOwned>(
 
 /// Is [`decode_batch`] in bounded memory, for the payload of a client.
 pub fn decode_requests(mut payload: &[u8]) -> Result<Vec<(u64, Request)>, Status> {
-    let (mut entries, mut structure_bytes) = (Vec::new(), 0);
+    const MEAN_REQUEST_BYTES: usize = 64;
+    const MAX_RESERVED_COUNT: usize = 256;
+    let estimated_count = payload.len().div_ceil(MEAN_REQUEST_BYTES).min(MAX_RESERVED_COUNT);
+    let (mut entries, mut structure_bytes) = (Vec::with_capacity(estimated_count), 0);
     while !payload.is_empty() {
         let input = CountingInput { source: Slice::new(payload), structure_bytes };
         let mut deserializer = postcard::Deserializer::from_flavor(input);

@@ -80,6 +80,8 @@ impl<T: QueueItem, const QUEUE_COUNT: usize> QueueSet<T, QUEUE_COUNT> {
             }
             queue.bytes -= taken.bytes;
             if queue.items.is_empty() {
+                // The next items start at the buffer's beginning, which is still in the CPU's cache.
+                queue.items.clear();
                 queue.items.shrink_to(RETAINED_ITEM_COUNT);
             }
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use prometheus::core::{Collector, Metric};
+use prometheus::local::LocalHistogram;
 use prometheus::proto::MetricFamily;
 use prometheus::{Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts};
 use strum::IntoEnumIterator;
@@ -43,6 +44,15 @@ pub struct Latencies {
     log_syncs: Histogram,
 }
 
+/// The latencies of one thread. Threads that update a histogram for each request contend for its memory.
+pub struct LatencyBatch(Vec<LocalHistogram>);
+
+impl LatencyBatch {
+    pub fn flush(&self) {
+        self.0.iter().for_each(LocalHistogram::flush);
+    }
+}
+
 impl Default for Latencies {
     fn default() -> Self {
         let create_options =
@@ -68,15 +78,34 @@ impl Default for Latencies {
 }
 
 impl Latencies {
-    /// Only a success enters the histogram: fast refusals would pass for throughput and low latency.
     pub fn record_request(&self, kind: RequestKind, duration: Duration, reply: &Reply) {
+        self.classify_reply(reply, || self.requests[kind as usize].observe(duration.as_secs_f64()));
+    }
+
+    pub fn create_batch(&self) -> LatencyBatch {
+        LatencyBatch(self.requests.iter().map(Histogram::local).collect())
+    }
+
+    /// Is [`Self::record_request`], but a success is visible only after [`LatencyBatch::flush`].
+    pub fn record_in_batch(
+        &self,
+        batch: &LatencyBatch,
+        kind: RequestKind,
+        duration: Duration,
+        reply: &Reply,
+    ) {
+        self.classify_reply(reply, || batch.0[kind as usize].observe(duration.as_secs_f64()));
+    }
+
+    /// Only a success enters the histogram: fast refusals would pass for throughput and low latency.
+    fn classify_reply(&self, reply: &Reply, record_success: impl FnOnce()) {
         match reply {
             Err(error) => self.record_failure(&error.get_code().to_string()),
             Ok(Response::Outcome(Outcome::Conflict)) => self.record_failure("conflict"),
             Ok(Response::Outcome(Outcome::ConditionFailed { .. } | Outcome::AddFailed { .. })) => {
                 self.record_failure("condition_failed")
             }
-            Ok(_) => self.requests[kind as usize].observe(duration.as_secs_f64()),
+            Ok(_) => record_success(),
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use slab::Slab;
 use tokio::sync::oneshot;
 use torpor_flow::{MemoryAccount, MemoryCharge, measure_response};
 use torpor_proto::limits::check_limit;
@@ -20,11 +21,13 @@ const TARGET_FRAME_BYTES: usize = 1 << 20;
 /// Leaves space in a message for the replies that precede a large one.
 const MAX_REPLY_BYTES: usize = torpor_api::MAX_MESSAGE_BYTES - (4 << 20);
 const INITIAL_BUFFER_BYTES: usize = 8 << 10;
-/// An outbox keeps this many emptied buffers, each up to this size.
-const MAX_SPARE_BUFFER_COUNT: usize = 4;
-const MAX_SPARE_BUFFER_BYTES: usize = 256 << 10;
+/// The total capacity of the emptied buffers that an outbox keeps.
+const MAX_SPARE_BYTES: usize = 1 << 20;
 /// Copying a log entry of this size costs more than a separate socket write.
 const MIN_SHARED_ENTRY_BYTES: usize = 256 << 10;
+
+/// The queues refuse requests long before a table has this many.
+const SLOT_BITS: u32 = 26;
 
 /// Where the reply to a request goes.
 pub enum ReplyTarget {
@@ -56,25 +59,32 @@ impl ReplyTarget {
     }
 }
 
-/// The requests that a core has not answered. A token is never reused.
+/// The requests that a core has not answered. A token is a serial number and the index of a slot. The
+/// latest free slot is used first, since it is still in the CPU's cache.
 pub struct TokenTable<T> {
-    next_token: u64,
-    waiters: FxHashMap<u64, T>,
+    serial_number: u64,
+    waiters: Slab<(u64, T)>,
 }
 
 impl<T> TokenTable<T> {
     pub fn new() -> Self {
-        Self { next_token: 0, waiters: FxHashMap::default() }
+        Self { serial_number: 0, waiters: Slab::new() }
     }
 
     pub fn insert_waiter(&mut self, waiter: T) -> u64 {
-        self.next_token += 1;
-        self.waiters.insert(self.next_token, waiter);
-        self.next_token
+        let slot = self.waiters.vacant_entry();
+        assert!(slot.key() >> SLOT_BITS == 0, "{} requests are unanswered", slot.key());
+        self.serial_number += 1;
+        let token = self.serial_number << SLOT_BITS | slot.key() as u64;
+        slot.insert((token, waiter));
+        token
     }
 
     pub fn remove_waiter(&mut self, token: u64) -> T {
-        self.waiters.remove(&token).unwrap_or_else(|| panic!("token {token} is answered twice"))
+        match self.waiters.try_remove(token as usize % (1 << SLOT_BITS)) {
+            Some((slot_token, waiter)) if slot_token == token => waiter,
+            _ => panic!("token {token} is answered twice"),
+        }
     }
 }
 
@@ -84,7 +94,28 @@ pub struct Outbox {
     /// Keyed by the address of the queue, which the entry keeps alive.
     client_replies: FxHashMap<usize, (Arc<ReplyQueue>, Vec<u8>)>,
     unflushed: UnflushedLinks,
-    spare_buffers: Vec<Vec<u8>>,
+    spare_buffers: SpareBuffers,
+}
+
+#[derive(Default)]
+struct SpareBuffers {
+    buffers: Vec<Vec<u8>>,
+    bytes: usize,
+}
+
+impl SpareBuffers {
+    fn take_buffer(&mut self) -> Vec<u8> {
+        let buffer = self.buffers.pop().inspect(|buffer| self.bytes -= buffer.capacity());
+        buffer.unwrap_or_else(|| Vec::with_capacity(INITIAL_BUFFER_BYTES))
+    }
+
+    fn return_buffer(&mut self, mut buffer: Vec<u8>) {
+        if (1..=MAX_SPARE_BYTES - self.bytes).contains(&buffer.capacity()) {
+            buffer.clear();
+            self.bytes += buffer.capacity();
+            self.buffers.push(buffer);
+        }
+    }
 }
 
 /// The links that have queued frames. A caller that holds a lock flushes them after releasing it.
@@ -110,7 +141,7 @@ impl Outbox {
             peer_messages: FxHashMap::default(),
             client_replies: FxHashMap::default(),
             unflushed: UnflushedLinks::default(),
-            spare_buffers: Vec::new(),
+            spare_buffers: SpareBuffers::default(),
         }
     }
 
@@ -132,7 +163,7 @@ impl Outbox {
         let messages = self
             .peer_messages
             .entry((to, lane))
-            .or_insert_with(|| self.spare_buffers.pop().unwrap_or_else(create_buffer));
+            .or_insert_with(|| self.spare_buffers.take_buffer());
         if messages.len() >= TARGET_FRAME_BYTES {
             self.unflushed.enqueue(self.transport.get_link(to, lane), messages);
             messages.clear();
@@ -144,7 +175,8 @@ impl Outbox {
         match target {
             ReplyTarget::Client { queue, id } => {
                 let entry = self.client_replies.entry(Arc::as_ptr(&queue).addr());
-                let (queue, replies) = entry.or_insert_with(|| (queue, create_buffer()));
+                let (queue, replies) =
+                    entry.or_insert_with(|| (queue, self.spare_buffers.take_buffer()));
                 queue.encode_reply(replies, id, &reply);
             }
             ReplyTarget::Peer { node, lane, id } => {
@@ -165,17 +197,13 @@ impl Outbox {
 
     /// Moves the output into its destinations' queues, which fixes its order.
     pub fn enqueue_output(&mut self) -> UnflushedLinks {
-        for ((to, lane), mut messages) in self.peer_messages.drain() {
+        for ((to, lane), messages) in self.peer_messages.drain() {
             self.unflushed.enqueue(self.transport.get_link(to, lane), &messages);
-            if self.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT
-                && messages.capacity() <= MAX_SPARE_BUFFER_BYTES
-            {
-                messages.clear();
-                self.spare_buffers.push(messages);
-            }
+            self.spare_buffers.return_buffer(messages);
         }
-        for (_, (queue, replies)) in self.client_replies.drain() {
-            queue.push_replies(replies);
+        for (_, (queue, mut replies)) in self.client_replies.drain() {
+            queue.push_replies(&mut replies);
+            self.spare_buffers.return_buffer(replies);
         }
         std::mem::take(&mut self.unflushed)
     }
@@ -214,6 +242,17 @@ pub fn append_bounded_reply(
         .inspect_err(|_| buffer.truncate(start))
 }
 
-fn create_buffer() -> Vec<u8> {
-    Vec::with_capacity(INITIAL_BUFFER_BYTES)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "is answered twice")]
+    fn answered_token_does_not_match_the_next_waiter_of_its_slot() {
+        let mut table = TokenTable::new();
+        let first_token = table.insert_waiter("first");
+        assert_eq!(table.remove_waiter(first_token), "first");
+        table.insert_waiter("second");
+        table.remove_waiter(first_token);
+    }
 }

@@ -93,7 +93,7 @@ pub enum WorkerAction {
         stores: Vec<NodeId>,
     },
     /// Runs [`Task::run`] on a thread that may block.
-    RunTask(Task),
+    RunTask(Box<Task>),
     /// Asks for a checkpoint soon: the data of removed replicas is deleted only after one.
     RequestCheckpoint,
     CheckpointReady,

@@ -61,7 +61,7 @@ pub(crate) enum Job {
 }
 
 #[derive(Debug)]
-pub struct TaskResult(pub(crate) JobResult);
+pub struct TaskResult(pub(crate) Box<JobResult>);
 
 #[derive(Debug)]
 pub(crate) enum JobResult {
@@ -158,7 +158,7 @@ impl Task {
                 JobResult::Deleted(ranges)
             }
         };
-        TaskOutput::ToWorker(TaskResult(result))
+        TaskOutput::ToWorker(TaskResult(Box::new(result)))
     }
 
     /// Returns the request that the task answers. The driver may refuse that instead of running the task.

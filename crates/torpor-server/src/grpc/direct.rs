@@ -98,7 +98,7 @@ impl ExchangeStream {
             if let Err(error) = self.replies.get_caller().authorize_request(&mut request) {
                 let mut payload = Vec::new();
                 self.replies.encode_reply(&mut payload, id, &Err(error));
-                self.replies.push_replies(payload);
+                self.replies.push_replies(&mut payload);
                 return None;
             }
             let target = ReplyTarget::Client { queue: self.replies.clone(), id };

@@ -21,6 +21,8 @@ use crate::outbox::append_bounded_reply;
 const MIN_DISCARDED_BYTES: usize = 1 << 10;
 /// Beyond these, a stream's feed frames need memory as read results do.
 const MAX_UNSENT_FRAMES: usize = 4;
+/// A larger payload is moved into the queue.
+const MAX_COPIED_BYTES: usize = 64 << 10;
 /// The resolution of a client's timers.
 const MIN_SEND_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -41,6 +43,8 @@ struct Unsent {
     payloads: VecDeque<(Vec<u8>, MemoryCharge)>,
     /// The stream may send the payloads.
     is_flushed: bool,
+    /// The capacity of the next payload. Several workers add to it, and its growth would copy it.
+    expected_bytes: usize,
 }
 
 impl Output for ReplyQueue {
@@ -91,7 +95,7 @@ impl ReplyQueue {
     pub fn encode_reply(self: &Arc<Self>, payload: &mut Vec<u8>, id: u64, reply: &Reply) {
         self.unanswered_count.fetch_sub(1, Ordering::Relaxed);
         if payload.len() >= TARGET_BATCH_BYTES {
-            self.push_replies(std::mem::take(payload));
+            self.push_replies(payload);
         }
         // These have no effect that the client must learn of. A feed has one frame at a time, and it
         // must arrive whatever other clients hold.
@@ -119,16 +123,24 @@ impl ReplyQueue {
         }
     }
 
-    pub fn push_replies(self: &Arc<Self>, payload: Vec<u8>) {
+    /// Empties `payload`. A small one keeps its capacity.
+    pub fn push_replies(self: &Arc<Self>, payload: &mut Vec<u8>) {
         let bytes = payload.len();
         let mut unsent = self.unsent.lock();
-        let payloads = &mut unsent.payloads;
+        let Unsent { payloads, expected_bytes, .. } = &mut *unsent;
         match payloads.back_mut() {
             Some((last, charge)) if last.len() + bytes <= TARGET_BATCH_BYTES => {
-                last.extend(payload);
+                last.append(payload);
                 charge.add_bytes(bytes);
             }
-            _ => payloads.push_back((payload, self.memory.create_charge(bytes))),
+            _ if bytes > MAX_COPIED_BYTES => {
+                payloads.push_back((std::mem::take(payload), self.memory.create_charge(bytes)))
+            }
+            _ => {
+                let mut copy = Vec::with_capacity(bytes.max(*expected_bytes));
+                copy.append(payload);
+                payloads.push_back((copy, self.memory.create_charge(bytes)))
+            }
         }
         drop(unsent);
         match &self.event_loop {
@@ -140,9 +152,10 @@ impl ReplyQueue {
     /// Returns the oldest payload if it is due. Otherwise the task is woken once one is.
     pub fn pop_payload(&self, context: &mut Context<'_>) -> Option<Vec<u8>> {
         self.waker.register(context.waker());
-        let Unsent { payloads, is_flushed } = &mut *self.unsent.lock();
+        let Unsent { payloads, is_flushed, expected_bytes } = &mut *self.unsent.lock();
         let (payload, _) = payloads.pop_front_if(|_| *is_flushed)?;
         *is_flushed = !payloads.is_empty();
+        *expected_bytes = (2 * payload.len()).min(MAX_COPIED_BYTES);
         Some(payload)
     }
 }
@@ -183,7 +196,7 @@ mod tests {
             store: NodeId(4),
         }));
         let queue = create_queue();
-        queue.push_replies(vec![0; MAX_UNSENT_BYTES]);
+        queue.push_replies(&mut vec![0; MAX_UNSENT_BYTES]);
         let mut payload = Vec::new();
         queue.encode_reply(&mut payload, 1, &read);
         queue.encode_reply(&mut payload, 2, &Ok(Response::Done));

@@ -16,7 +16,7 @@ use super::worker_inbox::WorkerInbox;
 use super::{Store, list_samples};
 use crate::clock;
 use crate::event_loop::{BatchHandler, BatchResult, EventLoop};
-use crate::latency::RequestKind;
+use crate::latency::{LatencyBatch, RequestKind};
 use crate::metrics::{Metric, Sample};
 use crate::outbox::{Outbox, ReplyTarget, TokenTable};
 
@@ -140,6 +140,7 @@ pub struct WorkerDriver {
     index: usize,
     worker: Worker,
     outbox: Outbox,
+    latencies: LatencyBatch,
     control_inputs: Vec<ControlInput>,
     feed_saturation: SaturationMonitor,
     /// Empty between batches.
@@ -162,7 +163,7 @@ impl BatchHandler for WorkerDriver {
         self.handle_items(handle, now, &mut items);
         self.items = items;
         self.worker.flush(clock::get_time());
-        let has_woken_tasks = self.perform_actions(now, policy);
+        let has_woken_tasks = self.perform_actions(clock::get_time(), policy);
         store.node.metrics.add(Metric::WorkerBatches, 1);
         store.node.metrics.add(Metric::WorkerInputs, item_count as u64);
         let mut samples = handle.samples.lock();
@@ -184,6 +185,7 @@ impl WorkerDriver {
         store.workers[index].push_input(WorkerInput::SetBacklog(false));
         let (control_inputs, items, log_append_time) = Default::default();
         Self {
+            latencies: store.node.metrics.latencies.create_batch(),
             store,
             index,
             worker,
@@ -240,7 +242,13 @@ impl WorkerDriver {
                     add_message(&mut self.outbox, self.index, to, message)
                 }
                 WorkerAction::Reply { token, reply } => {
-                    let target = store.finish_request(self.index, token, &reply);
+                    let PendingReply { target, arrival } =
+                        store.workers[self.index].targets.lock().remove_waiter(token.0);
+                    if let Some((kind, received_at)) = arrival {
+                        let (latencies, duration) =
+                            (&store.node.metrics.latencies, now - received_at);
+                        latencies.record_in_batch(&self.latencies, kind, duration, &reply);
+                    }
                     has_gateway_reply |= matches!(target, ReplyTarget::Gateway { .. });
                     self.outbox.add_reply(target, reply);
                 }
@@ -255,13 +263,14 @@ impl WorkerDriver {
                 WorkerAction::WitnessPositions { sequence, stores } => {
                     store.node.request_certification(self.index, sequence, stores)
                 }
-                WorkerAction::RunTask(task) => tasks.push(task),
+                WorkerAction::RunTask(task) => tasks.push(*task),
                 WorkerAction::RequestCheckpoint => store.checkpointer.request_checkpoint(),
                 WorkerAction::CheckpointReady => store.checkpointer.report_worker_ready(),
             }
         }
         // Region messages precede the check that may name their entries.
         self.outbox.send_output();
+        self.latencies.flush();
         if !self.control_inputs.is_empty() {
             store.run_control(self.control_inputs.drain(..));
         }

@@ -440,7 +440,6 @@ impl StoreDriver {
                     );
                 }
                 WorkerAction::RunTask(task) => {
-                    let task = Box::new(task);
                     context.schedule_disk_operation(LocalEvent::RunTask { worker_index, task });
                 }
                 WorkerAction::RequestCheckpoint => {

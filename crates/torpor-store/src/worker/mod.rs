@@ -180,7 +180,7 @@ impl Worker {
                     });
                 }
             }
-            WorkerInput::TaskFinished(result) => self.handle_job_result(result.0),
+            WorkerInput::TaskFinished(result) => self.handle_job_result(*result.0),
             WorkerInput::Checkpoint { truncated_sequence } => {
                 self.start_checkpoint(truncated_sequence)
             }

@@ -152,7 +152,7 @@ impl Output {
         if task.is_small_cache_miss() {
             task.timing_guard = self.speed_meter.start_disk_read(now);
         }
-        self.actions.push(WorkerAction::RunTask(task));
+        self.actions.push(WorkerAction::RunTask(Box::new(task)));
     }
 
     /// Runs `job` once everything that this worker has logged so far is durable.
