@@ -142,13 +142,16 @@ impl ClusterConfig {
             cache_miss_percent: random.choose(&[0, 10, 50, 100]),
             trace_filter: None,
         };
-        config.with_drawn_log_budget()
+        config.with_drawn_storage_limits()
     }
 
-    /// Keeps no entry on disk, a few pages, or as many as the default does.
-    fn with_drawn_log_budget(mut self) -> Self {
+    /// Keeps no entry on disk, a few pages, or as many as the default does. Half of the clusters
+    /// create every replica from a table file.
+    fn with_drawn_storage_limits(mut self) -> Self {
         let budgets = [0, 10_000, self.store_tuning.max_stored_log_bytes];
         self.store_tuning.max_stored_log_bytes = budgets[(self.seed % 3) as usize];
+        let sizes = [0, self.store_tuning.min_table_bytes];
+        self.store_tuning.min_table_bytes = sizes[(self.seed / 3 % 2) as usize];
         self
     }
 
@@ -166,7 +169,7 @@ impl ClusterConfig {
         config.settings.history_retention = Duration::from_secs(1);
         config.checkpoint_interval = random.draw_log_uniform_ms(500, 16_000);
         config.max_checkpoint_skew = Duration::from_millis(random.choose(&[300, 3000, 6000]));
-        config.with_drawn_log_budget()
+        config.with_drawn_storage_limits()
     }
 }
 

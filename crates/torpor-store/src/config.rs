@@ -69,6 +69,8 @@ pub struct Tuning {
     /// The further bytes that it keeps while a live feed has not received them.
     pub unsent_write_bytes: usize,
     pub snapshot_chunk_bytes: usize,
+    /// A new replica of at least this size is written as a table file.
+    pub min_table_bytes: u64,
     /// One worker adds no further batch with writes to a feed frame of this size.
     pub feed_frame_bytes: usize,
     /// The rate at which the store receives snapshot data.
@@ -123,6 +125,7 @@ impl Default for Tuning {
             recent_write_bytes: 64 << 20,
             unsent_write_bytes: 32 << 20,
             snapshot_chunk_bytes: 1 << 20,
+            min_table_bytes: 1 << 20,
             feed_frame_bytes: 2 << 20,
             snapshot_bytes_per_second: 256 << 20,
             rebalance_bytes_per_second: 48 << 20,

@@ -103,6 +103,8 @@ pub enum Counter {
     Overloads,
     /// Chunks received of the locks that a snapshot offer has omitted.
     LockChunks,
+    /// New replicas whose data was ingested as a table file.
+    TableIngestions,
     /// Splits that gave their rows to a child that was already log-only.
     LateSplits,
     /// Key ranges kept as retained copies, because their replica had missed a change of its region.

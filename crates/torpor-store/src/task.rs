@@ -13,7 +13,7 @@ use torpor_proto::{Error, KeyRange, MonotonicTime, NodeId, Timestamp};
 use crate::admin::{MeasureJob, MeasureResult};
 use crate::feed::{CatchUp, CatchUpResult, count_history_bytes};
 use crate::io::Token;
-use crate::lifecycle::{BlockedOffer, Export, Import, ImportResult};
+use crate::lifecycle::{BlockedOffer, Export, Import, ImportResult, PendingTable};
 use crate::read::{Lookup, compute_checksum};
 use crate::stored_log::{LogRead, LogReadResult};
 use crate::txn::{CounterRead, CounterValue, Prefetch};
@@ -52,6 +52,8 @@ pub(crate) enum Job {
     Import(Import),
     Measure(MeasureJob),
     ReadLog(LogRead),
+    /// Removes the file of an abandoned pull.
+    DiscardTable(PendingTable),
     Prefetch(Prefetch),
     ReadCounter(CounterRead),
     /// Looks for data in the range of an offer. The worker holds the range until it gets the result.
@@ -69,6 +71,7 @@ pub(crate) enum JobResult {
     Import(ImportResult),
     Measure(MeasureResult),
     LogRead(LogReadResult),
+    TableDiscarded,
     Prefetched(Prefetch, Result<(), Error>),
     RangeInspected { offer: Box<BlockedOffer>, has_data: bool },
     CounterRead(CounterRead, CounterValue),
@@ -139,6 +142,10 @@ impl Task {
             Job::Export(export) => return export.run(engine),
             Job::CatchUp(catch_up) => JobResult::CatchUp(catch_up.run(engine)),
             Job::Import(import) => JobResult::Import(import.run(engine)),
+            Job::DiscardTable(table) => {
+                drop(table);
+                JobResult::TableDiscarded
+            }
             Job::ReadLog(read) => JobResult::LogRead(read.run(engine)),
             Job::Measure(job) => JobResult::Measure(job.run(engine)),
             Job::Prefetch(mut prefetch) => {
@@ -211,9 +218,10 @@ impl Task {
         matches!(self.job, Job::Import(_))
     }
 
-    /// Returns whether the task deletes ranges. Replaying the log does not repeat that, so the records
-    /// that follow the task's result are invalid for an earlier copy of the engine.
-    pub fn is_range_deletion(&self) -> bool {
+    /// Returns whether the task deletes ranges or ingests a table. Replaying the log does not repeat that,
+    /// so the records that follow the task's result are invalid for an earlier copy of the engine.
+    pub fn bypasses_log(&self) -> bool {
         matches!(self.job, Job::Delete(_))
+            || matches!(&self.job, Job::Import(import) if import.is_ingestion())
     }
 }

@@ -107,9 +107,9 @@ impl Store {
     fn run_tasks(&self, worker_index: usize, tasks: impl IntoIterator<Item = Task>) {
         let (worker, mut outbox) = (&self.workers[worker_index], self.node.create_outbox());
         for task in tasks {
-            let is_range_deletion = task.is_range_deletion();
+            let bypasses_log = task.bypasses_log();
             let output = task.run(&*self.engine, clock::get_time());
-            if is_range_deletion {
+            if bypasses_log {
                 self.advance_seals();
             }
             match output {

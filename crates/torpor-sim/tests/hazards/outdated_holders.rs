@@ -68,15 +68,26 @@ fn frozen_source_vacates_the_range_of_its_later_child() {
 /// deleted key back, and a repeated deletion would lose the others.
 #[test]
 fn keys_change_their_holder_despite_a_crash_after_any_step() {
-    let steps = ["ranges_retained", "ranges_released", "ranges_deleted", "replicas_created"];
+    let steps = [
+        "ranges_retained",
+        "ranges_released",
+        "ranges_deleted",
+        "snapshot_chunks",
+        "replicas_created",
+    ];
     for (step, delay_ms) in
         steps.into_iter().flat_map(|it| [0, 1, 2, 3, 5].map(|delay_ms| (it, delay_ms)))
     {
-        let config = torpor_sim::ClusterConfig {
+        let mut config = torpor_sim::ClusterConfig {
             region_count: 1,
             seed: delay_ms.into(),
             ..create_collection_config()
         };
+        let uses_tables = delay_ms != 2;
+        if uses_tables {
+            config.store_tuning.min_table_bytes = 0;
+        }
+        config.store_tuning.snapshot_chunk_bytes = 1;
         let mut script = Script::new(config);
         let missing = script.followers[0];
         let keys = [0, 1, 2].map(|offset| get_key(REGION, SPLIT_KEY_INDEX + offset));
@@ -97,6 +108,7 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
         script.advance(MAX_LAG);
         script.restart_node(missing);
         assert_child_values(&mut script, missing, &[Some("parent"), Some("child"), None]);
+        assert_eq!(script.get_count("table_ingestions") > 0, uses_tables);
         script.run_checkers();
     }
 }

@@ -150,7 +150,7 @@ mod tests {
         let has_deletion = |actions: Vec<WorkerAction>| {
             actions
                 .iter()
-                .any(|it| matches!(it, WorkerAction::RunTask(task) if task.is_range_deletion()))
+                .any(|it| matches!(it, WorkerAction::RunTask(task) if task.bypasses_log()))
         };
         // The release is in the first log record, so the second checkpoint makes it safe.
         for truncated_sequence in [0, 2] {

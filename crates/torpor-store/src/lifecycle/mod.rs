@@ -21,7 +21,8 @@ pub(crate) use self::log_only_followers::LogOnlyFollowers;
 pub(crate) use self::outdated_holders::VacancyRequest;
 pub(crate) use self::snapshot::{
     BlockedOffer, BlockedOffers, Export, Exports, Import, ImportBounds, ImportResult,
-    LockTransfers, Offer, Pulls, RateLimit, build_lock_chunk, build_offer, is_offer_urgent,
+    LockTransfers, Offer, PendingTable, Pulls, RateLimit, build_lock_chunk, build_offer,
+    is_offer_urgent,
 };
 use crate::Counter;
 use crate::internal::LocalMessage;

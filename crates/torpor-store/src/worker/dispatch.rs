@@ -209,6 +209,7 @@ impl Worker {
         match result {
             JobResult::CatchUp(result) => self.handle_catch_up_result(result),
             JobResult::Import(result) => self.handle_import_result(result),
+            JobResult::TableDiscarded => {}
             JobResult::LogRead(result) => self.handle_log_read(result),
             JobResult::Measure(result) => {
                 self.with_replica(result.region, |replica, context| {

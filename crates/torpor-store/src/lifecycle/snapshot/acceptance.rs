@@ -7,6 +7,7 @@ use torpor_proto::RegionId;
 use super::Offer;
 use crate::Counter;
 use crate::region::{HeldData, Tombstone};
+use crate::task::Job;
 use crate::worker::{Context, Worker};
 
 /// A pull that has received data waits this long for a silent source, unless another one offers.
@@ -19,6 +20,9 @@ impl Context {
             (None, range) if pull.has_received_data() => self.release_imported_range(range),
             (None, range) => self.ownership.cancel_import(range),
             (Some(_), _) => {}
+        }
+        if let Some(table) = pull.table {
+            self.output.run_task(Job::DiscardTable(table), self.env.now);
         }
     }
 

@@ -10,6 +10,7 @@ use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{RegionId, Timestamp, codec};
 
+use super::PendingTable;
 use crate::region::LogItem;
 use torpor_engine::{Engine, WriteBatch};
 
@@ -37,6 +38,8 @@ pub(crate) struct Import {
     /// Up to this timestamp, each deletion in the engine that hides a version of the chunk is in the chunk.
     pub complete_ts: Timestamp,
     pub permit: ImportPermit,
+    /// Takes the chunk instead of the log and the write buffer.
+    pub table: Option<PendingTable>,
 }
 
 #[derive(Debug)]
@@ -49,24 +52,44 @@ pub(crate) struct ImportResult {
 
 #[derive(Debug)]
 pub(crate) struct ImportedChunk {
-    /// An encoded [`LogItem::Import`], after the encoded span points, if there are any.
+    /// An encoded [`LogItem::Import`], after the encoded span points, if there are any. A table has none.
     pub log_items: Vec<Vec<u8>>,
+    pub byte_count: usize,
     pub next_cursor: Option<Bytes>,
 }
 
 impl Import {
-    pub fn run(self, engine: &dyn Engine) -> ImportResult {
-        let Self { region, id, mut chunk, collection_point, span_points, complete_ts, permit } =
-            self;
-        let next_cursor = chunk.next_cursor.take();
+    pub fn is_ingestion(&self) -> bool {
+        self.table.is_some() && self.chunk.next_cursor.is_none()
+    }
+
+    pub fn run(mut self, engine: &dyn Engine) -> ImportResult {
+        let (region, id, next_cursor) = (self.region, self.id, self.chunk.next_cursor.take());
+        let byte_count = codec::count_encoded_bytes(&self.chunk);
+        engine.wait_for_capacity();
+        engine.raise_collection_point(self.collection_point);
+        self.span_points.iter().for_each(|points| engine.raise_span_points(points));
+        // A table needs no permit. Its pull holds the range, or has released it to a deletion that waits for
+        // this task. And no deletion in it can be collected before the older versions have arrived.
+        let log_items = match self.table.take() {
+            Some(table) => {
+                table.add_chunk(*self.chunk, next_cursor.is_none(), engine).then(Vec::new)
+            }
+            None => self.write_chunk(engine),
+        };
+        let imported =
+            log_items.map(|log_items| ImportedChunk { log_items, byte_count, next_cursor });
+        ImportResult { region, id, imported }
+    }
+
+    /// Returns the log items, if the engine has taken the chunk.
+    fn write_chunk(self, engine: &dyn Engine) -> Option<Vec<Vec<u8>>> {
+        let Self { region, chunk, collection_point, span_points, complete_ts, permit, .. } = self;
         let item = LogItem::Import { region, chunk, collection_point };
         let log_item = codec::encode(&item);
         let LogItem::Import { chunk, .. } = item else { unreachable!("the item was just built") };
-        engine.wait_for_capacity();
-        engine.raise_collection_point(collection_point);
         let mut log_items = Vec::new();
         if let Some(points) = span_points.clone() {
-            engine.raise_span_points(&points);
             log_items.push(codec::encode(&LogItem::SpanPoints(points)));
         }
         log_items.push(log_item);
@@ -78,8 +101,7 @@ impl Import {
                 collection_point.history_ts.max(complete_ts),
                 &span_points.unwrap_or_default(),
             );
-        let imported = is_written.then_some(ImportedChunk { log_items, next_cursor });
-        ImportResult { region, id, imported }
+        is_written.then_some(log_items)
     }
 }
 
@@ -121,6 +143,7 @@ mod tests {
                 span_points: None,
                 complete_ts: Timestamp::ZERO,
                 permit: ImportPermit::default(),
+                table: None,
             }
         })
     }

@@ -43,9 +43,12 @@ impl Worker {
         if self.import_bounds.raise_bound(region, &chunk, output) <= complete_ts {
             complete_ts = Timestamp::MAX;
         }
-        let permit = pulls.start_import(region, id);
+        let (permit, table) = (pulls.start_import(region, id), pulls.select_table(region, env));
         let import =
-            Import { region, id, chunk, collection_point, span_points, complete_ts, permit };
+            Import { region, id, chunk, collection_point, span_points, complete_ts, permit, table };
+        if import.is_ingestion() {
+            output.counters.increment(Counter::TableIngestions);
+        }
         output.run_task(Job::Import(import), env.now);
     }
 
@@ -79,6 +82,7 @@ impl Worker {
             // The log has every later deletion.
             complete_ts: Timestamp::MAX,
             permit: pulls.start_import(region, id),
+            table: None,
         };
         output.run_task(Job::Import(import), env.now);
     }

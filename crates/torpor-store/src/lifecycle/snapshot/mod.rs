@@ -21,6 +21,7 @@ mod offer;
 mod pull;
 mod pulls;
 mod rate_limit;
+mod table;
 
 pub(crate) use self::creation::{BlockedOffer, BlockedOffers};
 pub(super) use self::export::build_refusal;
@@ -31,6 +32,7 @@ pub(crate) use self::lock_transfer::{LockTransfers, build_lock_chunk};
 pub(crate) use self::offer::{Offer, build_offer, is_offer_urgent};
 pub(crate) use self::pulls::Pulls;
 pub(crate) use self::rate_limit::RateLimit;
+pub(crate) use self::table::PendingTable;
 
 /// After an absence, most voters lack only a few writes, and their pulls wait mostly for the network.
 /// So a voter's first chunk is this many times smaller, and as many times more may be in flight.

@@ -8,7 +8,7 @@ use torpor_proto::{MonotonicTime, Timestamp};
 use super::chunk_size::ChunkSize;
 use super::import::ImportPermit;
 use super::rate_limit::Urgency;
-use super::{FIRST_CHUNK_DIVISOR, Offer};
+use super::{FIRST_CHUNK_DIVISOR, Offer, PendingTable};
 use crate::liveness::Liveness;
 use crate::region::RegionState;
 use crate::worker::Environment;
@@ -29,6 +29,8 @@ pub(super) struct Pull {
     /// The request whose chunk a task is writing to the engine.
     pub import: Option<QueryId>,
     pub permit: ImportPermit,
+    pub table: Option<PendingTable>,
+    pub has_table_failed: bool,
     /// What the latest request took from the rate limit.
     pub reserved_cost: i64,
     /// Rises with each change of the source, so that two slow ones cannot replace each other for ever.
@@ -74,6 +76,8 @@ impl Pull {
             request: None,
             import: None,
             permit: ImportPermit::default(),
+            table: None,
+            has_table_failed: false,
             reserved_cost: 0,
             timeout_doublings: 0,
         }

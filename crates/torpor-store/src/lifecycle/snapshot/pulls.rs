@@ -9,7 +9,7 @@ use torpor_proto::{MonotonicTime, RegionId, Timestamp};
 
 use super::import::{ImportPermit, ImportResult, ImportedChunk};
 use super::pull::{CHUNK_TIMEOUT_ROUNDS, ChunkRequest, Pull, Replay};
-use super::{MAX_LEARNER_CHUNK_BYTES, Offer, RateLimit};
+use super::{MAX_LEARNER_CHUNK_BYTES, Offer, PendingTable, RateLimit};
 use crate::Counter;
 use crate::worker::{Environment, Output};
 
@@ -184,6 +184,22 @@ impl Pulls {
         }
     }
 
+    /// Returns the table of a pull that creates a large replica. A small one would cost a file and its syncs.
+    pub(super) fn select_table(
+        &mut self,
+        region: RegionId,
+        env: &Environment,
+    ) -> Option<PendingTable> {
+        let pull = self
+            .pulls
+            .get_mut(&region)
+            .filter(|pull| pull.since.is_none() && !pull.has_table_failed)?;
+        let is_large =
+            pull.offer.state.get_estimated_bytes(env.engine.get_collection_point().history_ts)
+                >= env.config.tuning.min_table_bytes;
+        is_large.then(|| pull.table.get_or_insert_default().clone())
+    }
+
     /// Returns the permit for the task that writes the chunk of request `id`.
     pub(super) fn start_import(&mut self, region: RegionId, id: QueryId) -> ImportPermit {
         let pull = self.pulls.get_mut(&region).expect("the pull was just found");
@@ -206,10 +222,10 @@ impl Pulls {
         self.in_flight_count -= 1;
         let pull = self.pulls.get_mut(&region)?;
         pull.import.take_if(|import| *import == id)?;
-        if let Some(ImportedChunk { log_items, next_cursor }) = imported {
+        if let Some(ImportedChunk { log_items, byte_count, next_cursor }) = imported {
             output.counters.increment(Counter::SnapshotChunks);
             let urgency = pull.get_urgency(&env.liveness);
-            let cost = urgency.get_cost(log_items.iter().map(Vec::len).sum(), &env.config.tuning);
+            let cost = urgency.get_cost(byte_count, &env.config.tuning);
             self.rate_limit.take_tokens(cost - pull.reserved_cost);
             output.log.encoded_items.extend(log_items);
             if let Some(Replay::Importing(applied, state)) = pull.replay.take() {
@@ -221,6 +237,11 @@ impl Pulls {
         } else if pull.replay.is_some() {
             return self.pulls.remove(&region);
         } else {
+            // Single chunks can wait for space, and keep their progress.
+            if pull.table.take().is_some() {
+                pull.has_table_failed = true;
+                pull.cursor.clear();
+            }
             // A full disk may still have space for a smaller chunk.
             pull.chunk_size.factor = 1;
         }
@@ -308,7 +329,11 @@ mod tests {
             // As after the chunk's arrival: the import takes over the request's count.
             let pull = pulls.pulls.get_mut(&region).unwrap();
             (pull.request, pull.import) = (None, Some(id));
-            let chunk = ImportedChunk { log_items: Vec::new(), next_cursor: Some("a".into()) };
+            let chunk = ImportedChunk {
+                log_items: Vec::new(),
+                byte_count: 0,
+                next_cursor: Some("a".into()),
+            };
             let result = ImportResult { region, id, imported: is_written.then_some(chunk) };
             pulls.finish_import(result, &env, &mut output);
             pulls.pulls[&region].chunk_size.factor
