@@ -29,6 +29,7 @@ demo: build
 # would compile them again with other features.
 test: prerequisites
 	$(CARGO) build --release --locked --workspace --lib --tests
+	@scripts/install-prerequisites.sh --minio
 	$(CARGO) test --release --locked --workspace --no-fail-fast
 	$(MAKE) --assume-old=build python-test process-test
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Installs what the build needs and this machine lacks: a C++ compiler, and libclang for RocksDB's
 # bindings. It changes nothing if both are present. With --process-test, it installs the tools of
-# tests/processes instead, which run only as root.
+# tests/processes instead, which run only as root. With --minio, it installs the S3 server of the
+# backup tests in target/minio.
 set -euo pipefail
 
 has_command() { command -v "$1" >/dev/null; }
@@ -20,6 +21,18 @@ has_libclang() {
 run_as_root() {
     if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }
+
+if [[ ${1:-} == --minio ]]; then
+    directory=$(cd "$(dirname "$0")/.." && pwd)/target/minio
+    if [[ -x $directory/bin/minio ]] || has_command minio; then
+        exit 0
+    elif has_command micromamba; then
+        exec micromamba create --yes --quiet --prefix "$directory" --channel conda-forge minio-server >&2
+    fi
+    echo "error: the backup tests need MinIO; put minio on PATH, or install micromamba" \
+        "(https://mamba.readthedocs.io) and run this again" >&2
+    exit 1
+fi
 
 if [[ ${1:-} == --process-test ]]; then
     if ((EUID != 0)) || { has_command nft && has_command ip && has_command tc && has_command strace; }; then

@@ -25,6 +25,7 @@ impl TryFrom<v1::CreateFeedRequest> for CreateFeedOptions {
             retain: Duration::from_millis(request.retain_ms),
             max_hold: (request.max_hold_ms != 0)
                 .then(|| Duration::from_millis(request.max_hold_ms)),
+            purpose: None,
         };
         let start_ts = request.from_ts.map(Timestamp);
         Ok(Self { definition, start_ts, allows_existing: request.if_not_exists })

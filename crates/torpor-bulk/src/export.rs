@@ -75,14 +75,13 @@ async fn write_snapshot(
     let checkpoint =
         Checkpoint { timeline, ..Checkpoint::new(client.get_topology().cluster, read_ts) };
     let create_encoder = || Ok(TextEncoder { format, pages: Vec::new() });
-    let mut reader =
-        SnapshotReader::new(client, vec![range.clone()], read_ts, create_encoder, progress);
+    let mut reader = SnapshotReader::scan(client, range.clone(), read_ts, create_encoder, progress);
     let mut summary = ExportSummary { read_ts, checkpoint, row_count: 0, byte_count: 0 };
     // The first read precedes the header, so a refused timestamp writes nothing.
     let mut next_segment = reader.read_segment().await?;
     output.write_all(format.get_header().as_bytes()).await.context(WRITE_ERROR)?;
     while let Some(segment) = next_segment {
-        for page in segment.encoder.pages {
+        for page in segment.contents.pages {
             output.write_all(&page).await.context(WRITE_ERROR)?;
         }
         summary.row_count += segment.row_count;

@@ -10,7 +10,9 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use torpor_client::{Client, CreateFeedOptions, Error, FeedDefinition, NamedFeed, Timestamp};
+use torpor_client::{
+    Client, CreateFeedOptions, Error, FeedDefinition, KeyRange, NamedFeed, Timestamp,
+};
 use torpor_proto::named_feed::{HOLD_NAME_PREFIX, is_hold_name};
 
 use crate::Progress;
@@ -25,6 +27,8 @@ pub(crate) struct HistoryHold {
     /// Begins the name of each feed of this hold.
     name_prefix: String,
     lease: Duration,
+    /// None at all means every key.
+    ranges: Vec<KeyRange>,
     keeps_predecessor: bool,
     /// The feeds that were created before it are those of earlier runs.
     first_renewal_ts: OnceLock<Timestamp>,
@@ -37,9 +41,14 @@ impl HistoryHold {
             client: client.clone(),
             name_prefix: format!("{HOLD_NAME_PREFIX}{owner}-"),
             lease,
+            ranges: Vec::new(),
             keeps_predecessor: false,
             first_renewal_ts: OnceLock::new(),
         }
+    }
+
+    pub fn limit_to_range(self, range: KeyRange) -> Self {
+        Self { ranges: vec![range], ..self }
     }
 
     /// Makes renewals keep the last lease of an earlier run, for [`Self::undo_renewals`].
@@ -108,7 +117,8 @@ impl HistoryHold {
     ) -> Result<(), Error> {
         let age = Duration::from_millis(now_ts.physical_ms().saturating_sub(held_ts.physical_ms()));
         let max_hold = Some(age.saturating_add(lease));
-        let definition = FeedDefinition { max_hold, ..FeedDefinition::default() };
+        let definition =
+            FeedDefinition { ranges: self.ranges.clone(), max_hold, ..FeedDefinition::default() };
         let options =
             CreateFeedOptions { definition, start_ts: Some(held_ts), allows_existing: true };
         self.client.create_feed(&format!("{}{:x}", self.name_prefix, now_ts.0), options).await?;

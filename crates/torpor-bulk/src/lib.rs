@@ -28,8 +28,9 @@ mod snapshot;
 mod writer;
 
 pub use backup::{
-    BackupGap, BackupKind, BackupOptions, BackupSummary, RestoreOptions, RestoreSummary,
-    create_backup, restore_backup, verify_backup,
+    BackupAgent, BackupGap, BackupKind, BackupOptions, BackupSummary, FeedOutcome, PrefixOptions,
+    RestoreOptions, RestoreSummary, create_backup, restore_backup, start_continuous_backup,
+    stop_continuous_backup, verify_backup,
 };
 pub use export::{ExportOptions, ExportSummary, export_rows};
 pub use format::{CsvOptions, FieldOptions, Format, InputOptions};

@@ -1,8 +1,11 @@
-//! Reads key ranges at one timestamp, in parallel, as segments in key order.
+//! Reads a key range at one timestamp, in parallel, as segments in key order.
 
 use std::collections::VecDeque;
 
 use anyhow::Result;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 use torpor_client::{Client, Freshness, Key, KeyRange, ReadOptions, Scan, ScanRow, Timestamp};
 use torpor_proto::limits::MAX_READ_KEYS;
@@ -23,60 +26,85 @@ pub(crate) trait RowEncoder: Send + 'static {
 }
 
 /// Every row of `range`.
-pub(crate) struct Segment<E> {
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Segment<T> {
     pub range: KeyRange,
-    pub encoder: E,
+    /// The part of the requested range that did not fit.
+    remaining: Option<KeyRange>,
+    pub contents: T,
     /// Empty if there is no row.
     pub last_key: Key,
     pub row_count: u64,
     pub byte_count: u64,
 }
 
-enum Slot<E> {
-    Unread(KeyRange),
-    /// The task also returns the part of its range that did not fit in the segment.
-    Started {
-        region_count: u64,
-        task: AbortOnDropHandle<Result<(Segment<E>, Option<KeyRange>)>>,
-    },
+impl<T> Segment<T> {
+    pub fn replace_contents<U>(self, new_contents: U) -> (Segment<U>, T) {
+        let Self { range, remaining, contents, last_key, row_count, byte_count } = self;
+        (
+            Segment { range, remaining, contents: new_contents, last_key, row_count, byte_count },
+            contents,
+        )
+    }
 }
 
-pub(crate) struct SnapshotReader<E, F> {
+enum Slot<T> {
+    Unread(KeyRange),
+    Started { region_count: u64, task: AbortOnDropHandle<Result<Segment<T>>> },
+}
+
+type SegmentFuture<T> = BoxFuture<'static, Result<Segment<T>>>;
+
+pub(crate) struct SnapshotReader<'a, T> {
     client: Client,
-    read_ts: Timestamp,
-    create_encoder: F,
-    progress: Progress,
+    /// Runs [`scan_segment`], here or at a store.
+    start_segment: Box<dyn Fn(KeyRange) -> SegmentFuture<T> + Send + 'a>,
+    parallel_count: usize,
     /// In key order.
-    slots: VecDeque<Slot<E>>,
+    slots: VecDeque<Slot<T>>,
     regions_per_segment: u64,
 }
 
-impl<E: RowEncoder, F: Fn() -> Result<E>> SnapshotReader<E, F> {
-    /// `ranges` are disjoint and ascending.
+impl<'a, T: Send + 'static> SnapshotReader<'a, T> {
     pub fn new(
         client: &Client,
-        ranges: Vec<KeyRange>,
-        read_ts: Timestamp,
-        create_encoder: F,
-        progress: &Progress,
+        range: KeyRange,
+        parallel_count: usize,
+        start_segment: impl Fn(KeyRange) -> SegmentFuture<T> + Send + 'a,
     ) -> Self {
-        let slots =
-            ranges.into_iter().filter(|range| !range.is_empty()).map(Slot::Unread).collect();
-        let (client, progress) = (client.clone(), progress.clone());
-        Self { client, read_ts, create_encoder, progress, slots, regions_per_segment: 1 }
+        let slots = (!range.is_empty()).then_some(Slot::Unread(range)).into_iter().collect();
+        let (client, start_segment) = (client.clone(), Box::new(start_segment));
+        Self { client, start_segment, parallel_count, slots, regions_per_segment: 1 }
     }
 
-    /// Returns the next segment. Together the segments cover the ranges exactly.
-    pub async fn read_segment(&mut self) -> Result<Option<Segment<E>>> {
+    /// Reads every segment in this process.
+    pub fn scan(
+        client: &'a Client,
+        range: KeyRange,
+        read_ts: Timestamp,
+        create_encoder: impl Fn() -> Result<T> + Send + 'a,
+        progress: &'a Progress,
+    ) -> Self
+    where
+        T: RowEncoder,
+    {
+        Self::new(client, range, PARALLEL_SEGMENTS, move |range| {
+            let (client, encoder, progress) = (client.clone(), create_encoder(), progress.clone());
+            async move { scan_segment(client, range, read_ts, encoder?, progress).await }.boxed()
+        })
+    }
+
+    /// Returns the next segment. Together the segments cover the range exactly.
+    pub async fn read_segment(&mut self) -> Result<Option<Segment<T>>> {
         self.start_segments().await?;
         let Some(Slot::Started { region_count, task }) = self.slots.pop_front() else {
             return Ok(None);
         };
-        let (segment, remaining) = task.await??;
+        let mut segment = task.await??;
         let fitting_count = region_count * TARGET_SEGMENT_BYTES / segment.byte_count.max(1);
         self.regions_per_segment =
             fitting_count.clamp(1, MAX_SEGMENT_REGIONS.min(8 * region_count));
-        if let Some(remaining) = remaining {
+        if let Some(remaining) = segment.remaining.take() {
             self.regions_per_segment = 1;
             self.slots.push_front(Slot::Unread(remaining));
         }
@@ -84,21 +112,19 @@ impl<E: RowEncoder, F: Fn() -> Result<E>> SnapshotReader<E, F> {
         Ok(Some(segment))
     }
 
-    /// Starts the first `PARALLEL_SEGMENTS` slots. The rest of a full segment pushes started slots
+    /// Starts the first `parallel_count` slots. The rest of a full segment pushes started slots
     /// beyond those, so their total has a limit too, from which the first slot is exempt.
     async fn start_segments(&mut self) -> Result<()> {
-        for index in 0..PARALLEL_SEGMENTS {
+        let is_started = |slot: &&Slot<T>| matches!(slot, Slot::Started { .. });
+        for index in 0..self.parallel_count {
             let Some(Slot::Unread(range)) = self.slots.get(index) else { continue };
-            let started = self.slots.iter().filter(|slot| matches!(slot, Slot::Started { .. }));
-            if index > 0 && started.count() >= 2 * PARALLEL_SEGMENTS {
+            if index > 0 && self.slots.iter().filter(is_started).count() >= 2 * self.parallel_count
+            {
                 break;
             }
             let range = range.clone();
             let (first, rest) = split_range(&self.client, range, self.regions_per_segment).await?;
-            let (client, progress) = (self.client.clone(), self.progress.clone());
-            let read =
-                scan_segment(client, first, self.read_ts, (self.create_encoder)()?, progress);
-            let task = AbortOnDropHandle::new(tokio::spawn(read));
+            let task = AbortOnDropHandle::new(tokio::spawn((self.start_segment)(first)));
             self.slots[index] = Slot::Started { region_count: self.regions_per_segment, task };
             if let Some(rest) = rest {
                 self.slots.insert(index + 1, Slot::Unread(rest));
@@ -124,20 +150,27 @@ async fn split_range(
     Ok((KeyRange::new(range.start, boundary.clone()), Some(KeyRange::new(boundary, range.end))))
 }
 
-async fn scan_segment<E: RowEncoder>(
+pub(crate) async fn scan_segment<E: RowEncoder>(
     client: Client,
     range: KeyRange,
     read_ts: Timestamp,
     encoder: E,
     progress: Progress,
-) -> Result<(Segment<E>, Option<KeyRange>)> {
+) -> Result<Segment<E>> {
     let options = ReadOptions { freshness: Freshness::At(read_ts), store: None };
     let mut remaining = Some(range.clone());
-    let mut segment = Segment { range, encoder, last_key: Key::new(), row_count: 0, byte_count: 0 };
+    let mut segment = Segment {
+        range,
+        remaining: None,
+        contents: encoder,
+        last_key: Key::new(),
+        row_count: 0,
+        byte_count: 0,
+    };
     while let Some(range) = remaining.take_if(|_| segment.byte_count < MAX_SEGMENT_BYTES) {
         let scan = Scan { range, is_reverse: false, row_limit: MAX_READ_KEYS as u32 };
         let page = client.get_router().scan(scan, options, client.get_timeout()).await?;
-        segment.encoder.encode_rows(&page.rows)?;
+        segment.contents.encode_rows(&page.rows)?;
         if let Some(ScanRow { row, .. }) = page.rows.last() {
             segment.last_key = Key::copy_from_slice(&row.key);
         }
@@ -151,5 +184,5 @@ async fn scan_segment<E: RowEncoder>(
     if let Some(remaining) = &remaining {
         segment.range.end = remaining.start.clone();
     }
-    Ok((segment, remaining))
+    Ok(Segment { remaining, ..segment })
 }

@@ -9,7 +9,7 @@ use torpor_client::{Client, CommitRequest, Error, Key, KeyRange, Mutation, Outco
 use torpor_proto::keys::get_successor;
 
 use crate::Progress;
-use crate::backup::run::RestoreRun;
+use crate::backup::run::{FixedRun, RestoreRun};
 use crate::import::run::ImportRun;
 use crate::pacer::ReplicaPacer;
 
@@ -31,10 +31,6 @@ impl Window {
     pub fn push(&mut self, mutation: Mutation) {
         self.memory_bytes += size_of::<Mutation>() + mutation.count_bytes();
         self.mutations.push(mutation);
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.mutations.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
@@ -82,6 +78,17 @@ impl Writer {
             in_flight_rows: 0,
             written_count: 0,
         }
+    }
+
+    /// Commits `mutations`, which are strictly ascending by key.
+    pub async fn write_all(
+        committer: &Arc<Committer>,
+        mutations: Vec<Mutation>,
+        progress: &Progress,
+    ) -> Result<()> {
+        let mut writer = Self::new(committer, progress);
+        writer.write_sorted(mutations).await?;
+        writer.flush().await.map(drop)
     }
 
     /// Starts the transactions of `mutations`, which are strictly ascending by key.
@@ -144,18 +151,24 @@ impl Writer {
 pub(crate) enum Run {
     Import(Arc<ImportRun>),
     Restore(Arc<RestoreRun>),
+    Fixed(FixedRun),
 }
 
 /// Commits the batches of all writers of one operation.
 pub(crate) struct Committer {
     client: Client,
     run: Run,
-    pacer: ReplicaPacer,
+    pacer: Arc<ReplicaPacer>,
 }
 
 impl Committer {
     pub fn new(client: &Client, run: Run) -> Arc<Self> {
-        Arc::new(Self { client: client.clone(), run, pacer: ReplicaPacer::default() })
+        Self::with_pacer(client, run, Arc::default())
+    }
+
+    /// Committers that share `pacer` wait for a failed store only once.
+    pub fn with_pacer(client: &Client, run: Run, pacer: Arc<ReplicaPacer>) -> Arc<Self> {
+        Arc::new(Self { client: client.clone(), run, pacer })
     }
 
     /// Returns the number of mutations that were committed.
@@ -163,6 +176,7 @@ impl Committer {
         match &self.run {
             Run::Import(run) => run.commit_batch(mutations).await,
             Run::Restore(run) => run.commit_batch(mutations).await,
+            Run::Fixed(run) => run.commit_batch(&self.client, mutations).await,
         }
     }
 }

@@ -76,7 +76,7 @@ impl LocalCluster {
             fs::symlink_metadata(&node.data_dir).is_err(),
             "{path} already exists; move it away"
         );
-        let process = Process::spawn(node, self.is_detached)?;
+        let process = Process::spawn(node, self.is_detached, &self.environment)?;
         node.pid = process.pid as u32;
         let node = node.clone();
         self.manifest = manifest;

@@ -20,6 +20,7 @@ pub struct LocalCluster {
     pub(crate) manifest: Manifest,
     /// If false, dropping this value kills the nodes.
     pub(crate) is_detached: bool,
+    pub(crate) environment: Vec<(String, String)>,
     pub(crate) port_reservations: Vec<PortReservation>,
 }
 
@@ -28,7 +29,13 @@ impl LocalCluster {
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
         let manifest = read_manifest(directory.as_ref())?;
         let directory = directory.as_ref().canonicalize()?;
-        Ok(Self { directory, manifest, is_detached: true, port_reservations: Vec::new() })
+        Ok(Self {
+            directory,
+            manifest,
+            is_detached: true,
+            environment: Vec::new(),
+            port_reservations: Vec::new(),
+        })
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -85,7 +92,7 @@ impl LocalCluster {
         }
         let index = self.manifest.find_node_index(name)?;
         let node = &mut self.manifest.nodes[index];
-        node.pid = Process::spawn(node, self.is_detached)?.pid as u32;
+        node.pid = Process::spawn(node, self.is_detached, &self.environment)?.pid as u32;
         self.manifest.is_stopped = false;
         self.manifest.write(&lock)
     }

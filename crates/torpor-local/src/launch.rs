@@ -91,10 +91,16 @@ impl LocalCluster {
         }
 
         let port_reservations = Vec::from_iter(port_reservation);
-        let mut cluster = Self { directory, manifest, is_detached: false, port_reservations };
+        let mut cluster = Self {
+            directory,
+            manifest,
+            is_detached: false,
+            environment: options.environment.clone(),
+            port_reservations,
+        };
         let mut started = Vec::new();
         for node in cluster.manifest.nodes.iter_mut().filter(|node| !node.is_removed()) {
-            let process = Process::spawn(node, options.is_detached)?;
+            let process = Process::spawn(node, options.is_detached, &options.environment)?;
             node.pid = process.pid as u32;
             started.push((node.clone(), process));
         }

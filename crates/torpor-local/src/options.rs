@@ -30,6 +30,8 @@ pub struct ClusterOptions {
     pub advertise_host: Option<String>,
     /// Gives a new cluster a certificate authority, and TLS on every listener.
     pub has_tls: bool,
+    /// Further variables of each node that this `LocalCluster` starts. They are not stored.
+    pub environment: Vec<(String, String)>,
     /// Whether the nodes outlive the `LocalCluster` and this process.
     pub is_detached: bool,
 }
@@ -49,6 +51,7 @@ impl ClusterOptions {
             config_file: None,
             advertise_host: None,
             has_tls: false,
+            environment: Vec::new(),
             is_detached: false,
         }
     }

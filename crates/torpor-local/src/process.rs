@@ -27,7 +27,7 @@ pub(crate) struct Process {
 impl Process {
     /// Starts `node` in its own session, where a terminal's signals do not reach it. Unless
     /// `is_detached`, the kernel kills it when this process ends in any way.
-    pub fn spawn(node: &Node, is_detached: bool) -> Result<Self> {
+    pub fn spawn(node: &Node, is_detached: bool, environment: &[(String, String)]) -> Result<Self> {
         let log_path = node.get_log_path();
         let log = (File::options().create(true).append(true).mode(0o600).open(&log_path))
             .with_context(|| format!("cannot open {}", log_path.display()))?;
@@ -39,6 +39,7 @@ impl Process {
                 command.env_remove(name);
             }
         }
+        command.envs(environment.iter().cloned());
         // SAFETY: the closure makes only system calls, which is allowed between fork and exec.
         #[allow(unsafe_code)]
         unsafe {
@@ -169,7 +170,7 @@ mod tests {
         let command =
             ["env", "-C", path, "sh", name, "--data-dir", node.data_dir.to_str().unwrap()];
         node.command = command.map(Into::into).into();
-        let process = Process::spawn(&node, false).unwrap();
+        let process = Process::spawn(&node, false, &[]).unwrap();
         node.pid = process.pid as u32;
         let nodes = [node];
         let results = (0..300).map(|_| Process::find_all(&nodes).unwrap()[0].is_some());
@@ -184,7 +185,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let mut node = Manifest::new(directory.path(), 3, 20_000).unwrap().nodes.remove(0);
         node.command = vec!["sleep".into(), "600".into()];
-        let unrelated = Process::spawn(&node, false).unwrap();
+        let unrelated = Process::spawn(&node, false, &[]).unwrap();
         node.pid = unrelated.pid as u32;
         assert!(Process::find_all(&[node]).unwrap()[0].is_none());
 

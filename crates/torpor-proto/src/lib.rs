@@ -13,6 +13,7 @@ pub mod elapsed_time;
 pub mod election;
 pub mod error;
 pub mod feed;
+mod feed_purpose;
 pub mod ids;
 pub mod inspection;
 pub mod inventory;

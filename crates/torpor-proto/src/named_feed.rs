@@ -7,6 +7,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::feed::{Shard, ShardBy};
+pub use crate::feed_purpose::{
+    FeedPurpose, RESTORE_MARKER_KEY, RestoredFeed, get_original_ts, set_original_ts,
+};
 use crate::limits::{check_limit, check_range};
 use crate::timeline::HistoryPosition;
 use crate::{Error, Key, KeyRange, Timestamp};
@@ -21,6 +24,7 @@ pub const MAX_SHARDS: u32 = 256;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_RANGE_COUNT: usize = 1000;
 const MAX_RANGE_BYTES: usize = 32 << 10;
+const MAX_PURPOSE_BYTES: usize = 8 << 10;
 const MAX_DURATION: Duration = Duration::from_secs(3650 * 24 * 3600);
 
 /// What never changes about a named feed.
@@ -38,6 +42,8 @@ pub struct FeedDefinition {
     pub retain: Duration,
     /// A shard fails once it holds this much history in addition to `retain`.
     pub max_hold: Option<Duration>,
+    /// Only a backup or a restore sets it.
+    pub purpose: Option<FeedPurpose>,
 }
 
 impl Default for FeedDefinition {
@@ -49,6 +55,7 @@ impl Default for FeedDefinition {
             has_initial_scan: false,
             retain: Duration::ZERO,
             max_hold: None,
+            purpose: None,
         }
     }
 }
@@ -59,14 +66,26 @@ struct StoredDefinition {
     encoded_shard_count: u32,
     has_initial_scan: bool,
     retain: Duration,
-    max_hold: Option<Duration>,
+    tail: StoredTail,
+}
+
+/// The first two variants are encoded as the `Option` of earlier formats.
+#[derive(Serialize, Deserialize)]
+enum StoredTail {
+    Unlimited,
+    MaxHold(Duration),
+    Purpose(Option<Duration>, FeedPurpose),
 }
 
 impl From<FeedDefinition> for StoredDefinition {
     fn from(definition: FeedDefinition) -> Self {
         let (_, encoded_shard_count) = definition.get_shard(0).into();
-        let FeedDefinition { ranges, has_initial_scan, retain, max_hold, .. } = definition;
-        Self { ranges, encoded_shard_count, has_initial_scan, retain, max_hold }
+        let FeedDefinition { ranges, has_initial_scan, retain, max_hold, purpose, .. } = definition;
+        let tail = match purpose {
+            Some(purpose) => StoredTail::Purpose(max_hold, purpose),
+            None => max_hold.map_or(StoredTail::Unlimited, StoredTail::MaxHold),
+        };
+        Self { ranges, encoded_shard_count, has_initial_scan, retain, tail }
     }
 }
 
@@ -74,8 +93,13 @@ impl From<StoredDefinition> for FeedDefinition {
     fn from(stored: StoredDefinition) -> Self {
         let (by, shard_count) = ShardBy::decode_count(stored.encoded_shard_count);
         let shard_by = (shard_count > 1).then_some(by);
-        let StoredDefinition { ranges, has_initial_scan, retain, max_hold, .. } = stored;
-        Self { ranges, shard_count, shard_by, has_initial_scan, retain, max_hold }
+        let StoredDefinition { ranges, has_initial_scan, retain, tail, .. } = stored;
+        let (max_hold, purpose) = match tail {
+            StoredTail::Unlimited => (None, None),
+            StoredTail::MaxHold(max_hold) => (Some(max_hold), None),
+            StoredTail::Purpose(max_hold, purpose) => (max_hold, Some(purpose)),
+        };
+        Self { ranges, shard_count, shard_by, has_initial_scan, retain, max_hold, purpose }
     }
 }
 
@@ -308,7 +332,15 @@ impl FeedDefinition {
         Shard { index, count: self.shard_count, by: self.shard_by.unwrap_or(Shard::ALL.by) }
     }
 
+    /// Returns whether a request to create `requested` describes this feed. A user's has no purpose.
+    pub fn matches_request(&self, requested: &Self) -> bool {
+        let purpose = requested.purpose.as_ref().or(self.purpose.as_ref()).cloned();
+        *self == Self { purpose, ..requested.clone() }
+    }
+
     fn validate(&self) -> Result<(), Error> {
+        let purpose_bytes = crate::codec::count_encoded_bytes(&self.purpose);
+        check_limit("size in bytes of the feed's purpose", purpose_bytes, MAX_PURPOSE_BYTES)?;
         if self.shard_count == 0 {
             return Err(Error::InvalidArgument(
                 "the shard count is 0; it must be at least 1".into(),
@@ -378,7 +410,11 @@ mod tests {
         };
         assert_eq!(definition, expected);
         assert_eq!(decode::<Shard>(&[3, 0x80, 2]).unwrap(), expected.get_shard(3));
+        let limited: FeedDefinition = decode(&[0, 1, 0, 0, 0, 1, 9, 0]).unwrap();
+        assert_eq!(limited.max_hold, Some(Duration::from_secs(9)));
         definition.shard_by = Some(ShardBy::Key);
+        definition.purpose =
+            Some(FeedPurpose::ChangeLog { url: "s3://b".into(), start_ts: Timestamp(1) });
         let by_key = (definition.get_shard(3), definition, FeedDefinition::default());
         assert_eq!(by_key, decode(&encode(&by_key)).unwrap());
     }

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::checksum::{Checksum, ChecksumRequest};
@@ -45,6 +46,9 @@ pub enum Request {
     KeepAlive(TxnId),
     /// For a store. Gives `PlacementResponse::Routes`, `RouteIndex` or `RoutesPending`.
     GetRoutes(Box<RouteRequest>),
+    /// For a store, which has the credentials of the bucket. `torpor-bulk` defines the contents of the
+    /// request and of its `Response::BackupJob`. Only a job with `is_restore` can write rows.
+    RunBackupJob { job: Bytes, is_restore: bool },
 }
 
 impl Request {
@@ -214,6 +218,7 @@ pub enum Response {
     Reserved(GrantId),
     /// Answers a `Commit` that adds to a locked counter, and had no effect. A coordinator can share that lock.
     NeedsCoordinator,
+    BackupJob(Bytes),
 }
 
 pub type Reply = Result<Response, Error>;

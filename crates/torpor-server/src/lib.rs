@@ -55,7 +55,7 @@ pub use bootstrap::init::{InitOptions, InitProgress, init_cluster};
 pub use log_output::start_log_output;
 pub use options::{Advertise, DiskLimit, NodeOptions, StoreOptions};
 pub use placement::run_placement;
-pub use store::run_store;
+pub use store::{BackupService, StoreEndpoint, run_store};
 pub use torpor_placement::{InDoubtTxn, RebuildReport};
 pub use torpor_store::Tuning;
 pub use transport::frame;

@@ -48,9 +48,9 @@ enum Command {
     Import(commands::import::Args),
     /// Write one snapshot as CSV or JSON Lines
     Export(commands::export::Args),
-    /// Back up a live cluster to a directory: in full the first time, and then incrementally
+    /// Back up a live cluster to a directory or a bucket: in full, incrementally or continuously
     Backup(commands::backup::Args),
-    /// Restore a backup into a new, empty cluster
+    /// Restore any moment of a backup into a new cluster, or one prefix into a running cluster
     Restore(commands::restore::Args),
     /// Recover regions or the placement service from the permanent loss of a majority, at the cost of recent writes
     Recover(commands::recover::Args),

@@ -1,26 +1,28 @@
 //! The manifest: the only file of a backup that is ever replaced, and always atomically.
 
-use std::io::ErrorKind;
-use std::path::Path;
-
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tokio::task::spawn_blocking;
 use torpor_client::{Checkpoint, Client, ClusterId, HistoryPosition, Key, TimelineId, Timestamp};
 
+use super::bucket::ObjectVersion;
+use super::catalog::Catalog;
 use super::chunk::{Chunk, compute_sha256};
+use super::json::decimal;
+use super::log::ChangeLog;
+use super::storage::Storage;
 use crate::invalid_argument;
 
-const FORMAT_VERSION: u32 = 1;
-const FILE_NAME: &str = "manifest.json";
-pub(super) const TEMPORARY_FILE_NAME: &str = "manifest.json.tmp";
+const FORMAT_VERSION: u32 = 2;
+pub(super) const MANIFEST_NAME: &str = "manifest.json";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Manifest {
     /// Random. It tells two backups of one cluster apart.
     pub id: String,
     pub cluster_id: String,
-    /// Never empty. Only the last one can be incomplete.
+    /// Never empty. No complete layer follows an incomplete one.
     pub layers: Vec<Layer>,
 }
 
@@ -43,6 +45,12 @@ pub(super) struct Layer {
     pub chunks: Vec<Chunk>,
     /// Set while the layer is incomplete.
     pub cursor: Option<Cursor>,
+    /// Replaces `chunks` and `catalog`. While the log runs, `timestamp` is its start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log: Option<ChangeLog>,
+    /// Read just after `timestamp` was issued.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub catalog: Option<Catalog>,
 }
 
 impl Layer {
@@ -54,6 +62,20 @@ impl Layer {
         }
     }
 
+    pub fn set_position(&mut self, position: HistoryPosition) {
+        let HistoryPosition { timeline: TimelineId(timeline), timestamp, bound_ts } = position;
+        (self.timeline, self.timestamp, self.bound_ts) = (timeline, timestamp, bound_ts);
+    }
+
+    pub fn get_running_log(&self) -> Option<ChangeLog> {
+        self.log.filter(|_| self.cursor.is_some())
+    }
+
+    /// Returns whether a layer of changes has each of its transactions, which format 1 lacks.
+    pub fn has_txns(&self) -> bool {
+        self.chunks.iter().all(|chunk| chunk.end_ts.is_some())
+    }
+
     pub fn build_checkpoint(&self, cluster: ClusterId) -> Result<Checkpoint> {
         let stored: Option<Checkpoint> = self.checkpoint.as_deref().map(str::parse).transpose()?;
         let digest = stored.and_then(|checkpoint| checkpoint.digest);
@@ -63,8 +85,7 @@ impl Layer {
     /// Fails after a restart of every node. Makes a later rollback refuse what has been read so far.
     pub async fn extend_history(&mut self, client: &Client) -> Result<()> {
         let router = client.get_router();
-        let position = router.extend_history(self.get_position(), client.get_timeout()).await?;
-        (self.timeline, self.bound_ts) = (position.timeline.0, position.bound_ts);
+        self.set_position(router.extend_history(self.get_position(), client.get_timeout()).await?);
         Ok(())
     }
 }
@@ -94,48 +115,98 @@ struct Version {
     format_version: u32,
 }
 
-impl Manifest {
-    /// Returns `None` if `directory` has no manifest.
-    pub fn load(directory: &Path) -> Result<Option<Self>> {
-        let path = directory.join(FILE_NAME);
-        let text = match std::fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            result => result.with_context(|| format!("cannot read {}", path.display()))?,
+/// The context of a failed save, after which this run no longer owns the backup or its holds.
+#[derive(Debug)]
+pub(super) struct ManifestReplaced;
+
+impl std::fmt::Display for ManifestReplaced {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("another backup has taken over")
+    }
+}
+
+/// A directory's lock excludes other writers. In a bucket, each save requires the previous version.
+pub(super) struct ManifestFile {
+    storage: Storage,
+    version: Option<ObjectVersion>,
+}
+
+impl ManifestFile {
+    /// The manifest is `None` if `storage` has none.
+    pub async fn load(storage: &Storage) -> Result<(Self, Option<Manifest>)> {
+        let (text, version) = match storage {
+            Storage::Bucket(bucket) => bucket.read_object(MANIFEST_NAME).await?.unzip(),
+            Storage::Directory(_) => (storage.read_file(MANIFEST_NAME).await?, None),
         };
-        let describe_damage = || format!("the backup is damaged: {}", path.display());
+        let manifest = text.map(|text| Manifest::parse(&text, storage)).transpose()?;
+        Ok((Self { storage: storage.clone(), version }, manifest))
+    }
+
+    /// Replaces the manifest durably.
+    pub async fn save(&mut self, manifest: &Manifest) -> Result<()> {
+        let (manifest, storage) = (manifest.clone(), &self.storage);
+        let text = spawn_blocking(move || manifest.format_file()).await??;
+        match storage.clone() {
+            Storage::Bucket(bucket) => {
+                let version =
+                    bucket.replace_object(MANIFEST_NAME, text.into(), self.version.clone());
+                let error = || invalid_argument(format!("{storage}/{MANIFEST_NAME} has changed"));
+                self.version = Some(version.await?.ok_or_else(error).context(ManifestReplaced)?);
+                Ok(())
+            }
+            Storage::Directory(directory) => spawn_blocking(move || {
+                // The chunks' directory entries must be durable before the manifest that lists them.
+                torpor_files::sync_directory(&directory.path)?;
+                torpor_files::replace_file(&directory.path.join(MANIFEST_NAME), &text)
+            })
+            .await?
+            .with_context(|| format!("cannot replace {MANIFEST_NAME} in {storage}")),
+        }
+    }
+}
+
+impl Manifest {
+    fn parse(text: &[u8], storage: &Storage) -> Result<Self> {
+        let describe_damage = || storage.describe_damage(MANIFEST_NAME);
         let Version { format_version } =
-            serde_json::from_slice(&text).with_context(describe_damage)?;
-        if format_version != FORMAT_VERSION {
+            serde_json::from_slice(text).with_context(describe_damage)?;
+        if !(1..=FORMAT_VERSION).contains(&format_version) {
             return Err(invalid_argument(format!(
-                "{} has format version {format_version}, and this build reads version \
-                 {FORMAT_VERSION}; use the release that wrote the backup",
-                path.display()
+                "{storage}/{MANIFEST_NAME} has format version {format_version}, and this build reads \
+                 versions 1 to {FORMAT_VERSION}; use the release that wrote the backup"
             )));
         }
-        Self::parse(&text).map(Some).with_context(describe_damage)
+        let parse_envelope = || {
+            let Envelope { sha256, backup, .. } = serde_json::from_slice(text)?;
+            ensure!(
+                compute_sha256(backup.get().as_bytes()) == sha256,
+                "its SHA-256 checksum does not match"
+            );
+            let manifest: Self = serde_json::from_str(backup.get())?;
+            ensure!(!manifest.layers.is_empty(), "it lists no layer");
+            Ok(manifest)
+        };
+        parse_envelope().with_context(describe_damage)
     }
 
-    fn parse(text: &[u8]) -> Result<Self> {
-        let Envelope { sha256, backup, .. } = serde_json::from_slice(text)?;
-        ensure!(
-            compute_sha256(backup.get().as_bytes()) == sha256,
-            "its SHA-256 checksum does not match"
-        );
-        let manifest: Self = serde_json::from_str(backup.get())?;
-        ensure!(!manifest.layers.is_empty(), "it lists no layer");
-        Ok(manifest)
-    }
-
-    /// Replaces the manifest durably. It blocks.
-    pub fn save(&self, directory: &Path) -> Result<()> {
+    fn format_file(&self) -> Result<Vec<u8>> {
         let backup = serde_json::value::to_raw_value(self)?;
         let sha256 = compute_sha256(backup.get().as_bytes());
-        let envelope = Envelope { format_version: FORMAT_VERSION, sha256, backup: &backup };
-        let text = serde_json::to_vec(&envelope)?;
-        // The chunks' directory entries must be durable before the manifest that lists them.
-        torpor_files::sync_directory(directory)
-            .and_then(|()| torpor_files::replace_file(&directory.join(FILE_NAME), &text))
-            .with_context(|| format!("cannot replace {FILE_NAME} in {}", directory.display()))
+        Ok(serde_json::to_vec(&Envelope {
+            format_version: FORMAT_VERSION,
+            sha256,
+            backup: &backup,
+        })?)
+    }
+
+    /// Returns the timestamp above which the layers have every transaction.
+    pub fn get_first_txn_ts(&self) -> Timestamp {
+        let index = self.layers.iter().rposition(|layer| !layer.has_txns());
+        self.layers[index.unwrap_or(0)].timestamp
+    }
+
+    pub fn get_last_layer_mut(&mut self) -> &mut Layer {
+        self.layers.last_mut().expect("a manifest has a layer")
     }
 
     pub fn get_last_layer(&self) -> &Layer {
@@ -144,23 +215,6 @@ impl Manifest {
 
     pub fn list_chunks(&self) -> impl Iterator<Item = &Chunk> {
         self.layers.iter().flat_map(|layer| &layer.chunks)
-    }
-}
-
-/// Timestamps exceed 2^53, so JSON holds them as strings.
-mod decimal {
-    use serde::{Deserialize, Deserializer, Serializer};
-    use torpor_client::Timestamp;
-
-    pub fn serialize<S: Serializer>(
-        timestamp: &Timestamp,
-        serializer: S,
-    ) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(timestamp)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Timestamp, D::Error> {
-        String::deserialize(deserializer)?.parse().map(Timestamp).map_err(serde::de::Error::custom)
     }
 }
 
@@ -177,28 +231,17 @@ mod tests {
 
     #[test]
     fn every_flipped_bit_is_detected() {
-        let directory = tempfile::tempdir().unwrap();
         let (timestamp, timeline) = (Timestamp(u64::MAX), Timestamp(1));
-        let layer = Layer {
-            timestamp,
-            timeline,
-            bound_ts: timestamp,
-            checkpoint: None,
-            chunks: Vec::new(),
-            cursor: None,
-        };
+        let layer = Layer { timestamp, timeline, bound_ts: timestamp, ..Layer::default() };
         let manifest = Manifest { id: "1".into(), cluster_id: "2".into(), layers: vec![layer] };
-        manifest.save(directory.path()).unwrap();
-        let loaded = Manifest::load(directory.path()).unwrap().unwrap();
-        assert_eq!(loaded.get_last_layer().timestamp, Timestamp(u64::MAX));
-
-        let path = directory.path().join(FILE_NAME);
-        let text = std::fs::read(&path).unwrap();
+        let (text, storage) =
+            (manifest.format_file().unwrap(), Storage::open(".".as_ref()).unwrap());
+        let parsed = Manifest::parse(&text, &storage).unwrap();
+        assert_eq!(parsed.get_last_layer().timestamp, Timestamp(u64::MAX));
         for bit_index in 0..8 * text.len() {
             let mut damaged = text.clone();
             damaged[bit_index / 8] ^= 1 << (bit_index % 8);
-            std::fs::write(&path, damaged).unwrap();
-            assert!(Manifest::load(directory.path()).is_err(), "bit {bit_index}");
+            assert!(Manifest::parse(&damaged, &storage).is_err(), "bit {bit_index}");
         }
     }
 }

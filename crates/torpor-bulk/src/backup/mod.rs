@@ -1,22 +1,38 @@
-//! Backups: a directory with a manifest and chunk files.
+//! Backups: a manifest and immutable files, in a directory or a bucket.
 //!
-//! A backup is a chain of layers. The first holds one snapshot, and each later one holds the changes
-//! since its predecessor.
+//! A backup is a chain of layers. The first holds one snapshot, and each later one holds the transactions
+//! since its predecessor: in chunks, or in a [`log`] that the stores extend.
+//!
+//! A command coordinates [`create`] and [`restore`], and alone writes the [`manifest`]. With a bucket it
+//! gives the snapshot's chunks as [`jobs`] to the [`agent`] in each store.
 
+mod agent;
+mod bucket;
+mod catalog;
+mod changes;
 mod chunk;
 mod create;
+mod jobs;
+mod json;
+mod log;
 mod manifest;
-mod marker;
+mod records;
 mod restore;
 pub(crate) mod run;
+mod storage;
+mod store_pool;
 
 use torpor_client::{Client, Error, Feed, FeedEvent};
+use torpor_proto::named_feed::RESTORE_MARKER_KEY;
 
-pub use self::create::{BackupGap, BackupKind, BackupOptions, BackupSummary, create_backup};
-pub use self::restore::{RestoreOptions, RestoreSummary, restore_backup, verify_backup};
-
-/// Holds the progress of a restore, and exists only until that is complete. It is never restored.
-const RESTORE_MARKER_KEY: &[u8] = b"\xff\xfftorpor/restore";
+pub use self::agent::BackupAgent;
+pub use self::create::{
+    BackupGap, BackupKind, BackupOptions, BackupSummary, create_backup, start_continuous_backup,
+    stop_continuous_backup,
+};
+pub use self::restore::{
+    FeedOutcome, PrefixOptions, RestoreOptions, RestoreSummary, restore_backup, verify_backup,
+};
 
 /// Applies the client's timeout, since a feed waits for an unavailable region indefinitely.
 async fn read_feed_events(client: &Client, feed: &mut Feed) -> Result<Vec<FeedEvent>, Error> {
@@ -24,4 +40,8 @@ async fn read_feed_events(client: &Client, feed: &mut Feed) -> Result<Vec<FeedEv
     tokio::time::timeout(timeout, feed.read_events()).await.map_err(|_| {
         Error::Unavailable(format!("the change feed did not advance for {timeout:.1?}"))
     })?
+}
+
+fn is_transient(error: &Error) -> bool {
+    error.is_retryable() || matches!(error, Error::OutcomeUnknown(_))
 }

@@ -8,13 +8,16 @@
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use torpor_client::{Client, CommitRequest, Error, Feed, FeedEvent, Mutation, Timestamp};
+use serde::{Deserialize, Serialize};
+use torpor_client::{
+    Client, CommitRequest, CommittedWrite, Error, Feed, FeedEvent, Mutation, Timestamp,
+};
 use torpor_proto::TxnId;
 use torpor_proto::feed::TxnIdPrefix;
 use torpor_proto::txn::{ReadSet, TxnHeader};
 
-use super::marker::read_marker_owner;
 use super::read_feed_events;
+use super::restore::read_marker_owner;
 use crate::writer::{get_key_range, try_commit};
 
 pub(super) const RESTORE_ORIGIN: &str = "restore";
@@ -27,6 +30,33 @@ pub(crate) struct RestoreRun {
     timestamps: Mutex<Timestamps>,
     /// The transactions of other writers above `checked_ts`, until the first error.
     foreign_writes: tokio::sync::Mutex<Result<Feed, Error>>,
+}
+
+/// What a store needs to commit batches for a run.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct FixedRun {
+    pub id_prefix: TxnIdPrefix,
+    pub read_ts: Timestamp,
+}
+
+impl FixedRun {
+    /// `mutations` is ascending by key, and not empty. Gives `Conflict` after any write to their range.
+    pub async fn commit_batch(
+        self,
+        client: &Client,
+        mutations: Vec<Mutation>,
+    ) -> Result<usize, Error> {
+        let read_set = ReadSet { read_ts: self.read_ts, spans: vec![get_key_range(&mutations)] };
+        let row_count = mutations.len();
+        let request = CommitRequest { read_set, ..build_request(self.id_prefix, mutations) };
+        try_commit(client, request).await?.map(|_| row_count).ok_or(Error::Conflict)
+    }
+}
+
+fn build_request(id_prefix: TxnIdPrefix, mutations: Vec<Mutation>) -> CommitRequest {
+    let mut id = TxnId(rand::random());
+    id.0[..id_prefix.len()].copy_from_slice(&id_prefix);
+    CommitRequest { mutations, origin: RESTORE_ORIGIN.into(), id: Some(id), ..Default::default() }
 }
 
 #[derive(Clone, Copy)]
@@ -54,28 +84,27 @@ impl RestoreRun {
     /// `mutations` is ascending by key, and not empty.
     pub async fn commit_batch(&self, mutations: Vec<Mutation>) -> Result<usize, Error> {
         loop {
-            let Timestamps { owned_ts, checked_ts, .. } = *self.timestamps.lock();
-            let spans = vec![get_key_range(&mutations)];
-            let read_set = ReadSet { read_ts: owned_ts.min(checked_ts), spans };
-            let request = CommitRequest { read_set, ..self.build_request(mutations.clone()) };
-            if try_commit(&self.client, request).await?.is_some() {
-                return Ok(mutations.len());
+            match self.fix_read_ts().commit_batch(&self.client, mutations.clone()).await {
+                // The batch is repeated only if it has conflicted with this same restore.
+                Err(Error::Conflict) => self.raise_read_ts().await?,
+                result => return result,
             }
-            // The batch is repeated only if it has conflicted with this same restore.
-            let fresh_ts = self.confirm_ownership().await?;
-            self.check_foreign_writes(fresh_ts).await?;
         }
     }
 
+    pub(super) fn fix_read_ts(&self) -> FixedRun {
+        let Timestamps { owned_ts, checked_ts, .. } = *self.timestamps.lock();
+        FixedRun { id_prefix: self.id_prefix, read_ts: owned_ts.min(checked_ts) }
+    }
+
+    /// Raises it to the present. Fails if another run has taken over, or another writer has changed a key.
+    pub(super) async fn raise_read_ts(&self) -> Result<(), Error> {
+        let fresh_ts = self.confirm_ownership().await?;
+        self.check_foreign_writes(fresh_ts).await.map(drop)
+    }
+
     pub(super) fn build_request(&self, mutations: Vec<Mutation>) -> CommitRequest {
-        let mut id = TxnId(rand::random());
-        id.0[..self.id_prefix.len()].copy_from_slice(&self.id_prefix);
-        CommitRequest {
-            mutations,
-            origin: RESTORE_ORIGIN.into(),
-            id: Some(id),
-            ..Default::default()
-        }
+        build_request(self.id_prefix, mutations)
     }
 
     /// Resuming needs the history above this timestamp.
@@ -121,16 +150,21 @@ impl RestoreRun {
         }
     }
 
+    pub(super) fn check_writer(&self, txn: &CommittedWrite) -> Result<(), Error> {
+        if is_from_same_restore(self.id_prefix, &txn.header) {
+            return Ok(());
+        }
+        Err(Error::InvalidArgument(format!(
+            "another writer changed the key \"{}\" during the restore; stop that writer",
+            txn.mutations[0].key().escape_ascii()
+        )))
+    }
+
     fn check_events(&self, events: Vec<FeedEvent>) -> Result<(), Error> {
         for event in events {
             match event {
                 FeedEvent::Resolved(resolved_ts) => self.timestamps.lock().checked_ts = resolved_ts,
-                FeedEvent::Txn(txn) if !is_from_same_restore(self.id_prefix, &txn.header) => {
-                    return Err(Error::InvalidArgument(format!(
-                        "another writer changed the key \"{}\" during the restore; stop that writer",
-                        txn.mutations[0].key().escape_ascii()
-                    )));
-                }
+                FeedEvent::Txn(txn) => self.check_writer(&txn)?,
                 _ => {}
             }
         }
@@ -139,7 +173,7 @@ impl RestoreRun {
 }
 
 pub(super) fn is_from_same_restore(id_prefix: TxnIdPrefix, header: &TxnHeader) -> bool {
-    header.origin == RESTORE_ORIGIN && header.id.0.starts_with(&id_prefix[..SHARED_ID_BYTES])
+    header.id.0.starts_with(&id_prefix[..SHARED_ID_BYTES])
 }
 
 pub(super) fn create_replaced_error() -> Error {

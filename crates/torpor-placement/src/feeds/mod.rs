@@ -287,7 +287,7 @@ impl FeedTable {
         let problem = match self.feeds.get(name) {
             None if self.is_dropped_since(name, request_ts) => "was dropped during this request",
             None => return Ok(false),
-            Some(feed) if *feed.definition != *definition => {
+            Some(feed) if !feed.definition.matches_request(definition) => {
                 "already exists, with another definition; drop it, or choose another name"
             }
             Some(feed) if feed.created_ts == request_ts || allows_existing => return Ok(true),

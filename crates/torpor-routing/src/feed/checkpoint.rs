@@ -102,7 +102,7 @@ impl Checkpoint {
         if self.cluster != cluster {
             return Err(Error::InvalidArgument(format!(
                 "the checkpoint is from cluster {}, but this is cluster {cluster} (a restore \
-                 creates a new cluster); check the endpoints, or start a new feed",
+                 creates a new cluster, in which only named feeds continue); check the endpoints, or start a new feed",
                 self.cluster
             )));
         }

@@ -18,6 +18,7 @@ mod order;
 mod placeholders;
 mod polling;
 mod replay;
+mod restored;
 mod route_loads;
 mod session;
 mod status;

@@ -13,6 +13,7 @@ use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
 
 use super::change_digest::hash_selection;
 use super::options::{Subscription, normalize_ranges};
+use super::restored::list_consumed_ranges;
 use super::session::Session;
 use super::verification::FeedKeys;
 use super::{ChangeDigest, Checkpoint, FeedStart};
@@ -165,10 +166,11 @@ impl<N: Network> Router<N> {
         &self,
         name: &str,
         shard_index: Option<u32>,
-        target: FeedStart,
+        mut target: FeedStart,
         request_ts: Option<Timestamp>,
         timeout: Duration,
     ) -> Result<NamedFeed, Error> {
+        Box::pin(self.translate_start(name, shard_index, None, &mut target, timeout)).await?;
         let deadline = self.compute_deadline(timeout);
         let resolved_target = self.resolve_target(&target)?;
         let checkpoint = match &target {
@@ -262,7 +264,7 @@ impl<N: Network> Router<N> {
                 "a node's response is not the expected Attached".into(),
             ));
         };
-        subscription.ranges = normalize_ranges(definition.ranges.clone())?;
+        subscription.ranges = list_consumed_ranges(&definition)?;
         subscription.start = start.map_or(acknowledged, |start| start.position);
         // The previous consumer can have acknowledged a timestamp that was issued later.
         subscription.fresh_ts = subscription.fresh_ts.max(subscription.start.timestamp);

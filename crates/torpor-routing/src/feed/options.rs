@@ -187,11 +187,15 @@ impl<N: Network> Router<N> {
     /// Is [`Self::subscribe`] for a caller whose named feed must lie within `readable_ranges`.
     pub async fn subscribe_within(
         &self,
-        options: FeedOptions,
+        mut options: FeedOptions,
         readable_ranges: Option<Vec<KeyRange>>,
         timeout: Duration,
     ) -> Result<Feed<N>, Error> {
         options.validate()?;
+        if let Some(NamedShard { name, shard_index }) = &options.named {
+            let (ranges, start) = (readable_ranges.clone(), &mut options.start);
+            Box::pin(self.translate_start(name, *shard_index, ranges, start, timeout)).await?;
+        }
         let mut deadline = self.compute_deadline(timeout);
         let FeedOptions { delivery, has_old_values, skipped_origins, accepted_gaps, .. } = options;
         let ranges = normalize_ranges(options.ranges)?;

@@ -13,8 +13,9 @@ use torpor_proto::timeline::{
 use torpor_proto::{Error, KeyRange};
 
 use super::change_digest::hash_selection;
-use super::options::{Subscription, normalize_ranges};
+use super::options::Subscription;
 use super::replay::Progress;
+use super::restored::list_consumed_ranges;
 use super::{ChangeDigest, Checkpoint};
 use crate::network::expect_response;
 use crate::{Network, Router};
@@ -213,6 +214,6 @@ impl<N: Network> Router<N> {
         let request = FeedRequest::GetShard { name, shard_index, readable_ranges };
         let response = self.call_feeds(request, self.compute_deadline(timeout)).await?;
         let (definition, total) = expect_response!(response, FeedResponse::Shard)?;
-        Ok((normalize_ranges(definition.ranges.clone())?, total))
+        Ok((list_consumed_ranges(&definition)?, total))
     }
 }

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::{Mutex, RwLock};
@@ -71,6 +72,10 @@ pub trait Host: Network {
 
     fn inspect_store(&self, _inspection: Inspection) -> impl Future<Output = Reply> + Send {
         async { Err(Error::Unavailable("this store answers no inspection".into())) }
+    }
+
+    fn run_backup_job(&self, _job: Bytes, _is_restore: bool) -> impl Future<Output = Reply> + Send {
+        async { Err(Error::Unavailable("this store runs no backup job".into())) }
     }
 
     /// Reports how long a transaction that this store coordinated took.
@@ -171,6 +176,9 @@ impl<H: Host> Gateway<H> {
                 self.coordinate_txn(*request).inspect(record).boxed()
             }
             Request::Inspect(inspection) => self.get_host().inspect_store(inspection).boxed(),
+            Request::RunBackupJob { job, is_restore } => {
+                self.get_host().run_backup_job(job, is_restore).boxed()
+            }
             Request::Ping => async { Ok(Response::Done) }.boxed(),
             Request::KeepAlive(txn) => {
                 self.record_keep_alive(txn);

@@ -73,7 +73,7 @@ impl<N: Network> Router<N> {
     }
 
     /// Refuses a `position` in the future, or in a history that a rollback has provably abandoned.
-    pub(crate) async fn check_history(
+    pub async fn check_history(
         &self,
         position: HistoryPosition,
         timeout: Duration,

@@ -32,6 +32,7 @@ impl Caller {
                 has_alternative: _,
             }) => self.check_operation(operation),
             Request::Coordinate(request) => self.check_txn(&request.txn),
+            Request::RunBackupJob { job: _, is_restore: _ } => self.check_every_key(Role::Admin),
             Request::Ping => Ok(()),
             Request::KeepAlive(_) => self.check_role(Role::ReadOnly),
             Request::PollFeed(poll) => self.authorize_poll(poll),

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::inspection::Inspection;
 use torpor_proto::placement::{Decision, DecisionRequest, Topology};
-use torpor_proto::request::{RegionRequest, Reply, Request};
+use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
 use torpor_routing::{CallError, Host, Network};
@@ -134,6 +135,10 @@ impl Host for StoreHost {
 
     async fn inspect_store(&self, inspection: Inspection) -> Reply {
         self.0.inspect(inspection).await
+    }
+
+    async fn run_backup_job(&self, job: Bytes, is_restore: bool) -> Reply {
+        Ok(Response::BackupJob(self.0.backup_service.run_job(job, is_restore).await))
     }
 
     fn record_coordination(&self, duration: Duration, reply: &Reply) {

@@ -1,5 +1,6 @@
 //! Runs a store: its workers, its control and its gateway.
 
+mod backups;
 mod checkpoint;
 mod control;
 mod disk;
@@ -28,6 +29,7 @@ use torpor_node::QueueLimits;
 use torpor_rocksdb::RocksEngine;
 use torpor_store::{Counters, StoreConfig};
 
+pub use self::backups::{BackupService, StoreEndpoint};
 use self::checkpoint::Checkpointer;
 use self::control::ControlDriver;
 use self::disk::DiskUse;
@@ -61,6 +63,7 @@ struct Store {
     queue_limits: QueueLimits,
     local_reply_memory: Arc<torpor_flow::MemoryAccount>,
     disk_use: Mutex<DiskUse>,
+    backup_service: Box<dyn BackupService>,
 }
 
 impl Store {

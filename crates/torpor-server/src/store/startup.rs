@@ -16,7 +16,6 @@ use torpor_rocksdb::RocksEngine;
 use torpor_routing::Gateway;
 use torpor_store::{Recovery, StoreConfig, UnownedDataFinder, Worker};
 
-use super::Store;
 use super::checkpoint::Checkpointer;
 use super::control::{ControlDriver, MAX_WORKER_COUNT};
 use super::disk::release_reserves_if_full;
@@ -26,6 +25,7 @@ use super::scrubber::run_scrubber;
 use super::tasks::TaskPools;
 use super::topology::list_nearest_members;
 use super::worker::{WorkerDriver, WorkerHandle};
+use super::{BackupService, Store, StoreEndpoint};
 use crate::bootstrap::client::{Endpoints, create_unexpected_error, retry_attempt};
 use crate::bootstrap::disaster::{load_vote_floors, save_timelines, save_timestamps, trust_engine};
 use crate::bootstrap::{join, membership};
@@ -35,8 +35,13 @@ use crate::node::{NodeConfig, RecoveredLog};
 use crate::options::StoreOptions;
 use crate::process::{self, Process, StartupPhase, ThreadCounts};
 
+type BackupServiceFactory = fn(StoreEndpoint) -> Box<dyn BackupService>;
+
 /// Serves until a signal or a fatal error ends the process. Returns only if it cannot start.
-pub fn run_store(options: &StoreOptions) -> Result<Infallible> {
+pub fn run_store(
+    options: &StoreOptions,
+    create_backup_service: BackupServiceFactory,
+) -> Result<Infallible> {
     let worker_count = options.get_worker_count();
     ensure!(
         (1..=MAX_WORKER_COUNT).contains(&worker_count),
@@ -48,7 +53,7 @@ pub fn run_store(options: &StoreOptions) -> Result<Infallible> {
         "a new store needs --endpoints: the --listen addresses of placement members or stores"
     );
     let start = async |process: &Arc<Process>, peer_listener| {
-        start_store(process, peer_listener, options, endpoints).await
+        start_store(process, peer_listener, options, endpoints, create_backup_service).await
     };
     let thread_counts = ThreadCounts {
         peer: worker_count.div_ceil(4),
@@ -63,6 +68,7 @@ async fn start_store(
     peer_listener: std::net::TcpListener,
     options: &StoreOptions,
     mut endpoints: Endpoints,
+    create_backup_service: BackupServiceFactory,
 ) -> Result<()> {
     release_reserves_if_full(&process.data_directory);
     membership::prepare_endpoints(process, &mut endpoints).await?;
@@ -138,6 +144,12 @@ async fn start_store(
         queue_limits: torpor_node::QueueLimits::new(options.get_queue_bytes()),
         local_reply_memory: MemoryBudget::new(options.node.get_client_bytes()).open_account(),
         disk_use: Default::default(),
+        backup_service: create_backup_service(StoreEndpoint {
+            address: process.addresses.client.clone(),
+            cluster: membership.cluster,
+            zone: options.node.zone.clone(),
+            credentials: process.credentials.clone(),
+        }),
         node,
     });
     start_gateway(process, &store, workers[0].create_unowned_data_finder());
@@ -210,6 +222,7 @@ fn start_gateway(process: &Arc<Process>, store: &Arc<Store>, finder: UnownedData
     let timestamp_store = store.clone();
     let get_timestamp = move || timestamp_store.control.get_newest_timestamp();
     tokio::spawn(save_timelines(process.clone(), router.clone(), get_timestamp));
+    tokio::spawn(store.clone().poll_change_logs(router.clone()));
     tokio::spawn(store.clone().identify_unknown_peers(router.clone()));
     tokio::spawn(store.clone().refresh_topology(process.clone(), router));
     tokio::spawn(store.clone().follow_placement_members(process.get_identity().zone));

@@ -5,22 +5,31 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use torpor_bulk::{BackupKind, BackupOptions, create_backup};
+use torpor_bulk::{
+    BackupKind, BackupOptions, create_backup, start_continuous_backup, stop_continuous_backup,
+};
 
 use crate::bulk::{format_amount, show_progress};
 use crate::client_args::ClientArgs;
-use crate::output::{print_json, print_line};
-use crate::parse::{create_path_parser, parse_duration};
+use crate::output::{print_json, print_line, print_notice};
+use crate::parse::parse_duration;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "A new or empty directory gets a full backup. Run the same command again to \
-resume an interrupted backup, or to add the changes since a complete one."
+    after_help = "A new or empty location gets a full backup. Run the same command again to \
+resume an interrupted backup, or to add the changes since a complete one. For s3://, the command and \
+the stores each take the endpoint and the credentials from their AWS_* variables."
 )]
 pub struct Args {
-    /// A directory of a mounted file system
-    #[arg(value_parser = create_path_parser())]
-    directory: PathBuf,
+    /// A directory of a mounted file system, or s3://BUCKET/PATH, which the stores write in parallel
+    #[arg(value_name = "DIRECTORY_OR_URL")]
+    location: PathBuf,
+    /// Make the stores keep writing every change to the bucket, until --stop
+    #[arg(long, conflicts_with = "stop")]
+    continuous: bool,
+    /// End the change log of a continuous backup
+    #[arg(long)]
+    stop: bool,
     /// Make the cluster keep the history that the next incremental backup needs for this long, such
     /// as 2days [default: only the cluster's retention of 1 hour]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
@@ -32,29 +41,42 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let client = args.client.connect().await?;
     let options = BackupOptions { keep_history: args.keep_history };
-    let summary = show_progress(async |progress| {
-        create_backup(&client, &args.directory, options, progress).await
+    let summary = show_progress(async |progress| match (args.continuous, args.stop) {
+        (true, _) => start_continuous_backup(&client, &args.location, options, progress).await,
+        (_, true) => stop_continuous_backup(&client, &args.location, options).await,
+        _ => create_backup(&client, &args.location, options, progress).await,
     })
     .await?;
     let kind = match summary.kind {
         BackupKind::Full => "full",
         BackupKind::Incremental => "incremental",
+        BackupKind::Log => "log",
     };
+    for name in &summary.omitted_feeds {
+        print_notice(format!(
+            "warning: a restore leaves out feed {name:?}, which has not acknowledged changes that precede this backup"
+        ));
+    }
     if args.client.json {
         return print_json(&serde_json::json!({
             "kind": kind,
             "resumed": summary.is_resumed,
+            "continuous": summary.is_continuous,
+            "omitted_feeds": summary.omitted_feeds,
             "ts": summary.timestamp.to_string(),
             "rows": summary.row_count,
             "bytes": summary.byte_count,
             "file_bytes": summary.file_bytes,
         }));
     }
-    print_line(format!(
-        "Completed the {}{kind} backup at timestamp {}: {} ({} in files)",
-        if summary.is_resumed { "interrupted " } else { "" },
-        summary.timestamp,
-        format_amount(summary.row_count, summary.byte_count),
-        ByteSize(summary.file_bytes).display().si(),
-    ))
+    if summary.kind != BackupKind::Log {
+        print_line(format!(
+            "Completed the {}{kind} backup: {} ({} in files)",
+            if summary.is_resumed { "interrupted " } else { "" },
+            format_amount(summary.row_count, summary.byte_count),
+            ByteSize(summary.file_bytes).display().si(),
+        ))?;
+    }
+    let suffix = if summary.is_continuous { ", and the stores keep extending it" } else { "" };
+    print_line(format!("The backup reaches timestamp {}{suffix}", summary.timestamp))
 }

@@ -131,6 +131,7 @@ async fn create_feed(args: CreateArgs) -> Result<()> {
         has_initial_scan: args.initial_scan,
         retain: args.retain.unwrap_or_default(),
         max_hold: args.max_hold,
+        purpose: None,
     };
     let connection = client.connect().await?;
     let mut options =

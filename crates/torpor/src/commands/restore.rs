@@ -1,25 +1,39 @@
 //! `torpor restore`.
 
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use torpor_bulk::{RestoreOptions, restore_backup, verify_backup};
+use torpor_bulk::{FeedOutcome, PrefixOptions, RestoreOptions, restore_backup, verify_backup};
 use torpor_client::Timestamp;
 
 use crate::bulk::{format_amount, show_progress};
 use crate::client_args::ClientArgs;
-use crate::output::{print_json, print_line};
-use crate::parse::{create_path_parser, parse_timestamp};
+use crate::output::{print_json, print_line, print_notice};
+use crate::parse::parse_timestamp;
 
 #[derive(clap::Args)]
 #[command(after_help = "Run the same command again to resume an interrupted restore.")]
 pub struct Args {
-    /// A directory of a mounted file system
-    #[arg(value_parser = create_path_parser())]
-    directory: PathBuf,
-    /// Restore the newest complete backup at or before this timestamp or RFC 3339 time
+    /// A directory of a mounted file system, or s3://BUCKET/PATH
+    #[arg(value_name = "DIRECTORY_OR_URL")]
+    location: PathBuf,
+    /// Restore exactly this timestamp or RFC 3339 time, or fail and list those that the backup has
+    #[arg(long, value_parser = parse_timestamp, value_name = "TS", conflicts_with = "until")]
+    at: Option<Timestamp>,
+    /// Restore the newest timestamp that the backup has, up to this timestamp or RFC 3339 time
     #[arg(long, value_parser = parse_timestamp, value_name = "TS")]
     until: Option<Timestamp>,
+    /// Restore only the keys with this prefix, into a running cluster that has none of them
+    #[arg(long)]
+    prefix: Option<OsString>,
+    /// Replace --prefix with this one in each restored key
+    #[arg(long, requires = "prefix", value_name = "PREFIX")]
+    into_prefix: Option<OsString>,
+    /// Restore neither named feeds nor settings
+    #[arg(long)]
+    rows_only: bool,
     /// Only verify the backup, without a cluster
     #[arg(long)]
     dry_run: bool,
@@ -28,18 +42,48 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let options = RestoreOptions { until_ts: args.until };
+    let prefix = args.prefix.map(|source| PrefixOptions {
+        target: args.into_prefix.unwrap_or_else(|| source.clone()).into_vec().into(),
+        source: source.into_vec().into(),
+    });
+    let options = RestoreOptions {
+        at_ts: args.at,
+        until_ts: args.until,
+        skips_catalog: args.rows_only,
+        prefix,
+    };
     let summary = show_progress(async |progress| {
         if args.dry_run {
-            return verify_backup(&args.directory, options, progress).await;
+            return verify_backup(&args.location, options, progress).await;
         }
-        restore_backup(&args.client.connect().await?, &args.directory, options, progress).await
+        restore_backup(&args.client.connect().await?, &args.location, options, progress).await
     })
     .await?;
+    let mut feeds = serde_json::Map::new();
+    for (name, outcome) in &summary.feeds {
+        let (state, warning) = match outcome {
+            FeedOutcome::Restored => ("restored", None),
+            FeedOutcome::Rewound => (
+                "rewound",
+                Some(
+                    "had acknowledged a later timestamp, so its consumer may have changes that are not restored",
+                ),
+            ),
+            FeedOutcome::Omitted => (
+                "omitted",
+                Some(
+                    "is not restored, because it had not acknowledged changes that precede this backup",
+                ),
+            ),
+        };
+        feeds.insert(name.clone(), state.into());
+        warning.inspect(|warning| print_notice(format!("warning: feed {name:?} {warning}")));
+    }
     if args.client.json {
         return print_json(&serde_json::json!({
             "ts": summary.timestamp.to_string(),
             "resumed": summary.is_resumed,
+            "feeds": feeds,
             "layers": summary.layer_count,
             "rows": summary.row_count,
             "bytes": summary.byte_count,

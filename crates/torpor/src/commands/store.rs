@@ -1,5 +1,12 @@
 //! `torpor store`: runs one store.
 
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use torpor_bulk::BackupAgent;
+use torpor_client::{ClientConfig, NamedFeed, Timestamp, Value};
+use torpor_server::{BackupService, StoreEndpoint};
+
 use crate::allocator;
 use crate::node_args::{self, NodeArgs};
 
@@ -22,5 +29,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         allocator::restart_with_small_footprint();
     }
     allocator::start_background_purging();
-    match torpor_server::run_store(&options)? {}
+    match torpor_server::run_store(&options, create_backup_service)? {}
+}
+
+struct AgentService(Arc<BackupAgent>);
+
+impl BackupService for AgentService {
+    fn run_job(&self, job: Value, is_restore: bool) -> BoxFuture<'static, Value> {
+        Box::pin(self.0.clone().run_job(job, is_restore))
+    }
+
+    fn handle_feeds(&self, feeds: &[NamedFeed], now_ts: Timestamp) {
+        self.0.clone().handle_feeds(feeds, now_ts);
+    }
+}
+
+fn create_backup_service(endpoint: StoreEndpoint) -> Box<dyn BackupService> {
+    let StoreEndpoint { address, cluster, zone, credentials } = endpoint;
+    let (cluster_id, zone) = (Some(cluster), Some(zone));
+    let config = ClientConfig { cluster_id, zone, credentials, ..ClientConfig::new([address]) };
+    Box::new(AgentService(BackupAgent::new(config)))
 }

@@ -54,7 +54,7 @@ async fn full_and_incremental_backups_restore_into_a_cluster_of_another_size() {
     client.delete(rows.pop_first().unwrap().0).await.unwrap();
     client.put(&b"\xff\x00"[..], "").await.unwrap();
     rows.insert(b"\xff\x00"[..].into(), "".into());
-    assert_eq!(source.run_json_object(&format!("backup {directory}")).await["rows"], 101);
+    assert_eq!(source.run_json_object(&format!("backup {directory}")).await["rows"], 102);
     source.run(&format!("restore {directory}")).await.assert_error(&["taken from this cluster"]);
 
     let mut target = TestCluster::start_additional().await;
@@ -104,8 +104,8 @@ async fn damaged_backup_is_refused_before_anything_is_written() {
     assert_rows(&target.connect().await, &Rows::new()).await;
     target.run(&format!("{command} --dry-run")).await.assert_success();
 
-    std::fs::write(directory.join("manifest.json"), r#"{"format_version": 2}"#).unwrap();
-    target.run(&command).await.assert_error(&["format version 2"]);
+    std::fs::write(directory.join("manifest.json"), r#"{"format_version": 3}"#).unwrap();
+    target.run(&command).await.assert_error(&["format version 3"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

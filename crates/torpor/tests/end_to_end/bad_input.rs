@@ -216,8 +216,8 @@ async fn urls_and_durations_without_a_unit_are_refused() {
     let listeners = "--listen 127.0.0.1:0 --peer-listen 127.0.0.1:0 --http-listen 127.0.0.1:0";
     let silent_listener = TcpListener::bind("127.0.0.1:0").unwrap();
     for (line, cause) in [
-        ("backup s3://bucket/path", "is a URL"),
-        ("restore s3://bucket/path", "is a URL"),
+        ("backup gs://bucket/path", "is a URL"),
+        ("restore gs://bucket/path", "is a URL"),
         ("export --output gs://bucket/rows.csv", "is a URL"),
         ("import s3://bucket/rows.csv", "is a URL"),
         ("cluster up --base-port 0 --data-dir ~/cluster", "no shell has expanded"),

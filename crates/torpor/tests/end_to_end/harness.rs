@@ -41,26 +41,30 @@ impl TestCluster {
 
     /// Starts a second cluster for a test that holds a slot, where waiting could deadlock.
     pub async fn start_additional() -> Self {
-        Self::create("b\nc\nd\n", false).await
+        Self::create("b\nc\nd\n", |_| {}).await
     }
 
     /// Commands and clients get an administrator's certificate.
     pub async fn start_with_tls(split_keys: &str) -> Self {
         let slot = acquire_cluster_slot().await;
-        Self { _slot: Some(slot), ..Self::create(split_keys, true).await }
+        Self {
+            _slot: Some(slot),
+            ..Self::create(split_keys, |options| options.has_tls = true).await
+        }
     }
 
-    async fn create(split_keys: &str, has_tls: bool) -> Self {
+    /// The caller holds a slot. Commands get the `environment` of the nodes.
+    pub async fn create(split_keys: &str, configure: impl FnOnce(&mut ClusterOptions)) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let split_keys_file = directory.path().join("split-keys");
         std::fs::write(&split_keys_file, split_keys).unwrap();
-        let options = ClusterOptions {
+        let mut options = ClusterOptions {
             split_keys_file: Some(split_keys_file),
             memory: Some("64MB".into()),
             worker_count: Some(2),
-            has_tls,
             ..ClusterOptions::new(BINARY, directory.path().join("cluster"))
         };
+        configure(&mut options);
         let local = LocalCluster::up(&options).await.unwrap();
         Self { local, options, directory, _slot: None }
     }
@@ -75,6 +79,7 @@ impl TestCluster {
         let mut command = build_command(line.split_whitespace());
         command.env("TORPOR_ENDPOINTS", self.local.get_endpoints().join(","));
         command.envs(self.local.get_admin_directory().map(|path| ("TORPOR_TLS_DIR", path)));
+        command.envs(self.options.environment.iter().cloned());
         if !line.contains("--timeout") {
             command.arg(format!("--timeout={}s", TEST_TIMEOUT.as_secs()));
         }
@@ -127,6 +132,9 @@ pub fn build_binary_command(
     let mut command = Command::new(binary);
     command.args(arguments).env_remove("TORPOR_ENDPOINTS").env_remove("TORPOR_ZONE");
     command.env_remove("TORPOR_TLS_DIR").env_remove("TORPOR_CLUSTER_ID");
+    for (name, _) in std::env::vars_os().filter(|it| it.0.as_encoded_bytes().starts_with(b"AWS_")) {
+        command.env_remove(name);
+    }
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
     command
 }

@@ -15,16 +15,18 @@ use torpor_client::{
 use torpor_proto::feed::TxnIdPrefix;
 use torpor_proto::txn::{ReadSet, TxnHeader};
 
-use super::chunk::compute_sha256;
-use super::manifest::Manifest;
-use super::run::{
+use super::plan::RestorePlan;
+use crate::backup::chunk::compute_sha256;
+use crate::backup::run::{
     RESTORE_ORIGIN, RestoreRun, SHARED_ID_BYTES, create_replaced_error, is_from_same_restore,
 };
-use super::{RESTORE_MARKER_KEY, read_feed_events};
+use crate::backup::{RESTORE_MARKER_KEY, read_feed_events};
 use crate::invalid_argument;
 use crate::writer::try_commit;
 
 pub(super) struct Marker {
+    /// [`Self::save_progress`] stores them.
+    pub stages: Stages,
     client: Client,
     state: MarkerState,
     run: Arc<RestoreRun>,
@@ -32,12 +34,25 @@ pub(super) struct Marker {
     commit_ts: Option<Timestamp>,
 }
 
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct Stages {
+    /// The first chunks of the snapshot that are restored.
+    pub chunk_count: usize,
+    /// Zero, or the timestamp of the backup up to which the snapshot and the changes are restored.
+    pub changes_ts: Timestamp,
+    /// The timestamp of this cluster at which the [replay](super::replay) began.
+    pub replay_start_ts: Option<Timestamp>,
+}
+
 #[derive(Serialize, Deserialize)]
 struct MarkerState {
     backup_id: String,
     timestamp: String,
-    /// The chunks with lower numbers are restored.
-    chunk_count: u64,
+    /// See [`RestorePlan::get_replay_ts`]. `None` in a marker of an earlier release.
+    replay_ts: Option<Timestamp>,
+    #[serde(flatten)]
+    stages: Stages,
     /// Two copies of an interrupted backup can divide the same rows into different chunks. `None` in
     /// a marker of an earlier release.
     chunks_sha256: Option<String>,
@@ -61,19 +76,20 @@ enum ForeignWrites {
 
 impl Marker {
     /// Refuses a cluster that may hold any row which is not from this same restore.
-    pub async fn read(client: &Client, manifest: &Manifest) -> Result<Self> {
+    pub async fn read(client: &Client, plan: &RestorePlan) -> Result<Self> {
+        let (manifest, chunks) = (&plan.manifest, &plan.get_snapshot().chunks);
         if client.get_topology().cluster.to_string() == manifest.cluster_id {
             return Err(invalid_argument(
                 "the backup was taken from this cluster; restore it into a new, empty cluster",
             ));
         }
         let row = client.get(RESTORE_MARKER_KEY).await?;
-        let checksums =
-            String::from_iter(manifest.list_chunks().map(|chunk| chunk.sha256.as_str()));
+        let checksums = String::from_iter(chunks.iter().map(|chunk| chunk.sha256.as_str()));
         let mut state = MarkerState {
             backup_id: manifest.id.clone(),
-            timestamp: manifest.get_last_layer().timestamp.to_string(),
-            chunk_count: 0,
+            timestamp: plan.timestamp.to_string(),
+            replay_ts: Some(plan.get_replay_ts()),
+            stages: Stages::default(),
             chunks_sha256: Some(compute_sha256(checksums.as_bytes())),
             checked_ts: client.get_timestamp().await?,
             id_prefix: None,
@@ -87,9 +103,22 @@ impl Marker {
                 checked_ts => checked_ts,
             };
             writes = previous.classify_foreign_writes(client, from_ts, state.checked_ts).await?;
-            // Other chunks hold the same changes, so writing all of them gives the same rows.
-            if writes == ForeignWrites::None && previous.chunks_sha256 == state.chunks_sha256 {
-                state.chunk_count = previous.chunk_count;
+            let Stages { changes_ts, replay_start_ts, .. } = previous.stages;
+            match writes {
+                ForeignWrites::None
+                    if changes_ts > Timestamp::ZERO || replay_start_ts.is_some() =>
+                {
+                    state.stages = Stages { chunk_count: chunks.len(), ..previous.stages };
+                }
+                // Other chunks hold the same rows, so all of them are written.
+                ForeignWrites::None if previous.chunks_sha256 == state.chunks_sha256 => {
+                    state.stages = previous.stages;
+                }
+                // Starting over would not remove the rows that the replay has added.
+                ForeignWrites::Deletes if replay_start_ts.is_some() => {
+                    writes = ForeignWrites::Arbitrary
+                }
+                _ => {}
             }
             if let Some(previous_prefix) = previous.id_prefix {
                 id_prefix[..SHARED_ID_BYTES].copy_from_slice(&previous_prefix[..SHARED_ID_BYTES]);
@@ -113,30 +142,27 @@ impl Marker {
         let foreign_writes = state.subscribe_to_foreign_writes(client, state.checked_ts).await?;
         let commit_ts = row.map(|row| row.commit_ts);
         let run = Arc::new(RestoreRun::new(client, id_prefix, foreign_writes));
-        Ok(Self { client: client.clone(), state, run, commit_ts })
+        Ok(Self { stages: state.stages, client: client.clone(), state, run, commit_ts })
     }
 
     pub fn is_stored(&self) -> bool {
         self.commit_ts.is_some()
     }
 
-    pub fn get_chunk_count(&self) -> u64 {
-        self.state.chunk_count
-    }
-
     pub fn get_run(&self) -> Arc<RestoreRun> {
         self.run.clone()
     }
 
-    /// Records that the chunks below `chunk_count` are restored. It does not wait for the feed.
-    pub async fn save_progress(&mut self, chunk_count: u64) -> Result<()> {
-        self.state.chunk_count = chunk_count;
+    /// It does not wait for the feed.
+    pub async fn save_progress(&mut self) -> Result<()> {
+        self.state.stages = self.stages;
         self.state.checked_ts = self.run.check_foreign_writes(Timestamp::ZERO).await?;
         let value = serde_json::to_vec(&self.state)?.into();
         let put = Mutation::Put { key: RESTORE_MARKER_KEY.into(), value };
         let commit_ts = self.commit_mutation(put).await?;
         self.commit_ts = Some(commit_ts);
-        self.run.record_marker(commit_ts, self.state.checked_ts);
+        let replay_start_ts = self.stages.replay_start_ts.unwrap_or(Timestamp::MAX);
+        self.run.record_marker(commit_ts, self.state.checked_ts.min(replay_start_ts));
         Ok(())
     }
 
@@ -172,14 +198,19 @@ impl MarkerState {
         if previous.timestamp != self.timestamp {
             return Err(invalid_argument(format!(
                 "the cluster holds an incomplete restore of timestamp {0}, not {1}; resume it with \
-                 --until {0}",
+                 --at {0}",
                 previous.timestamp, self.timestamp
             )));
+        }
+        if previous.replay_ts.is_some() && previous.replay_ts != self.replay_ts {
+            return Err(invalid_argument(
+                "the cluster holds an incomplete restore that differs in --rows-only; resume it as it began",
+            ));
         }
         Ok(previous)
     }
 
-    /// A late write of an earlier run is [harmless](super::run).
+    /// A late write of an earlier run is [harmless](crate::backup::run).
     fn is_from_same_restore(&self, header: &TxnHeader) -> bool {
         self.id_prefix.is_some_and(|id_prefix| is_from_same_restore(id_prefix, header))
     }
@@ -229,11 +260,11 @@ impl MarkerState {
     }
 }
 
-/// Returns whether the restore that was running at `running_ts` has restored `manifest` completely, and
+/// Returns whether the restore that was running at `running_ts` has restored `plan` completely, and
 /// nothing else has written since.
 pub(super) async fn is_restore_complete(
     client: &Client,
-    manifest: &Manifest,
+    plan: &RestorePlan,
     running_ts: Timestamp,
 ) -> Result<bool> {
     let options = ReadOptions { freshness: Freshness::At(running_ts), store: None };
@@ -245,13 +276,13 @@ pub(super) async fn is_restore_complete(
     let state: MarkerState = serde_json::from_slice(&row.value)?;
     let writes =
         state.classify_foreign_writes(client, state.checked_ts, client.get_timestamp().await?);
-    Ok(state.backup_id == manifest.id
-        && state.timestamp == manifest.get_last_layer().timestamp.to_string()
+    Ok(state.backup_id == plan.manifest.id
+        && state.timestamp == plan.timestamp.to_string()
         && writes.await? == ForeignWrites::None)
 }
 
 /// Returns the ID prefix of the run that holds the marker.
-pub(super) async fn read_marker_owner(client: &Client) -> Result<Option<TxnIdPrefix>, Error> {
+pub async fn read_marker_owner(client: &Client) -> Result<Option<TxnIdPrefix>, Error> {
     let row = client.get(RESTORE_MARKER_KEY).await?;
     Ok(row.and_then(|row| serde_json::from_slice::<MarkerState>(&row.value).ok()?.id_prefix))
 }

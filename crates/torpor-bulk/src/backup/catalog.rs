@@ -1,0 +1,107 @@
+//! What a backup holds beside the rows: the named feeds and the settings.
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use torpor_client::{
+    Client, ClusterSettings, Error, FeedDefinition, HistoryPosition, NamedFeed, Setting,
+    TimelineId, Timestamp,
+};
+use torpor_proto::named_feed::{
+    ConsumerProgress, FeedPosition, FeedPurpose, FeedRequest, FeedResponse, RECOVERY_FEED_NAME,
+    is_hold_name,
+};
+use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Catalog {
+    pub feeds: Vec<SavedFeed>,
+    /// Those that differ from their defaults.
+    pub settings: Vec<Setting>,
+    /// The timeline that followed the latest restart of every node.
+    pub restart_id: TimelineId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct SavedFeed {
+    pub name: String,
+    pub created_ts: Timestamp,
+    pub definition: FeedDefinition,
+    /// What each shard has acknowledged.
+    pub positions: Vec<FeedPosition>,
+}
+
+impl SavedFeed {
+    pub fn get_min_ts(&self) -> Timestamp {
+        self.positions.iter().map(|position| position.timestamp).min().unwrap_or_default()
+    }
+}
+
+impl Catalog {
+    /// Leaves the settings out if the client's role cannot read them.
+    pub async fn read(client: &Client) -> Result<Self> {
+        let history =
+            client.get_router().check_history(HistoryPosition::default(), client.get_timeout());
+        let (feeds, settings, status) =
+            tokio::join!(client.list_feeds(), client.update_settings(Vec::new()), history);
+        let settings = match settings {
+            Err(Error::PermissionDenied(_)) => Vec::new(),
+            result => list_changed_settings(result?),
+        };
+        let mut catalog = Self { feeds: Vec::new(), settings, restart_id: status?.restart_id };
+        for mut feed in feeds?.into_iter().filter(is_user_feed) {
+            // A list omits the keys of initial scans.
+            if feed.shards.iter().any(|shard| shard.acknowledged.scan_key.is_some()) {
+                feed = read_feed_state(client, &feed.name).await?.0;
+            }
+            catalog.feeds.push(SavedFeed {
+                name: feed.name,
+                created_ts: feed.created_ts,
+                definition: FeedDefinition {
+                    purpose: None,
+                    ..FeedDefinition::clone(&feed.definition)
+                },
+                positions: feed.shards.into_iter().map(|shard| shard.acknowledged).collect(),
+            });
+        }
+        Ok(catalog)
+    }
+}
+
+fn is_user_feed(feed: &NamedFeed) -> bool {
+    !is_hold_name(&feed.name)
+        && feed.name != RECOVERY_FEED_NAME
+        && !matches!(feed.definition.purpose, Some(FeedPurpose::ChangeLog { .. }))
+}
+
+fn list_changed_settings(settings: ClusterSettings) -> Vec<Setting> {
+    let list_settings = |settings| {
+        let ClusterSettings {
+            store_down_timeout,
+            history_retention,
+            retry_window,
+            is_balancing_enabled,
+            is_merging_enabled,
+        } = settings;
+        [
+            Setting::StoreDownTimeout(store_down_timeout),
+            Setting::HistoryRetention(history_retention),
+            Setting::RetryWindow(retry_window),
+            Setting::Balancing(is_balancing_enabled),
+            Setting::Merging(is_merging_enabled),
+        ]
+    };
+    let defaults = list_settings(ClusterSettings::default());
+    list_settings(settings).into_iter().filter(|setting| !defaults.contains(setting)).collect()
+}
+
+/// Returns the feed, and the last report of each shard's consumer.
+pub(super) async fn read_feed_state(
+    client: &Client,
+    name: &str,
+) -> Result<(NamedFeed, Vec<Option<ConsumerProgress>>)> {
+    let request = PlacementRequest::Feed(FeedRequest::GetStatus { name: name.into() });
+    match client.get_router().call_placement(request, client.get_timeout()).await? {
+        PlacementResponse::Feed(FeedResponse::Status { feed, progress }) => Ok((feed, progress)),
+        _ => Err(Error::Unavailable("a node's response is not the expected Status".into()).into()),
+    }
+}

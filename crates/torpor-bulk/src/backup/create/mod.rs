@@ -1,0 +1,342 @@
+//! Writes a full backup, resumes an interrupted one, or appends the changes since the last one.
+
+mod holds;
+mod layer_writer;
+
+use std::fmt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use torpor_client::{Checkpoint, Client, Error, Key, KeyRange, TimelineId, Timestamp};
+
+use self::holds::BackupHolds;
+use self::layer_writer::LayerWriter;
+use super::RESTORE_MARKER_KEY;
+use super::bucket::Bucket;
+use super::catalog::{Catalog, SavedFeed};
+use super::chunk::{Chunk, check_chunk_sizes};
+use super::log::{continue_log, start_log, stop_log};
+use super::manifest::{Cursor, Layer, Manifest, ManifestFile, ManifestReplaced};
+use super::storage::Storage;
+use super::store_pool::verify_chunks;
+use crate::hold::HistoryHold;
+use crate::{Progress, invalid_argument};
+
+#[derive(Clone, Debug, Default)]
+pub struct BackupOptions {
+    /// Makes the cluster keep the changes after this backup for this long, so that the next
+    /// incremental backup can run later than the cluster's own history retention allows. `None`
+    /// leaves the hold of an earlier backup as it is, and zero ends it. For a continuous backup, it is
+    /// the longest outage of the bucket that the log survives, by default a day.
+    pub keep_history: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackupKind {
+    Full,
+    Incremental,
+    /// The call has added no layer, because a change log was running.
+    Log,
+}
+
+/// Describes the layers that a call completed, including what an interrupted call had written of them.
+#[derive(Clone, Debug)]
+pub struct BackupSummary {
+    pub kind: BackupKind,
+    pub is_resumed: bool,
+    /// The stores keep extending the backup.
+    pub is_continuous: bool,
+    /// The backup now restores the snapshot at this timestamp.
+    pub timestamp: Timestamp,
+    pub row_count: u64,
+    /// The bytes of keys and values.
+    pub byte_count: u64,
+    pub file_bytes: u64,
+    /// The named feeds that a restore leaves out, because the backup lacks changes that they need.
+    pub omitted_feeds: Vec<String>,
+}
+
+impl BackupSummary {
+    fn new(kind: BackupKind, timestamp: Timestamp, layers: &[Layer]) -> Self {
+        let sum_chunks = |get_count: fn(&Chunk) -> u64| {
+            layers.iter().flat_map(|layer| &layer.chunks).map(get_count).sum()
+        };
+        Self {
+            kind,
+            is_resumed: false,
+            is_continuous: false,
+            timestamp,
+            row_count: sum_chunks(|chunk| chunk.row_count),
+            byte_count: sum_chunks(|chunk| chunk.byte_count),
+            file_bytes: sum_chunks(|chunk| chunk.file_bytes),
+            omitted_feeds: Vec::new(),
+        }
+    }
+}
+
+/// The context of an error from [`create_backup`] after a disaster recovery or a rollback of the
+/// cluster. No repetition can continue that backup.
+#[derive(Clone, Copy, Debug)]
+pub struct BackupGap;
+
+impl fmt::Display for BackupGap {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("this directory can take no further incremental backup")
+    }
+}
+
+/// Backs the cluster up to `location`, which is a directory or `s3://BUCKET/PATH`.
+///
+/// A new or empty location gets a full backup. An interrupted backup is completed, at its original
+/// timestamp. A complete one gets the changes since its timestamp. Existing files are checked first.
+/// If a change log runs, the call only waits until that has passed the present.
+pub async fn create_backup(
+    client: &Client,
+    location: &Path,
+    options: BackupOptions,
+    progress: &Progress,
+) -> Result<BackupSummary> {
+    Backup::open(client, location).await?.extend(options, false, progress).await
+}
+
+/// Is [`create_backup`] for an `s3://` location, to which the stores then write every later change.
+pub async fn start_continuous_backup(
+    client: &Client,
+    location: &Path,
+    options: BackupOptions,
+    progress: &Progress,
+) -> Result<BackupSummary> {
+    require_bucket(&Storage::open(location)?)?;
+    Backup::open(client, location).await?.extend(options, true, progress).await
+}
+
+/// Ends the change log at `location`: at the present, or where it has stalled.
+pub async fn stop_continuous_backup(
+    client: &Client,
+    location: &Path,
+    options: BackupOptions,
+) -> Result<BackupSummary> {
+    let bucket = require_bucket(&Storage::open(location)?)?;
+    let Backup { client, storage, mut file, mut manifest } = Backup::open(client, location).await?;
+    let Some(log) = manifest.layers.last().and_then(|layer| layer.log) else {
+        return Err(invalid_argument(format!("{storage} has no running change log")));
+    };
+    stop_log(&client, &bucket, log, &mut file, &mut manifest).await?;
+    let timestamp = manifest.get_last_layer().timestamp;
+    BackupHolds::new(&client, &storage, &manifest)?
+        .set_later_hold(options.keep_history, timestamp)
+        .await?;
+    Ok(BackupSummary::new(BackupKind::Log, timestamp, &[]))
+}
+
+fn require_bucket(storage: &Storage) -> Result<Bucket> {
+    storage.get_bucket().cloned().ok_or_else(|| {
+        invalid_argument(
+            "the stores write a change log, so it needs a URL such as s3://BUCKET/PATH",
+        )
+    })
+}
+
+struct Backup {
+    client: Client,
+    /// A directory's lock also covers the holds, so that two runs change them in the order of their layers.
+    storage: Storage,
+    file: ManifestFile,
+    /// It has no layer in a new backup.
+    manifest: Manifest,
+}
+
+impl Backup {
+    async fn open(client: &Client, location: &Path) -> Result<Self> {
+        let client = client.with_overload_wait();
+        if client.get(RESTORE_MARKER_KEY).await?.is_some() {
+            return Err(invalid_argument(
+                "a restore into this cluster is incomplete; finish it first",
+            ));
+        }
+        let storage = Storage::open_for_writing(location).await?;
+        let (file, manifest) = ManifestFile::load(&storage).await?;
+        let cluster_id = client.get_topology().cluster.to_string();
+        let manifest = manifest.unwrap_or_else(|| Manifest {
+            id: format!("{:016x}", rand::random::<u64>()),
+            cluster_id: cluster_id.clone(),
+            layers: Vec::new(),
+        });
+        if manifest.cluster_id != cluster_id {
+            return Err(invalid_argument(format!(
+                "{storage} holds a backup of cluster {}, but this is cluster {cluster_id}; use a new directory",
+                manifest.cluster_id
+            )));
+        }
+        Ok(Self { client, storage, file, manifest })
+    }
+
+    async fn extend(
+        mut self,
+        options: BackupOptions,
+        is_continuous: bool,
+        progress: &Progress,
+    ) -> Result<BackupSummary> {
+        let holds = BackupHolds::new(&self.client, &self.storage, &self.manifest)?;
+        let is_full = self.manifest.layers.first().is_none_or(|layer| layer.cursor.is_some());
+        // The next run of a job resumes a full backup, whose snapshot nothing else holds.
+        let hold = holds.create_run_hold(options.keep_history.filter(|_| is_full));
+        let mut log = self.manifest.layers.last().and_then(Layer::get_running_log);
+        let mut summary = match log {
+            Some(log) => BackupSummary::new(BackupKind::Log, log.start_ts, &[]),
+            None => self.write_layers(&hold, progress).await?,
+        };
+        if is_continuous && log.is_none() {
+            let bucket = require_bucket(&self.storage)?;
+            log = Some(start_log(&self.client, &bucket, &mut self.file, &mut self.manifest).await?);
+        }
+        let mut later_lease = options.keep_history;
+        if let Some(log) = log {
+            progress.start_stage("Waiting for the change log", None);
+            let (bucket, max_hold) = (require_bucket(&self.storage)?, options.keep_history);
+            let end_ts = continue_log(&self.client, &bucket, log, max_hold).await;
+            (summary.timestamp, summary.is_continuous) = (end_ts.map_err(explain_error)?, true);
+            // The log's feed replaces that hold.
+            later_lease = Some(Duration::ZERO);
+        }
+        holds.set_later_hold(later_lease, summary.timestamp).await?;
+        hold.release_history().await;
+        Ok(summary)
+    }
+
+    /// Completes the layers of an interrupted run, or else new ones.
+    async fn write_layers(
+        &mut self,
+        hold: &HistoryHold,
+        progress: &Progress,
+    ) -> Result<BackupSummary> {
+        let is_resumed = self.manifest.layers.last().is_some_and(|layer| layer.cursor.is_some());
+        self.begin_layer(is_resumed).await?;
+        if !is_resumed && self.manifest.layers.len() == 1 {
+            self.move_snapshot_to_oldest_feed(hold).await;
+        }
+        let layers = &self.manifest.layers;
+        let first_index = layers.iter().take_while(|layer| layer.cursor.is_none()).count();
+        let (kind, held_ts) = match layers[first_index].cursor {
+            Some(Cursor::Timestamp(start_ts)) => (BackupKind::Incremental, start_ts),
+            _ => (BackupKind::Full, layers[first_index].timestamp),
+        };
+        let old_chunks = Vec::from_iter(self.manifest.list_chunks().cloned());
+        let old_chunk_count = old_chunks.len();
+        let write = async {
+            let failure =
+                "this directory cannot be restored; repair it, or back up to a new directory";
+            self.check_chunks(old_chunks, progress).await.context(failure)?;
+            for layer_index in first_index..self.manifest.layers.len() {
+                LayerWriter::new(self, layer_index)
+                    .write_layer(progress)
+                    .await
+                    .map_err(explain_error)?;
+            }
+            anyhow::Ok(())
+        };
+        if let Err(error) = hold.run_held(|| held_ts, write).await {
+            // The hold stays so that the backup can resume. Without progress, a job that keeps failing
+            // would extend it for ever.
+            if !error.is::<ManifestReplaced>() && self.count_saved_chunks().await <= old_chunk_count
+            {
+                hold.undo_renewals().await;
+            }
+            return Err(error);
+        }
+        let (layers, last) = (&self.manifest.layers, self.manifest.get_last_layer());
+        let min_ts = self.manifest.get_first_txn_ts();
+        let feeds = last.catalog.iter().flat_map(|catalog| &catalog.feeds);
+        let omitted_feeds =
+            feeds.filter(|it| it.get_min_ts() < min_ts).map(|it| it.name.clone()).collect();
+        let summary = BackupSummary::new(kind, last.timestamp, &layers[first_index..]);
+        Ok(BackupSummary { is_resumed, omitted_feeds, ..summary })
+    }
+
+    /// Verifies that this cluster continues the backup, and makes its last layer incomplete.
+    async fn begin_layer(&mut self, is_resumed: bool) -> Result<()> {
+        let Self { client, manifest, .. } = self;
+        let (cluster, timestamp) = (client.get_topology().cluster, client.get_timestamp().await?);
+        let (checkpoint, cursor) = match manifest.layers.last() {
+            Some(layer) => (layer.build_checkpoint(cluster)?, Cursor::Timestamp(layer.timestamp)),
+            None => (Checkpoint::new(cluster, Timestamp::ZERO), Cursor::Key(Key::new())),
+        };
+        let verification = client.get_router().verify_snapshot(&checkpoint, client.get_timeout());
+        let TimelineId(timeline) = match verification.await {
+            Err(error @ (Error::InvalidArgument(_) | Error::TooOld(_))) => {
+                Err(error).context(BackupGap)?
+            }
+            result => result?,
+        };
+        if !is_resumed {
+            let catalog = Some(Catalog::read(client).await?);
+            manifest.layers.push(Layer {
+                timestamp,
+                cursor: Some(cursor),
+                catalog,
+                ..Layer::default()
+            });
+        }
+        let layer = manifest.get_last_layer_mut();
+        (layer.timeline, layer.checkpoint) = (timeline, None);
+        layer.extend_history(client).await
+    }
+
+    /// A restored feed delivers what it had not acknowledged. So the snapshot of a new backup is at the
+    /// oldest position from which the cluster has every change, and a second layer has those changes.
+    async fn move_snapshot_to_oldest_feed(&mut self, hold: &HistoryHold) {
+        let (client, layer) = (&self.client, self.manifest.get_last_layer_mut());
+        let feeds = layer.catalog.iter().flat_map(|catalog| &catalog.feeds);
+        let mut starts =
+            Vec::from_iter(feeds.map(SavedFeed::get_min_ts).filter(|it| *it < layer.timestamp));
+        starts.sort();
+        for timestamp in starts {
+            let (router, timeout) = (client.get_router(), client.get_timeout());
+            if router
+                .check_snapshot(KeyRange::default(), layer.timestamp, timestamp, timeout)
+                .await
+                .is_ok()
+                && hold.renew_lease(timestamp).await.is_ok()
+            {
+                let cursor = layer.cursor.replace(Cursor::Timestamp(timestamp));
+                let snapshot = Layer { timestamp, cursor, catalog: None, ..layer.clone() };
+                return self.manifest.layers.insert(0, snapshot);
+            }
+        }
+    }
+
+    /// A bucket detects damage by itself, and reading all of it would make each increment cost a full backup.
+    async fn check_chunks(&self, chunks: Vec<Chunk>, progress: &Progress) -> Result<()> {
+        match &self.storage {
+            _ if chunks.is_empty() => Ok(()),
+            Storage::Bucket(_) => check_chunk_sizes(&self.storage, &chunks).await,
+            Storage::Directory(_) => verify_chunks(&self.storage, None, chunks, progress).await,
+        }
+    }
+
+    /// Assumes this run's count if the manifest cannot be read.
+    async fn count_saved_chunks(&self) -> usize {
+        match ManifestFile::load(&self.storage).await {
+            Ok((_, saved)) => saved.map_or(0, |manifest| manifest.list_chunks().count()),
+            Err(_) => self.manifest.list_chunks().count(),
+        }
+    }
+}
+
+fn explain_error(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        _ if error.is::<ManifestReplaced>() => error,
+        Some(Error::TooOld(_)) => error.context(
+            "the history that this backup needs has been collected; back up to a new directory, \
+             with --keep-history for the interval between backups",
+        ),
+        // The feed's own message advises accepting the gap, which a backup cannot do.
+        Some(Error::Gap(_)) => anyhow::Error::new(Error::Gap(
+            "a disaster recovery may have lost commits since or within its last layer".into(),
+        ))
+        .context(BackupGap),
+        Some(Error::InvalidArgument(_)) => error.context(BackupGap),
+        _ => error.context("the backup was interrupted; run it again to resume"),
+    }
+}

@@ -1,0 +1,41 @@
+//! The change log: a layer that the stores extend every few seconds, without a command.
+//!
+//! A named feed holds its history, and assigns each shard to one store. A shard is a chain of
+//! [segments](segment), each of which is named by its start and is created only if absent. So two writers
+//! can never fork it, and the bucket alone says where it continues.
+
+mod control;
+mod reader;
+mod segment;
+mod writer;
+
+use serde::{Deserialize, Serialize};
+use torpor_client::Timestamp;
+
+pub(super) use self::control::{continue_log, start_log, stop_log};
+pub(super) use self::writer::{find_neglected_log, take_over_shard};
+use super::json::decimal;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ChangeLog {
+    /// The timestamp of the previous layer.
+    #[serde(with = "decimal")]
+    pub start_ts: Timestamp,
+    pub shard_count: u32,
+}
+
+impl ChangeLog {
+    fn get_shard_directory(self, shard_index: u32) -> String {
+        format!("log-{}/{shard_index}", self.start_ts)
+    }
+
+    fn get_segment_name(self, shard_index: u32, from_ts: Timestamp) -> String {
+        format!("{}/{:020}", self.get_shard_directory(shard_index), from_ts.0)
+    }
+
+    /// The head is an empty segment that ends where its shard does, or earlier. Without it, the loss of the
+    /// last segments would look like a shorter log.
+    fn get_head_name(self, shard_index: u32) -> String {
+        format!("{}/head", self.get_shard_directory(shard_index))
+    }
+}

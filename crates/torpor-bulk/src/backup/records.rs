@@ -1,0 +1,125 @@
+//! The contents of chunks and log segments: one zstd frame of rows or of transactions.
+//!
+//! A row is the key's length, the value's length, the key and the value. A delete has the value length
+//! `u32::MAX`. A transaction is its commit timestamp (64 bits), its partition hash, the length of its
+//! origin, its row count, the origin and the rows. Numbers are little-endian, and otherwise have 32 bits.
+
+use std::io::Write;
+
+use anyhow::{Result, ensure};
+use bytes::{Buf, Bytes};
+use torpor_client::{CommittedWrite, Key, Mutation, ScanRow, Timestamp};
+use torpor_proto::txn::TxnHeader;
+
+use crate::snapshot::RowEncoder;
+
+const COMPRESSION_LEVEL: i32 = 1;
+const DELETE_LENGTH: u32 = u32::MAX;
+/// Each call of the compressor has a cost, so small records are collected first.
+const BUFFER_BYTES: usize = 128 << 10;
+
+pub(super) struct RecordEncoder {
+    compressor: zstd::Encoder<'static, Vec<u8>>,
+    buffer: Vec<u8>,
+    /// Only for the rows of a snapshot.
+    pub first_key: Option<Key>,
+    pub row_count: u64,
+    /// The bytes of keys and values.
+    pub byte_count: u64,
+    /// The size of the records before compression.
+    pub record_bytes: usize,
+}
+
+impl RecordEncoder {
+    pub fn new() -> Result<Self> {
+        Ok(Self {
+            compressor: zstd::Encoder::new(Vec::new(), COMPRESSION_LEVEL)?,
+            buffer: Vec::new(),
+            first_key: None,
+            row_count: 0,
+            byte_count: 0,
+            record_bytes: 0,
+        })
+    }
+
+    pub fn add_txn(&mut self, txn: &CommittedWrite) -> Result<()> {
+        let TxnHeader { origin, partition_hash, .. } = &txn.header;
+        let numbers = [*partition_hash, origin.len() as u32, txn.mutations.len() as u32];
+        let numbers = numbers.map(u32::to_le_bytes);
+        self.append_parts(&[&txn.commit_ts.0.to_le_bytes(), numbers.as_flattened(), origin])?;
+        (txn.mutations.iter())
+            .try_for_each(|change| self.add_row(change.key(), change.value().map(|it| &it[..])))
+    }
+
+    fn add_row(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        let lengths = [key.len() as u32, value.map_or(DELETE_LENGTH, |value| value.len() as u32)];
+        let value = value.unwrap_or_default();
+        self.row_count += 1;
+        self.byte_count += (key.len() + value.len()) as u64;
+        self.append_parts(&[lengths.map(u32::to_le_bytes).as_flattened(), key, value])
+    }
+
+    fn append_parts(&mut self, parts: &[&[u8]]) -> Result<()> {
+        for part in parts {
+            self.buffer.extend_from_slice(part);
+            self.record_bytes += part.len();
+        }
+        if self.buffer.len() >= BUFFER_BYTES {
+            self.compressor.write_all(&self.buffer)?;
+            self.buffer.clear();
+        }
+        Ok(())
+    }
+
+    pub fn finish_frame(mut self) -> Result<Bytes> {
+        self.compressor.write_all(&self.buffer)?;
+        Ok(self.compressor.finish()?.into())
+    }
+}
+
+impl RowEncoder for RecordEncoder {
+    fn encode_rows(&mut self, rows: &[ScanRow]) -> Result<()> {
+        if let (None, Some(ScanRow { row, .. })) = (&self.first_key, rows.first()) {
+            self.first_key = Some(Key::copy_from_slice(&row.key));
+        }
+        rows.iter().try_for_each(|ScanRow { row, .. }| self.add_row(&row.key, Some(&row.value)))
+    }
+}
+
+pub(super) fn decode_rows(frame: &[u8]) -> Result<Vec<Mutation>> {
+    decode_frame(frame, decode_row)
+}
+
+/// The transactions have no IDs.
+pub(super) fn decode_txns(frame: &[u8]) -> Result<Vec<CommittedWrite>> {
+    decode_frame(frame, |records| {
+        let (commit_ts, partition_hash) = (records.try_get_u64_le()?, records.try_get_u32_le()?);
+        let (origin_length, row_count) = (records.try_get_u32_le()?, records.try_get_u32_le()?);
+        let origin = take_bytes(records, origin_length)?;
+        let mutations = (0..row_count).map(|_| decode_row(records)).collect::<Result<_>>()?;
+        let header = TxnHeader { origin, partition_hash, ..TxnHeader::default() };
+        Ok(CommittedWrite::new(Timestamp(commit_ts), header, mutations))
+    })
+}
+
+fn decode_frame<T>(frame: &[u8], decode: impl Fn(&mut Bytes) -> Result<T>) -> Result<Vec<T>> {
+    let (mut records, mut items) = (Bytes::from(zstd::decode_all(frame)?), Vec::new());
+    while !records.is_empty() {
+        items.push(decode(&mut records)?);
+    }
+    Ok(items)
+}
+
+fn decode_row(records: &mut Bytes) -> Result<Mutation> {
+    let (key_length, value_length) = (records.try_get_u32_le()?, records.try_get_u32_le()?);
+    let key = take_bytes(records, key_length)?;
+    Ok(match value_length {
+        DELETE_LENGTH => Mutation::Delete { key },
+        _ => Mutation::Put { key, value: take_bytes(records, value_length)? },
+    })
+}
+
+fn take_bytes(records: &mut Bytes, length: u32) -> Result<Bytes> {
+    ensure!(length as usize <= records.len(), "a record ends after the end of its frame");
+    Ok(records.split_to(length as usize))
+}

@@ -1,0 +1,264 @@
+//! Verifies a backup, and writes one timestamp of it as ordinary transactions.
+//!
+//! A whole backup goes into an empty cluster in three stages, whose progress the [`marker`] holds: the
+//! snapshot, the changes that every named feed had acknowledged, and the [`replay`] of the rest. A
+//! [`prefix`] goes into a running cluster.
+
+mod change_sorter;
+mod marker;
+mod plan;
+mod prefix;
+mod replay;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio_util::task::AbortOnDropHandle;
+use torpor_client::{Client, Error, Key, KeyRange, Timestamp};
+
+pub(super) use self::marker::read_marker_owner;
+use self::marker::{Marker, is_restore_complete};
+use self::plan::RestorePlan;
+use super::RESTORE_MARKER_KEY;
+use super::changes::read_layer;
+use super::chunk::Chunk;
+use super::jobs::Job;
+use super::records::decode_rows;
+use super::run::RestoreRun;
+use super::storage::Storage;
+use super::store_pool::{LOCAL_PARALLEL_COUNT, StorePool};
+use crate::Progress;
+use crate::hold::HistoryHold;
+use crate::loader::split_before;
+use crate::writer::{Committer, Run, Window, Writer};
+
+/// For this long after an interruption, the cluster keeps the history that resuming examines.
+const RESUME_LEASE: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// By default a restore takes the last timestamp of the backup, which must be complete.
+#[derive(Clone, Debug, Default)]
+pub struct RestoreOptions {
+    /// Restores exactly this timestamp, or nothing.
+    pub at_ts: Option<Timestamp>,
+    /// Restores the newest timestamp that the backup has, up to this one.
+    pub until_ts: Option<Timestamp>,
+    /// Restores neither named feeds nor settings.
+    pub skips_catalog: bool,
+    /// Restores only the rows of a prefix, into a cluster that can be in use.
+    pub prefix: Option<PrefixOptions>,
+}
+
+#[derive(Clone, Debug)]
+pub struct PrefixOptions {
+    pub source: Key,
+    /// Replaces `source` in each key. The cluster must have no key with this prefix.
+    pub target: Key,
+}
+
+#[derive(Clone, Debug)]
+pub struct RestoreSummary {
+    /// The timestamp of the restored snapshot, in the cluster that was backed up.
+    pub timestamp: Timestamp,
+    pub is_resumed: bool,
+    pub layer_count: usize,
+    /// The puts and deletes that were read, or the rows of a restored prefix.
+    pub row_count: u64,
+    /// The bytes of their keys and values.
+    pub byte_count: u64,
+    /// The backup's named feeds.
+    pub feeds: Vec<(String, FeedOutcome)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FeedOutcome {
+    /// It continues at its acknowledged position.
+    Restored,
+    /// It had acknowledged changes that are not restored, and continues at the restored timestamp.
+    Rewound,
+    /// It needs changes that the backup lacks, so it is not restored.
+    Omitted,
+}
+
+/// Checks that [`restore_backup`] would accept the files at `location`, without a cluster.
+pub async fn verify_backup(
+    location: &Path,
+    options: RestoreOptions,
+    progress: &Progress,
+) -> Result<RestoreSummary> {
+    let range = KeyRange::from_prefix(options.prefix.as_ref().map_or(&[], |it| &it.source[..]));
+    RestorePlan::load(location, &options).await?.verify_files(&range, None, progress).await
+}
+
+/// Restores the backup at `location`, which is a directory or `s3://BUCKET/PATH`, or resumes an
+/// interrupted restore. Nothing is written until every file has been verified.
+///
+/// Without a prefix, the cluster must be empty, and nothing else may use it until the restore is complete.
+pub async fn restore_backup(
+    client: &Client,
+    location: &Path,
+    options: RestoreOptions,
+    progress: &Progress,
+) -> Result<RestoreSummary> {
+    let plan = RestorePlan::load(location, &options).await?;
+    let client = &client.with_overload_wait();
+    if let Some(prefixes) = &options.prefix {
+        return prefix::restore_prefix(client, &plan, prefixes, progress).await;
+    }
+    let hold = HistoryHold::new(client, &format!("restore-{}", plan.manifest.id), RESUME_LEASE);
+    let result = run_restore(client, &plan, &hold, progress).await;
+    // Without a marker there is nothing to resume, whichever run has left the hold. But after an
+    // outage, the next run needs the hold to recognize a complete restore.
+    let is_final = !result.as_ref().is_err_and(is_transient);
+    if result.is_ok() || is_final && matches!(client.get(RESTORE_MARKER_KEY).await, Ok(None)) {
+        hold.release_history().await;
+    }
+    result
+}
+
+fn is_transient(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(super::is_transient)
+}
+
+fn is_conflict(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Conflict))
+}
+
+async fn run_restore(
+    client: &Client,
+    plan: &RestorePlan,
+    hold: &HistoryHold,
+    progress: &Progress,
+) -> Result<RestoreSummary> {
+    const INTERRUPTION: &str = "the restore is incomplete; run it again to resume";
+    let all_keys = KeyRange::default();
+    // A run that was interrupted after its last commit has left only its hold.
+    let check_completion = async {
+        let Some(lease) = hold.list_feeds().await?.pop() else { return Ok(false) };
+        is_restore_complete(client, plan, lease.created_ts).await
+    };
+    match check_completion.await {
+        Ok(true) => {
+            return Ok(RestoreSummary { is_resumed: true, ..plan.summarize_chunks(&all_keys) });
+        }
+        Err(error) if is_transient(&error) => return Err(error),
+        _ => {}
+    }
+    // This only refuses a wrong cluster early. The verification can outlast the history retention.
+    Marker::read(client, plan).await?;
+    replay::check_catalog(client, plan).await?;
+    let pool = StorePool::connect(client, &plan.storage).await?;
+    let summary = plan.verify_files(&all_keys, pool.as_ref(), progress).await?;
+    let mut marker = Marker::read(client, plan).await?;
+    let (is_resumed, run) = (marker.is_stored(), marker.get_run());
+    // The hold follows the stored marker, which the next run starts from.
+    marker.save_progress().await.context(INTERRUPTION)?;
+    let write = async {
+        let written_chunks = &plan.get_snapshot().chunks[..marker.stages.chunk_count];
+        let written_bytes: u64 = written_chunks.iter().map(|chunk| chunk.byte_count).sum();
+        progress.start_stage("Restoring", Some(summary.byte_count - written_bytes));
+        write_snapshot(client, plan, pool, &mut marker, progress).await?;
+        write_changes(client, plan, &mut marker, progress).await?;
+        replay::restore_catalog(client, plan, &mut marker, progress).await?;
+        marker.complete_restore().await
+    };
+    hold.run_held(|| run.get_saved_ts(), write).await.context(INTERRUPTION)?;
+    Ok(RestoreSummary { is_resumed, ..summary })
+}
+
+/// Writes the chunks that `marker` does not count. Their keys are disjoint, so any order is right.
+async fn write_snapshot(
+    client: &Client,
+    plan: &RestorePlan,
+    pool: Option<StorePool>,
+    marker: &mut Marker,
+    progress: &Progress,
+) -> Result<()> {
+    let (run, chunks) =
+        (marker.get_run(), &plan.get_snapshot().chunks[marker.stages.chunk_count..]);
+    let parallel_count = pool.as_ref().map_or(LOCAL_PARALLEL_COUNT, StorePool::get_parallel_count);
+    let committer = Committer::new(client, Run::Restore(run.clone()));
+    let spawn_load = |chunk: Chunk| {
+        let (client, storage, progress) = (client.clone(), plan.storage.clone(), progress.clone());
+        let (pool, run, committer) = (pool.clone(), run.clone(), committer.clone());
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            match pool {
+                Some(pool) => load_at_store(&pool, &run, chunk, &progress).await,
+                None => load_chunk(&client, &storage, &chunk, &committer, &progress).await,
+            }
+        }))
+    };
+    let mut tasks = stream::iter(chunks.to_vec())
+        .map(spawn_load)
+        .buffered(parallel_count)
+        .ready_chunks(parallel_count);
+    while let Some(results) = tasks.next().await {
+        let outcome = results
+            .into_iter()
+            .try_for_each(|result| result?.map(|()| marker.stages.chunk_count += 1));
+        outcome.and(marker.save_progress().await)?;
+    }
+    Ok(())
+}
+
+async fn load_at_store(
+    pool: &StorePool,
+    run: &RestoreRun,
+    chunk: Chunk,
+    progress: &Progress,
+) -> Result<()> {
+    loop {
+        match pool
+            .run_job(Job::LoadChunk { chunk: chunk.clone(), run: run.fix_read_ts() }, &[])
+            .await
+        {
+            // The job is repeated only if it has conflicted with this same restore.
+            Err(error) if is_conflict(&error) => run.raise_read_ts().await?,
+            result => return result.map(|_| progress.add_rows(chunk.row_count, chunk.byte_count)),
+        }
+    }
+}
+
+pub(super) async fn load_chunk(
+    client: &Client,
+    storage: &Storage,
+    chunk: &Chunk,
+    committer: &Arc<Committer>,
+    progress: &Progress,
+) -> Result<()> {
+    let mut rows = chunk.read(storage, decode_rows).await?;
+    rows.retain(|row| row.key() != RESTORE_MARKER_KEY);
+    split_before(client, &rows).await;
+    Writer::write_all(committer, rows, progress).await
+}
+
+/// Writes the last change of each key in one window after the other. Repeating a window is harmless: the
+/// later changes are then repeated too, in order.
+async fn write_changes(
+    client: &Client,
+    plan: &RestorePlan,
+    marker: &mut Marker,
+    progress: &Progress,
+) -> Result<()> {
+    let committer = Committer::new(client, Run::Restore(marker.get_run()));
+    for (layer, from_ts, to_ts) in plan.list_layers(marker.stages.changes_ts, plan.get_replay_ts())
+    {
+        let mut batches = read_layer(&plan.storage, layer, from_ts, to_ts).await?;
+        let (mut window, mut is_last) = (Window::default(), false);
+        while !is_last {
+            let batch = batches.try_next().await?;
+            is_last = batch.is_none();
+            let (txns, covered_ts) =
+                batch.map_or((Vec::new(), to_ts), |it| (it.txns, it.covered_ts));
+            txns.into_iter().flat_map(|txn| txn.mutations).for_each(|change| window.push(change));
+            if is_last || window.is_full() {
+                Writer::write_all(&committer, window.take_sorted(), progress).await?;
+                marker.stages.changes_ts = covered_ts;
+                marker.save_progress().await?;
+            }
+        }
+    }
+    Ok(())
+}

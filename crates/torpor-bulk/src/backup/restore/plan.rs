@@ -1,0 +1,232 @@
+//! Selects what a restore of one timestamp reads.
+
+use std::path::Path;
+
+use anyhow::Result;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use torpor_client::{KeyRange, Timestamp};
+
+use super::{FeedOutcome, RestoreOptions, RestoreSummary};
+use crate::backup::catalog::Catalog;
+use crate::backup::changes::{ChangeBatch, read_layer, select_chunks};
+use crate::backup::chunk::Chunk;
+use crate::backup::manifest::{Layer, Manifest, ManifestFile};
+use crate::backup::storage::Storage;
+use crate::backup::store_pool::{StorePool, verify_chunks};
+use crate::{Progress, invalid_argument};
+
+pub(super) struct RestorePlan {
+    pub storage: Storage,
+    /// Its layers are complete, and only the last one can reach beyond `timestamp`.
+    pub manifest: Manifest,
+    pub timestamp: Timestamp,
+    /// It has only the feeds that can be restored, with positions at or below `timestamp`.
+    pub catalog: Catalog,
+    feed_outcomes: Vec<(String, FeedOutcome)>,
+}
+
+impl RestorePlan {
+    pub async fn load(location: &Path, options: &RestoreOptions) -> Result<Self> {
+        let storage = Storage::open(location)?;
+        let mut manifest = ManifestFile::load(&storage).await?.1.ok_or_else(|| {
+            invalid_argument(format!("{storage} is not a backup: it has no manifest.json"))
+        })?;
+        let last = manifest.get_last_layer_mut();
+        if let Some(log) = last.get_running_log() {
+            (last.timestamp, last.cursor) = (log.read_end(&storage).await?.timestamp, None);
+        }
+        let timestamp = choose_timestamp(&storage, &manifest.layers, options)?;
+        manifest
+            .layers
+            .truncate(manifest.layers.partition_point(|it| it.timestamp < timestamp) + 1);
+        let last = manifest.get_last_layer();
+        let catalog = match last.log {
+            _ if options.skips_catalog || options.prefix.is_some() => None,
+            Some(log) => log.read_catalog(&storage, timestamp).await?,
+            None => last.catalog.clone(),
+        };
+        let mut catalog = catalog.unwrap_or_default();
+        let (min_ts, mut feed_outcomes) = (manifest.get_first_txn_ts(), Vec::new());
+        catalog.feeds.retain(|feed| feed.created_ts <= timestamp);
+        catalog.feeds.retain_mut(|feed| {
+            let mut outcome = FeedOutcome::Restored;
+            for position in feed.positions.iter_mut().filter(|it| it.timestamp > timestamp) {
+                (position.timestamp, outcome) = (timestamp, FeedOutcome::Rewound);
+            }
+            if feed.get_min_ts() < min_ts {
+                outcome = FeedOutcome::Omitted;
+            }
+            feed_outcomes.push((feed.name.clone(), outcome));
+            outcome != FeedOutcome::Omitted
+        });
+        Ok(Self { storage, manifest, timestamp, catalog, feed_outcomes })
+    }
+
+    pub fn get_snapshot(&self) -> &Layer {
+        &self.manifest.layers[0]
+    }
+
+    /// Returns the timestamp above which a restored feed needs each single transaction.
+    pub fn get_replay_ts(&self) -> Timestamp {
+        self.catalog.feeds.iter().map(|feed| feed.get_min_ts()).fold(self.timestamp, Timestamp::min)
+    }
+
+    /// Lists the chunks of the snapshot that can have a key of `range`.
+    pub fn list_snapshot_chunks(&self, range: &KeyRange) -> Vec<Chunk> {
+        let chunks = &self.get_snapshot().chunks;
+        let get_first_key = |index: usize| chunks.get(index)?.first_key.clone();
+        let overlaps_range = |index: &usize| {
+            let [start, end] = [*index, index + 1].map(|it| get_first_key(it).unwrap_or_default());
+            KeyRange::new(start, end).overlaps(range)
+        };
+        (0..chunks.len()).filter(overlaps_range).map(|index| chunks[index].clone()).collect()
+    }
+
+    /// Lists the layers with changes in `(from_ts, to_ts]`, each with its part of that interval.
+    pub fn list_layers(
+        &self,
+        from_ts: Timestamp,
+        to_ts: Timestamp,
+    ) -> Vec<(&Layer, Timestamp, Timestamp)> {
+        let layers = (self.manifest.layers.windows(2))
+            .map(|pair| (&pair[1], pair[0].timestamp.max(from_ts), pair[1].timestamp.min(to_ts)));
+        layers.filter(|(_, from_ts, to_ts)| from_ts < to_ts).collect()
+    }
+
+    /// Yields the changes in `(from_ts, timestamp]`.
+    pub fn read_changes(&self, from_ts: Timestamp) -> BoxStream<'_, Result<ChangeBatch>> {
+        let layers = self.list_layers(from_ts, self.timestamp).into_iter();
+        let reads =
+            layers.map(|(layer, from_ts, to_ts)| read_layer(&self.storage, layer, from_ts, to_ts));
+        stream::iter(Vec::from_iter(reads)).buffered(1).try_flatten().boxed()
+    }
+
+    fn list_chunks(&self, range: &KeyRange) -> Vec<Chunk> {
+        let mut chunks = self.list_snapshot_chunks(range);
+        for (layer, from_ts, to_ts) in self.list_layers(Timestamp::ZERO, self.timestamp) {
+            chunks.extend_from_slice(select_chunks(layer, from_ts, to_ts));
+        }
+        chunks
+    }
+
+    /// Reads every file that a restore of `range` needs.
+    pub async fn verify_files(
+        &self,
+        range: &KeyRange,
+        pool: Option<&StorePool>,
+        progress: &Progress,
+    ) -> Result<RestoreSummary> {
+        verify_chunks(&self.storage, pool, self.list_chunks(range), progress).await?;
+        let mut summary = self.summarize_chunks(range);
+        let layers = self.list_layers(Timestamp::ZERO, self.timestamp).into_iter();
+        for (layer, from_ts, to_ts) in
+            Vec::from_iter(layers.filter(|(layer, ..)| layer.log.is_some()))
+        {
+            progress.start_stage("Verifying the change log", None);
+            let mut batches = read_layer(&self.storage, layer, from_ts, to_ts).await?;
+            while let Some(batch) = batches.try_next().await? {
+                let (row_count, byte_count) = batch.count_rows_and_bytes();
+                progress.add_rows(row_count, byte_count);
+                summary.row_count += row_count;
+                summary.byte_count += byte_count;
+            }
+        }
+        Ok(summary)
+    }
+
+    /// Counts no row of a change log.
+    pub fn summarize_chunks(&self, range: &KeyRange) -> RestoreSummary {
+        let chunks = self.list_chunks(range);
+        RestoreSummary {
+            timestamp: self.timestamp,
+            is_resumed: false,
+            layer_count: self.manifest.layers.len(),
+            row_count: chunks.iter().map(|chunk| chunk.row_count).sum(),
+            byte_count: chunks.iter().map(|chunk| chunk.byte_count).sum(),
+            feeds: self.feed_outcomes.clone(),
+        }
+    }
+}
+
+fn choose_timestamp(
+    storage: &Storage,
+    layers: &[Layer],
+    options: &RestoreOptions,
+) -> Result<Timestamp> {
+    let complete_layers = &layers[..layers.partition_point(|layer| layer.cursor.is_none())];
+    let intervals = list_restorable_intervals(complete_layers);
+    let last_ts = intervals.last().map(|interval| interval.1);
+    let (requested_ts, chosen_ts) = match (options.at_ts, options.until_ts) {
+        (Some(_), Some(_)) => return Err(invalid_argument("give either --at or --until")),
+        (Some(at_ts), None) if last_ts.is_some() => {
+            (at_ts, intervals.iter().any(|it| (it.0..=it.1).contains(&at_ts)).then_some(at_ts))
+        }
+        (None, Some(until_ts)) if last_ts.is_some() => {
+            let interval = intervals.iter().rfind(|interval| interval.0 <= until_ts);
+            (until_ts, interval.map(|interval| interval.1.min(until_ts)))
+        }
+        _ => {
+            let alternative =
+                last_ts.map(|it| format!(", or restore its last complete state with --until {it}"));
+            return last_ts.filter(|_| complete_layers.len() == layers.len()).ok_or_else(|| {
+                invalid_argument(format!(
+                    "the backup in {storage} is incomplete; run the backup again to finish it{}",
+                    alternative.unwrap_or_default()
+                ))
+            });
+        }
+    };
+    chosen_ts.ok_or_else(|| {
+        let format_interval =
+            |(first_ts, last_ts): &(Timestamp, Timestamp)| match first_ts == last_ts {
+                true => format!("{first_ts}"),
+                false => format!("{first_ts} to {last_ts}"),
+            };
+        invalid_argument(format!(
+            "the backup in {storage} cannot restore timestamp {requested_ts}; it has {}",
+            Vec::from_iter(intervals.iter().map(format_interval)).join(", ")
+        ))
+    })
+}
+
+/// Both ends of an interval are inclusive.
+fn list_restorable_intervals(layers: &[Layer]) -> Vec<(Timestamp, Timestamp)> {
+    let mut intervals: Vec<(Timestamp, Timestamp)> = Vec::new();
+    for layer in layers {
+        match intervals.last_mut() {
+            Some(interval) if layer.has_txns() => interval.1 = layer.timestamp,
+            _ => intervals.push((layer.timestamp, layer.timestamp)),
+        }
+    }
+    intervals
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn increment_of_format_1_restores_only_its_own_timestamp() {
+        let layers = [(10, ""), (20, ""), (30, r#","end_ts":"25""#)].map(|(timestamp, field)| {
+            let chunk =
+                format!(r#"{{"sha256":"","file_bytes":1,"row_count":1,"byte_count":1{field}}}"#);
+            let layer =
+                format!(r#"{{"timestamp":"{timestamp}","chunks":[{chunk}],"cursor":null}}"#);
+            serde_json::from_str(&layer).unwrap()
+        });
+        let storage = Storage::open("b".as_ref()).unwrap();
+        let choose = |at_ts: Option<u64>, until_ts: Option<u64>| {
+            let (at_ts, until_ts) = (at_ts.map(Timestamp), until_ts.map(Timestamp));
+            let options = RestoreOptions { at_ts, until_ts, ..RestoreOptions::default() };
+            choose_timestamp(&storage, &layers, &options)
+                .map(|it| it.0)
+                .map_err(|it| it.to_string())
+        };
+        assert_eq!([10, 20, 27, 30].map(|it| choose(Some(it), None)), [10, 20, 27, 30].map(Ok));
+        assert_eq!([19, 27, 99].map(|it| choose(None, Some(it))), [10, 27, 30].map(Ok));
+        for at_ts in [9, 19, 31] {
+            assert!(choose(Some(at_ts), None).unwrap_err().ends_with("it has 10, 20 to 30"));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Continues a restored named feed from a checkpoint of the cluster that was backed up.
+
+use std::time::Duration;
+
+use torpor_proto::feed::FeedFilter;
+use torpor_proto::keys::subtract_ranges;
+use torpor_proto::named_feed::{
+    FeedDefinition, FeedPurpose, FeedRequest, FeedResponse, RESTORE_MARKER_KEY, RestoredFeed,
+    get_original_ts,
+};
+use torpor_proto::timeline::HistoryPosition;
+use torpor_proto::{Error, KeyRange, Timestamp};
+
+use super::options::{Subscription, normalize_ranges};
+use super::{Checkpoint, Feed, FeedEvent, FeedStart};
+use crate::network::{expect_response, run_until};
+use crate::{Network, Router};
+
+/// Returns the keys that the consumers of a named feed receive.
+pub(super) fn list_consumed_ranges(definition: &FeedDefinition) -> Result<Vec<KeyRange>, Error> {
+    let ranges = normalize_ranges(definition.ranges.clone())?;
+    Ok(match definition.purpose {
+        Some(FeedPurpose::Restored(_)) => {
+            subtract_ranges(&ranges, &[KeyRange::from_key(RESTORE_MARKER_KEY)])
+        }
+        _ => ranges,
+    })
+}
+
+/// Returns the timestamp of this cluster from which the position of `checkpoint` is searched.
+fn find_search_start(
+    restored: &RestoredFeed,
+    checkpoint: &Checkpoint,
+    shard_index: u32,
+) -> Result<Timestamp, Error> {
+    let (timestamp, restored_ts) = (checkpoint.timestamp, restored.restored_ts);
+    let starts = restored.shard_starts.get(shard_index as usize);
+    let &(acknowledged_ts, start_ts) = starts
+        .ok_or_else(|| Error::InvalidArgument(format!("the feed has no shard {shard_index}")))?;
+    let cause = if timestamp > restored_ts {
+        format!(
+            "is above the restored timestamp {restored_ts}, so its consumer has changes that this cluster lacks"
+        )
+    } else if timestamp < acknowledged_ts {
+        format!("is below the acknowledged timestamp {acknowledged_ts} in the restored backup")
+    } else if timestamp > acknowledged_ts && checkpoint.timeline < restored.source_restart_id {
+        "precedes a restart of every node of the old cluster, so it may be from an abandoned history".into()
+    } else {
+        return checkpoint.check_has_one_timestamp().map(|()| start_ts);
+    };
+    Err(Error::InvalidArgument(format!(
+        "the checkpoint, at {timestamp}, {cause}; rebuild the consumer's data from a new feed"
+    )))
+}
+
+impl<N: Network> Router<N> {
+    /// Replaces a checkpoint of the cluster from which the feed `name` was restored. `timeout` limits each step.
+    pub(super) async fn translate_start(
+        &self,
+        name: &str,
+        shard_index: Option<u32>,
+        readable_ranges: Option<Vec<KeyRange>>,
+        start: &mut FeedStart,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let cluster = self.get_topology().cluster;
+        let checkpoint = match start {
+            FeedStart::Checkpoint(checkpoint) if checkpoint.cluster != cluster => checkpoint,
+            _ => return Ok(()),
+        };
+        let shard_index = shard_index.or(checkpoint.consumer.map(|it| it.shard.index)).unwrap_or(0);
+        let request = FeedRequest::GetShard { name: name.into(), shard_index, readable_ranges };
+        let response = self.call_feeds(request, self.compute_deadline(timeout)).await?;
+        let (definition, _) = expect_response!(response, FeedResponse::Shard)?;
+        let restored = match &definition.purpose {
+            Some(FeedPurpose::Restored(it)) if it.source_cluster == checkpoint.cluster => it,
+            _ => return Ok(()),
+        };
+        let mut timestamp = find_search_start(restored, checkpoint, shard_index)?;
+        let status = self.check_history(HistoryPosition::default(), timeout).await?;
+        let (ranges, timeline) = (list_consumed_ranges(&definition)?, status.timeline);
+        let subscription = Subscription::new(ranges, FeedFilter::default(), timestamp, status);
+        let mut feed = Feed::new(self.clone(), subscription);
+        'search: loop {
+            let events =
+                run_until(self.get_network(), self.compute_deadline(timeout), feed.read_events());
+            let stall =
+                || Error::Unavailable("a region of the restored feed does not answer".into());
+            for event in events.await.ok_or_else(stall)?? {
+                match event {
+                    FeedEvent::Txn(txn)
+                        if txn.commit_ts <= restored.end_ts
+                            && get_original_ts(txn.header.id) <= checkpoint.timestamp =>
+                    {
+                        timestamp = txn.commit_ts;
+                    }
+                    FeedEvent::Resolved(resolved_ts) if resolved_ts < restored.end_ts => {}
+                    _ => break 'search,
+                }
+            }
+        }
+        let (scan_key, consumer) = (checkpoint.scan_key.take(), checkpoint.consumer);
+        *checkpoint =
+            Checkpoint { timeline, scan_key, consumer, ..Checkpoint::new(cluster, timestamp) };
+        Ok(())
+    }
+}

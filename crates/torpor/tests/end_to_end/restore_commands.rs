@@ -1,0 +1,135 @@
+//! Restores of named feeds, and of one prefix into a running cluster.
+
+use std::pin::pin;
+
+use serde_json::{Value, json};
+use torpor_bulk::{PrefixOptions, Progress, RestoreOptions, restore_backup};
+use torpor_client::{KeyRange, Mutation, ScanOptions};
+
+use crate::bulk_support::{advance_until, assert_rows, generate_rows, load_rows};
+use crate::harness::TestCluster;
+
+/// Returns the transactions up to the present, without their IDs and timestamps, and the last checkpoint.
+async fn consume_feed(cluster: &TestCluster, flags: &str) -> (Vec<Value>, String) {
+    let now_ts = cluster.connect().await.get_timestamp().await.unwrap();
+    let lines = cluster.run_json(&format!("feed {flags} --old-values --until {now_ts}")).await;
+    let txns = lines
+        .iter()
+        .filter(|line| line["type"] == "txn")
+        .map(|it| json!([it["origin"], it["changes"]]));
+    (txns.collect(), lines.last().unwrap()["checkpoint"].as_str().unwrap().into())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_feeds_continue_old_checkpoints_exactly_also_after_an_interrupted_restore() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let client = source.connect().await.with_origin("shop");
+    let directory = source.directory.path().join("backup");
+    let write_charges = async |indexes: std::ops::Range<u32>| {
+        for index in indexes {
+            let put =
+                |key: String| Mutation::Put { key: key.into(), value: index.to_string().into() };
+            let delete = Mutation::Delete { key: format!("c/{}", index % 3 + 1).into() };
+            client
+                .write(vec![put(format!("a/{index}")), put(format!("c/{}", index % 3)), delete])
+                .await
+                .unwrap();
+        }
+    };
+    source.run_json("feed create billing").await;
+    source.run_json("feed create audit --prefix c/ --shards 2 --shard-by transaction").await;
+    write_charges(0..5).await;
+    let (_, early_checkpoint) = consume_feed(&source, "--name billing").await;
+    write_charges(5..10).await;
+    consume_feed(&source, "--name billing --auto-ack").await;
+    consume_feed(&source, "--name audit --shard 1 --auto-ack").await;
+    write_charges(10..15).await;
+    let (_, checkpoint) = consume_feed(&source, "--name billing").await;
+    write_charges(15..30).await;
+    source.run_json(&format!("backup {}", directory.display())).await;
+    let consumers = [
+        "--name billing".to_owned(),
+        format!("--name billing --from {checkpoint}"),
+        "--name audit --shard 0".to_owned(),
+        "--name audit --shard 1".to_owned(),
+    ];
+    let mut expected = Vec::new();
+    for flags in &consumers {
+        expected.push(consume_feed(&source, flags).await.0);
+    }
+    assert_eq!([expected[0].len(), expected[1].len()], [20, 15]);
+    write_charges(30..31).await;
+    let (_, late_checkpoint) = consume_feed(&source, "--name billing").await;
+
+    let (target_client, progress) = (target.connect().await, Progress::default());
+    let mut first_run =
+        pin!(restore_backup(&target_client, &directory, RestoreOptions::default(), &progress));
+    advance_until(first_run.as_mut(), &progress, |state| {
+        state.stage == "Restoring" && state.row_count > 36
+    })
+    .await;
+    let summary = target.run_json_object(&format!("restore {}", directory.display())).await;
+    assert_eq!(summary["feeds"], json!({"audit": "restored", "billing": "restored"}));
+    first_run.await.unwrap_err();
+    for (flags, expected) in consumers.iter().zip(expected) {
+        assert_eq!(consume_feed(&target, flags).await.0, expected, "feed {flags}");
+    }
+    for (checkpoint, cause) in
+        [(&late_checkpoint, "above the restored"), (&early_checkpoint, "below the acknowledged")]
+    {
+        target
+            .run(&format!("feed --name billing --from {checkpoint}"))
+            .await
+            .assert_error(&[cause]);
+    }
+    target.run(&format!("feed --from {checkpoint}")).await.assert_error(&["only named feeds"]);
+    target.run_json("feed create billing --if-not-exists").await;
+    target.run_json(&format!("feed seek billing --to {checkpoint}")).await;
+    assert_eq!(consume_feed(&target, "--name billing").await.0.len(), 15);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prefix_restore_writes_each_final_row_once_resumes_and_overwrites_nothing() {
+    let cluster = TestCluster::start().await;
+    let (client, directory) = (cluster.connect().await, cluster.directory.path().join("backup"));
+    let mut rows = generate_rows(8000, "old");
+    load_rows(&client, &rows).await;
+    let backup = format!("backup {}", directory.display());
+    cluster.run_json(&backup).await;
+    client.delete("b/00000001").await.unwrap();
+    rows.remove(&b"b/00000001"[..]);
+    for key in ["b/", "b/00000005", "b/00000006", "b/z", "c/z"] {
+        client.put(key, "overwritten").await.unwrap();
+        client.put(key, "new").await.unwrap();
+        rows.insert(key.into(), "new".into());
+    }
+    let good_ts = client.get_timestamp().await.unwrap();
+    cluster.put("b/00000005", "bad").await;
+    cluster.run_json(&backup).await;
+    let restore = format!("restore {} --at {good_ts} --prefix b/", directory.display());
+    cluster.run(&restore).await.assert_error(&["not empty", "\"b/\""]);
+    cluster.run_json("delete --prefix b/ --yes").await;
+    let start_ts = client.get_timestamp().await.unwrap();
+
+    let prefix = Some(PrefixOptions { source: "b/".into(), target: "b/".into() });
+    let (options, progress) = (
+        RestoreOptions { at_ts: Some(good_ts), prefix, ..Default::default() },
+        Progress::default(),
+    );
+    let mut first_run = pin!(restore_backup(&client, &directory, options, &progress));
+    advance_until(first_run.as_mut(), &progress, |state| state.stage == "Restoring").await;
+    cluster.put("b/00000009", "foreign").await;
+    assert!(format!("{:#}", first_run.await.unwrap_err()).contains("\"b/00000009\""));
+    let stored = client.scan(KeyRange::from_prefix(b"b/"), ScanOptions::default()).await.unwrap();
+    assert!(stored.len() == 1 && stored[0].value == "foreign", "{stored:?}");
+    // As if the first run had written this row.
+    client.put("b/00000009", rows[&b"b/00000009"[..]].clone()).await.unwrap();
+    let summary = cluster.run_json_object(&restore).await;
+    assert_eq!((&summary["resumed"], &summary["rows"]), (&true.into(), &2002.into()));
+    assert_rows(&client, &rows).await;
+    let (txns, _) = consume_feed(&cluster, &format!("--from {start_ts}")).await;
+    let restored_txns = txns.iter().filter(|txn| txn[0] == "restore");
+    assert_eq!(restored_txns.map(|txn| txn[1].as_array().unwrap().len()).sum::<usize>(), 2001);
+    cluster.run(&restore).await.assert_error(&["not empty"]);
+    assert_eq!(client.list_feeds().await.unwrap(), []);
+}
