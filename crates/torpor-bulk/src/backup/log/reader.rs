@@ -145,7 +145,7 @@ mod tests {
             .unwrap();
         for pair in bounds.windows(2) {
             let mut encoder = RecordEncoder::new().unwrap();
-            for timestamp in (pair[0] + 1..=pair[1]).filter(|it| it % 2 == shard_index.into()) {
+            for timestamp in (pair[0] + 1..=pair[1]).filter(|it| it % 2 == u64::from(shard_index)) {
                 let changes = vec![Mutation::Delete { key: "a".into() }];
                 encoder
                     .add_txn(&CommittedWrite::new(
