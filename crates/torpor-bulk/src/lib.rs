@@ -29,8 +29,8 @@ mod writer;
 
 pub use backup::{
     BackupAgent, BackupGap, BackupKind, BackupOptions, BackupSummary, FeedOutcome, PrefixOptions,
-    RestoreOptions, RestoreSummary, create_backup, restore_backup, start_continuous_backup,
-    stop_continuous_backup, verify_backup,
+    RestoreOptions, RestoreSummary, check_backup_location, create_backup, restore_backup,
+    start_continuous_backup, stop_continuous_backup, verify_backup,
 };
 pub use export::{ExportOptions, ExportSummary, export_rows};
 pub use format::{CsvOptions, FieldOptions, Format, InputOptions};

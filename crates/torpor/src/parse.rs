@@ -48,6 +48,12 @@ pub fn create_path_parser() -> impl TypedValueParser<Value = PathBuf> {
     PathBufValueParser::new().try_map(|path| torpor_files::check_local_path(&path).map(|()| path))
 }
 
+/// Is [`create_path_parser`] for a backup, which can also be in a bucket.
+pub fn create_location_parser() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new()
+        .try_map(|path| torpor_bulk::check_backup_location(&path).map(|()| path))
+}
+
 /// Reads all of `input`, and refuses it as soon as it passes `max_bytes`.
 pub fn read_bounded(input: impl Read, subject: &str, max_bytes: usize) -> anyhow::Result<Vec<u8>> {
     let mut contents = Vec::new();

@@ -33,6 +33,7 @@ pub use self::create::{
 pub use self::restore::{
     FeedOutcome, PrefixOptions, RestoreOptions, RestoreSummary, restore_backup, verify_backup,
 };
+pub use self::storage::check_backup_location;
 
 /// Applies the client's timeout, since a feed waits for an unavailable region indefinitely.
 async fn read_feed_events(client: &Client, feed: &mut Feed) -> Result<Vec<FeedEvent>, Error> {

@@ -38,6 +38,11 @@ impl Drop for Directory {
     }
 }
 
+/// Refuses a location that is neither a local path nor a URL of a bucket.
+pub fn check_backup_location(location: &Path) -> Result<()> {
+    Storage::open(location).map(drop)
+}
+
 impl Storage {
     /// `location` is a directory, or `s3://BUCKET/PATH`.
     pub fn open(location: &Path) -> Result<Self> {

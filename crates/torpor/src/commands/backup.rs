@@ -12,7 +12,7 @@ use torpor_bulk::{
 use crate::bulk::{format_amount, show_progress};
 use crate::client_args::ClientArgs;
 use crate::output::{print_json, print_line, print_notice};
-use crate::parse::parse_duration;
+use crate::parse::{create_location_parser, parse_duration};
 
 #[derive(clap::Args)]
 #[command(
@@ -22,7 +22,7 @@ the stores each take the endpoint and the credentials from their AWS_* variables
 )]
 pub struct Args {
     /// A directory of a mounted file system, or s3://BUCKET/PATH, which the stores write in parallel
-    #[arg(value_name = "DIRECTORY_OR_URL")]
+    #[arg(value_parser = create_location_parser(), value_name = "DIRECTORY_OR_URL")]
     location: PathBuf,
     /// Make the stores keep writing every change to the bucket, until --stop
     #[arg(long, conflicts_with = "stop")]

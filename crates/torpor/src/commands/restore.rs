@@ -11,13 +11,13 @@ use torpor_client::Timestamp;
 use crate::bulk::{format_amount, show_progress};
 use crate::client_args::ClientArgs;
 use crate::output::{print_json, print_line, print_notice};
-use crate::parse::parse_timestamp;
+use crate::parse::{create_location_parser, parse_timestamp};
 
 #[derive(clap::Args)]
 #[command(after_help = "Run the same command again to resume an interrupted restore.")]
 pub struct Args {
     /// A directory of a mounted file system, or s3://BUCKET/PATH
-    #[arg(value_name = "DIRECTORY_OR_URL")]
+    #[arg(value_parser = create_location_parser(), value_name = "DIRECTORY_OR_URL")]
     location: PathBuf,
     /// Restore exactly this timestamp or RFC 3339 time, or fail and list those that the backup has
     #[arg(long, value_parser = parse_timestamp, value_name = "TS", conflicts_with = "until")]
