@@ -40,18 +40,25 @@ impl Drop for Directory {
 
 /// Refuses a location that is neither a local path nor a URL of a bucket.
 pub fn check_backup_location(location: &Path) -> Result<()> {
-    Storage::open(location).map(drop)
+    if find_url(location).is_some() {
+        return Ok(());
+    }
+    torpor_files::check_local_path(location).map_err(|error| {
+        invalid_argument(format!("{error}, or a URL that begins with {URL_SCHEME}"))
+    })
+}
+
+fn find_url(location: &Path) -> Option<&str> {
+    location.to_str().filter(|text| text.starts_with(URL_SCHEME))
 }
 
 impl Storage {
     /// `location` is a directory, or `s3://BUCKET/PATH`.
     pub fn open(location: &Path) -> Result<Self> {
-        if let Some(url) = location.to_str().filter(|text| text.starts_with(URL_SCHEME)) {
+        check_backup_location(location)?;
+        if let Some(url) = find_url(location) {
             return Bucket::open(url).map(Self::Bucket);
         }
-        torpor_files::check_local_path(location).map_err(|error| {
-            invalid_argument(format!("{error}, or a URL that begins with {URL_SCHEME}"))
-        })?;
         Ok(Self::Directory(Directory { path: location.into(), lock: None }.into()))
     }
 
