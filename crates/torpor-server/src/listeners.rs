@@ -8,7 +8,8 @@ use torpor_proto::placement::NodeAddresses;
 
 use crate::options::NodeOptions;
 
-const ACCEPT_QUEUE_LENGTH: u32 = 1024;
+/// Linux's default limit. A client that finds the queue full waits a second for TCP to try again.
+const ACCEPT_QUEUE_LENGTH: u32 = 4096;
 
 /// They belong to no runtime, so that each can be served by a different one.
 pub struct Listeners {

@@ -27,15 +27,26 @@ const OUTAGE_REPORT_LIFETIME: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct DirectoryOutage {
     expiry_time: AtomicU64,
+    search_expiry_time: AtomicU64,
 }
 
 impl DirectoryOutage {
-    pub fn is_reported(&self, now: MonotonicTime) -> bool {
+    fn is_reported(&self, now: MonotonicTime) -> bool {
         now.0 < self.expiry_time.load(Relaxed)
     }
 
-    fn record_report(&self, now: MonotonicTime) {
-        self.expiry_time.store((now + OUTAGE_REPORT_LIFETIME).0, Relaxed);
+    /// Returns whether a store has also had to search. Only that justifies the fallbacks of a client,
+    /// whose cost grows with the client count.
+    pub fn is_confirmed(&self, now: MonotonicTime) -> bool {
+        now.0 < self.search_expiry_time.load(Relaxed)
+    }
+
+    fn record_report(&self, now: MonotonicTime, has_searched: bool) {
+        let expiry_time = now + OUTAGE_REPORT_LIFETIME;
+        self.expiry_time.store(expiry_time.0, Relaxed);
+        if has_searched {
+            self.search_expiry_time.store(expiry_time.0, Relaxed);
+        }
     }
 }
 
@@ -73,7 +84,8 @@ impl<N: Network> RouteLoad<'_, N> {
     /// Makes one pass over the candidates, and another if the first only delivers the index.
     pub async fn query_stores(&self, retry: &mut Retry) -> Result<Option<RoutePage>, Error> {
         loop {
-            let (candidates, build_request) = (self.list_candidates(), || self.build_request());
+            let (candidates, is_overdue) = (self.list_candidates(), self.is_overdue());
+            let build_request = || self.build_request(is_overdue);
             let response = self.router.run_pass(&candidates, retry, &build_request).await?;
             let Some(response) = response else { return Ok(None) };
             match *expect_response!(response, Response::Placement)? {
@@ -82,12 +94,20 @@ impl<N: Network> RouteLoad<'_, N> {
                 }
                 PlacementResponse::RoutesPending(store) => {
                     let now = self.router.get_network().now();
-                    self.router.shared.directory_outage.record_report(now);
+                    self.router.shared.directory_outage.record_report(now, is_overdue);
                     let message = "the placement service did not answer; check `torpor status`";
                     retry.record_error(Some(store), Error::Unavailable(message.into()));
                     retry.exclude_node(store);
                 }
-                response => return expect_response!(response, PlacementResponse::Routes).map(Some),
+                response => {
+                    let page = expect_response!(response, PlacementResponse::Routes)?;
+                    // A search finds no neighbors.
+                    if is_overdue && page.routes.len() == 1 && self.invalidation.is_none() {
+                        let now = self.router.get_network().now();
+                        self.router.shared.directory_outage.record_report(now, true);
+                    }
+                    return Ok(Some(page));
+                }
             }
         }
     }
@@ -96,7 +116,9 @@ impl<N: Network> RouteLoad<'_, N> {
     /// from the members.
     async fn query_member(&self, deadline: MonotonicTime) -> Option<RoutePage> {
         let router = self.router;
-        let is_needed = self.has_waited_for_directory(LAST_RESORT_DELAY)
+        let now = router.get_network().now();
+        let is_needed = now - self.miss_time >= LAST_RESORT_DELAY
+            && router.shared.directory_outage.is_confirmed(now)
             || self.list_candidates().into_iter().all(|store| router.is_suspected(store));
         let interval = router.get_fallback_interval();
         if !is_needed || !router.claim_refresh(&router.shared.member_query_time, interval) {
@@ -107,9 +129,11 @@ impl<N: Network> RouteLoad<'_, N> {
         expect_response!(response, PlacementResponse::Routes).ok()
     }
 
-    fn has_waited_for_directory(&self, duration: Duration) -> bool {
+    fn is_overdue(&self) -> bool {
         let now = self.router.get_network().now();
-        now - self.miss_time >= duration && self.router.shared.directory_outage.is_reported(now)
+        now - self.miss_time >= OVERDUE_DELAY
+            && self.router.shared.directory_outage.is_reported(now)
+            || self.invalidation.is_some_and(|it| it.time - it.stale_since >= OVERDUE_DELAY)
     }
 
     fn list_candidates(&self) -> Vec<NodeId> {
@@ -130,17 +154,15 @@ impl<N: Network> RouteLoad<'_, N> {
         stores
     }
 
-    fn build_request(&self) -> Request {
+    fn build_request(&self, is_overdue: bool) -> Request {
         let now = self.router.get_network().now();
         let stale_route = (self.invalidation)
             .map(|it| StaleRoute { epoch: it.epoch, age_us: (now - it.time).as_micros() as u64 });
-        let stale_duration = self.invalidation.map(|it| it.time - it.stale_since);
         Request::GetRoutes(Box::new(RouteRequest {
             query: self.query.clone(),
             needs_index: self.router.shared.route_index.needs_load(now),
             stale_route,
-            is_overdue: self.has_waited_for_directory(OVERDUE_DELAY)
-                || stale_duration >= Some(OVERDUE_DELAY),
+            is_overdue,
         }))
     }
 }

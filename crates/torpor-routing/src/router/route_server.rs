@@ -1,6 +1,9 @@
 //! Serves routes from a store's cache, so that the directory's work does not follow the client count.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -26,6 +29,9 @@ const LOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_LOAD_INTERVAL: Duration = Duration::from_millis(10);
 /// Then the caller tries another zone, since this store may be cut off. The load continues.
 const MAX_LOAD_WAIT: Duration = Duration::from_millis(200);
+/// The same while other loads complete. The directory is then only busy, and the caller's fallbacks
+/// would add to its load.
+const MAX_BUSY_LOAD_WAIT: Duration = Duration::from_secs(2);
 const MIN_ROUTE_LIFETIME: Duration = Duration::from_secs(1);
 /// A zone thus reloads about 50,000 expired routes a second at most, whatever the region count.
 const ROUTE_LIFETIME_US_PER_REGION: u64 = 20;
@@ -38,11 +44,14 @@ pub(crate) struct RouteServer {
     store: NodeId,
     index_lock: LoadLock,
     page_locks: [LoadLock; MAX_ROUTE_LOADS],
+    /// When a page last arrived from the directory.
+    load_time: Arc<AtomicU64>,
 }
 
 impl RouteServer {
     pub fn new(store: NodeId) -> Self {
-        Self { store, index_lock: LoadLock::default(), page_locks: Default::default() }
+        let (index_lock, page_locks, load_time) = Default::default();
+        Self { store, index_lock, page_locks, load_time }
     }
 
     pub async fn serve_request<N: Network>(
@@ -66,17 +75,29 @@ impl RouteServer {
                 return Ok(PlacementResponse::RouteIndex(keys));
             }
         } else {
-            let load = async {
+            let mut load = pin!(async {
                 // The lock's previous holder can have loaded the route, or divided its gap.
                 while let Some((lock_index, _)) = lookup.plan_load() {
                     let plan = || {
                         let (index, query) = lookup.plan_load()?;
-                        (index == lock_index).then(|| load_page(router.clone(), query))
+                        (index == lock_index)
+                            .then(|| load_page(router.clone(), query, self.load_time.clone()))
                     };
                     run_load(network, &self.page_locks[lock_index], plan, &spawn).await;
                 }
-            };
-            run_until(network, deadline, load).await;
+            });
+            let mut deadline = deadline;
+            while run_until(network, deadline, &mut load).await.is_none() {
+                deadline = (MonotonicTime(self.load_time.load(Relaxed)) + MAX_LOAD_WAIT)
+                    .min(lookup.arrival_time + MAX_BUSY_LOAD_WAIT);
+                // A route that is stale or expired needs no queue of loads.
+                if deadline <= network.now()
+                    || request.stale_route.is_some()
+                    || lookup.has_new_route()
+                {
+                    break;
+                }
+            }
         }
         if request.is_overdue {
             lookup.search_stores().await;
@@ -112,10 +133,11 @@ async fn load_index<N: Network>(router: Router<N>) {
     }
 }
 
-async fn load_page<N: Network>(router: Router<N>, query: RouteQuery) {
+async fn load_page<N: Network>(router: Router<N>, query: RouteQuery, load_time: Arc<AtomicU64>) {
     let deadline = router.compute_deadline(LOAD_TIMEOUT);
     if let Ok(page) = router.query_directory(&query, deadline).await {
         router.cache_page(page);
+        load_time.store(router.get_network().now().0, Relaxed);
     }
 }
 

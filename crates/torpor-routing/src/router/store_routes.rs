@@ -46,7 +46,7 @@ impl<N: Network> Router<N> {
         self.get_network().sleep_until(self.compute_deadline(SEARCH_BATCH_DELAY)).await;
         while self.find_cached(Position::At(key), |_, _| ()).is_none() {
             let now = self.get_network().now();
-            if !self.shared.nodes.is_in_store() && !self.shared.directory_outage.is_reported(now) {
+            if !self.shared.nodes.is_in_store() && !self.shared.directory_outage.is_confirmed(now) {
                 self.get_network().sleep_until(now + FALLBACK_DELAY).await;
             } else if !self.search_route(key, None).await {
                 self.get_network().sleep_until(self.compute_deadline(MAX_SEARCH_DELAY)).await;

@@ -115,6 +115,38 @@ fn slow_members_get_no_request_from_clients_and_cause_few_searches() {
 }
 
 #[test]
+fn busy_directory_causes_no_fallback() {
+    run_test(0, 5 * REGION_COUNT, async |cluster| {
+        cluster.lock().faults.member_service_time = Duration::from_millis(6);
+        let clients = create_clients(&cluster, 1000);
+        let gets = clients.iter().map(|client| {
+            get_key(client, client.get_network().get_random() as usize % (50 * REGION_COUNT))
+        });
+        let (results, duration) = cluster.measure(join_all(gets)).await;
+        results.into_iter().for_each(Result::unwrap);
+        assert!(duration > Duration::from_millis(300), "the directory was busy for {duration:?}");
+        let is_load = |_, request: &Request| matches!(request, Request::GetRoutes(_));
+        // Each client loads the index and one page.
+        assert_eq!(count_calls(&cluster, is_load)[0], 2 * clients.len());
+        assert_eq!(count_calls(&cluster, is_search), [0, 0]);
+    });
+}
+
+#[test]
+fn client_of_slow_stores_does_not_search_before_a_store_has() {
+    run_test(0, 10, async |cluster| {
+        // The first store reports the outage after the client's own search has become due.
+        let delays = (1..=STORE_COUNT as u32).map(|it| (NodeId(it), Duration::from_millis(1800)));
+        cluster.lock().faults.queue_delays.extend(delays);
+        cluster.lock().faults.frozen.extend(MEMBERS);
+        let client = cluster.create_router("a");
+        client.get(make_key(0), ReadOptions::default(), Duration::from_secs(3)).await.unwrap_err();
+        let calls = [is_member_call, is_search].map(|it| count_calls(&cluster, it)[0]);
+        assert_eq!(calls, [0, 0]);
+    });
+}
+
+#[test]
 fn slow_stores_get_each_request_for_routes_once() {
     run_test(0, 10, async |cluster| {
         let delays = (1..=STORE_COUNT as u32).map(|it| (NodeId(it), Duration::from_secs(3)));

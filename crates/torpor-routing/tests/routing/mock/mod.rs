@@ -65,6 +65,8 @@ pub struct Faults {
     pub link_delays: BTreeMap<NodeId, Duration>,
     /// Added to every call to a node, except for pings.
     pub queue_delays: BTreeMap<NodeId, Duration>,
+    /// A member handles one request at a time, and each takes this long.
+    pub member_service_time: Duration,
     /// These stores refuse every region's request as unavailable.
     pub catching_up: BTreeSet<NodeId>,
     /// The clients' connections to these nodes share `SLOW_LINK_BYTES_PER_STEP` evenly.
@@ -96,6 +98,7 @@ pub struct State {
     /// Every call of a store to another node.
     pub store_calls: Vec<(NodeId, Request)>,
     connections: BTreeMap<NodeId, SlowConnection>,
+    member_idle_times: BTreeMap<NodeId, MonotonicTime>,
     timers: BTreeMap<MonotonicTime, Vec<oneshot::Sender<()>>>,
     spawned: Vec<BoxFuture<'static, ()>>,
     gateways: BTreeMap<NodeId, Gateway<MockNode>>,
@@ -113,6 +116,7 @@ pub fn run_test(seed: u64, region_count: usize, test: impl AsyncFnOnce(Cluster) 
         client_calls: Vec::new(),
         store_calls: Vec::new(),
         connections: BTreeMap::new(),
+        member_idle_times: BTreeMap::new(),
         timers: BTreeMap::new(),
         spawned: Vec::new(),
         gateways: BTreeMap::new(),
@@ -246,7 +250,10 @@ impl Cluster {
                     false => Ok(Response::Done),
                 }
             }
-            (None, Request::Placement(request)) => self.lock().model.serve_placement(*request),
+            (None, Request::Placement(request)) => {
+                self.wait_for_member(node).await;
+                self.lock().model.serve_placement(*request)
+            }
             (None, request) => panic!("placement member {node} got {request:?}"),
         };
         self.hang_if(|state| state.faults.frozen.contains(&node)).await;
@@ -256,6 +263,16 @@ impl Cluster {
             self.transfer_bytes(node, codec::encode(&reply).len()).await;
         }
         reply
+    }
+
+    async fn wait_for_member(&self, member: NodeId) {
+        let (now, service_time) = (self.now(), self.lock().faults.member_service_time);
+        if !service_time.is_zero() {
+            let old_time = self.lock().member_idle_times.remove(&member).unwrap_or_default();
+            let idle_time = old_time.max(now) + service_time;
+            self.lock().member_idle_times.insert(member, idle_time);
+            self.sleep_until(idle_time).await;
+        }
     }
 
     async fn hang_if(&self, condition: impl FnOnce(&mut State) -> bool) {
