@@ -24,8 +24,8 @@ pub use network::{CallError, Network, ProbeState, SLOW_TRANSFER_DURATION};
 pub use router::{
     BlockingRegion, ClusterChange, ClusterOverview, CommitRequest, Contention, DeletePrefixOptions,
     DeletionCounts, Freshness, GetResult, LostRegion, MAX_FEED_LAG_MS, MAX_PING_DELAY,
-    MultiGetResult, Problem, ReadOptions, RecoveryReport, RegionInfo, Reservation, ReservedWriter,
-    Router, Scan, ScanPage, ScanRow, is_watched_request,
+    MIN_DEFERRED_PING_DELAY, MultiGetResult, PingBudget, Problem, ReadOptions, RecoveryReport,
+    RegionInfo, Reservation, ReservedWriter, Router, Scan, ScanPage, ScanRow,
 };
 use torpor_proto::route_page;
 pub use transaction::Transaction;

@@ -31,6 +31,9 @@ pub enum ProbeState {
 
 /// The network, the clocks and the randomness of one process.
 pub trait Network: Send + Sync + 'static {
+    /// Whether [`Self::call_until_silent`] observes its `silence_timeout`. If not, the router pings.
+    const DETECTS_SILENCE: bool = false;
+
     /// Sends `request` to `node`, at most once, and waits for its reply.
     ///
     /// The implementation enforces `deadline`. It may be about 25 ms late, so a periodic sweep can
@@ -43,7 +46,18 @@ pub trait Network: Send + Sync + 'static {
         deadline: MonotonicTime,
     ) -> impl Future<Output = Result<Reply, CallError>> + Send;
 
-    /// A request that succeeds at its first try does not call this.
+    /// Is [`Self::call`], and also fails once `node` has been silent for `silence_timeout`, although it
+    /// was pinged. The calls that wait for one node thus need no timers of their own.
+    fn call_until_silent(
+        &self,
+        node: NodeId,
+        request: Request,
+        deadline: MonotonicTime,
+        _silence_timeout: Option<Duration>,
+    ) -> impl Future<Output = Result<Reply, CallError>> + Send {
+        self.call(node, request, deadline)
+    }
+
     fn sleep_until(&self, deadline: MonotonicTime) -> impl Future<Output = ()> + Send;
 
     fn now(&self) -> MonotonicTime;

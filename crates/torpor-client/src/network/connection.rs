@@ -18,7 +18,7 @@ use tokio::time::{Sleep, sleep_until};
 use torpor_api::direct::{Handshake, decode_batch};
 use torpor_proto::request::{Reply, Request};
 use torpor_proto::{Error, MonotonicTime};
-use torpor_routing::{CallError, ProbeState, is_watched_request};
+use torpor_routing::{CallError, ProbeState};
 use torpor_tls::Credentials;
 
 use super::counters;
@@ -71,10 +71,15 @@ struct State {
     is_closed: bool,
 }
 
+#[derive(Clone, Copy)]
+pub struct CallLimits {
+    pub deadline: Instant,
+    /// The call also fails once the connection is confirmed to have been silent for this long.
+    pub silence_timeout: Option<Duration>,
+}
+
 struct PendingCall {
-    deadline: Instant,
-    /// The router pings the node while this call waits.
-    is_watched: bool,
+    limits: CallLimits,
     reply_sender: oneshot::Sender<Reply>,
 }
 
@@ -127,8 +132,8 @@ impl Connection {
         self.shared.health.subscribe()
     }
 
-    /// Queues `request`. The reply fails at `deadline`, or when the connection closes.
-    pub fn submit(&self, request: &Request, deadline: Instant) -> Result<PendingReply, CallError> {
+    /// Queues `request`. The reply fails at its `limits`, or when the connection closes.
+    pub fn submit(&self, request: &Request, limits: CallLimits) -> Result<PendingReply, CallError> {
         let ((reply_sender, reply_receiver), now) = (oneshot::channel(), Instant::now());
         let mut state = self.shared.state.lock();
         let pending_count = state.pending_calls.len();
@@ -149,13 +154,14 @@ impl Connection {
         {
             counters::record_ping();
         }
-        let (id, is_watched) = (state.next_id, is_watched_request(request));
+        let id = state.next_id;
         state.next_id += 1;
-        state.pending_calls.insert(id, PendingCall { deadline, is_watched, reply_sender });
+        state.pending_calls.insert(id, PendingCall { limits, reply_sender });
         let old_flush_time = state.outbox.get_flush_time();
         state.outbox.push_request(id, request, pending_count, now);
         state.has_unsent_ping |= is_ping;
-        state.sweep_time = Some(state.sweep_time.unwrap_or(now + MAX_SWEEP_INTERVAL).min(deadline));
+        let sweep_time = state.sweep_time.unwrap_or_else(|| now + MAX_SWEEP_INTERVAL);
+        state.sweep_time = Some(sweep_time.min(limits.deadline));
         let needs_wake_up =
             state.outbox.has_due_batch(now) || state.outbox.get_flush_time() != old_flush_time;
         let driver_waker = state.driver_waker.take_if(|_| needs_wake_up);
@@ -179,9 +185,14 @@ impl Drop for Connection {
 impl State {
     fn sweep_calls(&mut self, now: Instant) {
         if self.sweep_time.is_some_and(|time| time <= now) {
-            let calls = &mut self.pending_calls;
-            calls.retain(|_, call| call.deadline > now && !call.reply_sender.is_closed());
-            let deadlines = calls.values().map(|call| call.deadline);
+            let (calls, silence) = (&mut self.pending_calls, self.silence);
+            let get_deadline = |call: &PendingCall| {
+                let CallLimits { deadline, silence_timeout } = call.limits;
+                let expiry_time = silence_timeout.and_then(|it| silence.find_expiry_time(it));
+                expiry_time.map_or(deadline, |time| time.min(deadline))
+            };
+            calls.retain(|_, call| get_deadline(call) > now && !call.reply_sender.is_closed());
+            let deadlines = calls.values().map(get_deadline);
             let due_time = deadlines.fold(now + MAX_SWEEP_INTERVAL, Instant::min);
             self.sweep_time = Some(due_time.max(now + MIN_SWEEP_INTERVAL));
         }
@@ -198,17 +209,22 @@ impl State {
         if std::mem::take(&mut self.has_unsent_ping) {
             self.silence.record_ping(now);
         }
-        let is_watched = |call: &PendingCall| call.is_watched && !call.reply_sender.is_closed();
-        if self.silence.get_deadline().is_some_and(|deadline| deadline <= now)
-            && self.silence.handle_timeout(
-                now,
-                target.get_silence_timeout(),
-                self.pending_calls.values().any(is_watched),
-            )
-        {
+        if self.silence.get_deadline().is_none_or(|deadline| deadline > now) {
+            return;
+        }
+        if self.silence.handle_timeout(
+            now,
+            target.get_silence_timeout(),
+            target.should_defer_ping(),
+        ) {
             // The node answers an empty batch at once.
             self.outbox.prepend_batch(Bytes::new());
             counters::record_ping();
+            if !target.is_feed {
+                target.ping_budget.charge_ping(target.clock.get_time());
+            }
+        } else if self.silence.is_confirmed() {
+            self.sweep_time = Some(now);
         }
     }
 }
@@ -309,7 +325,12 @@ impl Driver {
             self.reply_senders.extend(calls.map(|call| Some(call?.reply_sender)));
             drop(state);
 
+            // The transfer's time is that of this reply, and saves a read of the clock.
+            let now = self.shared.progress.get_time();
             for (sender, (_, reply)) in self.reply_senders.drain(..).zip(self.replies.drain(..)) {
+                if reply.is_ok() {
+                    self.target.ping_budget.record_success(now);
+                }
                 // The call can have expired, and its caller can have been dropped.
                 if let Some(sender) = sender {
                     _ = sender.send(reply);

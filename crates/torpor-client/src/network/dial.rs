@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tonic::metadata::{GRPC_CONTENT_TYPE, MetadataMap};
 use tonic::{Code, Status};
 use torpor_api::direct::{FEED_HEADER, Handshake};
+use torpor_routing::PingBudget;
 use torpor_tls::{ConnectFailure, Credentials, FailureKind};
 
 use super::SILENCE_TIMEOUT;
@@ -36,6 +37,8 @@ pub struct Target {
     pub slow_transfer_time: Arc<AtomicU64>,
     /// Shared by the links of one client.
     pub silence_timeout: Arc<AdaptiveTimeout>,
+    /// Shared by the links of one client.
+    pub ping_budget: Arc<PingBudget>,
     /// When a TCP handshake with the node last succeeded.
     pub accept_time: Arc<Mutex<Option<Instant>>>,
 }
@@ -54,6 +57,17 @@ impl Target {
         } else {
             self.silence_timeout.get_duration(Instant::now())
         }
+    }
+
+    /// After repeated late answers, the nodes or this process are overloaded.
+    pub fn is_congested(&self) -> bool {
+        self.silence_timeout.get_duration(Instant::now()) > 2 * SILENCE_TIMEOUT
+    }
+
+    /// Pings must not add to an overload. A feed's are exempt, since its failover bounds the lag.
+    pub fn should_defer_ping(&self) -> bool {
+        !self.is_feed
+            && (self.is_congested() || !self.ping_budget.has_capacity(self.clock.get_time()))
     }
 
     fn build_request(&self) -> Option<http::Request<()>> {

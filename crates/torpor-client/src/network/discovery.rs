@@ -11,12 +11,13 @@ use torpor_proto::cluster_vote::{ClusterVote, MAX_REQUIRED_VOTES};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse, Topology};
 use torpor_proto::request::{Request, Response};
 use torpor_proto::{Error, NodeId};
+use torpor_routing::PingBudget;
 use torpor_tls::FailureKind;
 
 use super::SILENCE_TIMEOUT;
 use super::adaptive_timeout::AdaptiveTimeout;
 use super::clock::Clock;
-use super::connection::Connection;
+use super::connection::{CallLimits, Connection};
 use super::dial::{DialError, Target, create_dial_error, parse_address};
 use crate::ClientConfig;
 
@@ -31,6 +32,7 @@ pub struct Discovery {
     pub connection: Connection,
     pub clock: Arc<Clock>,
     pub silence_timeout: Arc<AdaptiveTimeout>,
+    pub ping_budget: Arc<PingBudget>,
     /// The endpoints that failed or stayed silent.
     pub skipped_addresses: Vec<String>,
 }
@@ -153,6 +155,7 @@ async fn fetch_topology(
         slow_transfer_time: Arc::default(),
         credentials,
         silence_timeout,
+        ping_budget: Arc::default(),
         clock: Arc::default(),
     };
     let (connection, identity) = Connection::open(&target).await?;
@@ -163,6 +166,7 @@ async fn fetch_topology(
         connection,
         clock: target.clock,
         silence_timeout: target.silence_timeout,
+        ping_budget: target.ping_budget,
         skipped_addresses: Vec::new(),
     })
 }
@@ -172,7 +176,8 @@ pub async fn request_topology(
     request: PlacementRequest,
 ) -> Result<Topology, DialError> {
     let request = Request::Placement(request.into());
-    let reply = match connection.submit(&request, (Instant::now() + ATTEMPT_TIMEOUT).into()) {
+    let deadline = (Instant::now() + ATTEMPT_TIMEOUT).into();
+    let reply = match connection.submit(&request, CallLimits { deadline, silence_timeout: None }) {
         Ok(receiver) => receiver.await.ok(),
         Err(_) => None,
     };

@@ -1,7 +1,7 @@
 //! Keeps one working connection to a node, for as long as there are calls for it.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::future::{Fuse, FusedFuture};
@@ -18,7 +18,7 @@ use torpor_routing::{CallError, ProbeState};
 use torpor_tls::FailureKind;
 
 use super::SILENCE_TIMEOUT;
-use super::connection::{Connection, Health, PendingReply};
+use super::connection::{CallLimits, Connection, Health, PendingReply};
 use super::dial::Target;
 use super::redial::RedialQueue;
 
@@ -28,8 +28,8 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const FIRST_DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// If a timer fires this late, this process is too busy to blame an unfinished dial on the node.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(25);
-/// A busy node is often silent for a moment, and new connections from all its clients would add to its load.
-const REPLACEMENT_DELAY: Duration = Duration::from_millis(500);
+/// While dials get no answer at all, the client's interval between them grows to this.
+const MAX_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A node that has completed the TCP handshake is probably only slow, so another dial waits this long.
 /// A feed's link does not wait, since its recovery from a partition bounds the lag.
 const ACCEPTED_DIAL_INTERVAL: Duration = Duration::from_millis(1500);
@@ -38,7 +38,9 @@ const DEMAND_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Link {
     shared: Arc<Shared>,
-    _maintenance_task: AbortOnDropHandle<()>,
+    runtime: Handle,
+    /// It starts at the first use, since a client of a large cluster never calls most nodes.
+    maintenance_task: OnceLock<AbortOnDropHandle<()>>,
 }
 
 struct Shared {
@@ -75,17 +77,29 @@ impl Link {
             demand: Notify::new(),
             tls_refusal: Mutex::default(),
         });
-        let task = runtime.spawn(shared.clone().maintain_connection());
-        Self { shared, _maintenance_task: AbortOnDropHandle::new(task) }
+        let link = Self { shared, runtime: runtime.clone(), maintenance_task: OnceLock::new() };
+        if link.is_connected() {
+            link.start_maintenance();
+        }
+        link
     }
 
-    pub async fn call(&self, request: &Request, deadline: Instant) -> Result<Reply, CallError> {
+    fn start_maintenance(&self) {
+        self.maintenance_task.get_or_init(|| {
+            AbortOnDropHandle::new(self.runtime.spawn(self.shared.clone().maintain_connection()))
+        });
+    }
+
+    pub async fn call(&self, request: &Request, limits: CallLimits) -> Result<Reply, CallError> {
         let mut state_changes = self.shared.state.subscribe();
         loop {
-            if let Some(submission) = self.try_submit(request, deadline) {
+            if let Some(submission) = self.try_submit(request, limits) {
                 return submission?.await;
             }
-            if tokio::time::timeout_at(deadline.into(), state_changes.changed()).await.is_err() {
+            if tokio::time::timeout_at(limits.deadline.into(), state_changes.changed())
+                .await
+                .is_err()
+            {
                 return Err(CallError::NotSent);
             }
         }
@@ -101,7 +115,7 @@ impl Link {
     pub fn get_probe_state(&self) -> ProbeState {
         match &*self.shared.state.borrow() {
             LinkState::Connected(connection) => match connection.get_probe_state() {
-                ProbeState::Idle if self.shared.is_congested() => ProbeState::Pending,
+                ProbeState::Idle if self.shared.target.is_congested() => ProbeState::Pending,
                 state => state,
             },
             LinkState::Unreachable => ProbeState::Failed,
@@ -118,13 +132,14 @@ impl Link {
     }
 
     /// Returns `None` if the call must wait for a dial.
-    pub fn try_submit(&self, request: &Request, deadline: Instant) -> Option<Submission> {
+    pub fn try_submit(&self, request: &Request, limits: CallLimits) -> Option<Submission> {
         let submission = match &*self.shared.state.borrow() {
-            LinkState::Connected(connection) => Some(connection.submit(request, deadline)),
+            LinkState::Connected(connection) => Some(connection.submit(request, limits)),
             LinkState::Unreachable => Some(Err(CallError::NotSent)),
             LinkState::Disconnected => None,
         };
         if !matches!(submission, Some(Ok(_))) {
+            self.start_maintenance();
             self.shared.demand.notify_one();
         }
         submission
@@ -177,27 +192,26 @@ impl Shared {
         }
     }
 
+    /// A busy node is often silent for a moment, and new connections from all its clients would add to its load.
     async fn dial_replacement(&self) -> Option<Connection> {
-        sleep(REPLACEMENT_DELAY.max(self.target.get_silence_timeout())).await;
-        self.wait_for_redial_turn().await;
+        sleep(2 * self.target.get_silence_timeout()).await;
+        self.wait_for_redial_turn(Duration::ZERO).await;
         self.dial_while_demanded().await.inspect(|_| self.report_recovery())
     }
 
     /// A feed's link does not wait, since its recovery from a partition bounds the lag.
-    async fn wait_for_redial_turn(&self) {
+    async fn wait_for_redial_turn(&self, silence: Duration) {
         if !self.target.is_feed {
-            // Up to two links keep their own interval.
-            self.redials.wait_for_turn(self.target.get_silence_timeout() / 2).await;
+            // At first, up to two links keep their own interval.
+            let min_interval = self.target.get_silence_timeout() / 2;
+            self.redials
+                .wait_for_turn((silence / 4).min(MAX_REDIAL_INTERVAL).max(min_interval))
+                .await;
         }
     }
 
-    /// After repeated late answers, the nodes or this process are overloaded.
-    fn is_congested(&self) -> bool {
-        self.target.silence_timeout.get_duration(Instant::now()) > 2 * SILENCE_TIMEOUT
-    }
-
     fn report_recovery(&self) {
-        if !self.is_congested() {
+        if !self.target.is_congested() {
             self.redials.report_recovery();
         }
     }
@@ -253,7 +267,9 @@ impl Shared {
                         || self.target.is_feed
                         || accept_time.is_none_or(|time| time.elapsed() >= ACCEPTED_DIAL_INTERVAL + extra_time);
                     if is_due && turn.is_terminated() {
-                        turn.set(self.wait_for_redial_turn().fuse());
+                        // TCP itself repeats the first packet of each open dial.
+                        let silence = if dials.is_empty() { Duration::ZERO } else { start_time.elapsed() };
+                        turn.set(self.wait_for_redial_turn(silence).fuse());
                     }
                 }
             }

@@ -24,7 +24,7 @@ mod transfer;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::Either;
 use parking_lot::RwLock;
@@ -34,10 +34,11 @@ use torpor_api::direct::Handshake;
 use torpor_proto::placement::{NodeInfo, PlacementRequest, PlacementResponse, Topology};
 use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{ClusterId, Error, MonotonicTime, NodeId};
-use torpor_routing::{CallError, Network, ProbeState};
+use torpor_routing::{CallError, Network, PingBudget, ProbeState};
 
 use self::adaptive_timeout::AdaptiveTimeout;
 use self::clock::Clock;
+use self::connection::CallLimits;
 pub use self::counters::{count_dials, count_pings};
 use self::dial::Target;
 use self::link::{Link, LinkState};
@@ -54,6 +55,7 @@ pub struct DirectNetwork {
     credentials: Option<Credentials>,
     clock: Arc<Clock>,
     silence_timeout: Arc<AdaptiveTimeout>,
+    ping_budget: Arc<PingBudget>,
     runtime: Handle,
     nodes: RwLock<FxHashMap<NodeId, Arc<NodeLinks>>>,
     redials: Arc<RedialQueue>,
@@ -78,6 +80,7 @@ impl DirectNetwork {
             credentials: config.credentials.clone(),
             clock: discovery.clock,
             silence_timeout: discovery.silence_timeout,
+            ping_budget: discovery.ping_budget,
             runtime: Handle::current(),
             nodes: RwLock::default(),
             redials: Arc::default(),
@@ -104,11 +107,11 @@ impl DirectNetwork {
         &self,
         node: NodeId,
         request: Request,
-        deadline: Instant,
+        limits: CallLimits,
     ) -> Result<Reply, CallError> {
         let links = self.nodes.read().get(&node).cloned().ok_or(CallError::NotSent)?;
         let link = links.select_link(&request);
-        let result = link.call(&request, deadline).await;
+        let result = link.call(&request, limits).await;
         if let Request::Placement(request) = &request
             && matches!(**request, PlacementRequest::GetTopologyAbove(_))
         {
@@ -148,6 +151,7 @@ impl DirectNetwork {
             credentials: self.credentials.clone(),
             clock: self.clock.clone(),
             silence_timeout: self.silence_timeout.clone(),
+            ping_budget: self.ping_budget.clone(),
             slow_transfer_time: match &state {
                 LinkState::Connected(connection) => connection.slow_transfer_time.clone(),
                 LinkState::Disconnected | LinkState::Unreachable => Arc::default(),
@@ -178,21 +182,34 @@ impl NodeLinks {
 }
 
 impl Network for DirectNetwork {
+    const DETECTS_SILENCE: bool = true;
+
     fn call(
         &self,
         node: NodeId,
         request: Request,
         deadline: MonotonicTime,
     ) -> impl Future<Output = Result<Reply, CallError>> + Send {
-        let deadline = self.clock.convert_to_instant(deadline);
+        self.call_until_silent(node, request, deadline, None)
+    }
+
+    fn call_until_silent(
+        &self,
+        node: NodeId,
+        request: Request,
+        deadline: MonotonicTime,
+        silence_timeout: Option<Duration>,
+    ) -> impl Future<Output = Result<Reply, CallError>> + Send {
+        let limits =
+            CallLimits { deadline: self.clock.convert_to_instant(deadline), silence_timeout };
         if !matches!(request, Request::Placement(_))
             && let Some(links) = self.nodes.read().get(&node)
-            && let Some(Ok(reply)) = links.select_link(&request).try_submit(&request, deadline)
+            && let Some(Ok(reply)) = links.select_link(&request).try_submit(&request, limits)
         {
             return Either::Left(reply);
         }
         // Boxed, so that this rare path does not enlarge the future of every call.
-        Either::Right(Box::pin(self.dial_and_call(node, request, deadline)))
+        Either::Right(Box::pin(self.dial_and_call(node, request, limits)))
     }
 
     fn sleep_until(&self, deadline: MonotonicTime) -> impl Future<Output = ()> + Send {

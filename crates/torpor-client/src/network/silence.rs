@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use torpor_routing::MAX_PING_DELAY;
+use torpor_routing::MIN_DEFERRED_PING_DELAY;
 
 use super::SILENCE_TIMEOUT;
 
@@ -72,16 +72,24 @@ impl Silence {
         }
     }
 
-    /// Requires that the deadline has passed, and returns whether the connection must send a ping. While
-    /// a call `is_watched`, it leaves that to the router, which limits the pings of the whole client.
-    pub fn handle_timeout(&mut self, now: Instant, timeout: Duration, is_watched: bool) -> bool {
+    /// Returns when a call with this `timeout` fails, if the silence is confirmed.
+    pub fn find_expiry_time(self, timeout: Duration) -> Option<Instant> {
+        match self {
+            Self::Confirmed { ping_time } => Some(ping_time + timeout.saturating_sub(PING_DELAY)),
+            _ => None,
+        }
+    }
+
+    /// Requires that the deadline has passed, and returns whether the connection must send a ping.
+    pub fn handle_timeout(&mut self, now: Instant, timeout: Duration, defers_ping: bool) -> bool {
         *self = match *self {
             Self::Waiting { start_time, .. } => {
-                if !is_watched || now - start_time >= MAX_PING_DELAY + timeout {
+                let check_time = start_time + timeout.max(MIN_DEFERRED_PING_DELAY);
+                if !defers_ping || now >= check_time {
                     self.record_ping(now);
                     return true;
                 }
-                Self::Waiting { start_time, check_time: now + timeout }
+                Self::Waiting { start_time, check_time }
             }
             Self::Pinged { ping_time, .. } => {
                 match ping_time + (timeout - PING_DELAY - CONFIRMATION_DELAY) {
@@ -101,12 +109,12 @@ mod tests {
     use super::*;
 
     /// Returns when each ping is due, and when the silence is confirmed.
-    fn run_timers(timer_delay_ms: u64, is_watched: bool) -> (Vec<u128>, u128) {
+    fn run_timers(timer_delay_ms: u64, defers_ping: bool) -> (Vec<u128>, u128) {
         let (start_time, mut silence, mut ping_times) = (Instant::now(), Silence::Idle, Vec::new());
         silence.expect_reply(start_time);
         loop {
             let now = silence.get_deadline().unwrap() + Duration::from_millis(timer_delay_ms);
-            if silence.handle_timeout(now, SILENCE_TIMEOUT, is_watched) {
+            if silence.handle_timeout(now, SILENCE_TIMEOUT, defers_ping) {
                 ping_times.push((now - start_time).as_millis());
             }
             if silence.is_confirmed() {
@@ -126,7 +134,7 @@ mod tests {
     }
 
     #[test]
-    fn watched_call_causes_no_ping_before_that_of_the_router() {
-        assert!(run_timers(0, true).0[0] > MAX_PING_DELAY.as_millis());
+    fn deferred_ping_has_the_same_time_for_its_answer() {
+        assert_eq!(run_timers(0, true), (vec![500], 625));
     }
 }

@@ -1,6 +1,7 @@
 //! Tests of the network against a mock node.
 
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Instant;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -173,6 +174,23 @@ async fn silent_connection_is_replaced_and_no_request_is_resent() {
         }
         () = call_until_answered => assert!(node.stream_count.load(SeqCst) > 1),
     }
+}
+
+#[tokio::test]
+async fn call_with_a_silence_timeout_outlasts_a_wait_but_not_a_silence() {
+    let node = MockNode::start().await;
+    let network = node.connect().await;
+    let (request, deadline) =
+        (Request::Coordinate(crate::Txn::default().into()), network.now() + TEST_TIMEOUT);
+    // Long enough for the mock to answer on a loaded machine.
+    let timeout = 4 * SILENCE_TIMEOUT;
+    let mut call =
+        std::pin::pin!(network.call_until_silent(NODE, request, deadline, Some(timeout)));
+    assert!(tokio::time::timeout(timeout + SILENCE_TIMEOUT, &mut call).await.is_err());
+
+    node.silenced_stream_count.store(usize::MAX, SeqCst);
+    assert_eq!(call.await, Err(CallError::NoReply));
+    assert!(network.now() < deadline);
 }
 
 #[tokio::test]

@@ -134,11 +134,7 @@ impl<N: Network> Router<N> {
         request: Request,
         deadline: MonotonicTime,
     ) -> impl Future<Output = Result<Reply, CallError>> + Send {
-        let (node, request) = match path.proxy {
-            None => (path.node, request),
-            Some(proxy) => (proxy, Request::Forward { store: path.node, request: request.into() }),
-        };
-        self.get_network().call(node, request, deadline)
+        self.get_network().call(path.get_first_hop(), path.wrap_request(request), deadline)
     }
 
     /// Returns the current time, unless the deadline has passed.

@@ -33,6 +33,21 @@ pub(crate) struct Path {
     pub proxy: Option<NodeId>,
 }
 
+impl Path {
+    pub(super) fn get_first_hop(self) -> NodeId {
+        self.proxy.unwrap_or(self.node)
+    }
+
+    /// Returns the request for the first hop.
+    #[inline]
+    pub(super) fn wrap_request(self, request: Request) -> Request {
+        match self.proxy {
+            None => request,
+            Some(_) => Request::Forward { store: self.node, request: request.into() },
+        }
+    }
+}
+
 pub(super) fn claim_interval(
     claim_time: &AtomicU64,
     now: MonotonicTime,

@@ -12,7 +12,7 @@ use super::health::{PING_DELAY, Path};
 use crate::{Network, ProbeState};
 
 /// Once a client has used up its budget, a call pings only after a silence between these two.
-const MIN_DEFERRED_PING_DELAY: Duration = Duration::from_millis(500);
+pub const MIN_DEFERRED_PING_DELAY: Duration = Duration::from_millis(500);
 pub const MAX_PING_DELAY: Duration = Duration::from_secs(1);
 /// A ping costs this much of a budget, which time and successful requests restore.
 const PING_COST_US: u64 = 1_000_000;
@@ -21,12 +21,13 @@ const MAX_PING_BURST: u64 = 32;
 const MIN_CONFIRMATION_INTERVAL: Duration = Duration::from_millis(8);
 
 /// Returns whether a router pings the node while `request` waits, instead of sending it again.
-pub fn is_watched_request(request: &Request) -> bool {
+pub(super) fn is_watched_request(request: &Request) -> bool {
     matches!(request, Request::Region(_) | Request::Coordinate(_) | Request::GetRoutes(_))
 }
 
+/// Limits the pings of one client to one a second, and one for every 20 successful requests.
 #[derive(Default)]
-pub(super) struct PingBudget {
+pub struct PingBudget {
     /// When the budget is full again.
     refill_time: AtomicU64,
 }
@@ -36,7 +37,7 @@ impl PingBudget {
         self.refill_time.load(Relaxed) <= now.0 + (MAX_PING_BURST - 1) * PING_COST_US
     }
 
-    pub fn is_half_full(&self, now: MonotonicTime) -> bool {
+    pub(super) fn is_half_full(&self, now: MonotonicTime) -> bool {
         self.refill_time.load(Relaxed) <= now.0 + MAX_PING_BURST / 2 * PING_COST_US
     }
 

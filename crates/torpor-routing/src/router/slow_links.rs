@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use torpor_proto::{Error, MonotonicTime, NodeId};
+use torpor_proto::{Error, MonotonicTime};
 
 use super::{Path, Retry, Router};
 use crate::{Network, SLOW_TRANSFER_DURATION};
@@ -20,12 +20,6 @@ const SLOW_LINK_LIFETIME: Duration = Duration::from_secs(60);
 /// A request for an unavailable region is sent again and again, which keeps a slow link busy too.
 const MAX_EXTENDED_TRIES: u8 = 8;
 const MAX_SATURATION_AGE: Duration = Duration::from_millis(500);
-
-impl Path {
-    fn get_first_hop(self) -> NodeId {
-        self.proxy.unwrap_or(self.node)
-    }
-}
 
 impl<N: Network> Router<N> {
     /// Returns whether the next try outlasts a slow transfer. The first one does not, since only that

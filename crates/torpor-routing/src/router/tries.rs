@@ -126,11 +126,17 @@ impl<N: Network> Router<N> {
         let loss_timeout = is_watched.then(|| {
             LOSS_TIMEOUT.max(LOSS_TIMEOUT_PER_COST * health.get_shedder(&request).1.0 as u32)
         });
+        let needs_pings = is_watched && !(N::DETECTS_SILENCE && path.proxy.is_none());
         let call = if self.should_outlast_transfer(path, retry, send_time) {
             Either::Left(Box::new((request, loss_timeout)))
         } else {
             let deadline = loss_timeout.map_or(try_deadline, |timeout| send_time + timeout);
-            Either::Right(self.call_path(path, request, deadline.min(retry.deadline)))
+            Either::Right(self.get_network().call_until_silent(
+                path.get_first_hop(),
+                path.wrap_request(request),
+                deadline.min(retry.deadline),
+                is_watched.then_some(silence_timeout),
+            ))
         };
         async move {
             let result = match call {
@@ -144,8 +150,8 @@ impl<N: Network> Router<N> {
                     ))
                     .await
                 }
-                Either::Right(call) if is_watched => {
-                    let silence = pin!(self.watch_call(path, send_time, silence_timeout));
+                Either::Right(call) if needs_pings => {
+                    let silence = Box::pin(self.watch_call(path, send_time, silence_timeout));
                     match select(pin!(call), silence).await {
                         Either::Left((result, _)) => result,
                         Either::Right(_) => Err(CallError::NoReply),
