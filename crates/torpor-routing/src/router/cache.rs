@@ -5,15 +5,27 @@ use std::ops::Bound;
 
 use torpor_proto::{Epoch, Key, KeyRange, MonotonicTime, NodeId, RegionId};
 
+use super::page_search::PageSearch;
 use crate::ranges::find_overlapping;
 use crate::route_page::{Position, RoutePage};
 
 #[derive(Default)]
 pub(super) struct RouteCache {
-    /// Each with its load time.
-    pages: BTreeMap<PageStart, (RoutePage, MonotonicTime)>,
+    pages: BTreeMap<PageStart, CachedPage>,
     /// The removed routes whose ranges have not been loaded since, by start key.
     invalidations: BTreeMap<Key, (KeyRange, Invalidation)>,
+}
+
+struct CachedPage {
+    page: RoutePage,
+    search: PageSearch,
+    load_time: MonotonicTime,
+}
+
+impl CachedPage {
+    fn find_index(&self, position: Position) -> Option<usize> {
+        self.search.find_index(&self.page, position)
+    }
 }
 
 /// A key whose first bytes compare as integers, without a pointer or a call. It sorts as the key does.
@@ -56,21 +68,22 @@ pub(super) struct Invalidation {
 impl RouteCache {
     /// Returns the page and the index of the region at `position`.
     pub fn find_region(&self, position: Position) -> Option<(&RoutePage, usize)> {
-        let page = self.find_preceding_page(position)?;
-        Some((page, page.find_index(position)?))
+        let entry = self.find_preceding_entry(position)?;
+        Some((&entry.page, entry.find_index(position)?))
     }
 
     /// Returns the gap around `position`, which is not cached.
     pub fn find_gap(&self, position: Position) -> KeyRange {
-        let start = self.find_preceding_page(position).map(RoutePage::get_end).unwrap_or_default();
+        let start =
+            self.find_preceding_entry(position).map(|it| it.page.get_end()).unwrap_or_default();
         let next_page = self.pages.range(PageStart::new(&start)..).next();
-        let end = next_page.map(|(_, (page, _))| page.get_start()).unwrap_or_default();
+        let end = next_page.map(|(_, entry)| entry.page.get_start()).unwrap_or_default();
         KeyRange::new(start, end)
     }
 
     pub fn find_load_time(&self, position: Position) -> Option<MonotonicTime> {
-        let (page, load_time) = self.find_preceding_entry(position)?;
-        page.find_index(position).map(|_| *load_time)
+        let entry = self.find_preceding_entry(position)?;
+        entry.find_index(position).map(|_| entry.load_time)
     }
 
     pub fn find_invalidation(&self, position: Position) -> Option<Invalidation> {
@@ -87,7 +100,12 @@ impl RouteCache {
         for start in Vec::from_iter(invalidations.map(|(range, _)| range.start.clone())) {
             self.invalidations.remove(&start);
         }
-        self.pages.insert(PageStart::new(page.get_bound(0)), (page, now));
+        self.insert_into_gap(page, now);
+    }
+
+    fn insert_into_gap(&mut self, page: RoutePage, load_time: MonotonicTime) {
+        let (start, search) = (PageStart::new(page.get_bound(0)), PageSearch::new(&page));
+        self.pages.insert(start, CachedPage { page, search, load_time });
     }
 
     /// Removes the region that holds `key`, if it is `region` and has not been replaced by a later epoch.
@@ -111,7 +129,8 @@ impl RouteCache {
 
     /// Records the leader of the region that holds `key`, if that is `region`.
     pub fn set_leader(&mut self, key: &[u8], region: RegionId, leader: NodeId) {
-        if let Some((_, (page, _))) = self.pages.range_mut(..=PageStart::new(key)).next_back()
+        if let Some((_, CachedPage { page, .. })) =
+            self.pages.range_mut(..=PageStart::new(key)).next_back()
             && let Some(index) = page.find_index(Position::At(key))
             && page.routes[index].region == region
         {
@@ -119,12 +138,8 @@ impl RouteCache {
         }
     }
 
-    fn find_preceding_page(&self, position: Position) -> Option<&RoutePage> {
-        self.find_preceding_entry(position).map(|(page, _)| page)
-    }
-
     /// Returns the last page that starts at or below `position`.
-    fn find_preceding_entry(&self, position: Position) -> Option<&(RoutePage, MonotonicTime)> {
+    fn find_preceding_entry(&self, position: Position) -> Option<&CachedPage> {
         // Unless a page starts with the same prefix, the rest of the key need not be copied.
         if let key @ [_, ..] = position.get_key() {
             let bound = PageStart { prefix: pack_prefix(key), suffix: Suffix::Unbounded };
@@ -138,7 +153,7 @@ impl RouteCache {
     }
 
     fn remove_range(&mut self, range: &KeyRange) {
-        while let Some(&(ref page, load_time)) =
+        while let Some(&CachedPage { ref page, load_time, .. }) =
             self.find_preceding_entry(Position::Before(&range.end))
         {
             let overlap = page.find_overlap(range);
@@ -148,10 +163,7 @@ impl RouteCache {
             let kept_pages = [0..overlap.start, overlap.end..page.routes.len()]
                 .map(|indexes| page.copy_regions(indexes));
             self.pages.remove(&PageStart::new(page.get_bound(0)));
-            let kept_pages = kept_pages.into_iter().flatten();
-            self.pages.extend(
-                kept_pages.map(|page| (PageStart::new(page.get_bound(0)), (page, load_time))),
-            );
+            kept_pages.into_iter().flatten().for_each(|it| self.insert_into_gap(it, load_time));
         }
     }
 }

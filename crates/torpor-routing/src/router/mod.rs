@@ -18,6 +18,7 @@ mod nodes;
 mod operate;
 mod operator_call;
 mod overview;
+mod page_search;
 mod pings;
 mod preference;
 mod problems;
