@@ -11,7 +11,7 @@ PYTHON_PACKAGE_ROOT := clients/python/src
 
 .PHONY: build dist demo test fault-test mutation-test fuzz upgrade-fixture lint prerequisites clean
 .PHONY: python-environment python-stubs python-lint python-test python-installation-test process-test monitoring-test
-.PHONY: audit-test audit-self-test power-loss-test
+.PHONY: audit-test audit-self-test power-loss-test upgrade-test
 
 # Leaves the optimized binary at target/release/torpor. The Python client's extension module is part of the
 # same command, because by itself it would compile the shared dependencies again with other features.
@@ -105,6 +105,15 @@ audit-self-test:
 power-loss-test: build python-environment
 	@scripts/install-prerequisites.sh --process-test
 	$(RUN_WITH_BINARY) tests/power_loss/run.py $(ARGUMENTS)
+
+# A rolling upgrade, a downgrade and a finalization under load, for 3 minutes. It needs root, and builds the
+# workspace a second time. The ordinary build comes last, so that it is what target/release/torpor holds.
+upgrade-test: prerequisites
+	$(CARGO) build --release --locked -p torpor -p torpor-python --features torpor/test-next-version
+	cp target/release/torpor target/torpor-next
+	$(MAKE) build python-stubs
+	PYTHONPATH=tests/processes:clients/python/src TORPOR_NEXT_BINARY=$(CURDIR)/target/torpor-next \
+		$(RUN_WITH_BINARY) tests/upgrade/run.py
 
 # Needs promtool and chromium on PATH (Debian: prometheus, chromium).
 monitoring-test: build python-environment

@@ -19,6 +19,8 @@ impl From<NodeList> for v1::ListNodesResponse {
             nodes: list.nodes.into_iter().map(Into::into).collect(),
             placement_leader_id: list.placement_leader.0,
             operation_count: list.operation_count,
+            active_version: list.version.active.0,
+            prepared_version: list.version.prepared.0,
         }
     }
 }
@@ -46,6 +48,7 @@ impl From<NodeSummary> for v1::NodeSummary {
             neighbor_count: node.neighbor_count,
             incoming_move_count: node.incoming_move_count,
             outgoing_move_count: node.outgoing_move_count,
+            version: node.version.map(Into::into),
         }
     }
 }
@@ -113,6 +116,12 @@ impl From<v1::DrainNodeRequest> for ClusterChange {
 impl From<v1::RemoveNodeRequest> for ClusterChange {
     fn from(request: v1::RemoveNodeRequest) -> Self {
         Self::Remove(NodeId(request.node_id))
+    }
+}
+
+impl From<v1::FinalizeUpgradeRequest> for ClusterChange {
+    fn from(_: v1::FinalizeUpgradeRequest) -> Self {
+        Self::FinalizeUpgrade
     }
 }
 

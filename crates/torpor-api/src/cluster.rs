@@ -3,6 +3,7 @@
 use torpor_proto::inspection::ContendedKey;
 use torpor_proto::placement::{NodeRole, NodeStatus};
 use torpor_proto::region::{ReplicaMove, ReplicaStatus};
+use torpor_proto::version::NodeVersion;
 use torpor_routing::{BlockingRegion, ClusterOverview, Problem, RegionInfo};
 
 use crate::v1;
@@ -21,6 +22,7 @@ impl From<ClusterOverview> for v1::GetStatusResponse {
             problems: problems.into_iter().map(Into::into).collect(),
             blocking_region: overview.blocking_region.map(Into::into),
             cluster_id: status.cluster.0,
+            active_version: status.version.active.0,
             stores: stores.into_iter().map(v1::Node::from).collect(),
             placement_members: members.into_iter().map(v1::Node::from).collect(),
             placement_leader_id: status.placement_leader.unwrap_or_default().0,
@@ -74,7 +76,15 @@ impl From<NodeStatus> for v1::Node {
             up: node.is_up,
             replica_count: report.replica_count,
             leader_count: report.leader_count,
+            version: node.version.map(Into::into),
         }
+    }
+}
+
+impl From<NodeVersion> for v1::NodeVersion {
+    fn from(NodeVersion { release, supported, stored }: NodeVersion) -> Self {
+        let (prepared, active) = (stored.prepared.0, stored.active.0);
+        Self { release: release.to_string(), supported: supported.0, prepared, active }
     }
 }
 

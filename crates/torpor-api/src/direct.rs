@@ -9,13 +9,11 @@ use tonic::Status;
 use tonic::metadata::MetadataMap;
 use torpor_proto::codec::{DecodeError, encode_into};
 use torpor_proto::request::Request;
+use torpor_proto::version::{Version, VersionRange};
 use torpor_proto::{ClusterId, NodeId};
 
 pub use crate::coalescer::Coalescer;
 pub use crate::v1::{Envelope, direct_client, direct_server};
-
-/// Changes whenever the encoding of a request or a reply changes incompatibly.
-pub const PROTOCOL_VERSION: u32 = 5;
 
 /// A sender adds no further entry to a payload of this size.
 pub const TARGET_BATCH_BYTES: usize = 1 << 20;
@@ -25,7 +23,9 @@ const MAX_BATCH_LENGTH: usize = TARGET_BATCH_BYTES / 2;
 /// request. One such byte can encode an empty key, which takes 32 bytes when it is decoded.
 const MAX_STRUCTURE_BYTES: usize = 2 * TARGET_BATCH_BYTES;
 
+/// In a request, the client's lowest version. In a response, the version of the stream.
 const VERSION_HEADER: &str = "torpor-protocol-version";
+const MAX_VERSION_HEADER: &str = "torpor-max-protocol-version";
 /// Unlike the others, this header is part of the public API.
 pub const CLUSTER_HEADER: &str = "torpor-cluster-id";
 /// Marks a stream that carries only feed polls.
@@ -47,7 +47,12 @@ pub struct Handshake {
 
 impl Handshake {
     pub fn write(&self, headers: &mut MetadataMap) {
-        headers.insert(VERSION_HEADER, PROTOCOL_VERSION.into());
+        self.write_with_versions(headers, VersionRange::SUPPORTED);
+    }
+
+    fn write_with_versions(&self, headers: &mut MetadataMap, versions: VersionRange) {
+        headers.insert(VERSION_HEADER, versions.min.0.into());
+        headers.insert(MAX_VERSION_HEADER, versions.max.0.into());
         if let Some(cluster) = self.cluster {
             headers.insert(CLUSTER_HEADER, cluster.0.into());
         }
@@ -58,18 +63,24 @@ impl Handshake {
 
     /// Parses the peer's headers, and checks its protocol version.
     pub fn read(headers: &MetadataMap) -> Result<Self, Status> {
-        let version = parse_header(headers, VERSION_HEADER)?.unwrap_or(0u32);
-        if version != PROTOCOL_VERSION {
-            return Err(Status::failed_precondition(format!(
-                "protocol version {version} is not supported; use a release with version \
-                 {PROTOCOL_VERSION}"
-            )));
-        }
+        negotiate_version(headers, VersionRange::SUPPORTED)?;
         Ok(Self {
             cluster: parse_header(headers, CLUSTER_HEADER)?.map(ClusterId),
             node: parse_header(headers, NODE_HEADER)?.map(NodeId),
         })
     }
+}
+
+/// Returns the highest of `versions` that the sender of `headers` supports.
+fn negotiate_version(headers: &MetadataMap, versions: VersionRange) -> Result<Version, Status> {
+    let min = Version(parse_header(headers, VERSION_HEADER)?.unwrap_or(0));
+    let max = parse_header(headers, MAX_VERSION_HEADER)?.map_or(min, Version);
+    let offered = VersionRange { min, max };
+    versions.negotiate_version(offered).ok_or_else(|| {
+        Status::failed_precondition(format!(
+            "protocol {offered} is not supported; use a release with {versions}"
+        ))
+    })
 }
 
 fn parse_header<T: FromStr>(headers: &MetadataMap, name: &str) -> Result<Option<T>, Status> {
@@ -86,7 +97,9 @@ pub fn accept_handshake(
     request_headers: &MetadataMap,
     cluster: ClusterId,
     node: NodeId,
+    versions: VersionRange,
 ) -> Result<MetadataMap, Status> {
+    let version = negotiate_version(request_headers, versions)?;
     let expected = Handshake::read(request_headers)?;
     if let Some(expected_node) = expected.node.filter(|expected| *expected != node) {
         return Err(Status::failed_precondition(format!(
@@ -94,7 +107,8 @@ pub fn accept_handshake(
         )));
     }
     let mut response_headers = MetadataMap::new();
-    Handshake { cluster: Some(cluster), node: Some(node) }.write(&mut response_headers);
+    Handshake { cluster: Some(cluster), node: Some(node) }
+        .write_with_versions(&mut response_headers, VersionRange { min: version, max: version });
     Ok(response_headers)
 }
 
@@ -203,17 +217,35 @@ mod tests {
     }
 
     #[test]
+    fn stream_has_the_highest_version_of_both_ends() {
+        let create_range = |min, max| VersionRange { min: Version(min), max: Version(max) };
+        let accept = |client_versions| {
+            let mut headers = MetadataMap::new();
+            Handshake::default().write_with_versions(&mut headers, client_versions);
+            let response = accept_handshake(&headers, ClusterId(5), NodeId(2), create_range(5, 6))?;
+            negotiate_version(&response, client_versions)
+        };
+        assert_eq!(accept(create_range(4, 5)).unwrap(), Version(5));
+        assert_eq!(accept(create_range(5, 7)).unwrap(), Version(6));
+        let status = accept(create_range(4, 4)).unwrap_err();
+        assert!(status.message().ends_with("use a release with versions 5 to 6"), "{status}");
+    }
+
+    #[test]
     fn handshake_refuses_other_version_or_node() {
         let accept = |cluster: Option<u64>, node: Option<u32>| {
             let mut headers = MetadataMap::new();
             Handshake { cluster: cluster.map(ClusterId), node: node.map(NodeId) }
                 .write(&mut headers);
-            accept_handshake(&headers, ClusterId(5), NodeId(2))
+            accept_handshake(&headers, ClusterId(5), NodeId(2), VersionRange::SUPPORTED)
         };
         let actual = Handshake::read(&accept(None, None).unwrap()).unwrap();
         assert_eq!(actual, Handshake { cluster: Some(ClusterId(5)), node: Some(NodeId(2)) });
         assert!(accept(Some(5), Some(2)).is_ok());
         assert!(accept(Some(5), Some(3)).unwrap_err().message().contains("node 3"));
-        assert!(accept_handshake(&MetadataMap::new(), ClusterId(5), NodeId(2)).is_err());
+        assert!(
+            accept_handshake(&MetadataMap::new(), ClusterId(5), NodeId(2), VersionRange::SUPPORTED)
+                .is_err()
+        );
     }
 }

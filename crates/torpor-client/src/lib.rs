@@ -43,6 +43,7 @@ pub use torpor_proto::placement::{ClusterStatus, NodeRole, Topology};
 pub use torpor_proto::read::Row;
 pub use torpor_proto::timeline::{HistoryPosition, TimelineId};
 pub use torpor_proto::txn::{CommittedWrite, Condition, Expected, Mutation, Outcome, ReadSet, Txn};
+pub use torpor_proto::version::{ClusterVersion, NodeVersion, Release, Version};
 pub use torpor_proto::{
     ClusterId, Error, ErrorCode, Key, KeyRange, NodeId, RegionId, Timestamp, TxnId, Value,
 };

@@ -36,6 +36,7 @@ pub fn offer_state(input: &[u8]) {
         placement_members: vec![NodeId(1)],
         worker_count: 1,
         seed: 0,
+        version: Default::default(),
         tuning: Tuning::default(),
     };
     let now = MonotonicTime::default();

@@ -38,6 +38,8 @@ pub fn route_message(config: &StoreConfig, from: NodeId, message: NodeMessage) -
             (_, payload) => return Destination::Driver(payload.into()),
         },
         NodeMessage::Check(message) => ControlInput::Check { from, message },
+        #[cfg(feature = "test-next-version")]
+        NodeMessage::NextVersionCheck(message) => ControlInput::Check { from, message },
         NodeMessage::FromPlacement(message) => {
             ControlInput::FromPlacement { from, relay: None, message }
         }

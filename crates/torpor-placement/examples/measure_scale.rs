@@ -13,6 +13,7 @@ use torpor_proto::placement::{
     DecisionIntent, DecisionRequest, PlacementRequest, ToPlacement, hash_split_keys,
 };
 use torpor_proto::txn::AttemptId;
+use torpor_proto::version::VersionRange;
 use torpor_proto::{Key, KeyRange, NodeId, Timestamp};
 
 use crate::cluster::Cluster;
@@ -77,6 +78,7 @@ fn main() {
         zone: format!("zone-{}", token % 3),
         addresses: Default::default(),
         replaces: None,
+        versions: VersionRange::SUPPORTED,
     });
     send_requests(cluster, "join 1,000 stores", joins);
     cluster.crash_member(MEMBER_IDS[2]);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_proto::disaster::PLACEMENT_CONTACT_TIMEOUT;
+use torpor_proto::version::NodeVersion;
 use torpor_proto::{MonotonicTime, NodeId};
 
 /// The time for which this process has been running, without its pauses.
@@ -79,6 +80,7 @@ pub(crate) struct PeerSample {
     pub received_at: MonotonicTime,
     pub unix_ms: u64,
     pub sync_latency: Duration,
+    pub version: NodeVersion,
 }
 
 impl PeerSample {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torpor_proto::placement::{NodeInfo, PLACEMENT_FRAME_COST};
+use torpor_proto::version::LocalVersion;
 use torpor_proto::{ClusterId, NodeId, ReplicaId};
 
 /// The node IDs of the three founding members. Stores and later members get the IDs that follow.
@@ -20,6 +21,7 @@ pub struct MemberConfig {
     pub incarnation: u64,
     /// Seeds the randomized election retries.
     pub seed: u64,
+    pub version: LocalVersion,
     pub tuning: Tuning,
 }
 

@@ -10,6 +10,7 @@ use torpor_proto::raft::LogPosition;
 use torpor_proto::request::Reply;
 use torpor_proto::routed::{Routed, RoutedPayload};
 use torpor_proto::stamp::{CertificationResult, Incarnation, WitnessEpoch};
+use torpor_proto::version::ClusterVersion;
 use torpor_witness::{StoreRegistration, WitnessSets};
 
 use crate::RouteRead;
@@ -90,4 +91,6 @@ pub enum Action {
     CheckpointReady,
     /// [`Member::get_topology`](crate::Member::get_topology) may list other nodes or addresses.
     TopologyChanged,
+    /// The driver makes this durable, and then records it in [`MemberConfig::version`](crate::MemberConfig).
+    StoreVersion(ClusterVersion),
 }

@@ -26,6 +26,7 @@ mod scheduler;
 mod state;
 mod status;
 mod timelines;
+mod upgrade;
 mod witnesses;
 
 pub use config::{MEMBER_IDS, MemberConfig, MoveLimit, SchedulerTuning, Tuning};

@@ -16,6 +16,7 @@ use torpor_proto::raft::{LogPosition, RaftMessage, WonElection};
 use torpor_proto::stamp::{CertificationResult, Observation};
 use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::txn::AttemptId;
+use torpor_proto::version::NodeVersion;
 use torpor_proto::{Error, LogIndex, NodeId, Term, Timestamp, codec};
 
 use crate::clock::RunningTime;
@@ -46,6 +47,7 @@ pub(crate) struct Envelope {
     pub needs_certification: bool,
     /// A running process links the sender to a timeline of the log, so no rollback is unrecorded.
     pub has_seen_live_timeline: bool,
+    pub version: NodeVersion,
     pub body: Body,
 }
 

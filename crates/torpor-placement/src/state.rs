@@ -14,6 +14,7 @@ use torpor_proto::span_points::SpanPoints;
 use torpor_proto::stamp::Observation;
 use torpor_proto::timeline::{Restart, Timeline, TimelineId};
 use torpor_proto::txn::AttemptId;
+use torpor_proto::version::ClusterVersion;
 use torpor_proto::{Timestamp, codec};
 use torpor_witness::StampRegistry;
 
@@ -145,6 +146,7 @@ pub(crate) enum Chunk {
     /// Of the feed with this name. Follows `Feeds`.
     FeedTotals(String, ChangeTotals),
     DigestHolds(DigestHolds),
+    Version(ClusterVersion),
 }
 
 pub(crate) struct State {
@@ -311,6 +313,7 @@ impl State {
         chunks.extend(self.elapsed_time.clone().map(Chunk::ElapsedTime));
         chunks.push_back(Chunk::Restarts(self.timelines.restarts.clone()));
         chunks.push_back(Chunk::DigestHolds(self.digest_holds.clone()));
+        chunks.push_back(Chunk::Version(self.directory.version));
         let (feed_table, feeds) = self.feeds.split_table();
         chunks.push_back(Chunk::Feeds(feed_table));
         chunks.extend(feeds.map(|(feed, usage)| Chunk::Feed(feed, usage)));
@@ -347,6 +350,7 @@ impl State {
             Chunk::Restarts(restarts) => self.timelines.restarts = restarts,
             Chunk::FeedTotals(name, totals) => self.feeds.load_totals(name, totals),
             Chunk::DigestHolds(holds) => self.digest_holds = holds,
+            Chunk::Version(version) => self.directory.version = version,
             Chunk::Feeds(feeds) => self.feeds = feeds,
             Chunk::Feed(feed, usage) => self.feeds.load_feed(feed, usage),
             Chunk::Stamps(stamps) => self.stamps.record_observations(stamps),

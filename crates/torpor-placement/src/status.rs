@@ -6,9 +6,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use torpor_proto::check::Health;
 use torpor_proto::named_feed::{NamedFeed, is_hold_name};
 use torpor_proto::placement::{CollectionPoint, FeedSummary, RegionCounts, StoreReport};
+use torpor_proto::version::NodeVersion;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use crate::clock::{Clock, PeerSamples, RunningTime};
+use crate::config::MemberConfig;
 use crate::directory::{Directory, NodeRecord, StoreState};
 use crate::feeds::is_recovery_hold;
 use crate::log::LogWriter;
@@ -262,6 +264,15 @@ impl<'a> Liveness<'a> {
         };
         let silent_neighbors = reported.report.silent_neighbors.map(|it| it.filter(is_link_broken));
         Some(StoreReport { silent_neighbors, ..reported.report })
+    }
+
+    /// Returns the latest report of a store or a member, however old it is.
+    pub fn find_version(self, node: NodeId, config: &MemberConfig) -> Option<NodeVersion> {
+        match self.reports.stores.get(&node) {
+            _ if node == self.observer => Some(config.version.get_node_version()),
+            Some(store) => Some(store.report.version),
+            None => Some(self.members.get(node)?.version),
+        }
     }
 
     pub fn count_regions(self, directory: &Directory) -> RegionCounts {

@@ -40,6 +40,7 @@ pub mod time;
 pub mod timeline;
 mod topology;
 pub mod txn;
+pub mod version;
 
 pub use error::{Error, ErrorCode};
 pub use ids::{ClusterId, Epoch, LogIndex, NodeId, RegionId, ReplicaId, Term, TxnId};

@@ -49,6 +49,9 @@ pub enum NodeMessage {
     Elections(ElectionList),
     /// Between any nodes.
     Routed(Box<Routed>),
+    /// Replaces `Check`. It stays the last variant.
+    #[cfg(feature = "test-next-version")]
+    NextVersionCheck(Box<CheckMessage>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -272,6 +275,8 @@ impl NodeMessage {
             Self::ToPlacement(message) => message.get_lane(),
             Self::Routed(routed) => routed.get_lane(),
             Self::Check(_) | Self::Elections(_) => Lane::Control,
+            #[cfg(feature = "test-next-version")]
+            Self::NextVersionCheck(_) => Lane::Control,
             _ => Lane::Interactive,
         }
     }

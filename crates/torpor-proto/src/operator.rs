@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::disaster::{Gap, LostRegions, RecoveryStep};
 use crate::placement::{NodeInfo, StoreReport};
 use crate::region::RegionDescriptor;
+use crate::version::{ClusterVersion, NodeVersion};
 use crate::{Key, KeyRange, NodeId, Timestamp};
 
 /// Every request is idempotent and answered at once by the leader. A client follows a change by
@@ -47,6 +48,8 @@ pub enum OperatorRequest {
     /// Gives the `Boundary` to remove for a merge of the key's region. A repetition names no boundary
     /// outside the two regions that the first request for this key found.
     ChooseMergeBoundary(Key),
+    /// Activates the highest version that every node supports. Gives `Progress`.
+    FinalizeUpgrade,
 }
 
 /// When an operator issued a request that changes the cluster.
@@ -95,6 +98,7 @@ pub struct NodeList {
     pub nodes: Vec<NodeSummary>,
     /// The splits, merges, moves and leader changes in progress.
     pub operation_count: u64,
+    pub version: ClusterVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +121,8 @@ pub struct NodeSummary {
     pub neighbor_count: u32,
     pub incoming_move_count: u32,
     pub outgoing_move_count: u32,
+    /// `None` if this leader has not heard the node.
+    pub version: Option<NodeVersion>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]

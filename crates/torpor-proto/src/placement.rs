@@ -19,6 +19,7 @@ use crate::span_points::SpanPoints;
 use crate::stamp::{CertificationResult, Observation};
 use crate::timeline::{HistoryPosition, TimelineRecord, TimelineStatus};
 use crate::txn::AttemptId;
+use crate::version::{ClusterVersion, NodeVersion, VersionRange};
 use crate::{ClusterId, Error, Key, KeyRange, NodeId, ReplicaId, Timestamp};
 
 /// From a store's control to any placement member. A message can be sent again, to any member.
@@ -160,6 +161,8 @@ pub enum FromPlacement {
         id: BatchId,
         result: CertificationResult,
     },
+    /// Answers a report whose stored version is behind.
+    ClusterVersion(ClusterVersion),
 }
 
 /// Returns the cause and the remedy of a full disk whose history the feed `name` holds.
@@ -264,6 +267,7 @@ pub struct StoreReport {
     /// Neighbors that do not answer. A member shows only those that have been running.
     pub silent_neighbors: [Option<NodeId>; 16],
     pub outage: Option<TimestampAge>,
+    pub version: NodeVersion,
 }
 
 /// A request that any member answers, by itself or through the leader.
@@ -288,6 +292,7 @@ pub enum PlacementRequest {
         zone: String,
         addresses: NodeAddresses,
         replaces: Option<NodeId>,
+        versions: VersionRange,
     },
     /// Returns up to `limit` of the regions that were created on `store`, after the first `offset`.
     /// Gives `Unavailable` until the regions have been created.
@@ -316,6 +321,7 @@ pub enum PlacementRequest {
         zone: String,
         addresses: NodeAddresses,
         replaces: Option<NodeId>,
+        versions: VersionRange,
     },
     Operate(OperatorRequest),
     Feed(FeedRequest),
@@ -357,6 +363,7 @@ pub enum PlacementResponse {
     Joined {
         cluster: ClusterId,
         store: NodeId,
+        version: ClusterVersion,
     },
     Done,
     /// The joining node has been removed for good. Its process needs a new token and no data.
@@ -365,6 +372,7 @@ pub enum PlacementResponse {
         member: NodeId,
         founders: Box<[NodeInfo; 3]>,
         topology: Topology,
+        version: ClusterVersion,
     },
     Operator(OperatorResponse),
     Feed(FeedResponse),
@@ -425,6 +433,7 @@ pub struct ClusterStatus {
     pub clock_offsets_ms: Vec<(NodeId, i64)>,
     /// The nodes that have stopped because they or their peers have served from an old disk.
     pub diverged_nodes: Vec<NodeId>,
+    pub version: ClusterVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -439,6 +448,8 @@ pub struct NodeStatus {
     pub is_incomplete: bool,
     /// A store's latest report.
     pub report: Option<StoreReport>,
+    /// `None` if the node has not been heard.
+    pub version: Option<NodeVersion>,
 }
 
 impl NodeStatus {

@@ -2,7 +2,7 @@
 //!
 //! | Entry | Content |
 //! | --- | --- |
-//! | `identity` | Role, zone, cluster and node ID |
+//! | `identity` | Role, zone, cluster, node ID and cluster version |
 //! | `topology` | The addresses of the other nodes |
 //! | `log/` | The write-ahead log |
 //! | `engine/` | A store's RocksDB |
@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use torpor_files::{replace_file, retry_until_space};
 use torpor_log::{FileDisk, Log, Stream};
 use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
+use torpor_proto::version::{ClusterVersion, VersionRange};
 use torpor_proto::{ClusterId, NodeId};
 
 use crate::bootstrap::FoundingPlan;
@@ -34,7 +35,7 @@ use crate::{clock, volume};
 
 /// Covers the whole directory, including the records of its log and its engine. Version 2 adds seals,
 /// and the content hashes of transactions, version 3 the witness's lineages, and version 4 registrations
-/// and witness sets. Each is a subset of the next.
+/// and witness sets. Each is a subset of the next. From version 4 on, [`Identity::version`] guards the formats.
 const FORMAT_VERSION: u32 = 4;
 const IDENTITY_FILE: &str = "identity";
 const TOPOLOGY_FILE: &str = "topology";
@@ -75,6 +76,9 @@ pub struct Identity {
     /// An operator has attested this member's disk at one of its starts.
     #[serde(default)]
     pub is_attested: bool,
+    /// Has no meaning without a `membership`.
+    #[serde(default)]
+    pub version: ClusterVersion,
 }
 
 impl Identity {
@@ -93,6 +97,7 @@ impl Identity {
             successor: None,
             fence: None,
             is_attested: false,
+            version: ClusterVersion::default(),
         }
     }
 }
@@ -132,6 +137,11 @@ impl DataDirectory {
         );
         if let Ok(reason) = fs::read_to_string(directory.path.join(REMOVAL_FILE)) {
             bail!("{}", reason.trim_end());
+        }
+        if identity.membership.is_some()
+            && let Err(reason) = VersionRange::SUPPORTED.check_cluster(identity.version)
+        {
+            bail!("cannot open data directory {path}: {reason}; nothing has been changed");
         }
         if identity.is_bootstrapped && identity.set_aside_name.is_none() {
             check_exists(&directory.get_log_path())?;
@@ -187,7 +197,10 @@ impl DataDirectory {
             .with_context(|| format!("cannot move files to {}", destination.display()))?;
         tracing::warn!("the old files are in {}; delete them to free space", destination.display());
         let mut new = Identity::new(identity.role, &identity.zone, identity.membership);
-        if let Some(Successor { token, membership, founders, topology }) = identity.successor {
+        if let Some(Successor { token, membership, founders, topology, version }) =
+            identity.successor
+        {
+            new.version = version;
             self.write_topology(&topology)?;
             (new.token, new.membership, new.founders) = (token, Some(membership), Some(founders));
         }
@@ -195,17 +208,12 @@ impl DataDirectory {
         Ok(new)
     }
 
-    /// Must precede any write to the log or the engine, so that an earlier release refuses the
-    /// directory before it meets a record that it cannot decode.
-    pub fn upgrade_format(&self, identity: &Identity) -> Result<()> {
+    /// Returns whether release 0.2.0 or an earlier one has written the identity.
+    pub fn has_earlier_format(&self) -> Result<bool> {
         let path = self.path.join(IDENTITY_FILE);
         let text =
             fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        // A start on a full disk should need no space.
-        if !text.starts_with(&format!("torpor {FORMAT_VERSION} ")) {
-            self.write_identity(identity)?;
-        }
-        Ok(())
+        Ok(!text.starts_with(&format!("torpor {FORMAT_VERSION} ")))
     }
 
     /// Draws another token for a directory that has not joined, and that starts at a new address. It

@@ -39,6 +39,7 @@ async fn get_metrics(State(process): State<Arc<Process>>) -> Response {
         (process.client_connections.count_connections(), process.get_client_limit());
     gauges.push(Gauge("client_connections", "Open gRPC connections.", count as f64));
     gauges.push(Gauge("client_connection_limit", "The most gRPC connections.", limit as f64));
+    gauges.extend(crate::version::collect_gauges(&process.version));
     match process.metrics.encode_samples(
         samples,
         gauges,

@@ -46,6 +46,7 @@ mod status_page;
 mod store;
 mod topology;
 mod transport;
+mod version;
 mod volume;
 
 pub use bootstrap::disaster::{

@@ -7,6 +7,7 @@ use prometheus::proto::MetricFamily;
 use prometheus::{Counter, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder};
 use rustix::time::{ClockId, clock_gettime};
 use strum::{EnumCount, EnumMessage, IntoEnumIterator};
+use torpor_proto::version::Release;
 use torpor_tls::Credentials;
 
 use crate::latency::Latencies;
@@ -132,6 +133,11 @@ impl Metrics {
         let serving = IntGauge::new("torpor_serving", "1 if the node serves requests, else 0.")?;
         serving.set(is_serving.into());
         registry.register(Box::new(serving))?;
+        let build = Opts::new("torpor_build_info", "Always 1. The label has the binary's release.");
+        let build =
+            IntGauge::with_opts(build.const_label("release", Release::CURRENT.to_string()))?;
+        build.set(1);
+        registry.register(Box::new(build))?;
         if let Some(credentials) = credentials {
             let help = "The Unix time at which the node's certificate expires.";
             let expiry = IntGauge::new("torpor_certificate_expiry_time_seconds", help)?;

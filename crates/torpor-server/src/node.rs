@@ -38,7 +38,7 @@ use crate::outbox::{Outbox, ReplyTarget};
 use crate::process::Process;
 use crate::shutdown::StopMode;
 use crate::topology::TopologyCache;
-use crate::transport::{Frame, FrameHandler, Transport};
+use crate::transport::{Frame, FrameHandler, LocalNode, Transport};
 
 /// The time for which a fenced node keeps its transport running, to dial the nodes that it tells.
 const FENCE_RELAY_DURATION: Duration = Duration::from_millis(500);
@@ -208,8 +208,11 @@ impl Node {
             membership,
             incarnation: witness.get_incarnation().counter,
             transport: Transport::new(
-                membership,
-                process.credentials.clone(),
+                LocalNode {
+                    membership,
+                    credentials: process.credentials.clone(),
+                    version: process.version.clone(),
+                },
                 stamp,
                 topology.clone(),
                 metrics.clone(),

@@ -150,6 +150,7 @@ fn start_member(
         id: node.membership.node,
         incarnation: node.incarnation,
         seed: rand::random(),
+        version: process.version.clone(),
         tuning: Tuning {
             scheduling: SchedulerTuning {
                 merge_bytes: split_bytes / 4,
@@ -168,7 +169,7 @@ fn start_member(
     };
     let driver = MemberDriver {
         node: node.clone(),
-        runtime: process.peer_runtime.clone(),
+        process: process.clone(),
         state: Mutex::new(state),
         timer: Timer::new(),
         route_reader: RouteReader::start(node.create_outbox())?,
@@ -222,7 +223,7 @@ struct MemberState {
 
 struct MemberDriver {
     node: Arc<Node>,
-    runtime: tokio::runtime::Handle,
+    process: Arc<Process>,
     state: Mutex<MemberState>,
     timer: Timer,
     route_reader: RouteReader,
@@ -295,7 +296,7 @@ impl MemberDriver {
     /// Tells another store whether `store`, which it does not reach, is running.
     fn forward_ping(&self, store: NodeId, target: ReplyTarget) {
         let (node, deadline) = (self.node.clone(), clock::get_time() + FORWARDED_PING_TIMEOUT);
-        self.runtime.spawn(async move {
+        self.process.peer_runtime.spawn(async move {
             let result = node.transport.call_node(store, Request::Ping, deadline).await;
             let error = Error::Unavailable(format!("store {store} does not answer a ping"));
             let mut outbox = node.create_outbox();
@@ -345,6 +346,7 @@ impl MemberDriver {
                     is_segment_started = true;
                 }
                 Action::CheckpointReady => self.node.delete_old_log_segments(),
+                Action::StoreVersion(version) => self.process.request_version(version),
                 Action::TopologyChanged => is_topology_changed = true,
             }
         }

@@ -10,11 +10,12 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 use torpor_proto::ClusterId;
 use torpor_proto::placement::{NodeAddresses, NodeRole};
+use torpor_proto::version::{ClusterVersion, LocalVersion, VersionRange};
 use torpor_tls::Credentials;
 
 use crate::bootstrap::disaster::RecoveryState;
@@ -102,6 +103,9 @@ pub struct Process {
     /// The node still serves, but asks for no new clients.
     pub is_stopping: AtomicBool,
     pub recovery_state: RecoveryState,
+    /// Follows the identity.
+    pub version: LocalVersion,
+    pub requested_version: watch::Sender<ClusterVersion>,
     identity: Mutex<Identity>,
     phase: Mutex<StartupPhase>,
     /// Not part of `phase`: it can quote an endpoint's phase, and two nodes would nest it endlessly.
@@ -212,12 +216,15 @@ impl Process {
             identity_retired: Notify::new(),
             is_stopping: AtomicBool::new(false),
             recovery_state: RecoveryState::default(),
+            version: LocalVersion::new(VersionRange::SUPPORTED, identity.version),
+            requested_version: watch::Sender::default(),
             identity: Mutex::new(identity),
             phase: Mutex::new(StartupPhase::Starting),
             join_blocker: Mutex::new(None),
             node: OnceLock::new(),
         });
         process.health.set_service_status("", ServingStatus::NotServing).await;
+        tokio::spawn(process.clone().store_requested_versions());
         let limits = grpc::SharedLimits::new(options, &process);
         let client_listener = TcpListener::from_std(listeners.client)?;
         spawn_server(grpc::serve_grpc(client_listener, process.clone(), limits));
@@ -225,8 +232,10 @@ impl Process {
         Ok((process, listeners.peer))
     }
 
+    /// Must precede any write to the log or the engine of a directory with an earlier format, so that its
+    /// release refuses it before it meets a record that it cannot decode.
     pub fn upgrade_format(&self) -> Result<()> {
-        self.data_directory.upgrade_format(&self.identity.lock())
+        self.data_directory.write_identity(&self.identity.lock())
     }
 
     pub fn get_identity(&self) -> Identity {
@@ -241,6 +250,7 @@ impl Process {
         if updated != *identity {
             self.data_directory.write_identity(&updated)?;
             *identity = updated.clone();
+            self.version.record_stored(updated.version);
             self.identity_changed.notify_one();
         }
         Ok(updated)
@@ -315,7 +325,7 @@ impl Process {
 
     async fn save_topology_changes(
         self: Arc<Self>,
-        mut changes: tokio::sync::watch::Receiver<torpor_proto::placement::Topology>,
+        mut changes: watch::Receiver<torpor_proto::placement::Topology>,
     ) {
         while changes.changed().await.is_ok() {
             let (process, topology) = (self.clone(), changes.borrow_and_update().clone());

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use torpor_flow::Cost;
 use torpor_proto::placement::PLACEMENT_FRAME_COST;
+use torpor_proto::version::LocalVersion;
 use torpor_proto::{NodeId, RegionId};
 
 #[derive(Clone, Debug)]
@@ -16,6 +17,7 @@ pub struct StoreConfig {
     pub worker_count: usize,
     /// Seeds the randomized election retries.
     pub seed: u64,
+    pub version: LocalVersion,
     pub tuning: Tuning,
 }
 
@@ -28,6 +30,7 @@ impl StoreConfig {
             placement_members: vec![NodeId(1)],
             worker_count: 1,
             seed: 0,
+            version: LocalVersion::default(),
             tuning: Tuning::default(),
         }
     }

@@ -33,6 +33,9 @@ pub enum Counter {
     CheckRounds,
     /// Check messages sent.
     CheckMessages,
+    /// Check messages sent in the next version's encoding.
+    #[cfg(feature = "test-next-version")]
+    NextVersionChecks,
     /// Check sessions reset by a gap or a restart.
     SessionResets,
     /// Claims sent.

@@ -71,6 +71,8 @@ pub(crate) fn add_replica(
             panic!("an entry of region {} is corrupt: {error}", state.descriptor.id)
         });
         match command {
+            #[cfg(feature = "test-next-version")]
+            Command::NextVersionWrite(..) => {}
             Command::Write { write, .. } | Command::UnhashedWrite { write, .. } => {
                 newest_ts = newest_ts.max(write.commit_ts)
             }

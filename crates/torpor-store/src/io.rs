@@ -12,6 +12,7 @@ use torpor_proto::request::{RegionRequest, Reply};
 use torpor_proto::routed::Origin;
 use torpor_proto::stamp::{CertificationRequest, CertificationResult};
 use torpor_proto::txn::AttemptId;
+use torpor_proto::version::ClusterVersion;
 use torpor_proto::{KeyRange, NodeId, Timestamp};
 
 use crate::internal::{ToControl, ToWorker};
@@ -182,4 +183,7 @@ pub enum ControlAction {
     },
     /// The store leads no region any more. It repeats in every round.
     HandedOver,
+    /// The driver makes this durable, and then records it in [`StoreConfig::version`](crate::StoreConfig).
+    /// It repeats until then.
+    StoreVersion(ClusterVersion),
 }

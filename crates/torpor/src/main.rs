@@ -72,6 +72,8 @@ enum Command {
     TransferLeader(commands::change::TransferArgs),
     /// Show or change the settings of the whole cluster
     Settings(commands::settings::Args),
+    /// Show the versions of a rolling upgrade, or finalize it
+    Upgrade(commands::upgrade::Args),
     /// Offer a workload to a cluster, measure it, and check every answer
     Bench(commands::bench::Args),
     /// Run a cluster on this machine, and inject faults
@@ -114,6 +116,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
             block_on_current_thread(commands::change::run_transfer(args))
         }
         Command::Settings(args) => block_on_current_thread(commands::settings::run(args)),
+        Command::Upgrade(args) => block_on_current_thread(commands::upgrade::run(args)),
         Command::Bench(args) => block_on(commands::bench::run(args)),
         Command::Cluster(args) => block_on(commands::cluster::run(args)),
         Command::Placement(args) => commands::placement::run(args),

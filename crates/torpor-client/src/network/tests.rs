@@ -11,6 +11,7 @@ use torpor_api::direct::direct_server::{Direct, DirectServer};
 use torpor_api::direct::{Envelope, accept_handshake, append_entry, decode_batch};
 use torpor_proto::placement::{NodeAddresses, NodeRole, PlacementResponse};
 use torpor_proto::request::Response;
+use torpor_proto::version::VersionRange;
 use torpor_proto::{ErrorCode, RegionId, Timestamp};
 
 use super::*;
@@ -96,7 +97,8 @@ impl Direct for MockService {
         request: tonic::Request<Streaming<Envelope>>,
     ) -> Result<tonic::Response<Self::ExchangeStream>, Status> {
         self.0.dial_count.fetch_add(1, SeqCst);
-        let headers = accept_handshake(request.metadata(), self.0.cluster, NODE)?;
+        let headers =
+            accept_handshake(request.metadata(), self.0.cluster, NODE, VersionRange::SUPPORTED)?;
         let node = self.0.clone();
         let stream_index = node.stream_count.fetch_add(1, SeqCst);
         let replies = request.into_inner().filter_map(move |envelope| {

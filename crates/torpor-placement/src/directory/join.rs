@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::limits::check_limit;
 use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, PlacementResponse};
 use torpor_proto::region::MovePhase;
+use torpor_proto::version::VersionRange;
 use torpor_proto::{ClusterId, Error, NodeId};
 
 use super::membership::{Membership, Replacement};
@@ -21,6 +22,7 @@ pub(crate) struct JoinRequest {
     pub zone: String,
     pub addresses: NodeAddresses,
     pub replaces: Option<NodeId>,
+    pub versions: VersionRange,
 }
 
 impl JoinRequest {
@@ -94,9 +96,12 @@ impl Directory {
             if store.state == StoreState::Removed {
                 return Ok(Step::Respond(PlacementResponse::Removed(store.info.id)));
             }
-            let response = PlacementResponse::Joined { cluster, store: store.info.id };
+            self.check_versions(request)?;
+            let response =
+                PlacementResponse::Joined { cluster, store: store.info.id, version: self.version };
             return request.plan_rejoin(store, response);
         }
+        self.check_versions(request)?;
         request.check_replaced_node(NodeRole::Store, self.list_stores().map(|it| &it.info))?;
         let (replaced, kept): (Vec<_>, Vec<_>) =
             (self.list_stores()).filter(|store| store.state != StoreState::Removed).partition(
@@ -145,9 +150,16 @@ impl Directory {
                 return Ok(Step::Respond(PlacementResponse::Removed(member)));
             }
             let (founders, topology) = (config.members.clone().into(), self.get_topology(config));
-            let response = PlacementResponse::JoinedMember { member, founders, topology };
+            self.check_versions(request)?;
+            let response = PlacementResponse::JoinedMember {
+                member,
+                founders,
+                topology,
+                version: self.version,
+            };
             return request.plan_rejoin(node, response);
         }
+        self.check_versions(request)?;
         let mut all_members = config.members.iter().chain(joined_members.map(|node| &node.info));
         request.check_replaced_node(NodeRole::Placement, all_members.clone())?;
         if request.replaces.is_none() && !all_members.any(|member| request.has_address_of(member)) {
@@ -183,6 +195,10 @@ impl Directory {
         };
         let membership = Membership { replacement, ..self.membership };
         Ok(Step::Propose(DirectoryCommand::SetMembership { membership, joined }))
+    }
+
+    fn check_versions(&self, request: &JoinRequest) -> Result<(), Error> {
+        request.versions.check_cluster(self.version).map_err(Error::InvalidArgument)
     }
 
     /// A replica moves only within its zone, so a store in a new zone would stay empty.

@@ -26,6 +26,7 @@ use torpor_proto::inspection::{MAX_REGION_SPANS, RegionSpan};
 use torpor_proto::operator::ClusterSettings;
 use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
 use torpor_proto::region::RegionDescriptor;
+use torpor_proto::version::ClusterVersion;
 use torpor_proto::{Error, Key, NodeId, RegionId};
 
 pub(crate) use self::join::JoinRequest;
@@ -105,6 +106,7 @@ pub(crate) enum DirectoryCommand {
     RecordGap(Gap),
     RecordMerge(ManualMerge),
     RecordRequest(RequestRecord),
+    RaiseVersion(ClusterVersion),
 }
 
 /// Everything whose size follows the store count rather than the region count.
@@ -131,6 +133,7 @@ pub(crate) struct Directory {
     pub gaps: Arc<Vec<Gap>>,
     pub manual_merges: ManualMerges,
     pub request_log: RequestLog,
+    pub version: ClusterVersion,
 }
 
 impl Directory {
@@ -182,6 +185,7 @@ impl Directory {
             DirectoryCommand::RecordGap(gap) => Arc::make_mut(&mut self.gaps).push(gap),
             DirectoryCommand::RecordMerge(merge) => self.manual_merges.add_merge(merge),
             DirectoryCommand::RecordRequest(record) => self.request_log.add_record(record),
+            DirectoryCommand::RaiseVersion(version) => self.version = self.version.merge(version),
             DirectoryCommand::FixBoundary(key) => self.regions.fix_boundary(&key),
             DirectoryCommand::UpdateRegions(updates) => {
                 updates.iter().for_each(|update| self.regions.apply_update(update));

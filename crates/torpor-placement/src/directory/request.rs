@@ -55,6 +55,7 @@ impl DirectoryRequest {
                 check_limit("setting count", settings.len(), MAX_OPERATOR_ARGUMENTS)?;
             }
             OperatorRequest::ListNodes
+            | OperatorRequest::FinalizeUpgrade
             | OperatorRequest::CheckRetirement(_)
             | OperatorRequest::Drain(_)
             | OperatorRequest::UndoDrain(_)

@@ -14,6 +14,7 @@ use crate::directory::{DirectoryCommand, DirectoryRequest, Step};
 use crate::message::BatchResult;
 use crate::scheduler::Context;
 use crate::state::Command;
+use crate::upgrade::continue_finalization;
 
 const PHASE_CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -27,6 +28,7 @@ impl Leadership {
         self.reports.run_round(raft, &mut self.scheduler, context, &mut self.answers);
         if applied_index >= self.directory_index
             && let Some(command) = (self.continue_replacement(raft, context))
+                .or_else(|| continue_finalization(context))
                 .or_else(|| self.scheduler.take_directory_command(context))
                 .or_else(|| self.run_requests(raft, context))
         {

@@ -17,6 +17,7 @@ use torpor_flow::SlownessDetector;
 use torpor_proto::elapsed_time::{OutageObserver, TimestampAge};
 use torpor_proto::placement::{CollectionPoint, FromPlacement};
 use torpor_proto::raft::LogPosition;
+use torpor_proto::version::ClusterVersion;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, Timestamp};
 use torpor_raft::RaftGroup;
 
@@ -92,6 +93,8 @@ pub struct Member {
     is_removal_reported: bool,
     /// Set once the process is stopping: when a leader next asks a follower to take over.
     hand_over_at: Option<RunningTime>,
+    /// The driver has been asked to store this version.
+    requested_version: ClusterVersion,
     /// The last flush stopped early to stay short.
     has_unfinished_work: bool,
     outbox: Outbox,
@@ -145,6 +148,7 @@ impl Member {
             has_seen_live_timeline: false,
             is_removal_reported: false,
             hand_over_at: None,
+            requested_version: config.version.get_stored(),
             has_unfinished_work: true,
             outbox: Outbox::new(),
             actions: Vec::new(),
@@ -195,6 +199,10 @@ impl Member {
         self.check_leadership();
         self.write_raft_log();
         let has_unapplied_entries = self.apply_committed_entries();
+        if self.requested_version.is_behind(self.state.directory.version) {
+            self.requested_version = self.requested_version.merge(self.state.directory.version);
+            self.actions.push(Action::StoreVersion(self.requested_version));
+        }
         let reached_ts = self.state.timestamp_bound.saturating_sub(BOUND_LEAD);
         self.outage_observer.observe_timestamp(self.clock.monotonic, reached_ts);
         self.handle_outage(self.outage_observer.find_outage(self.clock.monotonic));

@@ -42,6 +42,7 @@ impl Member {
             forwarded_messages,
             needs_certification,
             has_seen_live_timeline,
+            version,
             body,
         } = envelope;
         // An unknown sender is heard, since it may have joined after what this member has applied.
@@ -50,7 +51,8 @@ impl Member {
         } else if self.state.directory.is_member_removed(from) {
             return self.outbox.push((from, Body::Removal));
         }
-        let sample = PeerSample { received_at: self.clock.monotonic, unix_ms, sync_latency };
+        let sample =
+            PeerSample { received_at: self.clock.monotonic, unix_ms, sync_latency, version };
         self.peer_samples.record(from, sample);
         if let Some((voter, unix_ms)) = third_clock {
             self.peer_samples.record_relayed(voter, PeerSample { unix_ms, ..sample });
@@ -361,6 +363,7 @@ impl Member {
                 forwarded_messages,
                 needs_certification,
                 has_seen_live_timeline: self.has_seen_live_timeline,
+                version: self.config.version.get_node_version(),
                 body,
             });
             self.actions.push(Action::Send {

@@ -98,6 +98,10 @@ impl Member {
         // A replica starts without a resolved timestamp.
         self.has_seen_live_timeline |= self.state.directory.find_node(store).is_some()
             && report.slowest_replica.is_some_and(|it| it.resolved_ts != Timestamp::ZERO);
+        let version = self.state.directory.version;
+        if report.version.stored.is_behind(version) {
+            self.send_to_store(store, FromPlacement::ClusterVersion(version), false);
+        }
         let point = self.safe_points.get_collection_point();
         let reported = self.store_reports.record(&self.clock, store, report, &self.state.directory);
         let sent_point = std::mem::replace(&mut reported.sent_collection_point, point);
@@ -144,14 +148,22 @@ impl Member {
             PlacementRequest::GetInitialRegions { store, offset, limit } => {
                 directory.get_initial_regions(store, offset, limit).map(PlacementResponse::Regions)
             }
-            PlacementRequest::Join { token: node_token, zone, addresses, replaces } => {
+            PlacementRequest::Join { token: node_token, zone, addresses, replaces, versions } => {
                 let request =
-                    JoinRequest { token: node_token, zone, addresses, replaces }.validate();
+                    JoinRequest { token: node_token, zone, addresses, replaces, versions }
+                        .validate();
                 return self.add_directory_request(token, request.map(DirectoryRequest::JoinStore));
             }
-            PlacementRequest::JoinMember { token: node_token, zone, addresses, replaces } => {
+            PlacementRequest::JoinMember {
+                token: node_token,
+                zone,
+                addresses,
+                replaces,
+                versions,
+            } => {
                 let request =
-                    JoinRequest { token: node_token, zone, addresses, replaces }.validate();
+                    JoinRequest { token: node_token, zone, addresses, replaces, versions }
+                        .validate();
                 return self
                     .add_directory_request(token, request.map(DirectoryRequest::JoinMember));
             }
@@ -235,6 +247,7 @@ impl Member {
             is_log_stalled: liveness.is_log_stalled(node.id),
             is_incomplete: liveness.is_incomplete(node.id, directory),
             report: liveness.get_latest_report(node.id),
+            version: liveness.find_version(node.id, &self.config),
         });
         let current_ts = self.estimate_current_ts();
         let live_peers = self.peer_samples.voters.into_iter().filter(|peer| liveness.is_up(*peer));
@@ -251,6 +264,7 @@ impl Member {
         ClusterStatus {
             cluster: self.config.cluster,
             placement_leader: self.get_leader(),
+            version: directory.version,
             nodes: nodes.collect(),
             regions: liveness.count_regions(directory),
             feeds: summarize_feeds(self.list_feeds(), current_ts),

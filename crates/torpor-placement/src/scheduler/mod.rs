@@ -269,6 +269,7 @@ impl Scheduler {
     ) -> Result<Step, Error> {
         match request {
             OperatorRequest::ListNodes => Ok(self.list_nodes(context)),
+            OperatorRequest::FinalizeUpgrade => crate::upgrade::plan_finalization(context),
             OperatorRequest::Drain(store) => self.plan_drain(*store, context),
             OperatorRequest::UndoDrain(store) => node_requests::plan_undo_drain(*store, context),
             OperatorRequest::CheckRetirement(node) => Ok(self.check_retirement(*node, context)),

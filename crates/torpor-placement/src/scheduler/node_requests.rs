@@ -253,6 +253,7 @@ impl Scheduler {
             placement_leader: config.id,
             nodes,
             operation_count,
+            version: directory.version,
         }))
     }
 }
@@ -285,5 +286,6 @@ fn summarize_node(info: &NodeInfo, view: &View, context: &Context) -> NodeSummar
         neighbor_count: store.count_neighbors() as u32,
         incoming_move_count: 0,
         outgoing_move_count: 0,
+        version: liveness.find_version(id, context.config),
     }
 }

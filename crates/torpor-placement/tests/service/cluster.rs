@@ -16,6 +16,7 @@ use torpor_proto::placement::{
 };
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::routed::Routed;
+use torpor_proto::version::LocalVersion;
 use torpor_proto::{ClusterId, Error, MonotonicTime, NodeId};
 
 const START_UNIX_MS: u64 = 1_800_000_000_000;
@@ -29,6 +30,7 @@ pub struct Node {
     pub clock_offset_ms: i64,
     pub sync_latency: Duration,
     pub records: Vec<Vec<u8>>,
+    pub version: LocalVersion,
     /// The wall time of the longest call into the member.
     pub max_step_duration: Duration,
     /// `Some` while the process is paused.
@@ -178,11 +180,18 @@ impl Cluster {
             id,
             incarnation,
             seed,
+            version: node.version.clone(),
             tuning,
         };
         let mut recovery = Recovery::new();
         node.records.iter().for_each(|record| recovery.replay(record).unwrap());
         node.member = Some(recovery.finish(config, now, unix_ms).unwrap());
+    }
+
+    #[allow(dead_code, reason = "the examples do not use it")]
+    pub fn start_checkpoint(&mut self, id: NodeId) {
+        self.perform_action(id, Action::RequestCheckpoint);
+        self.step_member(id, vec![Input::Checkpoint]);
     }
 
     pub fn pause_member(&mut self, id: NodeId) {
@@ -370,6 +379,7 @@ impl Cluster {
                     ),
                 );
             }
+            Action::StoreVersion(version) => node.version.record_stored(version),
             Action::RequestCheckpoint => node.segment_start = node.records.len(),
             Action::CheckpointReady => _ = node.records.drain(..node.segment_start),
             Action::PublishWitnesses(sets) if sets.epoch > self.witness_sets.epoch => {

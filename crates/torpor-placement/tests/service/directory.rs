@@ -6,6 +6,7 @@ use torpor_proto::placement::{
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::route_page::{Position, RoutePage};
 use torpor_proto::route_request::RouteQuery;
+use torpor_proto::version::VersionRange;
 use torpor_proto::{Error, ErrorCode, Key, KeyRange, NodeId};
 
 use crate::cluster::Cluster;
@@ -16,7 +17,13 @@ fn join_store(cluster: &mut Cluster, token: u64, zone: &str, peer: &str) -> Resu
     let addresses = NodeAddresses { peer: peer.into(), ..Default::default() };
     match cluster.send_request(
         MEMBER,
-        PlacementRequest::Join { token, zone: zone.into(), addresses, replaces: None },
+        PlacementRequest::Join {
+            token,
+            zone: zone.into(),
+            addresses,
+            replaces: None,
+            versions: VersionRange::SUPPORTED,
+        },
     )? {
         PlacementResponse::Joined { store, .. } => Ok(store),
         other => panic!("unexpected response {other:?}"),

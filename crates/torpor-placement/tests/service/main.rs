@@ -22,3 +22,4 @@ mod slow_members;
 mod status;
 mod timestamps;
 mod uncertified_entries;
+mod upgrades;

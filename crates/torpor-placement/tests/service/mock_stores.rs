@@ -15,6 +15,7 @@ use torpor_proto::placement::{
 use torpor_proto::region::{
     MovePhase, Peer, RegionAction, RegionCommand, RegionDescriptor, ReplicaMove,
 };
+use torpor_proto::version::VersionRange;
 use torpor_proto::{
     Epoch, Error, Key, KeyRange, MonotonicTime, NodeId, RegionId, ReplicaId, Timestamp,
 };
@@ -126,8 +127,13 @@ impl MockCluster {
     ) -> Result<PlacementResponse, Error> {
         let addresses = NodeAddresses { peer: peer.into(), ..Default::default() };
         let zone = format!("zone-{}", zone_index + 1);
-        let response =
-            self.send_request(PlacementRequest::Join { token, zone, addresses, replaces })?;
+        let response = self.send_request(PlacementRequest::Join {
+            token,
+            zone,
+            addresses,
+            replaces,
+            versions: VersionRange::SUPPORTED,
+        })?;
         if let PlacementResponse::Joined { store, .. } = response {
             self.stores.entry(store).or_default().zone_index = zone_index;
         }
@@ -340,6 +346,9 @@ impl MockCluster {
         match message {
             FromPlacement::Commands(commands, _) => {
                 commands.into_iter().for_each(|it| self.handle_command(to, it))
+            }
+            FromPlacement::ClusterVersion(version) => {
+                store.report.version.stored = store.report.version.stored.merge(version)
             }
             FromPlacement::AuditRequest => self.send_audit(to),
             FromPlacement::SpanPoints(_) | FromPlacement::HoldingFeed(_) => {}

@@ -4,6 +4,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use torpor_placement::{Counter, Input, MEMBER_IDS, Tuning};
 use torpor_proto::placement::{NodeAddresses, PlacementRequest, PlacementResponse};
+use torpor_proto::version::VersionRange;
 use torpor_proto::{Error, NodeId};
 
 use crate::checker::Checker;
@@ -26,6 +27,7 @@ pub fn join_member(
         zone: format!("zone-{founder}"),
         addresses,
         replaces,
+        versions: VersionRange::SUPPORTED,
     };
     match cluster.send_request(via, request)? {
         PlacementResponse::JoinedMember { member, .. } => Ok(member),

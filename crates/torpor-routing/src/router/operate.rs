@@ -45,6 +45,8 @@ pub enum ClusterChange {
         key: Key,
         to: NodeId,
     },
+    /// Activates the highest version that every node supports. The previous release cannot return.
+    FinalizeUpgrade,
 }
 
 impl<N: Network> Router<N> {
@@ -160,6 +162,7 @@ impl<N: Network> OperatorCall<N> {
             ClusterChange::Drain(store) => OperatorRequest::Drain(store),
             ClusterChange::UndoDrain(store) => OperatorRequest::UndoDrain(store),
             ClusterChange::Remove(store) => OperatorRequest::Remove(store),
+            ClusterChange::FinalizeUpgrade => OperatorRequest::FinalizeUpgrade,
             ClusterChange::Split(key) => OperatorRequest::Split(key),
             ClusterChange::Merge(key) => {
                 check_key(&key)?;

@@ -13,6 +13,7 @@ use torpor_proto::placement::{
 };
 use torpor_proto::region::{RegionDescriptor, ResolvedBlocker};
 use torpor_proto::request::{Request, Response};
+use torpor_proto::version::ClusterVersion;
 use torpor_proto::{Error, MonotonicTime, NodeId, Timestamp};
 
 use super::Router;
@@ -184,6 +185,7 @@ impl<N: Network> Router<N> {
                 is_unknown: false,
                 is_log_stalled: false,
                 is_incomplete: false,
+                version: report.map(|report| report.version),
                 report,
             }
         });
@@ -191,6 +193,8 @@ impl<N: Network> Router<N> {
         let reports = nodes.iter().filter_map(|node| node.report);
         let leader_count =
             reports.clone().map(|report| report.leader_count).reduce(|a, b| a + b)?;
+        let versions = reports.clone().map(|report| report.version.stored);
+        let version = versions.fold(ClusterVersion::default(), ClusterVersion::merge);
         let regions = RegionCounts::from_reports(topology.region_count.max(leader_count), reports);
         Some(ClusterStatus {
             cluster: topology.cluster,
@@ -201,6 +205,7 @@ impl<N: Network> Router<N> {
             holding_feed: None,
             clock_offsets_ms: Vec::new(),
             diverged_nodes: Vec::new(),
+            version,
         })
     }
 

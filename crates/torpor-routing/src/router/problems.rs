@@ -142,7 +142,8 @@ mod tests {
                     is_unknown: false,
                     is_log_stalled: false,
                     is_incomplete: false,
-                    report: Some(StoreReport::default())
+                    report: Some(StoreReport::default()),
+                    version: None,
                 };
                 100
             ],
@@ -151,6 +152,7 @@ mod tests {
             holding_feed: Some("audit".into()),
             clock_offsets_ms: vec![(NodeId(1), 100)],
             diverged_nodes: Vec::new(),
+            version: Default::default(),
         };
         ClusterOverview { status, blocking_region: None, contention: Default::default() }
     }

@@ -82,6 +82,15 @@ impl<N: Network> Admin for PublicService<N> {
         self.follow_change(request.get_ref().request_ts, request)
     }
 
+    type FinalizeUpgradeStream = ProgressStream;
+
+    async fn finalize_upgrade(
+        &self,
+        request: Request<v1::FinalizeUpgradeRequest>,
+    ) -> GrpcResult<ProgressStream> {
+        self.follow_change(request.get_ref().request_ts, request)
+    }
+
     type SplitRegionStream = ProgressStream;
 
     async fn split_region(

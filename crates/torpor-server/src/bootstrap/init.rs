@@ -202,5 +202,6 @@ fn create_plan(descriptions: &[NodeDescription]) -> Result<FoundingPlan> {
         let (id, zone, addresses) = (MEMBER_IDS[index], zone.clone(), addresses.clone());
         FoundingMember { token: *token, info: NodeInfo { id, role: *role, zone, addresses } }
     });
-    Ok(FoundingPlan { cluster: ClusterId(rand::random_range(1..=u64::MAX)), members })
+    let version = descriptions.iter().map(|it| it.versions.max).min().expect("there are three");
+    Ok(FoundingPlan { cluster: ClusterId(rand::random_range(1..=u64::MAX)), members, version })
 }

@@ -4,6 +4,7 @@ use anyhow::{Result, bail};
 use torpor_engine::Engine;
 use torpor_proto::operator::{OperatorRequest, OperatorResponse};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::version::VersionRange;
 use torpor_proto::{ClusterId, Error, NodeId};
 
 use super::client::{Endpoints, create_unexpected_error, retry_attempt};
@@ -15,7 +16,13 @@ const REGION_PAGE_LENGTH: u32 = 8192;
 
 pub fn create_join_request(process: &Process, replaces: Option<NodeId>) -> PlacementRequest {
     let (identity, addresses) = (process.get_identity(), process.addresses.clone());
-    PlacementRequest::Join { token: identity.token, zone: identity.zone, addresses, replaces }
+    PlacementRequest::Join {
+        token: identity.token,
+        zone: identity.zone,
+        addresses,
+        replaces,
+        versions: VersionRange::SUPPORTED,
+    }
 }
 
 /// Repeats `attempt` without a timeout, and publishes its latest error at `/readyz`.
@@ -43,14 +50,16 @@ pub async fn join_store(
             endpoints.call_placement(cluster, create_join_request(process, replaces)).await?,
         ))
     };
-    let membership = match retry_join(process, attempt).await? {
-        (_, PlacementResponse::Joined { cluster, store }) => Membership { cluster, node: store },
+    let (membership, version) = match retry_join(process, attempt).await? {
+        (_, PlacementResponse::Joined { cluster, store, version }) => {
+            (Membership { cluster, node: store }, version)
+        }
         (cluster, PlacementResponse::Removed(node)) => {
             match process.stop_removed_node(Membership { cluster, node }).await {}
         }
         _ => bail!(create_unexpected_error()),
     };
-    process.update_identity(|identity| identity.membership = Some(membership))?;
+    process.update_identity(|it| (it.membership, it.version) = (Some(membership), version))?;
     tracing::info!(cluster = %membership.cluster, store = %membership.node, "joined the cluster");
     Ok(membership)
 }
@@ -70,7 +79,13 @@ pub async fn join_member(
         let replaces = choose_replaced_node(process, endpoints, cluster, replaces).await?;
         let (identity, addresses) = (process.get_identity(), process.addresses.clone());
         let (token, zone) = (identity.token, identity.zone);
-        let request = PlacementRequest::JoinMember { token, zone, addresses, replaces };
+        let request = PlacementRequest::JoinMember {
+            token,
+            zone,
+            addresses,
+            replaces,
+            versions: VersionRange::SUPPORTED,
+        };
         Ok((cluster, endpoints.call_placement(cluster, request).await?))
     };
     // The founders of a new cluster can have `endpoints` too, and do wait for `torpor init`.
@@ -79,12 +94,13 @@ pub async fn join_member(
         false => retry_attempt(None, attempt).await?,
     };
     match response {
-        (cluster, PlacementResponse::JoinedMember { member, founders, topology }) => {
+        (cluster, PlacementResponse::JoinedMember { member, founders, topology, version }) => {
             process.data_directory.write_topology(&topology)?;
             process.update_identity(|identity| {
                 if identity.membership.is_none() {
                     identity.membership = Some(Membership { cluster, node: member });
                     identity.founders = Some(*founders);
+                    identity.version = version;
                 }
             })?;
             tracing::info!(%cluster, %member, "joined the placement service");

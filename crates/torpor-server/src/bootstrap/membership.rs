@@ -29,9 +29,12 @@ pub async fn prepare_endpoints(process: &Process, endpoints: &mut Endpoints) -> 
     if let Some(membership) = membership {
         check_cluster(membership, endpoints).await?;
     }
-    process.upgrade_format()?;
     let known_topology = process.data_directory.read_topology()?;
     known_topology.iter().for_each(|topology| endpoints.add_known_nodes(topology));
+    if process.data_directory.has_earlier_format()? {
+        check_earlier_release_has_stopped(endpoints).await?;
+        process.upgrade_format()?;
+    }
     if let Some(membership) = membership
         && let Ok(Ok(topology)) =
             timeout(CHECK_TIMEOUT, endpoints.fetch_topology(membership.cluster)).await
@@ -39,6 +42,22 @@ pub async fn prepare_endpoints(process: &Process, endpoints: &mut Endpoints) -> 
         let _ = check_membership(process, endpoints, membership, &topology).await;
         if let Some(known_topology) = known_topology {
             process.data_directory.write_topology(&known_topology.merge(&topology))?;
+        }
+    }
+    Ok(())
+}
+
+/// This node could not join nodes of that release, and its migrated directory could not return to them.
+async fn check_earlier_release_has_stopped(endpoints: &Endpoints) -> Result<()> {
+    let calls = endpoints.list.iter().map(|it| timeout(CHECK_TIMEOUT, it.describe_node()));
+    for result in futures::future::join_all(calls).await {
+        if let Ok(Err(Error::InvalidArgument(refusal))) = result
+            && refusal.contains("protocol version")
+        {
+            bail!(
+                "a node of an earlier release still runs ({refusal}); the upgrade from release 0.2.0 \
+                 needs a stop of every node, so stop them all first; nothing has been changed"
+            );
         }
     }
     Ok(())

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::placement::{
     NodeAddresses, NodeInfo, NodeRole, PlacementRequest, PlacementResponse,
 };
+use torpor_proto::version::{Version, VersionRange};
 use torpor_proto::{ClusterId, Error, NodeId};
 
 use self::disaster::{RecoveryRequest, RecoveryResponse};
@@ -24,6 +25,9 @@ use self::disaster::{RecoveryRequest, RecoveryResponse};
 pub struct FoundingPlan {
     pub cluster: ClusterId,
     pub members: [FoundingMember; 3],
+    /// The highest that all members support.
+    #[serde(default)]
+    pub version: Version,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,4 +79,5 @@ pub struct NodeDescription {
     pub unavailable_reason: Option<String>,
     /// The node knows that the cluster's regions have been created.
     pub has_regions: bool,
+    pub versions: VersionRange,
 }

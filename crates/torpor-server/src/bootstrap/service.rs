@@ -3,6 +3,7 @@
 use tokio::sync::oneshot;
 use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse};
 use torpor_proto::request::{Request, Response};
+use torpor_proto::version::{ClusterVersion, VersionRange};
 use torpor_proto::{ClusterId, Error};
 
 use super::{BootstrapReply, BootstrapRequest, BootstrapResponse, FoundingPlan, NodeDescription};
@@ -47,11 +48,14 @@ async fn describe_node(process: &Process) -> NodeDescription {
         plan: identity.plan,
         unavailable_reason: process.get_core().err().map(|phase| phase.to_string()),
         has_regions,
+        versions: VersionRange::SUPPORTED,
     }
 }
 
 /// The first plan that lists this data directory is final.
 fn adopt_plan(process: &Process, plan: FoundingPlan) -> Result<FoundingPlan, Error> {
+    let version = ClusterVersion::new_finalized(plan.version);
+    VersionRange::SUPPORTED.check_cluster(version).map_err(Error::InvalidArgument)?;
     let has_valid_ids =
         plan.members.iter().map(|member| member.info.id).eq(torpor_placement::MEMBER_IDS);
     let result = process.update_identity(|identity| {
@@ -61,6 +65,7 @@ fn adopt_plan(process: &Process, plan: FoundingPlan) -> Result<FoundingPlan, Err
             && identity.membership.or(identity.predecessor).is_none()
         {
             identity.membership = Some(Membership { cluster: plan.cluster, node });
+            identity.version = version;
             identity.plan = Some(plan);
         }
     });

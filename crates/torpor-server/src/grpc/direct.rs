@@ -44,8 +44,12 @@ impl Direct for DirectService {
     ) -> Result<Response<ExchangeStream>, Status> {
         self.process.get_core()?;
         let membership = self.process.get_node()?.membership;
-        let headers =
-            direct::accept_handshake(request.metadata(), membership.cluster, membership.node)?;
+        let headers = direct::accept_handshake(
+            request.metadata(),
+            membership.cluster,
+            membership.node,
+            self.process.version.get_client_range(),
+        )?;
         let client = ClientConnection::from_extensions(request.extensions());
         let caller = Caller::from_extensions(request.extensions());
         let event_loop = client

@@ -165,6 +165,7 @@ mod tests {
                 is_log_stalled: false,
                 is_incomplete: false,
                 report: Some(Default::default()),
+                version: None,
             }
         });
         let mut history = ActivityHistory::default();

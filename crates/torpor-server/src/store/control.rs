@@ -127,6 +127,7 @@ impl Store {
                 ControlAction::StampsCertified { member, request, result } => {
                     certifications.push((member, request, result));
                 }
+                ControlAction::StoreVersion(version) => self.process.request_version(version),
                 ControlAction::HandedOver => self.control.handed_over.notify_one(),
             }
         }

@@ -125,6 +125,7 @@ async fn start_store(
         placement_members,
         worker_count: options.get_worker_count(),
         seed: rand::random(),
+        version: process.version.clone(),
         tuning: options.get_sized_tuning(Volume::measure(&engine_path)?.get_total_bytes()),
     };
     let (control, workers) = recovery.finish(config.clone(), clock::get_time(), is_first_start)?;

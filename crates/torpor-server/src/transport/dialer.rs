@@ -55,7 +55,14 @@ async fn dial_peer(link: &Link) -> Option<AcceptedDial> {
     if let Some(address) = transport.topology.find_peer_address(peer) {
         transport.metrics.add(Metric::PeerDials, 1);
         let generation = link.get_generation();
-        let hello = Hello::new(transport.cluster, transport.node, peer, link.lane, generation);
+        let hello = Hello::new(
+            transport.version.get_peer_range(),
+            transport.cluster,
+            transport.node,
+            peer,
+            link.lane,
+            generation,
+        );
         let dial = handshake::dial(&address, transport.credentials.as_ref(), hello);
         match timeout(HANDSHAKE_TIMEOUT, dial).await {
             Ok(Ok(accepted_dial)) => return Some(accepted_dial),

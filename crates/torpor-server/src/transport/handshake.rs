@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use torpor_proto::codec::DecodeError;
 use torpor_proto::message::Lane;
+use torpor_proto::version::{Version, VersionRange};
 use torpor_proto::{ClusterId, NodeId};
 use torpor_tls::Credentials;
 
@@ -18,8 +19,6 @@ use super::stream::ByteStream;
 
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HANDSHAKE_BYTES: usize = 4 << 10;
-const MIN_PROTOCOL_VERSION: u32 = 5;
-const MAX_PROTOCOL_VERSION: u32 = 5;
 /// Every release begins its refusal of a protocol version with this text.
 pub const VERSION_REFUSAL_PREFIX: &str = "the dialer supports protocol versions";
 
@@ -36,8 +35,7 @@ pub enum HandshakeError {
 /// A later protocol version may append fields to the handshake's messages.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Hello {
-    min_version: u32,
-    max_version: u32,
+    versions: VersionRange,
     cluster: ClusterId,
     pub from: NodeId,
     to: NodeId,
@@ -48,32 +46,43 @@ pub struct Hello {
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Answer {
-    Accepted { version: u32, generation: u64 },
+    Accepted { version: Version, generation: u64 },
     Refused { reason: String },
     Fenced { placement_generation: u32 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Confirmation {
-    version: u32,
+    version: Version,
 }
 
 impl Hello {
-    pub fn new(cluster: ClusterId, from: NodeId, to: NodeId, lane: Lane, generation: u64) -> Self {
-        let (min_version, max_version) = (MIN_PROTOCOL_VERSION, MAX_PROTOCOL_VERSION);
-        Self { min_version, max_version, cluster, from, to, lane, generation }
+    pub fn new(
+        versions: VersionRange,
+        cluster: ClusterId,
+        from: NodeId,
+        to: NodeId,
+        lane: Lane,
+        generation: u64,
+    ) -> Self {
+        Self { versions, cluster, from, to, lane, generation }
     }
 
-    /// Returns the protocol version to use, or the reason why `node` refuses the connection.
-    fn negotiate_version(&self, cluster: ClusterId, node: NodeId) -> Result<u32, String> {
-        let version = self.max_version.min(MAX_PROTOCOL_VERSION);
-        if version < self.min_version.max(MIN_PROTOCOL_VERSION) {
+    /// Returns the highest common version, or the reason why `node` refuses the connection. The active
+    /// version decides what is sent, and both ends support it.
+    fn negotiate_version(
+        &self,
+        versions: VersionRange,
+        cluster: ClusterId,
+        node: NodeId,
+    ) -> Result<Version, String> {
+        let Some(version) = versions.negotiate_version(self.versions) else {
             return Err(format!(
-                "{VERSION_REFUSAL_PREFIX} {} to {}, and the acceptor \
-                 {MIN_PROTOCOL_VERSION} to {MAX_PROTOCOL_VERSION}; upgrade one release at a time",
-                self.min_version, self.max_version
+                "{VERSION_REFUSAL_PREFIX} {} to {}, and the acceptor {} to {}; upgrade one release at \
+                 a time, and return to none after `torpor upgrade finalize`",
+                self.versions.min, self.versions.max, versions.min, versions.max
             ));
-        }
+        };
         if self.cluster != cluster {
             let dialer_cluster = self.cluster;
             return Err(format!(
@@ -90,7 +99,7 @@ impl Hello {
 /// A connection that the peer has accepted, and that the dialer has not confirmed yet.
 pub struct AcceptedDial {
     stream: ByteStream,
-    version: u32,
+    version: Version,
     pub generation: u64,
 }
 
@@ -125,13 +134,14 @@ pub async fn dial(
 /// answer then carries the result of `find_fencing_generation` for the dialer.
 pub async fn accept(
     stream: &mut ByteStream,
+    versions: VersionRange,
     cluster: ClusterId,
     node: NodeId,
     allocate_generation: impl FnOnce(&Hello) -> u64,
     find_fencing_generation: impl FnOnce(NodeId) -> Option<u32>,
 ) -> Result<(Hello, u64), HandshakeError> {
     let hello: Hello = read_message(stream).await?;
-    match hello.negotiate_version(cluster, node) {
+    match hello.negotiate_version(versions, cluster, node) {
         Ok(version) => {
             let generation = allocate_generation(&hello);
             write_message(stream, &Answer::Accepted { version, generation }).await?;

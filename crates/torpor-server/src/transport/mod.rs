@@ -25,6 +25,7 @@ use tokio::time::{MissedTickBehavior, timeout, timeout_at};
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::{Reply, Request};
+use torpor_proto::version::LocalVersion;
 use torpor_proto::{ClusterId, MonotonicTime, NodeId, codec};
 use torpor_routing::CallError;
 use torpor_tls::{Credentials, is_tls_error};
@@ -70,10 +71,18 @@ pub trait FrameHandler: Send + Sync {
     fn handle_fence(&self, _generation: u32) {}
 }
 
+/// What this node shows in a handshake.
+pub struct LocalNode {
+    pub membership: Membership,
+    pub credentials: Option<Credentials>,
+    pub version: LocalVersion,
+}
+
 pub struct Transport {
     cluster: ClusterId,
     node: NodeId,
     credentials: Option<Credentials>,
+    version: LocalVersion,
     runtime: Handle,
     /// They read and write the links of [`Lane::Worker`], and `runtime` the others.
     event_loops: Vec<Arc<EventLoop>>,
@@ -89,8 +98,7 @@ pub struct Transport {
 
 impl Transport {
     pub fn new(
-        membership: Membership,
-        credentials: Option<Credentials>,
+        LocalNode { membership, credentials, version }: LocalNode,
         stamp: Stamp,
         topology: Arc<TopologyCache>,
         metrics: Arc<Metrics>,
@@ -101,6 +109,7 @@ impl Transport {
             cluster: membership.cluster,
             node: membership.node,
             credentials,
+            version,
             runtime,
             event_loops,
             metrics,
@@ -269,6 +278,7 @@ impl Transport {
             let mut stream = stream.map_err(FrameError::Io)?;
             let accepted = handshake::accept(
                 &mut stream,
+                self.version.get_peer_range(),
                 self.cluster,
                 self.node,
                 |hello| self.get_link(hello.from, hello.lane).allocate_generation(hello.generation),

@@ -8,6 +8,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use torpor_log::SyncPosition;
 use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
+use torpor_proto::version::VersionRange;
 use torpor_tls::{Authority, CertificateRequest, Role};
 use torpor_witness::Incarnation;
 
@@ -53,8 +54,11 @@ impl TestNode {
         let address = listener.local_addr().unwrap().to_string();
         let topology = Topology { cluster: CLUSTER, nodes: Vec::new(), region_count: 0 };
         let transport = Transport::new(
-            Membership { cluster: CLUSTER, node: NodeId(node) },
-            credentials,
+            LocalNode {
+                membership: Membership { cluster: CLUSTER, node: NodeId(node) },
+                credentials,
+                version: Default::default(),
+            },
             create_stamp(),
             Arc::new(TopologyCache::new(topology)),
             Arc::default(),
@@ -285,7 +289,14 @@ async fn call_fails_before_its_deadline_when_the_port_is_closed() {
 async fn handshake_refuses_another_cluster_or_node() {
     let node = TestNode::start(2, TEST_TIMEOUT).await;
     for (cluster, to, expected) in [(ClusterId(8), 2, "cluster 8"), (CLUSTER, 3, "dialed node 3")] {
-        let hello = Hello::new(cluster, NodeId(1), NodeId(to), Lane::Interactive, 0);
+        let hello = Hello::new(
+            VersionRange::SUPPORTED,
+            cluster,
+            NodeId(1),
+            NodeId(to),
+            Lane::Interactive,
+            0,
+        );
         let error = handshake::dial(&node.address, None, hello).await.err().unwrap();
         assert!(error.to_string().contains(expected), "{error}");
     }
@@ -299,7 +310,14 @@ async fn malformed_frame_closes_only_its_connection() {
     *corrupt.last_mut().unwrap() ^= 1;
     frame::append_frame(&mut undecodable, &create_stamp(), &[0x7f; 3]);
     for bytes in [corrupt, undecodable, vec![0xff; 8]] {
-        let hello = Hello::new(CLUSTER, NodeId(3), NodeId(2), Lane::Interactive, 0);
+        let hello = Hello::new(
+            VersionRange::SUPPORTED,
+            CLUSTER,
+            NodeId(3),
+            NodeId(2),
+            Lane::Interactive,
+            0,
+        );
         let dial = handshake::dial(&second.address, None, hello).await.unwrap();
         let mut stream = dial.confirm().await.unwrap();
         stream.source.write_all(&bytes).await.unwrap();

@@ -10,6 +10,7 @@ use torpor_proto::placement::{
     hash_split_keys,
 };
 use torpor_proto::region::RegionDescriptor;
+use torpor_proto::version::VersionRange;
 use torpor_proto::{ClusterId, NodeId, RegionId};
 use torpor_store::create_replicas;
 
@@ -47,8 +48,16 @@ impl Cluster {
                 zone,
                 addresses,
                 replaces: None,
+                versions: VersionRange::SUPPORTED,
             });
-            assert_eq!(response, PlacementResponse::Joined { cluster: ClusterId(1), store });
+            assert_eq!(
+                response,
+                PlacementResponse::Joined {
+                    cluster: ClusterId(1),
+                    store,
+                    version: Default::default()
+                }
+            );
         }
         let settings = self.environment.config.settings;
         self.call_placement(PlacementRequest::Operate(OperatorRequest::UpdateSettings(vec![

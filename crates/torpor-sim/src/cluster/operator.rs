@@ -6,6 +6,7 @@ use torpor_proto::operator::{OperatorRequest, OperatorResponse};
 use torpor_proto::placement::{
     FromPlacement, NodeInfo, NodeRole, PlacementRequest, PlacementResponse,
 };
+use torpor_proto::version::VersionRange;
 use torpor_proto::{Error, NodeId, Timestamp};
 
 use super::bootstrap::create_addresses;
@@ -89,7 +90,16 @@ impl Cluster {
         self.retired_stores =
             self.retired_stores | replaces.into_iter().collect::<crate::NodeSet>();
         let (zone, addresses) = (ZONES[zone_index].into(), create_addresses(token));
-        self.send_join(neighbor, PlacementRequest::Join { token, zone, addresses, replaces })
+        self.send_join(
+            neighbor,
+            PlacementRequest::Join {
+                token,
+                zone,
+                addresses,
+                replaces,
+                versions: VersionRange::SUPPORTED,
+            },
+        )
     }
 
     pub(super) fn send_join(&mut self, neighbor: NodeId, request: PlacementRequest) -> Joining {

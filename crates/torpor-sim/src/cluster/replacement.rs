@@ -2,6 +2,7 @@
 
 use torpor_proto::NodeId;
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::version::VersionRange;
 
 use super::bootstrap::create_addresses;
 use super::{Cluster, Joining};
@@ -46,7 +47,16 @@ impl Cluster {
         let token = environment.random.draw_u64();
         let addresses = if is_named { create_addresses(token) } else { info.addresses };
         let (zone, replaces) = (info.zone, is_named.then_some(member));
-        self.send_join(member, PlacementRequest::JoinMember { token, zone, addresses, replaces })
+        self.send_join(
+            member,
+            PlacementRequest::JoinMember {
+                token,
+                zone,
+                addresses,
+                replaces,
+                versions: VersionRange::SUPPORTED,
+            },
+        )
     }
 
     /// Lets time pass until the new member has its ID, and starts it.

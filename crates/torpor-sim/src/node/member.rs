@@ -34,6 +34,7 @@ impl MemberDriver {
             id: context.machine.node,
             incarnation: context.get_server().get_witness().get_incarnation().counter,
             seed: context.environment.random.draw_u64(),
+            version: Default::default(),
             tuning: context.environment.config.member_tuning.clone(),
         };
         let member = recovery.finish(config, context.get_now(), context.get_unix_ms());
@@ -155,6 +156,7 @@ impl MemberDriver {
                 Action::CheckpointReady => {
                     context.get_server().log_writer.push_command(LogCommand::DeleteOldSegments)
                 }
+                Action::StoreVersion(version) => unreachable!("no scenario finalizes {version:?}"),
                 Action::TopologyChanged => is_topology_changed = true,
             }
         }

@@ -86,6 +86,7 @@ impl StoreDriver {
             placement_members: list_nearest_members(context),
             worker_count: context.environment.config.get_worker_count(store),
             seed: context.environment.random.draw_u64(),
+            version: Default::default(),
             tuning: context.environment.config.store_tuning.clone(),
         };
         let recovered = recovery.finish(config.clone(), context.get_now(), is_first_start);
@@ -363,6 +364,7 @@ impl StoreDriver {
                     let thread = &mut self.worker_threads[worker_index];
                     thread.push_input(context, WorkerInput::FromControl(message));
                 }
+                ControlAction::StoreVersion(version) => self.config.version.record_stored(version),
                 ControlAction::HandedOver => {
                     context.environment.count_branch("rounds_after_hand_over")
                 }

@@ -215,6 +215,7 @@ impl Control {
             cost_rate: self.summary.speed.cost_rate,
             silent_neighbors: std::array::from_fn(|_| silent_neighbors.next()),
             outage: self.outage_observer.find_outage(now),
+            version: self.config.version.get_node_version(),
             ..self.latest_report.get_report(now)
         }
     }
@@ -417,6 +418,9 @@ impl Control {
                 }
             }
             FromPlacement::CollectionPoint(point) => self.new_collection_point = Some(point),
+            FromPlacement::ClusterVersion(version) => {
+                self.output.actions.push(ControlAction::StoreVersion(version))
+            }
             FromPlacement::Resuming => self.detector.record_resuming_member(),
             FromPlacement::AuditRequest => _ = self.audit_requesters.insert(from),
             FromPlacement::HoldingFeed(name) => self.detector.holding_feed = name,
@@ -639,6 +643,12 @@ impl Control {
         for (&neighbor, session) in &mut self.sessions {
             self.output.counters.increment(Counter::CheckMessages);
             let message = session.take_message(&self.summary, self.detector.create_probe(neighbor));
+            #[cfg(feature = "test-next-version")]
+            if self.config.version.is_active(torpor_proto::version::Version::TEST_NEXT) {
+                self.output.counters.increment(Counter::NextVersionChecks);
+                self.output.send(neighbor, NodeMessage::NextVersionCheck(Box::new(message)));
+                continue;
+            }
             self.output.send(neighbor, NodeMessage::Check(Box::new(message)));
         }
         self.summary.is_urgent = false;

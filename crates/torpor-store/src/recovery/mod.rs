@@ -289,6 +289,8 @@ impl Recovery {
                 LogItem::Tombstone { region, tombstone } => {
                     self.replay_tombstone(region, tombstone)
                 }
+                #[cfg(feature = "test-next-version")]
+                LogItem::NextVersion(_) => {}
                 LogItem::Release(range) => self.released_ranges.push(range),
                 LogItem::RetainedCopy(copy) => {
                     drop(self.retained_copies.insert(copy.get_id(), *copy))

@@ -202,4 +202,7 @@ pub(crate) enum LogItem {
     RetainedCopy(Box<RetainedCopy>),
     /// Ends the retained copy with this region and start key.
     RetainedCopyRelease((RegionId, Key)),
+    /// A marker without an effect. It stays the last variant.
+    #[cfg(feature = "test-next-version")]
+    NextVersion(String),
 }

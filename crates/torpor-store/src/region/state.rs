@@ -58,6 +58,9 @@ pub(crate) enum Command {
         commit_ts: Timestamp,
         results: Vec<Mutation>,
     },
+    /// Replaces `Write`, whose encoding it holds after a marker. It stays the last variant.
+    #[cfg(feature = "test-next-version")]
+    NextVersionWrite(String, Bytes),
 }
 
 /// The variants of [`Command`] in the same order, so that only its tag is decoded.
@@ -190,6 +193,10 @@ impl RegionState {
             }
             Command::Write { write, first_try_ms, content_hash } => {
                 Effects::for_write(write, first_try_ms, Some(content_hash))
+            }
+            #[cfg(feature = "test-next-version")]
+            Command::NextVersionWrite(_, write) => {
+                return self.apply(codec::decode_shared(&write).expect("it encodes a command"));
             }
             Command::Record(record) => Effects::for_commit(record.recorded_ts, None, Some(record)),
             Command::Lock(lock) => {

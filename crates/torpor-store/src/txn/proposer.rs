@@ -290,6 +290,15 @@ impl Proposer<'_> {
     }
 
     pub fn append(&mut self, command: &Command) -> LogIndex {
+        #[cfg(feature = "test-next-version")]
+        if self.context.env.config.version.is_active(torpor_proto::version::Version::TEST_NEXT)
+            && matches!(command, Command::Write { .. })
+        {
+            let item = crate::region::LogItem::NextVersion("next-version-record".into());
+            self.context.output.log.items.push(item);
+            let write = codec::encode(command).into();
+            return self.append(&Command::NextVersionWrite("next-version-entry".into(), write));
+        }
         self.group.propose(codec::encode(&(self.descriptor.epoch, command)).into())
     }
 

@@ -86,6 +86,7 @@ pub async fn wait_for_change(
     title: &str,
     change: ClusterChange,
 ) -> Result<v1::Progress> {
+    let counts_replicas = change != ClusterChange::FinalizeUpgrade;
     let (spinner, timeout) = (start_spinner(title.to_owned()), args.build_config().timeout);
     let mut updates = std::pin::pin!(client.with_timeout(timeout).follow_change(change));
     let (mut min_remaining_count, mut last_advance_time) = (u64::MAX, Instant::now());
@@ -99,7 +100,7 @@ pub async fn wait_for_change(
         if progress.blocker.is_empty() || progress.remaining_count < min_remaining_count {
             (min_remaining_count, last_advance_time) = (progress.remaining_count, Instant::now());
         }
-        let description = describe_progress(&progress);
+        let description = describe_progress(&progress, counts_replicas);
         if last_advance_time.elapsed() >= timeout {
             bail!(Error::Unavailable(format!("the change is not complete: {description}")));
         }
@@ -107,9 +108,10 @@ pub async fn wait_for_change(
     }
 }
 
-fn describe_progress(progress: &v1::Progress) -> String {
+fn describe_progress(progress: &v1::Progress, counts_replicas: bool) -> String {
     let count = progress.remaining_count;
     let mut parts = vec![match &progress.region {
+        None if !counts_replicas => format!("{count} steps left"),
         None => {
             format!("{count} replicas left ({})", ByteSize(progress.remaining_bytes).display().si())
         }

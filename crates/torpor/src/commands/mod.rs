@@ -29,4 +29,5 @@ pub mod settings;
 pub mod status;
 pub mod store;
 pub mod txn;
+pub mod upgrade;
 pub mod verify;

@@ -11,6 +11,7 @@ use torpor_server::Attestation;
 use super::change::wait_for_change;
 use super::recover::create_recovery_options;
 use super::status::describe_liveness;
+use super::upgrade::describe_release;
 use crate::client_args::ClientArgs;
 use crate::format::{JsonObject, escape_bytes, format_table};
 use crate::output::{print_json, print_line};
@@ -160,8 +161,8 @@ async fn list_nodes(args: &ClientArgs) -> Result<()> {
         return list.nodes.iter().try_for_each(|node| print_json(&format_json(node, leader_id)));
     }
     let header = [
-        "ID", "ROLE", "ZONE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "SIZE", "WRITES/S",
-        "MOVES",
+        "ID", "ROLE", "ZONE", "ADDRESS", "STATE", "RELEASE", "REPLICAS", "LEADERS", "SIZE",
+        "WRITES/S", "MOVES",
     ];
     let table = format_table(header, list.nodes.iter().map(|node| format_row(node, leader_id)));
     print_line(format_args!("{table}\n\n{} changes in progress", list.operation_count))
@@ -182,7 +183,8 @@ fn format_json(node: &v1::NodeSummary, leader_id: u32) -> JsonObject {
         .add("up", node.up)
         .add("down_ms", (!node.up).then_some(node.down_ms))
         .add("membership", &*node.membership)
-        .add("disk_stalled", node.disk_stalled);
+        .add("disk_stalled", node.disk_stalled)
+        .add_node_version(&node.version);
     if node.role != "store" {
         return object.add("leader", node.id == leader_id);
     }
@@ -197,7 +199,7 @@ fn format_json(node: &v1::NodeSummary, leader_id: u32) -> JsonObject {
         .add("outgoing_moves", node.outgoing_move_count)
 }
 
-fn format_row(node: &v1::NodeSummary, leader_id: u32) -> [String; 10] {
+fn format_row(node: &v1::NodeSummary, leader_id: u32) -> [String; 11] {
     let down_duration = humantime::format_duration(Duration::from_secs(node.down_ms / 1000));
     let mut states = vec![match get_state(node) {
         "down" => format!("down for {down_duration}"),
@@ -213,6 +215,7 @@ fn format_row(node: &v1::NodeSummary, leader_id: u32) -> [String; 10] {
         escape_bytes(node.zone.as_bytes()),
         escape_bytes(node.address.as_bytes()),
         states.join(", "),
+        describe_release(&node.version),
         node.replica_count.to_string(),
         node.leader_count.to_string(),
         ByteSize(node.size_bytes).display().si().to_string(),
@@ -220,7 +223,7 @@ fn format_row(node: &v1::NodeSummary, leader_id: u32) -> [String; 10] {
         format!("{} in, {} out", node.incoming_move_count, node.outgoing_move_count),
     ];
     if node.role != "store" {
-        row[5..].fill(String::new());
+        row[6..].fill(String::new());
     }
     row
 }

@@ -2,6 +2,7 @@
 
 use torpor_api::v1;
 
+use super::upgrade::describe_release;
 use crate::client_args::ClientArgs;
 use crate::format::{
     JsonObject, UNCONFIRMED_NOTE, describe_blocker, describe_range, describe_timestamp,
@@ -45,6 +46,7 @@ fn format_json(status: &v1::GetStatusResponse) -> JsonObject {
             .add("http_address", &*node.http_address)
             .add("state", describe_liveness(node.up, node.condition == "unknown"))
             .add("up", node.up)
+            .add_node_version(&node.version)
     };
     let stores = status.stores.iter().map(|store| {
         format_node(store)
@@ -73,6 +75,7 @@ fn format_json(status: &v1::GetStatusResponse) -> JsonObject {
     });
     let object = JsonObject::default()
         .add("cluster_id", status.cluster_id.to_string())
+        .add("active_version", status.active_version)
         .add_list("stores", stores)
         .add_list("placement", members)
         .add_object("regions", regions)
@@ -153,6 +156,7 @@ fn format_text(status: &v1::GetStatusResponse) -> String {
             replicas,
             leaders,
             lag,
+            describe_release(&node.version),
         ]
     };
     let members = status.placement_members.iter().map(|member| {
@@ -168,7 +172,8 @@ fn format_text(status: &v1::GetStatusResponse) -> String {
             [store.replica_count.to_string(), store.leader_count.to_string(), lag],
         )
     });
-    let header = ["ID", "ROLE", "ZONE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "LAG"];
+    let header =
+        ["ID", "ROLE", "ZONE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "LAG", "RELEASE"];
     let (regions, health) = (describe_regions(status), &status.health);
     let problems = String::from_iter(status.problems.iter().flat_map(|it| ["\n  ", &it.message]));
     // Nobody reports on a region whose three stores are down.

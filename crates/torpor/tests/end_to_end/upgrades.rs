@@ -15,6 +15,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 use torpor_client::Credentials;
 use torpor_proto::message::Lane;
+use torpor_proto::version::VersionRange;
 use torpor_proto::{ClusterId, NodeId, codec};
 use torpor_tls::{Connection, Service};
 
@@ -244,6 +245,49 @@ async fn data_directory_with_a_newer_format_is_refused_and_unchanged() {
     output.assert_error(&["identity", "format version 999 is newer", "run a newer release"]);
     assert_eq!(fs::read_to_string(path).unwrap(), contents);
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn directory_that_is_prepared_for_a_newer_version_is_refused_and_unchanged() {
+    let directory = tempfile::tempdir().unwrap();
+    let identity = json!({
+        "role": "Placement", "zone": "a", "token": 1, "is_bootstrapped": false,
+        "membership": { "cluster": 1, "node": 1 }, "version": { "prepared": 999, "active": 5 },
+    });
+    let identity = identity.to_string();
+    let contents = format!("torpor 4 {:08x}\n{identity}", crc32fast::hash(identity.as_bytes()));
+    let path = directory.path().join("identity");
+    fs::write(&path, &contents).unwrap();
+    let output = start_blank_member(directory.path()).await;
+    output.assert_error(&["cluster version 999 cannot be undone", "run the newer release"]);
+    assert_eq!(fs::read_to_string(path).unwrap(), contents);
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn commands_show_each_version_and_a_current_cluster_has_nothing_to_finalize() {
+    let (cluster, version) = (TestCluster::start().await, VersionRange::SUPPORTED.max.0);
+    let is_current = |node: &Value| {
+        node["release"] == env!("CARGO_PKG_VERSION")
+            && ["supported_version", "prepared_version", "active_version"]
+                .iter()
+                .all(|name| node[name] == version)
+    };
+    wait_until("every node has reported", async || {
+        let status = cluster.run_json_object("status").await;
+        let status_nodes = ["stores", "placement"].map(|it| status[it].as_array().unwrap().clone());
+        let nodes = [status_nodes.concat(), cluster.run_json("node list").await].concat();
+        nodes.iter().filter(|node| is_current(node)).count() == 12
+    })
+    .await;
+    for line in ["upgrade finalize", "upgrade status"] {
+        let status = cluster.run_json_object(line).await;
+        assert!(status["phase"] == "current" && status["active_version"] == version, "{status}");
+        assert_eq!(
+            status["nodes"].as_array().unwrap().iter().filter(|it| is_current(it)).count(),
+            6
+        );
+    }
 }
 
 /// Opens a peer connection as a release with protocol versions 998 to 999, and returns the answer.

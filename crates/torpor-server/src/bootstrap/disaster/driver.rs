@@ -209,6 +209,7 @@ impl PlacementRecovery {
                 membership: Membership { cluster: topology.cluster, node: info.id },
                 founders: founders.clone(),
                 topology: topology.clone(),
+                version: self.survey.version,
             });
             let member = self.options.connect(&info.addresses.client)?;
             self.options

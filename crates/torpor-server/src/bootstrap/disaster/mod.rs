@@ -22,6 +22,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_proto::inventory::LossRecord;
 use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
+use torpor_proto::version::{ClusterVersion, VersionRange};
 use torpor_proto::{NodeId, Timestamp, TxnId};
 
 pub use self::attestation::{Attestation, attest_zones, find_old_disks};
@@ -90,6 +91,8 @@ pub struct NodeReport {
     is_disk_refused: bool,
     /// The node is a store that has received a timestamp within its leader timeout.
     has_timestamps: bool,
+    supported_versions: VersionRange,
+    stored_version: ClusterVersion,
 }
 
 /// What a store keeps from its latest `Fence`.
@@ -111,4 +114,7 @@ pub struct Successor {
     pub membership: Membership,
     pub founders: [NodeInfo; 3],
     pub topology: Topology,
+    /// The highest that any node has stored. A survivor's state can have a lower one.
+    #[serde(default)]
+    pub version: ClusterVersion,
 }

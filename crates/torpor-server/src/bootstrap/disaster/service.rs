@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use torpor_engine::Engine;
 use torpor_proto::inventory::Inventory;
 use torpor_proto::placement::{NodeRole, Topology};
+use torpor_proto::version::VersionRange;
 use torpor_proto::{Error, NodeId, Timestamp, codec};
 use torpor_witness::StaleReason;
 
@@ -98,7 +99,7 @@ fn create_starting_error(process: &Process) -> Error {
 }
 
 fn describe_node(process: &Process) -> Box<NodeReport> {
-    let Identity { role, zone, token, membership, .. } = process.get_identity();
+    let Identity { role, zone, token, membership, version, .. } = process.get_identity();
     // In this order, a store that is reported as waiting has the topology that it started with.
     let topology = process.get_node().ok().map(|node| node.topology.get_topology());
     let core = process.get_core().ok();
@@ -122,6 +123,8 @@ fn describe_node(process: &Process) -> Box<NodeReport> {
         has_old_disk,
         is_disk_refused: stale_reason.is_some_and(|reason| !reason.is_divergence()),
         has_timestamps: core.is_some_and(|core| core.has_timestamps()),
+        supported_versions: VersionRange::SUPPORTED,
+        stored_version: version,
     })
 }
 

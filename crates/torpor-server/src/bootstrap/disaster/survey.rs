@@ -6,6 +6,7 @@ use futures::future::join_all;
 use torpor_placement::{RecoveredNodes, list_removed_stores};
 use torpor_proto::disaster::GENERATION_NODE_IDS;
 use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
+use torpor_proto::version::{ClusterVersion, VersionRange};
 use torpor_proto::{Error, NodeId};
 
 use super::{NodeReport, PlacementRecoveryOptions};
@@ -24,11 +25,13 @@ pub struct Survey {
     pub may_lack_earlier_gaps: bool,
     /// How far the median of the nodes' clocks is ahead of this process's clock.
     pub clock_offset_ms: i64,
+    pub version: ClusterVersion,
 }
 
 /// An error is retryable if it can end by itself, as when a node is starting.
 pub async fn survey_cluster(options: &PlacementRecoveryOptions) -> Result<Survey, Error> {
     let (reports, known, clock_offset_ms) = discover_nodes(options).await?;
+    let version = find_cluster_version(&reports)?;
     let mut survivors = Vec::from_iter(
         (reports.values().flatten())
             .filter(|it| it.role == NodeRole::Placement && it.membership.is_some()),
@@ -66,7 +69,21 @@ pub async fn survey_cluster(options: &PlacementRecoveryOptions) -> Result<Survey
         survivor_addresses,
         may_lack_earlier_gaps,
         clock_offset_ms,
+        version,
     })
+}
+
+/// This process decodes the nodes' states and encodes the new one, so it needs the version too.
+fn find_cluster_version(reports: &Reports) -> Result<ClusterVersion, Error> {
+    let nodes = reports.values().flatten();
+    let version =
+        nodes.clone().map(|it| it.stored_version).fold(Default::default(), ClusterVersion::merge);
+    let binaries = nodes.map(|it| (&*it.addresses.client, it.supported_versions));
+    for (name, versions) in binaries.chain([("this command", VersionRange::SUPPORTED)]) {
+        let result = versions.check_cluster(version);
+        result.map_err(|reason| Error::InvalidArgument(format!("{name}: {reason}")))?;
+    }
+    Ok(version)
 }
 
 fn check_majority_is_lost(reports: &Reports, known: &Topology) -> Result<(), Error> {

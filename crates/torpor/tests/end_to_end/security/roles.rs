@@ -17,6 +17,7 @@ use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Resp
 use torpor_proto::route_page::Position;
 use torpor_proto::route_request::RouteQuery;
 use torpor_proto::txn::AttemptId;
+use torpor_proto::version::VersionRange;
 use torpor_proto::{Epoch, RegionId};
 
 use super::*;
@@ -128,7 +129,13 @@ async fn raw_request_outside_the_prefixes_is_refused_also_when_forwarded() {
     assert_eq!(admin.scan(KeyRange::default(), ScanOptions::default()).await.unwrap(), []);
 
     let (zone, addresses) = ("zone-a".into(), Default::default());
-    let join = PlacementRequest::Join { token: 1, zone, addresses, replaces: None };
+    let join = PlacementRequest::Join {
+        token: 1,
+        zone,
+        addresses,
+        replaces: None,
+        versions: VersionRange::SUPPORTED,
+    };
     let admin_channel = secure.open_channel(&secure.load_credentials("admin")).await;
     assert_denied(send_request(&admin_channel, &Request::Placement(join.into())).await);
 

@@ -1,0 +1,57 @@
+# Rolling upgrades
+
+## Problem
+
+The upgrades to 0.2.0 and to 0.3.0 each stopped every node. The handshake accepted one protocol version, and a new binary
+raised its directory's format at its first start. So a node that could not join could not go back either.
+
+Negotiating a version for each connection cannot solve this. A region's log entry is encoded once, and its bytes are
+replicated to every voter and replayed after any later restart. The whole cluster must agree on what may be written.
+
+## Design
+
+The placement state holds one `ClusterVersion { prepared, active }`. `crates/torpor-proto/src/version.rs` has the rules.
+
+- A store's report, and each message between members, carries the node's release, its highest version and the version in
+  its identity file. That adds 6 bytes. A member answers a report that is behind, so a finalization needs no timer and no
+  retransmission of its own.
+- Both fields only rise, and every node takes the maximum of what it hears. Late and repeated messages are harmless.
+- `finalize` proposes the preparation. The leader activates by itself, so a lost caller leaves nothing half done.
+- A new cluster starts at its members' highest common version, and a recovery at the highest that any node has stored. Both
+  reach the replicated state through the members' identity files.
+- A client offers a range of versions, and its stream gets the highest one that is active. Replies are not converted:
+  a new variant of a reply may only answer a new variant of a request.
+
+| Option | Why not |
+| --- | --- |
+| One step instead of two | A follower could log a new entry before it has stored the version, and then be downgraded |
+| Finalize automatically once all nodes are new | The operator could not watch the release and then go back |
+| Finalize without the nodes that are down | Such a node returns with any binary, and could receive entries that it cannot decode |
+| A replicated table of the nodes' versions | It needs one log entry for each start, and a push for the preparation anyway. Its only gain is the version of a node that the leader has never heard |
+| Carry the version in the topology | Stores refresh that every 10 to 200 s |
+| Protocol Buffers for all internal messages | Unknown fields are skipped silently, so an old follower would apply a new entry wrongly instead of failing. The gate is needed anyway |
+
+## The proof
+
+`make upgrade-test` needs a second binary. A second target with another version range on the same libraries would build in
+seconds, but its "old" binary could decode everything, so a missing gate would pass. The feature `test-next-version` instead
+adds variants that the ordinary binary lacks: `NodeMessage::NextVersionCheck`, `Command::NextVersionWrite` and
+`LogItem::NextVersion`. It rebuilds the workspace, so it is not part of `make test`. That runs the finalization against mock
+stores (`torpor-placement/tests/service/upgrades.rs`), and the refusals with real processes.
+
+The test restarts all 9 nodes three times (up, back, up). It kills a store just before `finalize`, and the placement leader
+between the two steps. The previous release's binary runs the Remora mix throughout.
+
+One run, with 6 stores, 300 regions and 1,100 operations/s for 240 s, on two cores of a busy machine at optimization level 1:
+
+| Errors | Violations | Lag p99 | Highest lag | Transaction p99 | Read p99 |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 0 | 303 ms | 610 ms | 44 ms | 16 ms |
+
+The simulator runs one version only.
+
+## The last stop
+
+No code for the peer protocol of 0.2.0 remains. A node with a directory of that release asks the nodes in its topology file
+first, and exits unchanged if one of them refuses its protocol version. A node of 0.2.0 that is unreachable for 500 ms at that
+moment goes unnoticed, and the directory then migrates.
