@@ -9,7 +9,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 use torpor_proto::limits::check_limit;
 use torpor_proto::named_feed::check_feed_end;
 use torpor_proto::read::Row;
-use torpor_proto::txn::CommittedWrite;
+use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_proto::{Error, KeyRange, Timestamp};
 use torpor_routing::{
     CheckpointTable, Delivery, FeedEvent, FeedOptions, FeedStart, NamedShard, RegionTable,
@@ -215,6 +215,8 @@ fn convert_txn(write: &CommittedWrite) -> v1::FeedTxn {
         key: mutation.key().clone(),
         value: mutation.value().cloned(),
         old_value: write.get_old_value(mutation.key()).cloned(),
+        expires_at_ms: mutation.get_expiry().map(|expiry| expiry.deadline_ms),
+        expired: matches!(mutation, Mutation::Expire { .. }),
     });
     v1::FeedTxn {
         commit_ts: write.commit_ts.0,
@@ -225,8 +227,14 @@ fn convert_txn(write: &CommittedWrite) -> v1::FeedTxn {
     }
 }
 
-fn convert_row(Row { key, value, commit_ts }: Row) -> Event {
-    Event::Row(v1::Row { key, value: Some(value), commit_ts: commit_ts.0, store_id: 0 })
+fn convert_row(Row { key, value, commit_ts, expires_at_ms }: Row) -> Event {
+    Event::Row(v1::Row {
+        key,
+        value: Some(value),
+        commit_ts: commit_ts.0,
+        store_id: 0,
+        expires_at_ms,
+    })
 }
 
 #[cfg(test)]

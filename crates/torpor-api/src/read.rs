@@ -44,12 +44,18 @@ impl v1::Row {
     pub fn from_result(key: Key, result: GetResult) -> Self {
         match result.row {
             Some(row) => Self::from_row(row, result.store),
-            None => Self { key, value: None, commit_ts: 0, store_id: result.store.0 },
+            None => Self { key, store_id: result.store.0, ..Self::default() },
         }
     }
 
     pub fn from_row(row: Row, store: NodeId) -> Self {
-        Self { key: row.key, value: Some(row.value), commit_ts: row.commit_ts.0, store_id: store.0 }
+        Self {
+            key: row.key,
+            value: Some(row.value),
+            commit_ts: row.commit_ts.0,
+            store_id: store.0,
+            expires_at_ms: row.expires_at_ms,
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Conversions of writes and their outcomes.
 
 use torpor_proto::add::{AddFailure, Increment};
+use torpor_proto::expiry::Expiry;
 use torpor_proto::limits::check_key;
 use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, ReadSet, TryKind, TxnIdentity};
 use torpor_proto::{Error, KeyRange, Timestamp, TxnId};
@@ -11,9 +12,9 @@ use crate::v1::{self, condition, mutation, operation};
 
 impl From<v1::PutRequest> for v1::CommitRequest {
     fn from(
-        v1::PutRequest { key, value, identity, origin, partition_key }: v1::PutRequest,
+        v1::PutRequest { key, value, ttl_ms, identity, origin, partition_key }: v1::PutRequest,
     ) -> Self {
-        let kind = Some(mutation::Kind::Put(mutation::Put { key, value }));
+        let kind = Some(mutation::Kind::Put(mutation::Put { key, value, ttl_ms }));
         Self {
             mutations: vec![v1::Mutation { kind }],
             identity,
@@ -114,7 +115,11 @@ pub fn parse_identity(identity: v1::TxnIdentity) -> Result<TxnIdentity, Error> {
 /// the transaction.
 fn parse_mutation((index, mutation): (usize, v1::Mutation)) -> Result<Mutation, Error> {
     match mutation.kind {
-        Some(mutation::Kind::Put(put)) => Ok(Mutation::Put { key: put.key, value: put.value }),
+        Some(mutation::Kind::Put(put)) => Ok(Mutation::create_put(
+            put.key,
+            put.value,
+            put.ttl_ms.map(|ttl_ms| Expiry { ttl_ms, deadline_ms: 0 }),
+        )),
         Some(mutation::Kind::Delete(delete)) => Ok(Mutation::Delete { key: delete.key }),
         Some(mutation::Kind::Add(mutation::Add { key, delta, min, max })) => {
             Ok(Mutation::Add { key, increment: Increment { delta, min, max } })

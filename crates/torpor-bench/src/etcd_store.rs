@@ -190,6 +190,7 @@ impl Store for EtcdStore {
     async fn get(&self, key: Key) -> Result<ReadResult<Option<Row>>, Error> {
         let row = self.read_key(key).await?.rows.pop();
         let data = row.map(|it| Row {
+            expires_at_ms: None,
             key: it.key,
             value: it.value,
             commit_ts: Timestamp(it.mod_revision),

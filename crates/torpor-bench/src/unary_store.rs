@@ -55,7 +55,12 @@ pub(crate) fn convert_status(status: Status) -> Error {
 }
 
 fn convert_row(row: v1::Row) -> Option<Row> {
-    Some(Row { key: row.key, value: row.value?, commit_ts: Timestamp(row.commit_ts) })
+    Some(Row {
+        key: row.key,
+        value: row.value?,
+        commit_ts: Timestamp(row.commit_ts),
+        expires_at_ms: row.expires_at_ms,
+    })
 }
 
 fn create_identity(first_try_ms: u64) -> v1::TxnIdentity {
@@ -69,7 +74,9 @@ fn create_identity(first_try_ms: u64) -> v1::TxnIdentity {
 
 fn convert_mutation(mutation: Mutation) -> v1::Mutation {
     let kind = match mutation {
-        Mutation::Put { key, value } => mutation::Kind::Put(mutation::Put { key, value }),
+        Mutation::Put { key, value } => {
+            mutation::Kind::Put(mutation::Put { key, value, ttl_ms: None })
+        }
         Mutation::Delete { key } => mutation::Kind::Delete(mutation::Delete { key }),
         _ => unreachable!("a workload has only plain puts and deletes"),
     };

@@ -35,7 +35,7 @@ impl RowEncoder for TextEncoder {
     fn encode_rows(&mut self, rows: &[ScanRow]) -> Result<()> {
         let mut text = Vec::new();
         for ScanRow { row, .. } in rows {
-            self.format.append_row(&mut text, &row.key, &row.value);
+            self.format.append_row(&mut text, &row.key, &row.value, row.expires_at_ms)?;
         }
         text.shrink_to_fit();
         self.pages.push(text);

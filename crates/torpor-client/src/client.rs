@@ -11,9 +11,9 @@ use torpor_routing::{DeletePrefixOptions, DeletionCounts, Router};
 
 use crate::{
     AddOutcome, Checkpoint, ClientConfig, ClusterStatus, CommitRequest, Condition, DirectNetwork,
-    Error, Feed, FeedOptions, Freshness, GetResult, Increment, Key, KeyRange, MultiGetResult,
-    Mutation, Outcome, ReadOptions, RegionInfo, Row, Scan, ScanPage, Timestamp, Topology, Txn,
-    Value, unsent_txns,
+    Error, Expiry, Feed, FeedOptions, Freshness, GetResult, Increment, Key, KeyRange,
+    MultiGetResult, Mutation, Outcome, ReadOptions, RegionInfo, Row, Scan, ScanPage, Timestamp,
+    Topology, Txn, Value, unsent_txns,
 };
 
 /// Reads at one snapshot, and buffers its writes until it commits.
@@ -164,6 +164,21 @@ impl Client {
         value: impl Into<Value>,
     ) -> Result<Timestamp, Error> {
         self.write(vec![Mutation::Put { key: key.into(), value: value.into() }]).await
+    }
+
+    /// Is [`Self::put`] for a key that is deleted `ttl` after the commit, unless it is overwritten first.
+    pub async fn put_with_ttl(
+        &self,
+        key: impl Into<Key>,
+        value: impl Into<Value>,
+        ttl: Duration,
+    ) -> Result<Timestamp, Error> {
+        self.write(vec![Mutation::create_put(
+            key.into(),
+            value.into(),
+            Some(Expiry::from_ttl(ttl)),
+        )])
+        .await
     }
 
     /// Deletes one key, which can be absent, and returns the commit timestamp.

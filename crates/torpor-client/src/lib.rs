@@ -34,6 +34,7 @@ pub use network::{DirectNetwork, count_dials, count_pings};
 pub use torpor_proto::add::{AddFailure, Increment};
 pub use torpor_proto::checksum::RowDigest;
 pub use torpor_proto::disaster::{Gap, GapSpan, Survivor};
+pub use torpor_proto::expiry::Expiry;
 pub use torpor_proto::feed::ShardBy;
 pub use torpor_proto::named_feed::{FeedDefinition, NamedFeed};
 pub use torpor_proto::operator::{

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use torpor_proto::expiry::Expiry;
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
@@ -29,6 +30,7 @@ pub struct Version {
     pub commit_ts: Timestamp,
     /// `None` is a deletion.
     pub value: Option<Value>,
+    pub expiry: Option<Expiry>,
 }
 
 /// Names an immutable page of Raft entries that a replica keeps outside its memory. It is never reused.
@@ -36,7 +38,7 @@ pub struct Version {
 pub struct LogPageId(pub u128);
 impl Version {
     pub fn from_mutation(mutation: &Mutation, commit_ts: Timestamp) -> Self {
-        Self { commit_ts, value: mutation.value().cloned() }
+        Self { commit_ts, value: mutation.value().cloned(), expiry: mutation.get_expiry() }
     }
 }
 

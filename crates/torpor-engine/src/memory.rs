@@ -16,7 +16,7 @@ use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::{
     CommittedWrite, Mutation, RecordedOutcome, RetryKey, RetryRecord, slice_mutations,
 };
-use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId, Value, codec};
+use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId, codec};
 
 use super::{CacheMiss, ChangePage, Engine, FlushBacklog, LogPageId, Version, WriteBatch};
 
@@ -45,7 +45,7 @@ enum Update {
 
 #[derive(Clone, Default)]
 struct Tables {
-    versions: BTreeMap<Key, BTreeMap<Timestamp, Option<Value>>>,
+    versions: BTreeMap<Key, BTreeMap<Timestamp, Mutation>>,
     /// The same versions as `versions`, grouped by transaction.
     writes: BTreeMap<Timestamp, Arc<CommittedWrite>>,
     retry_records: BTreeMap<RetryKey, RetryRecord>,
@@ -161,7 +161,8 @@ impl Tables {
         self.retry_records.retain(|key, _| key.first_try_ms >= point.first_try_ms);
         let mut needed_timestamps = BTreeSet::new();
         self.versions.retain(|_, history| {
-            if let Some(Version { commit_ts, value }) = find_version(history, point.history_ts) {
+            if let Some(Version { commit_ts, value, .. }) = find_version(history, point.history_ts)
+            {
                 *history =
                     history.split_off(&if value.is_some() { commit_ts } else { commit_ts.next() });
                 needed_timestamps.insert(commit_ts);
@@ -215,14 +216,14 @@ impl Tables {
                 Err(index) => Arc::make_mut(stored).mutations.insert(index, mutation.clone()),
             }
             let history = self.versions.entry(key.clone()).or_default();
-            history.insert(commit_ts, mutation.value().cloned());
+            history.insert(commit_ts, mutation.clone());
         }
     }
 
     fn iterate_histories(
         &self,
         range: &KeyRange,
-    ) -> impl DoubleEndedIterator<Item = (&Key, &BTreeMap<Timestamp, Option<Value>>)> {
+    ) -> impl DoubleEndedIterator<Item = (&Key, &BTreeMap<Timestamp, Mutation>)> {
         let end = if range.end.is_empty() {
             Unbounded
         } else {
@@ -247,8 +248,9 @@ impl Tables {
             let oldest_needed = find_version(history, point_ts);
             let floor_ts = oldest_needed.map_or(since, |it| since.max(it.commit_ts.previous()));
             let is_returned = |commit_ts| *key == start.0 && commit_ts > start.1;
-            let repeated_deletion = history.iter().find(|it| is_returned(*it.0) && it.1.is_none());
-            for (&commit_ts, value) in history.range((Excluded(floor_ts), Unbounded)).rev() {
+            let repeated_deletion =
+                history.iter().find(|it| is_returned(*it.0) && it.1.is_deletion());
+            for (&commit_ts, mutation) in history.range((Excluded(floor_ts), Unbounded)).rev() {
                 let is_repeated = repeated_deletion.is_some_and(|it| *it.0 == commit_ts);
                 if commit_ts > until || (is_returned(commit_ts) && !is_repeated) {
                     continue;
@@ -257,11 +259,7 @@ impl Tables {
                     return Some(ExportCursor::Version(key.clone(), commit_ts));
                 }
                 let header = self.writes[&commit_ts].header.clone();
-                let mutation = match value.clone() {
-                    Some(value) => Mutation::Put { key: key.clone(), value },
-                    None => Mutation::Delete { key: key.clone() },
-                };
-                let write = CommittedWrite::new(commit_ts, header, vec![mutation]);
+                let write = CommittedWrite::new(commit_ts, header, vec![mutation.clone()]);
                 if !is_repeated {
                     *remaining_bytes = remaining_bytes.saturating_sub(write.count_bytes());
                 }
@@ -299,12 +297,9 @@ impl Tables {
     }
 }
 
-fn find_version(
-    history: &BTreeMap<Timestamp, Option<Value>>,
-    read_ts: Timestamp,
-) -> Option<Version> {
-    let (&commit_ts, value) = history.range(..=read_ts).next_back()?;
-    Some(Version { commit_ts, value: value.clone() })
+fn find_version(history: &BTreeMap<Timestamp, Mutation>, read_ts: Timestamp) -> Option<Version> {
+    let (&commit_ts, mutation) = history.range(..=read_ts).next_back()?;
+    Some(Version::from_mutation(mutation, commit_ts))
 }
 
 impl Engine for MemoryEngine {

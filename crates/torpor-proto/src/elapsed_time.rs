@@ -40,7 +40,7 @@ pub struct Tick {
     pub outage: Option<TimestampAge>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Sample {
     elapsed_ms: u64,
     ts: Timestamp,
@@ -59,7 +59,7 @@ impl Sample {
 ///
 /// Invariant: the real time between two samples is at least the difference of their `elapsed_ms`, less
 /// 1 ms of rounding. An outage is not added to the sum, because the ticks may have counted a part of it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ElapsedTime {
     elapsed_ms: u64,
     start_ts: Timestamp,

@@ -12,6 +12,7 @@ pub mod disaster;
 pub mod elapsed_time;
 pub mod election;
 pub mod error;
+pub mod expiry;
 pub mod feed;
 mod feed_purpose;
 pub mod ids;

@@ -1,5 +1,7 @@
 //! Messages between nodes. The transport may lose, delay or reorder them, but never duplicates one.
 
+use std::num::NonZeroU32;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -206,20 +208,59 @@ pub enum SourceStatus {
 
 /// What a region knows about its data without reading it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredSummary", into = "StoredSummary")]
 pub struct DataSummary {
     /// The highest timestamp of any version, retry record or released read span.
     pub newest_commit_ts: Timestamp,
     pub newest_delete_ts: Timestamp,
     pub measured: MeasuredSize,
     /// The bytes put, and the keys deleted, since that measurement.
-    pub written_bytes: u64,
-    #[serde(deserialize_with = "decode_saturated_count")]
+    pub written_bytes: u32,
     pub deleted_key_count: u32,
+    /// No key expires before this Unix time. `None` if no key has a deadline. It is in seconds,
+    /// so that a hibernated replica stays small.
+    pub next_expiry_secs: Option<NonZeroU32>,
 }
 
-/// Release 0.2.0 stored 64 bits.
-fn decode_saturated_count<'a, D: serde::Deserializer<'a>>(input: D) -> Result<u32, D::Error> {
-    u64::deserialize(input).map(saturate_to_u32)
+impl DataSummary {
+    pub fn get_next_expiry_ms(&self) -> Option<u64> {
+        self.next_expiry_secs.map(|secs| 1000 * u64::from(secs.get()))
+    }
+
+    pub fn add_deadline(&mut self, deadline_ms: u64) {
+        let secs = NonZeroU32::new((deadline_ms / 1000).clamp(1, u32::MAX.into()) as u32);
+        self.next_expiry_secs = self.next_expiry_secs.into_iter().chain(secs).min();
+    }
+}
+
+/// The last integer has `next_expiry_secs` above `deleted_key_count`. Its length is variable, so without
+/// a deadline this is the encoding of earlier releases.
+#[derive(Serialize, Deserialize)]
+struct StoredSummary(Timestamp, Timestamp, MeasuredSize, u64, u128);
+
+impl From<DataSummary> for StoredSummary {
+    fn from(it: DataSummary) -> Self {
+        let last = u128::from(it.next_expiry_secs.map_or(0, u32::from)) << 64
+            | u128::from(it.deleted_key_count);
+        Self(it.newest_commit_ts, it.newest_delete_ts, it.measured, it.written_bytes.into(), last)
+    }
+}
+
+impl From<StoredSummary> for DataSummary {
+    fn from(
+        StoredSummary(newest_commit_ts, newest_delete_ts, measured, written_bytes, last): StoredSummary,
+    ) -> Self {
+        let deleted_key_count = saturate_to_u32(last as u64);
+        let next_expiry_secs = NonZeroU32::new((last >> 64) as u32);
+        Self {
+            newest_commit_ts,
+            newest_delete_ts,
+            measured,
+            written_bytes: saturate_to_u32(written_bytes),
+            deleted_key_count,
+            next_expiry_secs,
+        }
+    }
 }
 
 /// The writes that a read index must cover, besides those that are committed.

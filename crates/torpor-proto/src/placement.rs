@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::ReplicaAudit;
 use crate::check::Health;
-use crate::elapsed_time::TimestampAge;
+use crate::elapsed_time::{ElapsedTime, TimestampAge};
 use crate::inspection::{RegionSpan, SlowestReplica};
 use crate::named_feed::{FeedRequest, FeedResponse};
 use crate::operator::{OperatorRequest, OperatorResponse, RequestTime};
@@ -153,6 +153,8 @@ pub enum FromPlacement {
     SpanPoints(SpanPoints),
     /// Follows every collection point: the named feed that holds it back, if any.
     HoldingFeed(Option<Box<str>>),
+    /// Tells a store that has started how old the earlier timestamps are.
+    ElapsedTime(Arc<ElapsedTime>),
     /// Its cost follows the store's replica count.
     AuditRequest,
     /// Refuses a request for timestamps. The sender was paused, has a leader, and serves within a second.
@@ -268,6 +270,8 @@ pub struct StoreReport {
     pub silent_neighbors: [Option<NodeId>; 16],
     pub outage: Option<TimestampAge>,
     pub version: NodeVersion,
+    /// Asks for [`FromPlacement::ElapsedTime`].
+    pub needs_elapsed_time: bool,
 }
 
 /// A request that any member answers, by itself or through the leader.

@@ -64,6 +64,8 @@ pub struct Row {
     pub key: Key,
     pub value: Value,
     pub commit_ts: Timestamp,
+    /// The Unix time after which the key is deleted.
+    pub expires_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

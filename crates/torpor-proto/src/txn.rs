@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::add::{AddFailure, Increment};
 use crate::codec::deserialize_shared;
+use crate::expiry::Expiry;
 use crate::limits::{
     MAX_ORIGIN_BYTES, MAX_TXN_BYTES, MAX_TXN_KEYS, MAX_VALUE_BYTES, check_key, check_limit,
     check_range,
@@ -33,23 +34,57 @@ pub enum Mutation {
         key: Key,
         increment: Increment,
     },
+    /// A put whose key is deleted later, unless it is overwritten first.
+    ExpiringPut {
+        #[serde(deserialize_with = "deserialize_shared")]
+        key: Key,
+        #[serde(deserialize_with = "deserialize_shared")]
+        value: Value,
+        expiry: Expiry,
+    },
+    /// That deletion. Only the cluster commits it.
+    Expire {
+        key: Key,
+    },
 }
 
 impl Mutation {
+    pub fn create_put(key: Key, value: Value, expiry: Option<Expiry>) -> Self {
+        match expiry {
+            None => Self::Put { key, value },
+            Some(expiry) => Self::ExpiringPut { key, value, expiry },
+        }
+    }
+
+    pub fn get_expiry(&self) -> Option<Expiry> {
+        if let Self::ExpiringPut { expiry, .. } = self { Some(*expiry) } else { None }
+    }
+
+    /// Gives the mutation of a request its deadline, if it expires.
+    pub fn start_expiry(&mut self, commit_ts: Timestamp) {
+        if let Self::ExpiringPut { expiry, .. } = self {
+            *expiry = expiry.start_at(commit_ts);
+        }
+    }
+
     pub fn key(&self) -> &Key {
-        let (Self::Put { key, .. } | Self::Delete { key } | Self::Add { key, .. }) = self;
+        let (Self::Put { key, .. }
+        | Self::Delete { key }
+        | Self::Add { key, .. }
+        | Self::ExpiringPut { key, .. }
+        | Self::Expire { key }) = self;
         key
     }
 
     pub fn value(&self) -> Option<&Value> {
         match self {
-            Self::Put { value, .. } => Some(value),
-            Self::Delete { .. } | Self::Add { .. } => None,
+            Self::Put { value, .. } | Self::ExpiringPut { value, .. } => Some(value),
+            Self::Delete { .. } | Self::Add { .. } | Self::Expire { .. } => None,
         }
     }
 
     pub fn is_deletion(&self) -> bool {
-        matches!(self, Self::Delete { .. })
+        matches!(self, Self::Delete { .. } | Self::Expire { .. })
     }
 
     pub fn is_add(&self) -> bool {
@@ -58,6 +93,10 @@ impl Mutation {
 
     pub fn validate(&self) -> Result<(), Error> {
         check_key(self.key())?;
+        self.get_expiry().map_or(Ok(()), Expiry::validate)?;
+        if matches!(self, Self::Expire { .. }) {
+            return Err(Error::InvalidArgument("a request cannot hold Expire; use Delete".into()));
+        }
         if let Self::Add { increment: Increment { min: Some(min), max: Some(max), .. }, .. } = self
             && min > max
         {
@@ -231,6 +270,7 @@ impl Txn {
         for mutation in &self.mutations {
             add_field(0, mutation.key());
             mutation.value().inspect(|value| add_field(1, value));
+            mutation.get_expiry().inspect(|expiry| add_field(11, &expiry.to_bytes()));
             if let Mutation::Add { increment: Increment { delta, min, max }, .. } = mutation {
                 add_field(8, &delta.to_le_bytes());
                 min.inspect(|min| add_field(9, &min.to_le_bytes()));

@@ -85,8 +85,15 @@ fn convert_expected(expected: Expected) -> condition::Expected {
 
 fn convert_mutation(mutation: Mutation) -> v1::Mutation {
     let kind = match mutation {
-        Mutation::Put { key, value } => mutation::Kind::Put(mutation::Put { key, value }),
-        Mutation::Delete { key } => mutation::Kind::Delete(mutation::Delete { key }),
+        Mutation::Put { key, value } => {
+            mutation::Kind::Put(mutation::Put { key, value, ttl_ms: None })
+        }
+        Mutation::ExpiringPut { key, value, expiry } => {
+            mutation::Kind::Put(mutation::Put { key, value, ttl_ms: Some(expiry.ttl_ms) })
+        }
+        Mutation::Delete { key } | Mutation::Expire { key } => {
+            mutation::Kind::Delete(mutation::Delete { key })
+        }
         Mutation::Add { key, increment: Increment { delta, min, max } } => {
             mutation::Kind::Add(mutation::Add { key, delta, min, max })
         }

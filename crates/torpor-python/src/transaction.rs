@@ -53,7 +53,12 @@ impl LentTransaction {
         while let Some(mutation) = writes.front().cloned() {
             match mutation {
                 Mutation::Put { key, value } => transaction.put(key, value),
-                Mutation::Delete { key } => transaction.delete(key),
+                Mutation::ExpiringPut { key, value, expiry } => transaction.put_with_ttl(
+                    key,
+                    value,
+                    std::time::Duration::from_millis(expiry.ttl_ms),
+                ),
+                Mutation::Delete { key } | Mutation::Expire { key } => transaction.delete(key),
                 Mutation::Add { key, increment } => transaction.add(key, increment)?,
             }
             writes.pop_front();

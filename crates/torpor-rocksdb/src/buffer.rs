@@ -173,7 +173,8 @@ impl WriteBuffer {
             }
             header.clear();
             codec::encode_into(&write.header, header);
-            let start = encode_version_start(self.flush_number, header, mutation.value());
+            header.extend(mutation.get_expiry().into_iter().flat_map(|expiry| expiry.to_bytes()));
+            let start = encode_version_start(self.flush_number, header, mutation);
             let parts = [&start[..], header, mutation.value().map_or(&[], |value| value)];
             partition.write().insert_version(key, bits, &parts, added_bytes);
         }

@@ -15,6 +15,7 @@
 use bytes::{Buf, BufMut};
 use smallvec::SmallVec;
 use torpor_engine::Version;
+use torpor_proto::expiry::Expiry;
 use torpor_proto::txn::{CommittedWrite, Mutation, RetryKey, RetryRecord};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId, Value, codec};
 
@@ -29,6 +30,9 @@ pub const TIMESTAMP_BYTES: usize = 8;
 const TERMINATOR: [u8; 2] = [0, 1];
 const DELETE_KIND: u8 = 0;
 const PUT_KIND: u8 = 1;
+/// Its header ends with the expiry.
+const EXPIRING_PUT_KIND: u8 = 2;
+const EXPIRE_KIND: u8 = 3;
 
 /// An encoded key. Most are short enough to need no allocation.
 pub type EngineKey = SmallVec<[u8; 64]>;
@@ -148,10 +152,16 @@ pub fn get_row_end(row_prefix: &[u8]) -> EngineKey {
 
 /// Returns what precedes the encoded header and the user value in a version. It has the header's
 /// length, so that a later format can append fields to the header.
-pub fn encode_version_start(flush_number: u64, header: &[u8], value: Option<&Value>) -> [u8; 11] {
+pub fn encode_version_start(flush_number: u64, header: &[u8], mutation: &Mutation) -> [u8; 11] {
     let mut start = [0; 11];
     let mut remaining = &mut start[..];
-    remaining.put_u8(if value.is_some() { PUT_KIND } else { DELETE_KIND });
+    remaining.put_u8(match mutation {
+        Mutation::Put { .. } => PUT_KIND,
+        Mutation::Delete { .. } => DELETE_KIND,
+        Mutation::ExpiringPut { .. } => EXPIRING_PUT_KIND,
+        Mutation::Expire { .. } => EXPIRE_KIND,
+        Mutation::Add { .. } => unreachable!("an add commits as a put"),
+    });
     remaining.put_u64(flush_number);
     remaining.put_u16(header.len().try_into().expect("MAX_ORIGIN_BYTES bounds the header"));
     start
@@ -167,15 +177,22 @@ fn split_version(mut version: &[u8]) -> Result<(&[u8], Option<&[u8]>), FormatErr
     let header_bytes = version.try_get_u64().and_then(|_flush_number| version.try_get_u16());
     let parts = header_bytes.ok().and_then(|size| version.split_at_checked(size.into()));
     match (kind, parts) {
-        (Ok(PUT_KIND), Some((header, value))) => Ok((header, Some(value))),
-        (Ok(DELETE_KIND), Some((header, []))) => Ok((header, None)),
+        (Ok(PUT_KIND | EXPIRING_PUT_KIND), Some((header, value))) => Ok((header, Some(value))),
+        (Ok(DELETE_KIND | EXPIRE_KIND), Some((header, []))) => Ok((header, None)),
         _ => Err(FormatError("version")),
     }
 }
 
+fn decode_expiry(version: &[u8], header: &[u8]) -> Result<Option<Expiry>, FormatError> {
+    let read_expiry =
+        || header.last_chunk().copied().map(Expiry::from_bytes).ok_or(FormatError("expiry"));
+    (version.first() == Some(&EXPIRING_PUT_KIND)).then(read_expiry).transpose()
+}
+
 pub fn decode_version(key: &[u8], version: &[u8]) -> Result<Version, FormatError> {
-    let value = split_version(version)?.1.map(Value::copy_from_slice);
-    Ok(Version { commit_ts: get_commit_ts(key), value })
+    let (header, value) = split_version(version)?;
+    let (value, expiry) = (value.map(Value::copy_from_slice), decode_expiry(version, header)?);
+    Ok(Version { commit_ts: get_commit_ts(key), value, expiry })
 }
 
 /// Reads the fields of a `TxnHeader` without copying its origin.
@@ -187,19 +204,21 @@ pub fn decode_partition_hash(version: &[u8]) -> Result<u32, FormatError> {
 /// Returns a version as a write of one mutation.
 pub fn decode_write(key: &[u8], version: &[u8]) -> Result<CommittedWrite, FormatError> {
     let (header, value) = split_version(version)?;
+    let expiry = decode_expiry(version, header)?;
     // `from_bytes` ignores trailing fields.
     let header = postcard::from_bytes(header).map_err(|_| FormatError("version header"))?;
     let mutation = match value {
         Some(value) => {
-            Mutation::Put { key: decode_user_key(key)?, value: Value::copy_from_slice(value) }
+            Mutation::create_put(decode_user_key(key)?, Value::copy_from_slice(value), expiry)
         }
+        None if version[0] == EXPIRE_KIND => Mutation::Expire { key: decode_user_key(key)? },
         None => Mutation::Delete { key: decode_user_key(key)? },
     };
     Ok(CommittedWrite::new(get_commit_ts(key), header, vec![mutation]))
 }
 
 pub fn is_deletion(version: &[u8]) -> bool {
-    version.first() == Some(&DELETE_KIND)
+    matches!(version.first(), Some(&(DELETE_KIND | EXPIRE_KIND)))
 }
 
 /// Returns the key of a deletion in the index of deletions, which is ordered by time.
@@ -254,18 +273,18 @@ mod tests {
         let header = TxnHeader { id: TxnId([7; 16]), origin: "origin".into(), partition_hash: 9 };
         let extended = codec::encode(&(&header, "a later field"));
         let value = Value::from("value");
-        let version =
-            [&encode_version_start(1, &extended, Some(&value)), &*extended, &value].concat();
+        let put = Mutation::Put { key: "key".into(), value: value.clone() };
+        let version = [&encode_version_start(1, &extended, &put), &*extended, &value].concat();
         let write = decode_write(&encode_version_key(b"key", Timestamp(1)), &version).unwrap();
         assert_eq!(write.header, header);
-        assert_eq!(write.mutations, [Mutation::Put { key: "key".into(), value }]);
+        assert_eq!(write.mutations, [put]);
     }
 
     #[test]
     fn unknown_mutation_kind_is_refused() {
-        let mut version = encode_version_start(1, &[], None);
+        let mut version = encode_version_start(1, &[], &Mutation::Delete { key: "key".into() });
         assert!(split_version(&version).is_ok());
-        version[0] = 2;
+        version[0] = EXPIRE_KIND + 1;
         assert!(split_version(&version).is_err());
     }
 }

@@ -114,15 +114,13 @@ impl RocksTableWriter {
         let (mut header, mut version) = (Vec::new(), Vec::new());
         let history_ts = self.storage.collection_point.get_point().history_ts;
         for write in writes {
-            header.clear();
-            codec::encode_into(&write.header, &mut header);
             for mutation in &write.mutations {
+                header.clear();
+                codec::encode_into(&write.header, &mut header);
+                header
+                    .extend(mutation.get_expiry().into_iter().flat_map(|expiry| expiry.to_bytes()));
                 version.clear();
-                version.extend(encode_version_start(
-                    self.summary.flush_number,
-                    &header,
-                    mutation.value(),
-                ));
+                version.extend(encode_version_start(self.summary.flush_number, &header, mutation));
                 version.extend_from_slice(&header);
                 version.extend_from_slice(mutation.value().map_or(&[], |value| value));
                 self.add_version(write, mutation, &version, history_ts)?;

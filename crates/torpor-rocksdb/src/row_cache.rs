@@ -8,6 +8,7 @@ use foldhash::quality::RandomState;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use torpor_engine::Version;
+use torpor_proto::expiry::Expiry;
 use torpor_proto::txn::Mutation;
 use torpor_proto::{Timestamp, Value, cpu_cache};
 
@@ -35,6 +36,8 @@ struct Row {
     tag: u32,
     key_bytes: u16,
     has_value: bool,
+    /// It then follows the value.
+    has_expiry: bool,
     /// Zero if the key has no version.
     commit_ts: Timestamp,
     key_and_value: Box<[u8]>,
@@ -50,21 +53,37 @@ pub struct FillPermit {
 
 impl Row {
     /// Returns `None` if the row is too large to cache.
-    fn new(tag: u32, key: &[u8], commit_ts: Timestamp, value: Option<&Value>) -> Option<Self> {
+    fn new(
+        tag: u32,
+        key: &[u8],
+        commit_ts: Timestamp,
+        value: Option<&Value>,
+        expiry: Option<Expiry>,
+    ) -> Option<Self> {
+        let expiry = expiry.map(Expiry::to_bytes);
         let value_bytes = value.map_or(&[][..], |value| value);
         (key.len() + value_bytes.len() <= MAX_ROW_BYTES).then(|| Self {
             tag,
             key_bytes: key.len() as u16,
             has_value: value.is_some(),
+            has_expiry: expiry.is_some(),
             commit_ts,
-            key_and_value: [key, value_bytes].concat().into(),
+            key_and_value: [key, value_bytes, expiry.as_slice().as_flattened()].concat().into(),
         })
     }
 
     fn copy_version(&self) -> Option<Version> {
         let value = &self.key_and_value[self.key_bytes.into()..];
+        let (value, expiry) = match value.split_last_chunk() {
+            Some((value, expiry)) if self.has_expiry => (value, Some(Expiry::from_bytes(*expiry))),
+            _ => (value, None),
+        };
         let value = self.has_value.then(|| Value::copy_from_slice(value));
-        (self.commit_ts > Timestamp::ZERO).then_some(Version { commit_ts: self.commit_ts, value })
+        (self.commit_ts > Timestamp::ZERO).then_some(Version {
+            commit_ts: self.commit_ts,
+            value,
+            expiry,
+        })
     }
 }
 
@@ -147,7 +166,10 @@ impl RowCache {
         let (set, tag) = self.find_set(key);
         let commit_ts = newest.map_or(Timestamp::ZERO, |version| version.commit_ts);
         let value = newest.and_then(|version| version.value.as_ref());
-        let Some(row) = Row::new(tag, key, commit_ts, value) else { return };
+        let Some(row) = Row::new(tag, key, commit_ts, value, newest.and_then(|it| it.expiry))
+        else {
+            return;
+        };
         let set = &mut *set.lock();
         if set.write_count == permit.write_count && set.find_row(tag, key).is_none() {
             set.insert_row(set.get_entry_index(), row);
@@ -192,7 +214,7 @@ impl RowCache {
             None if is_newest => set.get_entry_index(),
             _ => return,
         };
-        if let Some(row) = Row::new(tag, key, commit_ts, value) {
+        if let Some(row) = Row::new(tag, key, commit_ts, value, mutation.get_expiry()) {
             set.insert_row(index, row);
         }
     }
@@ -209,7 +231,7 @@ mod tests {
         cache.record_write(&Mutation::Delete { key: "a".into() }, Timestamp(1), false);
         cache.fill_row(permit, b"a", None);
         let permit = cache.get_newest(b"a").unwrap_err();
-        let version = Version { commit_ts: Timestamp(1), value: None };
+        let version = Version { commit_ts: Timestamp(1), value: None, expiry: None };
         cache.fill_row(permit, b"a", Some(&version));
         assert_eq!(cache.get_newest(b"a").ok(), Some(Some(version)));
     }
@@ -226,7 +248,7 @@ mod tests {
             let key = index.to_string().into();
             cache.record_write(&Mutation::Delete { key }, Timestamp(index), true);
         }
-        let version = Version { commit_ts: Timestamp(2), value: None };
+        let version = Version { commit_ts: Timestamp(2), value: None, expiry: None };
         assert_eq!(cache.get_newest(b"a").ok(), Some(Some(version)));
     }
 

@@ -80,6 +80,10 @@ pub enum Counter {
     Locks,
     /// Validations that continued on another thread, because they needed the disk or many lookups.
     Prefetches,
+    /// Keys deleted because their deadline had passed.
+    Expiries,
+    /// Scans of a region for its earliest deadlines.
+    DeadlineScans,
     /// Queries of undecided add locks that delay the resolution of a committed one.
     AddOrderQueries,
     /// One-region commits sent to a coordinator, because they add to a locked counter.

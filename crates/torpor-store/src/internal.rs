@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use torpor_proto::audit::ReplicaAudit;
 use torpor_proto::check::{ClaimUpdate, Congestion, ReplicaQuery, Verdict};
+use torpor_proto::elapsed_time::ElapsedTime;
 use torpor_proto::election::ElectionList;
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::SourceStatus;
@@ -128,6 +129,8 @@ pub(crate) struct RoundInput {
     /// For one worker to pass to the engine.
     pub collection_point: Option<CollectionPoint>,
     pub span_points: Option<SpanPoints>,
+    /// As of about the start of the store.
+    pub elapsed_time: Option<Arc<ElapsedTime>>,
     pub vacancy_request: VacancyRequest,
     pub is_audit_requested: bool,
     /// For one worker, since all share the log.

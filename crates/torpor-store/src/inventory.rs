@@ -73,9 +73,9 @@ pub(crate) fn add_replica(
         match command {
             #[cfg(feature = "test-next-version")]
             Command::NextVersionWrite(..) => {}
-            Command::Write { write, .. } | Command::UnhashedWrite { write, .. } => {
-                newest_ts = newest_ts.max(write.commit_ts)
-            }
+            Command::Write { write, .. }
+            | Command::Expire { write, .. }
+            | Command::UnhashedWrite { write, .. } => newest_ts = newest_ts.max(write.commit_ts),
             Command::Record(record) => newest_ts = newest_ts.max(record.recorded_ts),
             Command::Push(pushes) => {
                 newest_ts = pushes.iter().map(|push| push.1).fold(newest_ts, Timestamp::max)

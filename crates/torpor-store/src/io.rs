@@ -22,6 +22,11 @@ use crate::task::{Task, TaskResult};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Token(pub u64);
 
+impl Token {
+    /// Marks a proposal of the worker itself, which gets no reply. No driver may use it.
+    pub(crate) const INTERNAL: Self = Self(u64::MAX);
+}
+
 #[derive(Debug)]
 pub enum WorkerInput {
     /// For the worker given by [`StoreConfig::get_worker_index`](crate::StoreConfig).

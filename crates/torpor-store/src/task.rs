@@ -16,7 +16,7 @@ use crate::io::Token;
 use crate::lifecycle::{BlockedOffer, Export, Import, ImportResult, PendingTable};
 use crate::read::{Lookup, compute_checksum};
 use crate::stored_log::{LogRead, LogReadResult};
-use crate::txn::{CounterRead, CounterValue, Prefetch};
+use crate::txn::{CounterRead, CounterValue, DeadlineScan, Prefetch, ScannedDeadlines};
 use crate::worker::AdmittedWork;
 use torpor_engine::Engine;
 
@@ -55,6 +55,7 @@ pub(crate) enum Job {
     /// Removes the file of an abandoned pull.
     DiscardTable(PendingTable),
     Prefetch(Prefetch),
+    ScanDeadlines(DeadlineScan),
     ReadCounter(CounterRead),
     /// Looks for data in the range of an offer. The worker holds the range until it gets the result.
     InspectRange(Box<BlockedOffer>),
@@ -75,6 +76,7 @@ pub(crate) enum JobResult {
     Prefetched(Prefetch, Result<(), Error>),
     RangeInspected { offer: Box<BlockedOffer>, has_data: bool },
     CounterRead(CounterRead, CounterValue),
+    Deadlines(ScannedDeadlines),
     Deleted(Vec<KeyRange>),
 }
 
@@ -155,6 +157,7 @@ impl Task {
             Job::InspectRange(offer) => {
                 JobResult::RangeInspected { has_data: engine.has_data(offer.get_range()), offer }
             }
+            Job::ScanDeadlines(scan) => JobResult::Deadlines(scan.run(engine)),
             Job::ReadCounter(read) => {
                 let value = read.run(engine);
                 JobResult::CounterRead(read, value)

@@ -41,6 +41,11 @@ impl JsonObject {
         self.add(name, (timestamp != 0).then(|| timestamp.to_string()))
     }
 
+    /// Adds nothing for `None`.
+    pub fn add_optional(self, name: &'static str, value: Option<impl Into<Value>>) -> Self {
+        value.into_iter().fold(self, |object, value| object.add(name, value))
+    }
+
     /// Adds `name` as a string or null, or `name_base64` if `bytes` is not valid UTF-8.
     pub fn add_bytes(mut self, name: &'static str, bytes: Option<&[u8]>) -> Self {
         let Some(bytes) = bytes else { return self.add(name, Value::Null) };
@@ -91,6 +96,7 @@ pub fn append_row(output: &mut Vec<u8>, row: &v1::Row, read_ts: Option<Timestamp
             .add_bytes("key", Some(&row.key))
             .add_bytes("value", row.value.as_deref())
             .add_timestamp("commit_ts", row.commit_ts)
+            .add_optional("expires_at_ms", row.expires_at_ms)
             .add("store_id", row.store_id);
         if let Some(read_ts) = read_ts {
             object = object.add_timestamp("read_ts", read_ts.0);

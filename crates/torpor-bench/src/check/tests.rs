@@ -35,7 +35,7 @@ impl Fixture {
     fn build_row(&self, target: Target, header: Header) -> (Row, Checksum) {
         let key = self.checker.key_space.build_key(target);
         let (value, checksum) = self.encoder.encode(&key, &header, &mut SmallRng::seed_from_u64(1));
-        (Row { key, value, commit_ts: Timestamp::ZERO }, checksum)
+        (Row { key, value, commit_ts: Timestamp::ZERO, expires_at_ms: None }, checksum)
     }
 
     /// Returns the write, and its rows as if it had committed at `commit_ts`.

@@ -49,6 +49,7 @@ impl State {
     fn apply(&mut self, mutations: Vec<Mutation>, commit_ts: Timestamp) {
         for mutation in &mutations {
             let row = Row {
+                expires_at_ms: None,
                 key: mutation.key().clone(),
                 value: mutation.value().unwrap().clone(),
                 commit_ts,

@@ -3,18 +3,20 @@
 //! A row is the key's length, the value's length, the key and the value. A delete has the value length
 //! `u32::MAX`. A transaction is its commit timestamp (64 bits), its partition hash, the length of its
 //! origin, its row count, the origin and the rows. Numbers are little-endian, and otherwise have 32 bits.
+//! If the highest bit of a key's length is set, the lengths are followed by its deadline (64 bits, Unix ms).
 
 use std::io::Write;
 
 use anyhow::{Result, ensure};
 use bytes::{Buf, Bytes};
-use torpor_client::{CommittedWrite, Key, Mutation, ScanRow, Timestamp};
+use torpor_client::{CommittedWrite, Expiry, Key, Mutation, ScanRow, Timestamp};
 use torpor_proto::txn::TxnHeader;
 
 use crate::snapshot::RowEncoder;
 
 const COMPRESSION_LEVEL: i32 = 1;
 const DELETE_LENGTH: u32 = u32::MAX;
+const DEADLINE_FLAG: u32 = 1 << 31;
 /// Each call of the compressor has a cost, so small records are collected first.
 const BUFFER_BYTES: usize = 128 << 10;
 
@@ -47,16 +49,30 @@ impl RecordEncoder {
         let numbers = [*partition_hash, origin.len() as u32, txn.mutations.len() as u32];
         let numbers = numbers.map(u32::to_le_bytes);
         self.append_parts(&[&txn.commit_ts.0.to_le_bytes(), numbers.as_flattened(), origin])?;
-        (txn.mutations.iter())
-            .try_for_each(|change| self.add_row(change.key(), change.value().map(|it| &it[..])))
+        txn.mutations.iter().try_for_each(|change| {
+            let deadline_ms = change.get_expiry().map(|expiry| expiry.deadline_ms);
+            self.add_row(change.key(), change.value().map(|it| &it[..]), deadline_ms)
+        })
     }
 
-    fn add_row(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        let lengths = [key.len() as u32, value.map_or(DELETE_LENGTH, |value| value.len() as u32)];
+    fn add_row(
+        &mut self,
+        key: &[u8],
+        value: Option<&[u8]>,
+        deadline_ms: Option<u64>,
+    ) -> Result<()> {
+        let key_length = key.len() as u32 | deadline_ms.map_or(0, |_| DEADLINE_FLAG);
+        let lengths = [key_length, value.map_or(DELETE_LENGTH, |value| value.len() as u32)];
+        let deadline = deadline_ms.map(u64::to_le_bytes);
         let value = value.unwrap_or_default();
         self.row_count += 1;
         self.byte_count += (key.len() + value.len()) as u64;
-        self.append_parts(&[lengths.map(u32::to_le_bytes).as_flattened(), key, value])
+        self.append_parts(&[
+            lengths.map(u32::to_le_bytes).as_flattened(),
+            deadline.as_slice().as_flattened(),
+            key,
+            value,
+        ])
     }
 
     fn append_parts(&mut self, parts: &[&[u8]]) -> Result<()> {
@@ -82,7 +98,9 @@ impl RowEncoder for RecordEncoder {
         if let (None, Some(ScanRow { row, .. })) = (&self.first_key, rows.first()) {
             self.first_key = Some(Key::copy_from_slice(&row.key));
         }
-        rows.iter().try_for_each(|ScanRow { row, .. }| self.add_row(&row.key, Some(&row.value)))
+        rows.iter().try_for_each(|ScanRow { row, .. }| {
+            self.add_row(&row.key, Some(&row.value), row.expires_at_ms)
+        })
     }
 }
 
@@ -112,10 +130,12 @@ fn decode_frame<T>(frame: &[u8], decode: impl Fn(&mut Bytes) -> Result<T>) -> Re
 
 fn decode_row(records: &mut Bytes) -> Result<Mutation> {
     let (key_length, value_length) = (records.try_get_u32_le()?, records.try_get_u32_le()?);
-    let key = take_bytes(records, key_length)?;
+    let deadline_ms = (key_length & DEADLINE_FLAG != 0).then(|| records.try_get_u64_le());
+    let expiry = deadline_ms.transpose()?.map(Expiry::from_deadline_ms);
+    let key = take_bytes(records, key_length & !DEADLINE_FLAG)?;
     Ok(match value_length {
         DELETE_LENGTH => Mutation::Delete { key },
-        _ => Mutation::Put { key, value: take_bytes(records, value_length)? },
+        _ => Mutation::create_put(key, take_bytes(records, value_length)?, expiry),
     })
 }
 

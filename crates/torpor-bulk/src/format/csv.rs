@@ -38,6 +38,7 @@ struct Layout {
     keys: Vec<Columns>,
     /// `None` stores the whole row.
     value: Option<Columns>,
+    deadline_index: Option<usize>,
     /// As the header spells them.
     labels: Vec<String>,
     /// Normalized.
@@ -70,11 +71,21 @@ impl Layout {
         };
         let labels = cells.iter().map(|cell| trim_name(cell.text).into()).collect();
         let is_padded = cells.iter().any(|cell| !cell.is_quoted && cell.text != cell.text.trim());
-        Some(Self { keys, value, labels, names, is_padded })
+        // In a table with other columns, that name is ordinary data.
+        let deadline_index = names
+            .iter()
+            .position(|name| name == "expires_at_ms")
+            .filter(|_| fields.has_export_names());
+        Some(Self { keys, value, deadline_index, labels, names, is_padded })
     }
 
     fn list_used_columns(&self) -> impl Iterator<Item = usize> {
-        self.keys.iter().chain(&self.value).flat_map(|it| [it.text, it.base64]).flatten()
+        self.keys
+            .iter()
+            .chain(&self.value)
+            .flat_map(|it| [it.text, it.base64])
+            .flatten()
+            .chain(self.deadline_index)
     }
 
     fn report_unused_columns(&self, notices: &mut Vec<String>) -> Result<()> {
@@ -211,9 +222,18 @@ impl Layout {
         let key = options
             .fields
             .build_key(|index| self.get_field(cells, self.keys[index]).decode("key"))?;
+        let deadline = self
+            .deadline_index
+            .map(|index| cells[index].text.trim())
+            .filter(|text| !text.is_empty());
+        let expires_at_ms = deadline.map(str::parse).transpose().map_err(|error| {
+            invalid_argument(format!("expires_at_ms must be the Unix time in ms: {error}"))
+        })?;
         match self.value {
-            Some(columns) => build_put(key, self.get_field(cells, columns).decode("value")?),
-            None => build_put(key, self.encode_json_object(cells)),
+            Some(columns) => {
+                build_put(key, self.get_field(cells, columns).decode("value")?, expires_at_ms)
+            }
+            None => build_put(key, self.encode_json_object(cells), None),
         }
     }
 }
@@ -236,7 +256,8 @@ impl<R: BufRead> CsvReader<R> {
             let [key, value] = [0, 1].map(|index| Columns { text: Some(index), base64: None });
             let names = vec!["key".into(), "value".into()];
             let (keys, value, labels) = (vec![key], Some(value), Vec::new());
-            let layout = Layout { keys, value, labels, names, is_padded: false };
+            let layout =
+                Layout { keys, value, deadline_index: None, labels, names, is_padded: false };
             if preamble.iter().take(2).any(|byte| *byte == 0) {
                 return Err(invalid_argument(
                     "line 1: the text has a zero byte; if it is UTF-16, pass --encoding utf-16le or \

@@ -31,6 +31,7 @@ struct InputRow<'a> {
     key_base64: Option<Text<'a>>,
     #[serde(borrow)]
     value_base64: Option<Text<'a>>,
+    expires_at_ms: Option<u64>,
     // The other fields that `torpor scan --json` prints.
     #[serde(default, rename = "commit_ts")]
     _commit_ts: IgnoredAny,
@@ -90,7 +91,7 @@ impl<R: BufRead> JsonLinesReader<R> {
             Field { text, base64 }.decode(name)
         };
         let key = self.fields.build_key(|_| decode_field("key", &row.key, &row.key_base64))?;
-        build_put(key, decode_field("value", &row.value, &row.value_base64)?)
+        build_put(key, decode_field("value", &row.value, &row.value_base64)?, row.expires_at_ms)
     }
 }
 
@@ -118,14 +119,21 @@ struct OutputRow<'a> {
     value: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     value_base64: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_at_ms: Option<u64>,
 }
 
-pub(super) fn append_row(output: &mut Vec<u8>, key: &[u8], value: &[u8]) {
+pub(super) fn append_row(
+    output: &mut Vec<u8>,
+    key: &[u8],
+    value: &[u8],
+    expires_at_ms: Option<u64>,
+) {
     let [(key, key_base64), (value, value_base64)] = [key, value].map(|bytes| {
         let text = str::from_utf8(bytes).ok();
         (text, text.is_none().then(|| BASE64.encode(bytes)))
     });
-    let row = OutputRow { key, key_base64, value, value_base64 };
+    let row = OutputRow { key, key_base64, value, value_base64, expires_at_ms };
     serde_json::to_writer(&mut *output, &row).expect("strings serialize into memory");
     output.push(b'\n');
 }

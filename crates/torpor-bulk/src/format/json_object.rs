@@ -66,11 +66,11 @@ impl JsonObject<'_> {
             }
         })?;
         let Some(name) = &fields.value_name else {
-            return build_put(key, Bytes::copy_from_slice(line.trim_start().as_bytes()));
+            return build_put(key, Bytes::copy_from_slice(line.trim_start().as_bytes()), None);
         };
         let add_remedy = |error| format!("{error}; pass --value-field, or --whole-row");
         let json = self.find_field(name).map_err(|error| invalid_argument(add_remedy(error)))?;
-        build_put(key, decode_field(name, json)?)
+        build_put(key, decode_field(name, json)?, None)
     }
 }
 

@@ -17,8 +17,9 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use encoding_rs::Encoding;
-use torpor_client::{Error, Mutation};
-use torpor_proto::limits::{MAX_VALUE_BYTES, check_key, check_limit};
+use torpor_client::{Error, Expiry, Mutation};
+use torpor_proto::error::abbreviate_key;
+use torpor_proto::limits::MAX_VALUE_BYTES;
 
 pub use self::csv::CsvOptions;
 use self::csv::CsvReader;
@@ -31,6 +32,8 @@ use crate::invalid_argument;
 const MAX_ROW_TEXT_BYTES: usize = 8 * MAX_VALUE_BYTES;
 /// The start of the input, in which the format and a CSV header are recognized.
 const PREAMBLE_BYTES: usize = 64 << 10;
+/// A lower deadline is probably in seconds, and its row would be deleted at once.
+const MIN_DEADLINE_MS: u64 = 100_000_000_000;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,11 +60,24 @@ impl Format {
         }
     }
 
-    pub(crate) fn append_row(self, output: &mut Vec<u8>, key: &[u8], value: &[u8]) {
+    pub(crate) fn append_row(
+        self,
+        output: &mut Vec<u8>,
+        key: &[u8],
+        value: &[u8],
+        expires_at_ms: Option<u64>,
+    ) -> Result<()> {
         match self {
+            Self::Csv if expires_at_ms.is_some() => {
+                return Err(invalid_argument(format!(
+                    "key \"{}\" has a deadline, for which a CSV export has no column; export JSON Lines",
+                    abbreviate_key(key)
+                )));
+            }
             Self::Csv => csv::append_row(output, key, value),
-            Self::JsonLines => json_lines::append_row(output, key, value),
+            Self::JsonLines => json_lines::append_row(output, key, value, expires_at_ms),
         }
+        Ok(())
     }
 }
 
@@ -152,10 +168,15 @@ impl Field<'_> {
     }
 }
 
-fn build_put(key: Bytes, value: Bytes) -> Result<Mutation> {
-    check_key(&key)?;
-    check_limit("value size in bytes", value.len(), MAX_VALUE_BYTES)?;
-    Ok(Mutation::Put { key, value })
+fn build_put(key: Bytes, value: Bytes, expires_at_ms: Option<u64>) -> Result<Mutation> {
+    if let Some(deadline_ms @ ..MIN_DEADLINE_MS) = expires_at_ms {
+        return Err(invalid_argument(format!(
+            "expires_at_ms is {deadline_ms}; it must be the Unix time in ms"
+        )));
+    }
+    let put = Mutation::create_put(key, value, expires_at_ms.map(Expiry::from_deadline_ms));
+    put.validate()?;
+    Ok(put)
 }
 
 fn decode_utf8(bytes: &[u8]) -> Result<&str> {

@@ -238,7 +238,8 @@ fn truncated_export_gives_no_wrong_row() {
         .into();
     for format in [Format::Csv, Format::JsonLines] {
         let mut text = format.get_header().as_bytes().to_vec();
-        rows.iter().for_each(|(key, value)| format.append_row(&mut text, key, value));
+        rows.iter()
+            .for_each(|(key, value)| format.append_row(&mut text, key, value, None).unwrap());
         for length in 0..text.len() {
             let parsed_rows = parse(&text[..length]).unwrap_or_default();
             assert!(rows.starts_with(&parsed_rows), "{}", text[..length].escape_ascii());
@@ -249,8 +250,8 @@ fn truncated_export_gives_no_wrong_row() {
 #[test]
 fn csv_export_holds_no_formula() {
     let mut output = Vec::new();
-    Format::Csv.append_row(&mut output, b"=1+1", b"-2.5");
-    Format::Csv.append_row(&mut output, b"a;=1", b"\xf8");
+    Format::Csv.append_row(&mut output, b"=1+1", b"-2.5", None).unwrap();
+    Format::Csv.append_row(&mut output, b"a;=1", b"\xf8", None).unwrap();
     assert_eq!(str::from_utf8(&output), Ok(",-2.5,PTErMQ==,\n\"a;=1\",,, +A==\n"));
 }
 
@@ -269,7 +270,7 @@ proptest! {
     fn any_rows_survive_the_round_trip(rows in prop::collection::vec((generate_bytes(1), generate_bytes(0)), 0..8)) {
         for format in [Format::Csv, Format::JsonLines] {
             let mut text = format.get_header().as_bytes().to_vec();
-            rows.iter().for_each(|(key, value)| format.append_row(&mut text, key, value));
+            rows.iter().for_each(|(key, value)| format.append_row(&mut text, key, value, None).unwrap());
             prop_assert_eq!(parse(text), Ok(rows.clone()));
         }
     }

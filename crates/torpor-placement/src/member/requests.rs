@@ -95,6 +95,11 @@ impl Member {
         self.forward_to_leader(store, ToPlacement::Report(report.into()));
         self.store_reports.record_contact(store, self.config.id, self.clock.running);
         self.handle_outage(report.outage);
+        if report.needs_elapsed_time
+            && let Some(elapsed_time) = self.state.elapsed_time.clone()
+        {
+            self.send_to_store(store, FromPlacement::ElapsedTime(elapsed_time), false);
+        }
         // A replica starts without a resolved timestamp.
         self.has_seen_live_timeline |= self.state.directory.find_node(store).is_some()
             && report.slowest_replica.is_some_and(|it| it.resolved_ts != Timestamp::ZERO);

@@ -164,7 +164,9 @@ impl OpenTxn {
                 old_value = loaded_value;
             }
             let old_value_bytes = old_value.as_ref().map_or(0, Value::len);
-            let change_bytes = CHANGE_OVERHEAD_BYTES + mutation.count_bytes() + old_value_bytes;
+            let expiry_bytes = mutation.get_expiry().map_or(0, |expiry| size_of_val(&expiry));
+            let change_bytes =
+                CHANGE_OVERHEAD_BYTES + expiry_bytes + mutation.count_bytes() + old_value_bytes;
             if self.part_bytes > 0 && self.part_bytes + change_bytes > max_part_bytes {
                 let full_part = std::mem::replace(&mut self.part, create_empty_part(&self.source));
                 events.push(FeedEvent::TxnPart(full_part.into()));

@@ -56,8 +56,10 @@ pub(super) fn defer_large_writes<'a>(
 ) {
     for write in writes.filter(|write| write.count_bytes() > max_bytes).map(Arc::make_mut) {
         let puts = write.mutations.iter_mut().filter_map(|mutation| match mutation {
-            Mutation::Put { key, value } => Some((key, value)),
-            Mutation::Delete { .. } | Mutation::Add { .. } => None,
+            Mutation::Put { key, value } | Mutation::ExpiringPut { key, value, .. } => {
+                Some((key, value))
+            }
+            Mutation::Delete { .. } | Mutation::Add { .. } | Mutation::Expire { .. } => None,
         });
         for (key, value) in puts.chain(write.old_values.iter_mut().map(|(key, value)| (key, value)))
         {

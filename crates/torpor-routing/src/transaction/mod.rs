@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use torpor_proto::add::{Increment, format_counter, parse_counter};
 use torpor_proto::error::abbreviate_key;
+use torpor_proto::expiry::Expiry;
 use torpor_proto::read::Row;
 use torpor_proto::txn::{Mutation, ReadSet, TxnIdentity};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, Timestamp, Value};
@@ -131,6 +132,15 @@ impl<N: Network> Transaction<N> {
         self.buffer_mutation(Mutation::Put { key: key.into(), value: value.into() });
     }
 
+    /// Is [`Self::put`] for a key that is deleted `ttl` after the commit, unless it is overwritten first.
+    pub fn put_with_ttl(&mut self, key: impl Into<Key>, value: impl Into<Value>, ttl: Duration) {
+        self.buffer_mutation(Mutation::create_put(
+            key.into(),
+            value.into(),
+            Some(Expiry::from_ttl(ttl)),
+        ));
+    }
+
     pub fn delete(&mut self, key: impl Into<Key>) {
         self.buffer_mutation(Mutation::Delete { key: key.into() });
     }
@@ -156,7 +166,7 @@ impl<N: Network> Transaction<N> {
             Some(earlier) => {
                 let sum = parse_counter(earlier.value()).and_then(|it| increment.apply_to(it));
                 let value = format_counter(sum.map_err(|failure| failure.to_error(&key))?);
-                Mutation::Put { key, value }
+                Mutation::create_put(key, value, earlier.get_expiry())
             }
         };
         self.buffer_mutation(mutation);

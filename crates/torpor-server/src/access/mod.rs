@@ -101,7 +101,9 @@ impl Caller {
         }
         mutations.iter().try_for_each(|mutation| match mutation {
             Mutation::Put { key, value: _ }
+            | Mutation::ExpiringPut { key, value: _, expiry: _ }
             | Mutation::Delete { key }
+            | Mutation::Expire { key }
             | Mutation::Add { key, increment: _ } => self.check_key(role, key),
         })?;
         conditions

@@ -48,7 +48,7 @@ impl<'a> Placeholder<'a> {
         commit_ts: Timestamp,
         changes: &'a mut [v1::Change],
     ) -> impl Iterator<Item = Self> {
-        changes.iter_mut().flat_map(move |v1::Change { key, value, old_value }| {
+        changes.iter_mut().flat_map(move |v1::Change { key, value, old_value, .. }| {
             let value = Self::from_field(commit_ts.next(), key, value);
             value.into_iter().chain(Self::from_field(commit_ts, key, old_value))
         })

@@ -103,7 +103,14 @@ mod tests {
                 attempt,
             });
             let (value, origin, partition_key) = (key.clone(), key.clone(), key.clone());
-            let put = v1::PutRequest { key: key.clone(), value, identity, origin, partition_key };
+            let put = v1::PutRequest {
+                key: key.clone(),
+                value,
+                identity,
+                origin,
+                partition_key,
+                ttl_ms: Some(1),
+            };
             let v1::PutRequest { key, identity, origin, partition_key, .. } = put.clone();
             let delete = v1::DeleteRequest { key, identity, origin, partition_key };
             for (method, body) in [

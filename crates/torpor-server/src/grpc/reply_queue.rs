@@ -188,7 +188,8 @@ mod tests {
     #[test]
     fn full_queue_discards_read_results_but_keeps_other_replies() {
         let value = vec![0; MIN_DISCARDED_BYTES].into();
-        let row = Row { key: "key".into(), value, commit_ts: Default::default() };
+        let row =
+            Row { key: "key".into(), value, commit_ts: Default::default(), expires_at_ms: None };
         let read = Ok(Response::Read(ReadResponse {
             rows: [row].into_iter().collect(),
             last_covered_key: None,

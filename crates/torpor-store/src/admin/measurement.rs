@@ -148,7 +148,7 @@ impl MeasureJob {
         let SizeCounter { live_bytes, history_bytes, history_end_ts, separators, .. } = counter;
         let measurement = Measurement {
             measured: MeasuredSize::new(live_bytes, history_bytes, history_end_ts),
-            written_bytes: self.summary.written_bytes,
+            written_bytes: self.summary.written_bytes.into(),
             deleted_key_count: self.summary.deleted_key_count.into(),
         };
         (Some(measurement), choose_separator(&separators, live_bytes + history_bytes))

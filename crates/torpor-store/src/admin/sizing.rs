@@ -90,13 +90,13 @@ impl Replica {
     fn needs_measurement(&self, context: &Context) -> bool {
         let (summary, tuning) = (&self.state.summary, &context.env.config.tuning);
         let estimated_bytes = self.get_retained_bytes(context);
-        let changed_bytes =
-            summary.written_bytes + ASSUMED_ROW_BYTES * u64::from(summary.deleted_key_count);
+        let changed_bytes = u64::from(summary.written_bytes)
+            + ASSUMED_ROW_BYTES * u64::from(summary.deleted_key_count);
         let (live_bytes, measured_bytes) =
-            (summary.measured.get_live_bytes(), estimated_bytes - summary.written_bytes);
+            (summary.measured.get_live_bytes(), estimated_bytes - u64::from(summary.written_bytes));
         // One row's history can exceed `split_bytes` many times.
         let may_be_too_large = estimated_bytes > tuning.split_bytes
-            && summary.written_bytes > tuning.split_bytes.max(measured_bytes) / 8;
+            && u64::from(summary.written_bytes) > tuning.split_bytes.max(measured_bytes) / 8;
         // History weighs less, since unmeasured writes still count after it has expired.
         let is_estimate_poor = changed_bytes > live_bytes / 4 + (measured_bytes - live_bytes) / 16;
         may_be_too_large || (is_estimate_poor && self.needs_accurate_size(context))
@@ -163,7 +163,7 @@ impl Replica {
         let is_current =
             self.state.has_range_of(epoch) && !self.state.is_frozen() && self.can_append();
         let is_going_idle = self.is_going_idle(context);
-        let written_bytes = self.state.summary.written_bytes;
+        let written_bytes = u64::from(self.state.summary.written_bytes);
         let Some(sizing) = self.get_sizing() else { return };
         sizing.is_measuring = false;
         let Some(measurement) = measurement.filter(|_| is_current) else { return };

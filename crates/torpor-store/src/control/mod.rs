@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use torpor_proto::audit::ReplicaAudit;
 use torpor_proto::check::{CheckMessage, Congestion, Health, Probation, SessionNonce};
-use torpor_proto::elapsed_time::OutageObserver;
+use torpor_proto::elapsed_time::{ElapsedTime, OutageObserver};
 use torpor_proto::election::{ElectionList, ElectionStep};
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::NodeMessage;
@@ -103,6 +103,7 @@ pub struct Control {
     reporter: Reporter,
     new_collection_point: Option<CollectionPoint>,
     outage_observer: OutageObserver,
+    elapsed_time: Option<Arc<ElapsedTime>>,
     new_span_points: Option<SpanPoints>,
     vacancy_request: VacancyRequest,
     /// The members that get an audit from the next round.
@@ -160,6 +161,7 @@ impl Control {
             reporter: Reporter::default(),
             new_collection_point: None,
             outage_observer: OutageObserver::default(),
+            elapsed_time: None,
             new_span_points: None,
             vacancy_request: VacancyRequest::default(),
             audit_requesters: BTreeSet::new(),
@@ -216,6 +218,7 @@ impl Control {
             silent_neighbors: std::array::from_fn(|_| silent_neighbors.next()),
             outage: self.outage_observer.find_outage(now),
             version: self.config.version.get_node_version(),
+            needs_elapsed_time: self.elapsed_time.is_none(),
             ..self.latest_report.get_report(now)
         }
     }
@@ -424,6 +427,7 @@ impl Control {
             FromPlacement::Resuming => self.detector.record_resuming_member(),
             FromPlacement::AuditRequest => _ = self.audit_requesters.insert(from),
             FromPlacement::HoldingFeed(name) => self.detector.holding_feed = name,
+            FromPlacement::ElapsedTime(elapsed_time) => self.elapsed_time = Some(elapsed_time),
             FromPlacement::SpanPoints(points) => self.new_span_points = Some(points),
             FromPlacement::Timestamps { id, first, retry_window } => {
                 let served = self.placement.handle_timestamps(
@@ -520,6 +524,7 @@ impl Control {
                 placement_contact: self.placement_contact,
                 collection_point: self.new_collection_point.take(),
                 span_points: self.new_span_points.take(),
+                elapsed_time: self.elapsed_time.clone(),
                 vacancy_request: vacancy_request.clone(),
                 is_audit_requested,
                 needs_disk_probe: mem::take(&mut needs_disk_probe),

@@ -31,6 +31,11 @@ impl RegionRecord {
         let locks = state.locks.iter().filter_map(|lock| lock.narrow(&descriptor.range)).collect();
         let mut summary = state.summary;
         // An interrupted snapshot can have left versions that the summary does not cover.
+        if newest_ts > summary.newest_commit_ts
+            || !state.descriptor.range.contains_range(&descriptor.range)
+        {
+            summary.add_deadline(0);
+        }
         summary.newest_commit_ts = summary.newest_commit_ts.max(newest_ts);
         if !state.descriptor.range.contains_range(&descriptor.range) {
             summary.newest_delete_ts = summary.newest_commit_ts;

@@ -50,7 +50,7 @@ pub(crate) fn compute_checksum(
         &request.range,
         request.read_ts,
         false,
-        &mut |key, Version { commit_ts, value }| {
+        &mut |key, Version { commit_ts, value, expiry }| {
             let row_bytes = key.len() + value.as_ref().map_or(0, |value| value.len());
             checksum.scanned_bytes += (row_bytes + KEY_OVERHEAD_BYTES) as u64;
             let is_last = checksum.scanned_bytes >= request.byte_limit;
@@ -59,7 +59,7 @@ pub(crate) fn compute_checksum(
             }
             // Each engine collects deletions at its own time, so they are not part of the hash.
             if let Some(value) = value {
-                let value_hash = XxHash64::oneshot(0, &value);
+                let value_hash = XxHash64::oneshot(expiry.map_or(0, |it| it.deadline_ms), &value);
                 hasher.write(
                     [key.len() as u64, commit_ts.0, value_hash]
                         .map(u64::to_le_bytes)

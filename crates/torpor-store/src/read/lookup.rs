@@ -46,6 +46,7 @@ impl Page {
     /// Returns whether the page can take more.
     fn add(&mut self, key: Key, version: Option<Version>) -> bool {
         self.visited_count += 1;
+        let expires_at_ms = version.as_ref().and_then(|it| Some(it.expiry?.deadline_ms));
         let live = version.and_then(|version| Some((version.value?, version.commit_ts)));
         self.byte_count += live.as_ref().map_or(0, |(value, _)| key.len() + value.len());
         let is_full = self.response.rows.len() + usize::from(live.is_some()) >= self.row_limit
@@ -53,7 +54,12 @@ impl Page {
             || self.visited_count >= MAX_VISITED_KEYS;
         // The first clone of a key allocates, so only the last key is cloned.
         self.response.last_covered_key = is_full.then(|| key.clone());
-        self.response.rows.extend(live.map(|(value, commit_ts)| Row { key, value, commit_ts }));
+        self.response.rows.extend(live.map(|(value, commit_ts)| Row {
+            key,
+            value,
+            commit_ts,
+            expires_at_ms,
+        }));
         !is_full
     }
 }
@@ -130,7 +136,12 @@ impl Lookup {
                 _ = adds.insert(commit_ts, increment.delta)
             }
             (_, overlay) => {
-                *overlay = Overlay::Version(Version::from_mutation(mutation, commit_ts))
+                let expiry = mutation.get_expiry().map(|expiry| expiry.start_at(commit_ts));
+                *overlay = Overlay::Version(Version {
+                    commit_ts,
+                    value: mutation.value().cloned(),
+                    expiry,
+                });
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use torpor_proto::measured_size::MeasuredSize;
+use torpor_proto::measured_size::{MeasuredSize, saturate_to_u32};
 use torpor_proto::message::DataSummary;
 use torpor_proto::raft::Entry;
 use torpor_proto::region::{MovePhase, Peer, RegionDescriptor, ReplicaMove};
@@ -155,7 +155,7 @@ impl RegionState {
     fn split(&mut self, key: Key, child_id: RegionId) -> RegionState {
         self.descriptor.epoch.0 += 1;
         self.range_epoch = self.descriptor.epoch;
-        self.summary.written_bytes = self.get_estimated_bytes(Timestamp::ZERO) / 2;
+        self.summary.written_bytes = saturate_to_u32(self.get_estimated_bytes(Timestamp::ZERO) / 2);
         self.summary.measured = MeasuredSize::default();
         // A merge adds the counts, so repeated splits and merges would otherwise double them.
         self.summary.deleted_key_count /= 2;
@@ -184,7 +184,12 @@ impl RegionState {
         let live_bytes = sizes[0].get_live_bytes() + sizes[1].get_live_bytes();
         own.measured =
             MeasuredSize::new(live_bytes, newer_bytes, sizes[1].get_history_end_ts().previous());
-        own.written_bytes += summary.written_bytes + older_bytes;
+        own.written_bytes = saturate_to_u32(
+            u64::from(own.written_bytes) + u64::from(summary.written_bytes) + older_bytes,
+        );
         own.deleted_key_count = own.deleted_key_count.saturating_add(summary.deleted_key_count);
+        if let Some(deadline_ms) = summary.get_next_expiry_ms() {
+            own.add_deadline(deadline_ms);
+        }
     }
 }

@@ -62,6 +62,7 @@ impl Lock {
         }
         let LockContent { header, first_try_ms, anchor, mutations, .. } = &*self.content;
         let (mut mutations, mut add_results) = (mutations.clone(), add_results.iter());
+        mutations.iter_mut().for_each(|mutation| mutation.start_expiry(commit_ts));
         for add in mutations.iter_mut().filter(|mutation| mutation.is_add()) {
             let result = add_results.next().filter(|result| result.key() == add.key());
             *add =

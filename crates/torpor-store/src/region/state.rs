@@ -58,6 +58,11 @@ pub(crate) enum Command {
         commit_ts: Timestamp,
         results: Vec<Mutation>,
     },
+    /// Deletes an expired key, and replaces the time before which no key of the region expires.
+    Expire {
+        write: Arc<CommittedWrite>,
+        next_expiry_ms: Option<u64>,
+    },
     /// Replaces `Write`, whose encoding it holds after a marker. It stays the last variant.
     #[cfg(feature = "test-next-version")]
     NextVersionWrite(String, Bytes),
@@ -76,6 +81,7 @@ enum CommandKind {
     Write,
     Push,
     ResolveAdds,
+    Expire,
 }
 
 impl Command {
@@ -153,7 +159,9 @@ impl RegionState {
     /// Includes the history that the collection point `history_ts` retains.
     pub fn get_estimated_bytes(&self, history_ts: Timestamp) -> u64 {
         let DataSummary { measured, written_bytes, .. } = self.summary;
-        measured.get_live_bytes() + measured.get_history_bytes(history_ts) + written_bytes
+        measured.get_live_bytes()
+            + measured.get_history_bytes(history_ts)
+            + u64::from(written_bytes)
     }
 
     /// Lowers `timestamp` below everything at which a present lock can commit.
@@ -199,6 +207,11 @@ impl RegionState {
                 return self.apply(codec::decode_shared(&write).expect("it encodes a command"));
             }
             Command::Record(record) => Effects::for_commit(record.recorded_ts, None, Some(record)),
+            Command::Expire { write, next_expiry_ms } => {
+                self.summary.next_expiry_secs = None;
+                next_expiry_ms.into_iter().for_each(|it| self.summary.add_deadline(it));
+                Effects::for_commit(write.commit_ts, Some(write), None)
+            }
             Command::Lock(lock) => {
                 self.locks.push(lock);
                 Effects::default()
@@ -214,8 +227,9 @@ impl RegionState {
             Command::Measure(measurement) => {
                 let summary = &mut self.summary;
                 summary.measured = measurement.measured;
-                summary.written_bytes =
-                    summary.written_bytes.saturating_sub(measurement.written_bytes);
+                summary.written_bytes = summary
+                    .written_bytes
+                    .saturating_sub(saturate_to_u32(measurement.written_bytes));
                 summary.deleted_key_count = summary
                     .deleted_key_count
                     .saturating_sub(saturate_to_u32(measurement.deleted_key_count));
@@ -253,8 +267,12 @@ impl RegionState {
         let summary = &mut self.summary;
         summary.newest_commit_ts = summary.newest_commit_ts.max(commit_ts);
         for mutation in effects.write.iter().flat_map(|write| &write.mutations) {
+            if let Some(expiry) = mutation.get_expiry() {
+                summary.add_deadline(expiry.deadline_ms);
+            }
             if mutation.value().is_some() {
-                summary.written_bytes += mutation.count_bytes() as u64;
+                summary.written_bytes =
+                    summary.written_bytes.saturating_add(mutation.count_bytes() as u32);
             } else {
                 summary.deleted_key_count = summary.deleted_key_count.saturating_add(1);
                 summary.newest_delete_ts = summary.newest_delete_ts.max(commit_ts);

@@ -166,6 +166,7 @@ impl Replica {
     pub fn leave_leader_role(&mut self, context: &mut Context) {
         context.output.counters.increment(Counter::StepDowns);
         context.regions.leader_count -= 1;
+        context.expiries.remove_leader(self.get_region_id());
         self.withdraw_claims(context);
         self.role = Role::Follower { claim: None };
         if self.get_awake().is_none() {

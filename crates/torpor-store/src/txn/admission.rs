@@ -19,7 +19,10 @@ const MIN_WAITERS_PER_KEY: usize = 4;
 impl Proposal {
     fn get_hold(&self) -> Hold {
         match self {
-            Self::Commit(_) | Self::RecordOutcome(_) | Self::FindOutcome { .. } => Hold::Nothing,
+            Self::Commit(_)
+            | Self::RecordOutcome(_)
+            | Self::Expire(_)
+            | Self::FindOutcome { .. } => Hold::Nothing,
             Self::Lock(request) if request.holds_other_keys => Hold::Lock(request.attempt),
             Self::Lock(_) | Self::Reserve(_) => Hold::Reservation,
         }
@@ -28,6 +31,7 @@ impl Proposal {
     fn get_footprint(&self, counters: &LockedCounters) -> Footprint {
         let mut footprint = match self {
             Self::Reserve(request) => Footprint::from_written_keys(&request.keys),
+            Self::Expire(deletion) => Footprint::new(&deletion.1, &[]),
             _ => self.get_txn().map(Footprint::from_txn).unwrap_or_default(),
         };
         if !matches!(self, Self::Lock(it) if !counters.needs_exclusive_lock(&it.part.mutations)) {
@@ -45,7 +49,10 @@ impl Proposal {
 
     fn holds_other_keys(&self) -> bool {
         match self {
-            Self::Commit(_) | Self::RecordOutcome(_) | Self::FindOutcome { .. } => false,
+            Self::Commit(_)
+            | Self::RecordOutcome(_)
+            | Self::Expire(_)
+            | Self::FindOutcome { .. } => false,
             Self::Lock(request) => request.holds_other_keys,
             Self::Reserve(request) => request.holds_other_keys,
         }

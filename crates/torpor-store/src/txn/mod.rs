@@ -8,6 +8,7 @@
 mod add;
 mod admission;
 mod contention;
+mod expiry;
 mod lock_table;
 mod locks;
 mod pipeline;
@@ -22,12 +23,13 @@ use torpor_proto::check::{DiskState, Health};
 use torpor_proto::read::{ReadTarget, ReserveRequest};
 use torpor_proto::request::{ClientId, GrantId, Response};
 use torpor_proto::txn::{
-    AttemptId, ContentHash, LockRequest, OutcomeRequest, RetryKey, Txn, TxnIdentity,
+    AttemptId, ContentHash, LockRequest, Mutation, OutcomeRequest, RetryKey, Txn, TxnIdentity,
 };
 use torpor_proto::{Epoch, Error, MonotonicTime, Timestamp, TxnId};
 
 pub(crate) use self::add::{CounterRead, CounterValue};
 pub(crate) use self::contention::ContentionCounts;
+pub(crate) use self::expiry::{DeadlineScan, Expiries, ScannedDeadlines};
 pub(crate) use self::pipeline::Pipeline;
 use self::pipeline::Waiter;
 pub(crate) use self::prefetch::Prefetch;
@@ -45,6 +47,7 @@ pub(crate) enum Proposal {
     Lock(Box<LockRequest>),
     RecordOutcome(Box<OutcomeRequest>),
     Reserve(Box<ReserveRequest>),
+    Expire(Box<(TxnId, [Mutation; 1])>),
     FindOutcome { query: Box<(RetryKey, ContentHash)>, confirms_absence: bool },
 }
 
@@ -67,6 +70,7 @@ impl Proposal {
                 TxnIdentity { first_try_ms: it.key.first_try_ms, id: it.key.id }
             }
             Self::Reserve(request) => request.owner,
+            Self::Expire(deletion) => TxnIdentity { first_try_ms: 0, id: deletion.0 },
             Self::FindOutcome { query, .. } => {
                 TxnIdentity { first_try_ms: query.0.first_try_ms, id: query.0.id }
             }
@@ -80,7 +84,7 @@ impl Proposal {
             Self::Lock(request) => request.get_retry_key(),
             Self::RecordOutcome(request) => Some(request.key.clone()),
             Self::FindOutcome { query, .. } => Some(query.0.clone()),
-            Self::Reserve(_) => None,
+            Self::Reserve(_) | Self::Expire(_) => None,
         }
     }
 
@@ -88,7 +92,10 @@ impl Proposal {
         match self {
             Self::Commit(txn) => Some(txn),
             Self::Lock(request) => Some(&request.part),
-            Self::RecordOutcome(_) | Self::Reserve(_) | Self::FindOutcome { .. } => None,
+            Self::RecordOutcome(_)
+            | Self::Reserve(_)
+            | Self::Expire(_)
+            | Self::FindOutcome { .. } => None,
         }
     }
 
@@ -102,12 +109,16 @@ impl Proposal {
             }
             Self::RecordOutcome(request) => range.contains(&request.key.anchor_key),
             Self::FindOutcome { query, .. } => range.contains(&query.0.anchor_key),
+            Self::Expire(deletion) => range.contains(deletion.1[0].key()),
             Self::Reserve(request) => request.keys.iter().all(|key| range.contains(key)),
         }
     }
 
     /// Returns how full a voter's disk may be, or `None` if the proposal stores no row.
     fn get_max_disk_state(&self) -> Option<DiskState> {
+        if matches!(self, Self::Expire(_)) {
+            return Some(DiskState::Full);
+        }
         let has_puts = self.get_txn()?.mutations.iter().any(|it| !it.is_deletion());
         Some(if has_puts { DiskState::Normal } else { DiskState::Full })
     }
@@ -172,7 +183,10 @@ impl Replica {
         match proposal {
             Proposal::Commit(txn) => txn.validate()?,
             Proposal::Reserve(request) => ReadTarget::Keys(request.keys.clone()).validate()?,
-            Proposal::Lock(_) | Proposal::RecordOutcome(_) | Proposal::FindOutcome { .. } => {}
+            Proposal::Lock(_)
+            | Proposal::RecordOutcome(_)
+            | Proposal::Expire(_)
+            | Proposal::FindOutcome { .. } => {}
         }
         let is_routed_here = proposal.is_routed_to(&self.state);
         if is_routed_here && let Some(max_state) = proposal.get_max_disk_state() {
@@ -319,6 +333,7 @@ impl Replica {
 
     /// Once a round: looks after old locks, and fails what cannot finish.
     pub(crate) fn check_pipeline(&mut self, context: &mut Context) {
+        self.update_expiry_visit(context);
         let (region, has_majority) =
             (self.get_region_id(), self.has_answering_majority(&context.env.liveness));
         let Some(pipeline) = self.get_pipeline().filter(|pipeline| !pipeline.is_idle()) else {

@@ -88,6 +88,10 @@ impl Queued {
                 submission: Submission { proposal: Proposal::Commit(txn), .. },
                 ..
             } => &txn.mutations[..],
+            Self::Proposal {
+                submission: Submission { proposal: Proposal::Expire(deletion), .. },
+                ..
+            } => &deletion.1,
             _ => &[],
         };
         mutations.iter().map(Mutation::key)

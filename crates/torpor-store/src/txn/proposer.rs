@@ -127,6 +127,7 @@ impl Proposer<'_> {
         let (token, prefetched) = (submission.token, submission.prefetched.as_deref());
         let admission = match &submission.proposal {
             Proposal::Commit(txn) => self.admit_commit(token, txn, timestamp, prefetched),
+            Proposal::Expire(it) => return self.append_expiry(it.0, it.1[0].key(), timestamp),
             Proposal::Lock(request) => self.admit_lock(token, request, prefetched),
             Proposal::RecordOutcome(request) => {
                 let query = (&request.key, request.content_hash);
@@ -148,6 +149,7 @@ impl Proposer<'_> {
         };
         match submission.proposal {
             Proposal::Commit(mut txn) => {
+                txn.mutations.iter_mut().for_each(|mutation| mutation.start_expiry(timestamp));
                 replace_adds(&mut txn.mutations, &counters);
                 self.append_commit(token, *txn, content_hash, timestamp)
             }
@@ -156,7 +158,7 @@ impl Proposer<'_> {
             Proposal::FindOutcome { query, confirms_absence } => {
                 self.report_absent_outcome(token, query.0.id, confirms_absence)
             }
-            Proposal::Reserve(_) => unreachable!("a reservation appends nothing"),
+            Proposal::Reserve(_) | Proposal::Expire(_) => unreachable!("neither is admitted"),
         }
     }
 
@@ -307,6 +309,9 @@ impl Proposer<'_> {
         let Effects { commit_ts, write, record, .. } = effects;
         self.pipeline.newest_commit_ts =
             self.pipeline.newest_commit_ts.max(commit_ts.unwrap_or_default());
+        if let Some(write) = &write {
+            self.context.expiries.record_write(self.applied_state, self.group.get_term(), write);
+        }
         self.pipeline.add_unapplied(Unapplied { index, write, record });
     }
 

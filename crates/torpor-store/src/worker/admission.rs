@@ -225,6 +225,11 @@ impl Worker {
         }
     }
 
+    pub(crate) fn is_any_store_congested(&self) -> bool {
+        self.get_congestion().max(self.context.output.admission.neighbor_congestion)
+            >= Congestion::Storage
+    }
+
     pub(super) fn get_congestion(&self) -> Congestion {
         let Context { feeds, output, env, .. } = &self.context;
         if feeds.is_congested {

@@ -17,7 +17,7 @@ use crate::liveness::Liveness;
 use crate::ownership::{RangeOwnership, SharedRangeTable};
 use crate::read::{Reader, Reads};
 use crate::stored_log::StoredLogs;
-use crate::txn::{ContentionCounts, ValidationBudget};
+use crate::txn::{ContentionCounts, Expiries, ValidationBudget};
 
 /// The replicas that need the worker's attention, so that no step visits all of them.
 #[derive(Default)]
@@ -43,6 +43,7 @@ pub(crate) struct Context {
     pub random: SmallRng,
 
     pub contention: ContentionCounts,
+    pub expiries: Expiries,
     pub validation_budget: ValidationBudget,
     pub sessions: SessionViews,
     pub elections: Elections,
@@ -71,6 +72,7 @@ impl Context {
             random: SmallRng::seed_from_u64(env.config.seed.wrapping_add(worker_index as u64)),
             env,
             contention: ContentionCounts::default(),
+            expiries: Expiries::default(),
             validation_budget: ValidationBudget::default(),
             sessions: SessionViews::default(),
             elections: Elections::default(),

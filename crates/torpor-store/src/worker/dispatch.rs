@@ -235,6 +235,7 @@ impl Worker {
                 .with_replica(read.region, |replica, context| {
                     replica.finish_counter_read(read, value, context)
                 }),
+            JobResult::Deadlines(scanned) => self.finish_deadline_scan(scanned),
             JobResult::Deleted(ranges) => {
                 self.context.ownership.finish_deletion(&ranges, &mut self.context.output)
             }

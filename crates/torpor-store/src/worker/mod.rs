@@ -197,6 +197,7 @@ impl Worker {
         self.release_held_appends();
         self.run_round_slice();
         self.run_election_timers();
+        self.run_expiry_step();
         self.advance_replicas();
         self.context.borrow_reader().run_indexed_reads(&self.replicas);
         self.end_leader_waits();
@@ -227,6 +228,7 @@ impl Worker {
             .chain(context.output.admission.poll_timeout(context.env.now))
             .chain(context.output.held_replies.poll_timeout())
             .chain(self.running_round.as_ref().map(|_| context.env.now))
+            .chain(context.expiries.poll_timeout())
             .chain(self.leader_waits.poll_timeout())
             .chain(self.held_appends.poll_timeout(context.env.now))
             .min()

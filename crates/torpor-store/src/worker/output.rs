@@ -136,6 +136,9 @@ impl Output {
     }
 
     pub fn reply(&mut self, token: Token, reply: Reply) {
+        if token == Token::INTERNAL {
+            return;
+        }
         self.admission.finish_work(token, &reply);
         self.actions.push(WorkerAction::Reply { token, reply });
     }

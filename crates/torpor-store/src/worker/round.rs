@@ -61,6 +61,11 @@ impl Worker {
         assert!(self.running_round.is_none(), "a round starts before the previous one's report");
         let elapsed = round.running_time - self.context.env.running_time;
         self.context.env.start_round(&round);
+        self.context.expiries.observe_round(
+            round.round_ts,
+            self.context.env.now,
+            round.elapsed_time.as_ref(),
+        );
         self.context.output.admission.neighbor_congestion = liveness.get_neighbor_congestion();
         self.context.set_liveness(liveness);
         let Context { sessions, elections, env, .. } = &mut self.context;

@@ -129,7 +129,9 @@ fn format_event(event: Event, has_old_values: bool) -> JsonObject {
             let changes = txn.changes.iter().map(|change| {
                 let object = JsonObject::default()
                     .add_bytes("key", Some(&change.key))
-                    .add_bytes("value", change.value.as_deref());
+                    .add_bytes("value", change.value.as_deref())
+                    .add_optional("expires_at_ms", change.expires_at_ms)
+                    .add_optional("expired", change.expired.then_some(true));
                 match has_old_values {
                     true => object.add_bytes("old_value", change.old_value.as_deref()),
                     false => object,
@@ -149,7 +151,8 @@ fn format_event(event: Event, has_old_values: bool) -> JsonObject {
         Event::Row(row) => start_line("row")
             .add_bytes("key", Some(&row.key))
             .add_bytes("value", row.value.as_deref())
-            .add_timestamp("commit_ts", row.commit_ts),
+            .add_timestamp("commit_ts", row.commit_ts)
+            .add_optional("expires_at_ms", row.expires_at_ms),
         Event::ScanProgress(progress) => start_line("scan_progress")
             .add("ts", progress.ts.to_string())
             .add("checkpoint", progress.checkpoint)

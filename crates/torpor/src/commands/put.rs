@@ -2,15 +2,16 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use torpor_client::{Key, Mutation, Timestamp, Value};
+use torpor_client::{Expiry, Key, Mutation, Timestamp, Value};
 use torpor_proto::limits::{MAX_VALUE_BYTES, check_key};
 
 use crate::client_args::{ClientArgs, WriteArgs};
 use crate::format::{JsonObject, describe_timestamp};
 use crate::output::{print_json, print_line};
-use crate::parse::{create_bytes_parser, read_bounded};
+use crate::parse::{create_bytes_parser, parse_duration, read_bounded};
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true)]
@@ -22,6 +23,9 @@ pub struct Args {
     /// Read the value from this file, or from standard input for -
     #[arg(long, value_name = "FILE", conflicts_with = "value")]
     value_file: Option<PathBuf>,
+    /// Delete the key this long after the commit, unless it is overwritten first
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+    ttl: Option<Duration>,
     #[command(flatten)]
     write: WriteArgs,
     #[command(flatten)]
@@ -34,10 +38,8 @@ pub async fn run(args: Args) -> Result<()> {
         Some(path) => read_value(path)?.into(),
         None => args.value.unwrap_or_default(),
     };
-    let commit_ts = args
-        .write
-        .write(&args.client.connect().await?, Mutation::Put { key: args.key, value })
-        .await?;
+    let put = Mutation::create_put(args.key, value, args.ttl.map(Expiry::from_ttl));
+    let commit_ts = args.write.write(&args.client.connect().await?, put).await?;
     print_commit(commit_ts, args.client.json)
 }
 

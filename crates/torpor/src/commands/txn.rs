@@ -8,7 +8,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Deserializer};
 use torpor_api::v1;
 use torpor_client::{
-    CommitRequest, Condition, Error, Expected, Increment, Key, Mutation, Timestamp,
+    CommitRequest, Condition, Error, Expected, Expiry, Increment, Key, Mutation, Timestamp,
 };
 use torpor_proto::limits::MAX_TXN_BYTES;
 
@@ -30,7 +30,7 @@ const MUTATION_SYNTAX: &str =
 A condition tests a key's "value" (null for absent) or its "commit_ts". The mutation
 {"add": "c", "delta": -5, "min": 0} adds to a counter, with an optional "min" and "max". For binary data, use
 "key_base64", "value_base64", "put_base64", "add_base64" and "delete_base64". The object can also have an "origin"
-and a "partition_key". The output is always JSON."#)]
+and a "partition_key", and a put a "ttl_ms". The output is always JSON."#)]
 pub struct Args {
     #[command(flatten)]
     write: WriteArgs,
@@ -122,6 +122,7 @@ struct MutationJson {
     delete_base64: Option<String>,
     add: Option<String>,
     add_base64: Option<String>,
+    ttl_ms: Option<u64>,
     delta: Option<i64>,
     min: Option<i64>,
     max: Option<i64>,
@@ -175,10 +176,12 @@ impl MutationJson {
         let delete = decode_field("delete", self.delete, self.delete_base64)?;
         let add = decode_field("add", self.add, self.add_base64)?;
         let value = decode_field("value", self.value, self.value_base64)?;
+        let expiry = self.ttl_ms.map(|ttl_ms| Expiry { ttl_ms, deadline_ms: 0 });
         match (put, delete, add, value, (self.delta, self.min, self.max)) {
             (Some(key), None, None, Some(value), (None, None, None)) => {
-                Ok(Mutation::Put { key, value })
+                Ok(Mutation::create_put(key, value, expiry))
             }
+            (None, ..) if expiry.is_some() => Err("ttl_ms applies only to a put".into()),
             (None, Some(key), None, None, (None, None, None)) => Ok(Mutation::Delete { key }),
             (None, None, Some(key), None, (Some(delta), min, max)) => {
                 Ok(Mutation::Add { key, increment: Increment { delta, min, max } })

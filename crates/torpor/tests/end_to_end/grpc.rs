@@ -28,7 +28,7 @@ async fn connect_stub(cluster: &TestCluster, store_index: usize) -> TorporClient
 }
 
 fn build_put(key: &'static str, value: &'static str) -> v1::Mutation {
-    let put = mutation::Put { key: key.into(), value: value.into() };
+    let put = mutation::Put { key: key.into(), value: value.into(), ttl_ms: None };
     v1::Mutation { kind: Some(mutation::Kind::Put(put)) }
 }
 

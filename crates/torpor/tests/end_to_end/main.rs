@@ -13,6 +13,7 @@ mod command_endings;
 mod configuration;
 mod deployment_page;
 mod disaster_recovery;
+mod expiry;
 mod feed_command;
 mod feed_content;
 mod feed_sizes;

@@ -178,9 +178,13 @@ impl PrefixWriter<'_> {
     }
 
     async fn add_row(&mut self, row: Mutation) -> Result<()> {
-        let Mutation::Put { key, value } = row else { return Ok(()) };
+        let (key, Some(value)) = (row.key(), row.value().cloned()) else { return Ok(()) };
         let PrefixOptions { source, target } = self.prefixes;
-        let row = Mutation::Put { key: [target, &key[source.len()..]].concat().into(), value };
+        let row = Mutation::create_put(
+            [target, &key[source.len()..]].concat().into(),
+            value,
+            row.get_expiry(),
+        );
         row.validate()?;
         if self.window_bytes >= WINDOW_BYTES {
             let end = get_successor(self.rows.last().expect("the window is full").key());

@@ -301,7 +301,9 @@ impl Model {
             for mutation in &write.mutations {
                 let (key, commit_ts) = (mutation.key().clone(), write.commit_ts);
                 match mutation.value().cloned() {
-                    Some(value) => rows.insert(key.clone(), Row { key, value, commit_ts }),
+                    Some(value) => {
+                        rows.insert(key.clone(), Row { key, value, commit_ts, expires_at_ms: None })
+                    }
                     None => rows.remove(&key),
                 };
             }

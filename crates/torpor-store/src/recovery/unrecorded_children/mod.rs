@@ -14,6 +14,7 @@ mod search;
 mod tests;
 
 use bytes::Bytes;
+use torpor_proto::measured_size::saturate_to_u32;
 use torpor_proto::message::DataSummary;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Key, KeyRange, LogIndex, NodeId, RegionId, ReplicaId, Timestamp};
@@ -162,9 +163,13 @@ fn add_rows_to_summary(
         summary.newest_commit_ts =
             timestamps.filter(|ts| *ts <= max_ts).fold(summary.newest_commit_ts, Timestamp::max);
         byte_count += chunk.writes.iter().map(|write| write.count_bytes() as u64).sum::<u64>();
+        let mutations = chunk.writes.iter().flat_map(|write| &write.mutations);
+        mutations
+            .filter_map(|it| it.get_expiry())
+            .for_each(|it| summary.add_deadline(it.deadline_ms));
         next_cursor = chunk.next_cursor;
     }
     // A collected deletion leaves no trace, and too high a bound only makes a snapshot a full one.
     summary.newest_delete_ts = summary.newest_commit_ts;
-    (summary.measured, summary.written_bytes) = (Default::default(), byte_count);
+    (summary.measured, summary.written_bytes) = (Default::default(), saturate_to_u32(byte_count));
 }

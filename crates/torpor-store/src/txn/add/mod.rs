@@ -8,6 +8,7 @@ mod counters;
 
 use torpor_engine::{Engine, Version};
 use torpor_proto::add::{AddFailure, format_counter, parse_counter};
+use torpor_proto::expiry::Expiry;
 use torpor_proto::placement::{Decision, DecisionIntent};
 use torpor_proto::request::Response;
 use torpor_proto::txn::{Mutation, Outcome, Txn, list_adds};
@@ -29,11 +30,16 @@ use crate::worker::Context;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct CounterValue {
     pub number: i64,
+    /// An add keeps it.
+    expiry: Option<Expiry>,
 }
 
 impl CounterValue {
     pub fn parse_version(version: Option<&Version>) -> Result<Self, AddFailure> {
-        Ok(Self { number: parse_counter(version.and_then(|it| it.value.as_ref()))? })
+        Ok(Self {
+            number: parse_counter(version.and_then(|it| it.value.as_ref()))?,
+            expiry: version.and_then(|it| it.expiry),
+        })
     }
 
     /// A locked key holds an integer, unless a disaster recovery has lost that version. The recovery
@@ -44,11 +50,11 @@ impl CounterValue {
 
     /// Validation has ruled out an overflow, unless a disaster recovery has lost a version since.
     pub fn add_delta(self, delta: i64) -> Self {
-        Self { number: self.number.saturating_add(delta) }
+        Self { number: self.number.saturating_add(delta), ..self }
     }
 
     pub fn create_put(self, key: Key) -> Mutation {
-        Mutation::Put { key, value: format_counter(self.number) }
+        Mutation::create_put(key, format_counter(self.number), self.expiry)
     }
 }
 

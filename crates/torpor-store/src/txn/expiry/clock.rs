@@ -1,0 +1,168 @@
+//! Tells when a key is due, both by the cluster's time and by elapsed time. It can err only toward later.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use torpor_proto::elapsed_time::ElapsedTime;
+use torpor_proto::expiry::Expiry;
+use torpor_proto::{MonotonicTime, Timestamp};
+
+/// A period ends when it would underestimate an age by more than this.
+const MAX_ERROR_MS: i64 = 500;
+/// Only outages, stalls and clock steps start a period.
+const MAX_PERIOD_COUNT: usize = 4096;
+/// Until the placement service's record arrives, any key can turn out to be due.
+const INHERITANCE_WAIT_MS: u64 = 250;
+
+/// Rounds during which the cluster's time advanced like the monotonic clock.
+#[derive(Clone, Copy)]
+struct SteadyPeriod {
+    first_cluster_ms: i64,
+    first_monotonic_ms: i64,
+    last_cluster_ms: i64,
+    /// Each cluster time of the period had been observed when the monotonic clock showed it plus this.
+    max_offset_ms: i64,
+    min_offset_ms: i64,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct ExpiryClock {
+    periods: VecDeque<SteadyPeriod>,
+    /// The placement service's record, which covers the time before this process, and its arrival.
+    inherited: Option<(Arc<ElapsedTime>, i64)>,
+    monotonic_ms: i64,
+}
+
+impl ExpiryClock {
+    pub fn observe_round(
+        &mut self,
+        round_ts: Timestamp,
+        now: MonotonicTime,
+        elapsed_time: Option<&Arc<ElapsedTime>>,
+    ) {
+        let (cluster_ms, monotonic_ms) =
+            (round_ts.physical_ms() as i64, (now - MonotonicTime::default()).as_millis() as i64);
+        self.monotonic_ms = monotonic_ms;
+        if self.inherited.is_none() {
+            self.inherited = elapsed_time.map(|it| (Arc::clone(it), monotonic_ms));
+        }
+        if cluster_ms <= self.get_current_ms() as i64 {
+            return;
+        }
+        let offset_ms = monotonic_ms - cluster_ms;
+        if let Some(period) = self.periods.back_mut() {
+            let max_offset_ms = period.max_offset_ms.max(monotonic_ms - period.last_cluster_ms);
+            let min_offset_ms = period.min_offset_ms.min(offset_ms);
+            if max_offset_ms - min_offset_ms <= MAX_ERROR_MS {
+                *period = SteadyPeriod {
+                    last_cluster_ms: cluster_ms,
+                    max_offset_ms,
+                    min_offset_ms,
+                    ..*period
+                };
+                return;
+            }
+        }
+        if self.periods.len() == MAX_PERIOD_COUNT {
+            self.periods.pop_front();
+        }
+        self.periods.push_back(SteadyPeriod {
+            first_cluster_ms: cluster_ms,
+            first_monotonic_ms: monotonic_ms,
+            last_cluster_ms: cluster_ms,
+            max_offset_ms: offset_ms,
+            min_offset_ms: offset_ms,
+        });
+    }
+
+    /// Returns the cluster's time as of the latest round.
+    pub fn get_current_ms(&self) -> u64 {
+        self.periods.back().map_or(0, |period| period.last_cluster_ms as u64)
+    }
+
+    /// Returns the cluster time at which to examine the key. It is due if that has been reached.
+    pub fn estimate_due_ms(&self, Expiry { ttl_ms, deadline_ms }: Expiry) -> u64 {
+        let current_ms = self.get_current_ms();
+        if deadline_ms > current_ms {
+            return deadline_ms;
+        }
+        let start_ms = deadline_ms.saturating_sub(ttl_ms) + 1;
+        match self.get_observed_age_ms(start_ms as i64) {
+            age_ms if age_ms > ttl_ms => deadline_ms,
+            age_ms => match age_ms.max(self.get_inherited_age_ms(start_ms, ttl_ms + 1)) {
+                age_ms if age_ms > ttl_ms => deadline_ms,
+                _ if self.inherited.is_none() => current_ms + INHERITANCE_WAIT_MS,
+                age_ms => current_ms + 1 + (ttl_ms - age_ms),
+            },
+        }
+    }
+
+    fn get_observed_age_ms(&self, cluster_ms: i64) -> u64 {
+        let index = self.periods.partition_point(|period| period.last_cluster_ms < cluster_ms);
+        let observed_ms = match self.periods.get(index) {
+            None => return 0,
+            Some(period) if cluster_ms <= period.first_cluster_ms => period.first_monotonic_ms,
+            Some(period) => cluster_ms + period.max_offset_ms,
+        };
+        (self.monotonic_ms - observed_ms).max(0) as u64
+    }
+
+    /// The search ends at `max_age_ms`.
+    fn get_inherited_age_ms(&self, cluster_ms: u64, max_age_ms: u64) -> u64 {
+        let Some((elapsed_time, arrival_ms)) = &self.inherited else { return 0 };
+        let has_age = |age_ms| {
+            elapsed_time.get_cutoff_ts(Timestamp::MAX, Duration::from_millis(age_ms)).physical_ms()
+                >= cluster_ms
+        };
+        if !has_age(0) {
+            return 0;
+        }
+        let (mut low_ms, mut high_ms) = (0, max_age_ms + 1);
+        while high_ms - low_ms > 1 {
+            let middle_ms = low_ms.midpoint(high_ms);
+            *(if has_age(middle_ms) { &mut low_ms } else { &mut high_ms }) = middle_ms;
+        }
+        low_ms + (self.monotonic_ms - arrival_ms) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START_MS: u64 = 1_800_000_000_000;
+
+    /// Runs rounds until a key that is written after 1 s is due, and returns its age by then.
+    fn measure_lifetime_ms(ttl_ms: u64, get_offset_ms: impl Fn(u64) -> u64) -> u64 {
+        let get_timestamp =
+            |time_ms| Timestamp::from_physical_ms(START_MS + time_ms + get_offset_ms(time_ms));
+        let expiry = Expiry { ttl_ms, deadline_ms: 0 }.start_at(get_timestamp(1000));
+        let mut clock = ExpiryClock::default();
+        let is_due = |time_ms: &u64| {
+            let now = MonotonicTime::default() + Duration::from_millis(*time_ms);
+            clock.observe_round(get_timestamp(*time_ms), now, None);
+            clock.estimate_due_ms(expiry) <= clock.get_current_ms()
+        };
+        // Each minute has an outage of 3 s.
+        (0..).step_by(100).filter(|time_ms| time_ms % 60_000 < 57_000).find(is_due).unwrap() - 1000
+    }
+
+    #[test]
+    fn clock_steps_and_outages_neither_shorten_nor_extend_a_ttl() {
+        for ttl_ms in [5000, 48 * 3_600_000] {
+            for (step_time_ms, step_ms) in [(0, 0), (500, 3_600_000), (1100, 300), (3000, 1 << 32)]
+            {
+                let lifetime_ms =
+                    measure_lifetime_ms(
+                        ttl_ms,
+                        |time_ms| if time_ms < step_time_ms { 0 } else { step_ms },
+                    );
+                assert!(
+                    (ttl_ms..=ttl_ms + 600).contains(&lifetime_ms),
+                    "{lifetime_ms} ms with a step of {step_ms} ms"
+                );
+            }
+        }
+    }
+}
