@@ -115,6 +115,9 @@ pub struct Commit {
     pub conditions: Vec<(String, Expected)>,
     pub read_set: Option<ReadSet>,
     pub writes: Writes,
+    /// Of every put.
+    #[serde(default)]
+    pub ttl_ms: Option<u64>,
     /// Their keys are not in `writes`.
     #[serde(default)]
     pub adds: BTreeMap<String, Increment>,

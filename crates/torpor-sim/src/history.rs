@@ -1,6 +1,7 @@
 //! What clients sent and received during a run, and the traffic that regions caused.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +48,8 @@ pub(crate) struct History {
     pub applied_versions: AppliedVersions,
     /// A transaction's origin tag is its index here.
     pub txns: Vec<TxnRecord>,
+    /// The indexes in `txns` of the expiries, by commit timestamp. They are added after the run.
+    pub expiry_indexes: BTreeMap<Timestamp, usize>,
     /// Only the reads that succeeded.
     pub reads: Vec<ReadRecord>,
     pub subscriptions: Vec<SubscriptionRecord>,
@@ -126,7 +129,7 @@ pub(crate) fn encode_origin(txn_index: usize) -> Bytes {
     txn_index.to_string().into()
 }
 
-pub(crate) fn decode_origin(origin: &[u8]) -> Option<usize> {
+fn decode_origin(origin: &[u8]) -> Option<usize> {
     str::from_utf8(origin).ok()?.parse().ok()
 }
 
@@ -232,6 +235,10 @@ pub(crate) enum TrafficKind {
 }
 
 impl History {
+    pub fn find_txn_index(&self, origin: &[u8], commit_ts: Timestamp) -> Option<usize> {
+        decode_origin(origin).or_else(|| self.expiry_indexes.get(&commit_ts).copied())
+    }
+
     pub fn add_coverage(&self, coverage: &mut Coverage) {
         for txn in &self.txns {
             let branch = match txn.get_outcome() {

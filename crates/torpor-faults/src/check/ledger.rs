@@ -54,6 +54,12 @@ pub struct Version<'a> {
     pub value: Option<&'a str>,
 }
 
+/// Every deletion of a client has an identity. The number of an expiry is its commit timestamp.
+fn find_expired_key(event: &FeedEvent) -> Option<&String> {
+    let FeedEvent::Txn { txn: None, changes, .. } = event else { return None };
+    if let [(key, None)] = &changes[..] { Some(key) } else { None }
+}
+
 pub fn parse_counter(value: Option<&str>) -> Option<i64> {
     value.unwrap_or("0").parse().ok()
 }
@@ -124,6 +130,26 @@ impl<'a> Ledger<'a> {
         report: &mut Report,
     ) -> Result<()> {
         let FeedEvent::Txn { commit_ts, .. } = event else { return Ok(()) };
+        if let Some(key) = find_expired_key(event) {
+            // Start times are distinct. An expiry can have begun at any time.
+            let start_us = self.txns.len() as u64;
+            self.txns.entry(commit_ts.0).or_insert_with(|| {
+                let commit = Commit {
+                    txn: commit_ts.0,
+                    writes: [(key.clone(), None)].into(),
+                    ..Commit::default()
+                };
+                TxnOperation {
+                    start_us,
+                    end_us: time_us,
+                    commit: Box::leak(commit.into()),
+                    outcome: None,
+                    commit_ts: Some(*commit_ts),
+                    effective_try_count: 1,
+                    is_expired: false,
+                }
+            });
+        }
         let number = self.identify_feed_txn(event).context("no client sent this transaction")?;
         let txn = self.txns.get_mut(&number).expect("an identified transaction exists");
         ensure!(!txn.is_expired, "its client was told that it had expired");
@@ -142,7 +168,10 @@ impl<'a> Ledger<'a> {
 
     /// Returns the transaction that a `FeedEvent::Txn` delivers.
     pub fn identify_feed_txn(&self, event: &FeedEvent) -> Option<TxnNumber> {
-        let FeedEvent::Txn { txn, changes, .. } = event else { return None };
+        let FeedEvent::Txn { txn, changes, commit_ts } = event else { return None };
+        if find_expired_key(event).is_some() {
+            return Some(commit_ts.0);
+        }
         let parse_value = || changes.first()?.1.as_ref()?.split_once('.')?.0.parse().ok();
         let number = txn.or_else(parse_value)?;
         (self.txns.get(&number)?.commit.first_try_ms.is_some() == txn.is_some()).then_some(number)

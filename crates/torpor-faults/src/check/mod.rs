@@ -2,6 +2,7 @@
 
 pub mod bulk;
 pub mod disaster;
+mod expiry;
 mod feed;
 mod lag;
 mod ledger;
@@ -39,6 +40,8 @@ pub enum Checker {
     RealTimeOrder,
     /// Each consumer receives every change once, in order, before a resolved timestamp covers it.
     Feed,
+    /// A key expires only after its deadline, and then does.
+    Expiry,
     /// Nothing is served without a majority.
     Outage,
     /// Resolved timestamps lag by at most the limit.
@@ -107,6 +110,7 @@ pub fn check_history(records: &[Record], lag_limit: Option<Duration>) -> Result<
     let points = serializability::check_strict_serializability(&ledger, &mut report);
     linearizability::check_linearizability(&ledger, &points, &mut report);
     feed::check_feeds(records, &ledger, &mut report);
+    expiry::check_expiries(&ledger, &mut report);
     named_feed::check_named_feeds(records, &mut report);
     outage::check_outages(records, &ledger, &mut report);
     lag::check_lag(records, keys, lag_limit, &mut report);

@@ -127,6 +127,22 @@ fn add_needs_its_sum_and_its_bounds() {
 }
 
 #[test]
+fn expiry_needs_a_deadline_that_has_passed() {
+    let changes = vec![("b".into(), None)];
+    let expiry = FeedEvent::Txn { txn: None, commit_ts: build_ts(35), changes };
+    let feed = [build_correct_feed(), [build_feed_txn(3, &["b"], 30), expiry]].concat();
+    for (ttl_ms, expected) in
+        [(Some(5), &[][..]), (Some(6), &[Checker::Expiry]), (None, &[Checker::Expiry])]
+    {
+        History::new()
+            .add_commit(Commit { ttl_ms, ..build_puts(3, &["b"]) }, Reply::Committed(build_ts(30)))
+            .add_feed(true, &feed)
+            .add_get("b", None)
+            .assert_failing_checkers(expected);
+    }
+}
+
+#[test]
 fn history_without_an_end_fails() {
     let report = check_history(&History::new().records, None).unwrap();
     assert!(report.violations.contains_key(&Checker::Completeness));

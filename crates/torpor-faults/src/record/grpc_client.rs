@@ -115,8 +115,9 @@ impl GrpcCall<'_> {
         if let ([v1::Mutation { kind: Some(kind) }], true) = (&request.mutations[..], is_blind) {
             let identity = request.identity;
             let response = match kind.clone() {
-                mutation::Kind::Put(mutation::Put { key, value }) => {
+                mutation::Kind::Put(mutation::Put { key, value, ttl_ms }) => {
                     let request = self.build_request(v1::PutRequest {
+                        ttl_ms,
                         key,
                         value,
                         identity,
@@ -157,7 +158,9 @@ impl GrpcCall<'_> {
         let mutations = commit.writes.iter().map(|(key, value)| {
             let key = encode_text(key);
             let kind = match value.as_deref().map(encode_text) {
-                Some(value) => mutation::Kind::Put(mutation::Put { key, value }),
+                Some(value) => {
+                    mutation::Kind::Put(mutation::Put { key, value, ttl_ms: commit.ttl_ms })
+                }
                 None => mutation::Kind::Delete(mutation::Delete { key }),
             };
             v1::Mutation { kind: Some(kind) }

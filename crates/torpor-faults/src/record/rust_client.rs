@@ -65,8 +65,9 @@ pub async fn send_commit(
     commit: &Commit,
     attempt: u32,
 ) -> Reply {
+    let expiry = commit.ttl_ms.map(Duration::from_millis).map(api::Expiry::from_ttl);
     let mutations = commit.writes.iter().map(|(key, value)| match value {
-        Some(value) => api::Mutation::Put { key: encode_text(key), value: encode_text(value) },
+        Some(value) => api::Mutation::create_put(encode_text(key), encode_text(value), expiry),
         None => api::Mutation::Delete { key: encode_text(key) },
     });
     let adds = commit

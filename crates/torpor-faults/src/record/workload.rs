@@ -38,7 +38,7 @@ impl WorkloadClient {
 
     pub async fn run(mut self) {
         while !self.recording.is_load_stopped.load(Relaxed) {
-            let choice_count = if self.recording.is_read_only.load(Relaxed) { 55 } else { 110 };
+            let choice_count = if self.recording.is_read_only.load(Relaxed) { 55 } else { 113 };
             match self.rng.random_range(0..choice_count) {
                 0..55 => self.run_read().await,
                 55..70 => self.run_blind_write().await,
@@ -46,7 +46,8 @@ impl WorkloadClient {
                 80..90 => self.run_transaction().await,
                 90..94 => self.run_library_transaction().await,
                 94..100 => self.resend_commit().await,
-                _ => self.run_adds().await,
+                100..110 => self.run_adds().await,
+                _ => self.run_expiring_write().await,
             }
             let think_time_ms = self.rng.random_range(0..MAX_THINK_TIME_MS);
             tokio::time::sleep(Duration::from_millis(think_time_ms)).await;
@@ -83,6 +84,12 @@ impl WorkloadClient {
         let keys = self.choose_keys(max_key_count);
         let has_identity = self.rng.random_bool(0.9);
         let commit = self.build_commit(keys, has_identity);
+        self.send_commit(commit).await;
+    }
+
+    async fn run_expiring_write(&mut self) {
+        let (keys, ttl_ms) = (self.choose_keys(3), Some(1 << self.rng.random_range(0..12)));
+        let commit = Commit { ttl_ms, ..self.build_commit(keys, true) };
         self.send_commit(commit).await;
     }
 

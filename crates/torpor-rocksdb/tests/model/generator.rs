@@ -8,6 +8,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use torpor_engine::{Engine, WriteBatch};
+use torpor_proto::expiry::Expiry;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{
     CommittedWrite, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord, TxnHeader,
@@ -155,6 +156,16 @@ impl Generator {
         let mutations = keys.into_iter().map(|key| match self.rng.random_ratio(1, 5) {
             true => Mutation::Delete { key },
             false => Mutation::Put { key, value: self.generate_value() },
+        });
+        // This draws no number, so that each seed keeps its keys and values.
+        let mutations = mutations.map(|mutation| match (mutation, header.partition_hash % 4) {
+            (Mutation::Put { key, value }, 0) => Mutation::ExpiringPut {
+                key,
+                value,
+                expiry: Expiry { ttl_ms: 7, deadline_ms: commit_ts.0 },
+            },
+            (Mutation::Delete { key }, 0) => Mutation::Expire { key },
+            (mutation, _) => mutation,
         });
         let mutations = mutations.collect();
         self.writes.push(CommittedWrite::new(commit_ts, header, mutations));

@@ -8,7 +8,7 @@ use torpor_proto::{Error, KeyRange, Timestamp};
 use super::model::Model;
 use super::{CheckResult, Property};
 use crate::config::ClusterConfig;
-use crate::history::{FeedRecord, History, SubscriptionRecord, decode_origin};
+use crate::history::{FeedRecord, History, SubscriptionRecord};
 use crate::time::VirtualTime;
 
 /// A timestamp can be this far behind the cluster's time when it is issued.
@@ -36,13 +36,15 @@ fn check_subscription(
     for (moment, event) in &subscription.events {
         let result = match event {
             FeedRecord::Write(write) if subscription.is_ordered => {
-                streams[0].accept_write(write, &write.mutations)
+                streams[0].accept_write(history, write, &write.mutations)
             }
             FeedRecord::Write(write) => {
                 let find_index = |mutation: &Mutation| model.spans.find_index(mutation.key());
                 let mut parts =
                     write.mutations.chunk_by(|left, right| find_index(left) == find_index(right));
-                parts.try_for_each(|part| streams[find_index(&part[0])].accept_write(write, part))
+                parts.try_for_each(|part| {
+                    streams[find_index(&part[0])].accept_write(history, write, part)
+                })
             }
             FeedRecord::Resolved(ts) => {
                 streams.iter().try_for_each(|stream| stream.accept_resolved(*ts))
@@ -133,11 +135,17 @@ impl<'a> ExpectedStream<'a> {
         Self(writes.collect())
     }
 
-    fn accept_write(&mut self, write: &CommittedWrite, part: &[Mutation]) -> Result<(), Mismatch> {
+    fn accept_write(
+        &mut self,
+        history: &History,
+        write: &CommittedWrite,
+        part: &[Mutation],
+    ) -> Result<(), Mismatch> {
         match self.0.pop() {
             Some(expected)
                 if expected.commit_ts == write.commit_ts
-                    && Some(expected.txn_index) == decode_origin(&write.header.origin)
+                    && Some(expected.txn_index)
+                        == history.find_txn_index(&write.header.origin, write.commit_ts)
                     && expected.mutations.iter().copied().eq(part) =>
             {
                 Ok(())

@@ -1,6 +1,7 @@
 //! One checker per property. Each judges the history of a finished run.
 
 mod durability;
+pub(crate) mod expiry;
 mod feed;
 mod fresh_reads;
 mod model;
@@ -45,6 +46,8 @@ pub enum Property {
     Serializability,
     #[strum(to_string = "feed completeness and order")]
     Feed,
+    #[strum(to_string = "expiry")]
+    Expiry,
     #[strum(to_string = "recovery")]
     Recovery,
     /// An assertion failed, in the production code or in the simulator.
@@ -118,6 +121,7 @@ pub(crate) fn check_history(
         silence::check_silence(history, config, coverage),
         serializability::check_serializability(config, history, audit, &model),
         feed::check_feeds(config, history, &model),
+        expiry::check_expiries(history, audit, &model),
         overload::check_overloads(history),
     ];
     results.into_iter().filter_map(Result::err).collect()

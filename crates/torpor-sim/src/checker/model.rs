@@ -8,7 +8,7 @@ use torpor_proto::txn::Mutation;
 use torpor_proto::{Key, KeyRange, Timestamp, Value};
 
 use super::spans::Spans;
-use crate::history::{History, ObservedRow, ReadRecord, decode_origin};
+use crate::history::{History, ObservedRow, ReadRecord};
 
 /// A commit timestamp, and the value that the commit wrote or `None` for a deletion.
 type Version = (Timestamp, Option<Value>);
@@ -31,7 +31,7 @@ impl Model {
         let acknowledged = history.txns.iter().map(|txn| Some(txn.get_acknowledgement()?.1));
         let mut commit_timestamps: Vec<_> = acknowledged.collect();
         for (applied_ts, origin) in history.applied_writes.lock().iter() {
-            let txn_index = decode_origin(origin);
+            let txn_index = history.find_txn_index(origin, *applied_ts);
             if let Some(commit_ts) = txn_index.and_then(|index| commit_timestamps.get_mut(index)) {
                 commit_ts.get_or_insert(*applied_ts);
             }
@@ -41,16 +41,20 @@ impl Model {
         commits.sort();
         let mut versions = BTreeMap::<Key, Vec<Version>>::new();
         let mut writes = vec![Vec::new(); history.txns.len()];
+        let mut expiries = BTreeMap::new();
         for &(commit_ts, txn_index) in &commits {
             for mutation in &history.txns[txn_index].mutations {
                 let versions = versions.entry(mutation.key().clone()).or_default();
+                let expiry = expiries.entry(mutation.key()).or_default();
                 let mut mutation = mutation.clone();
+                mutation.start_expiry(commit_ts);
                 if let Mutation::Add { key, increment } = &mutation
                     && let Ok(actual) = parse_counter(versions.last().and_then(|it| it.1.as_ref()))
                     && let Ok(sum) = increment.apply_to(actual)
                 {
-                    mutation = Mutation::Put { key: key.clone(), value: format_counter(sum) };
+                    mutation = Mutation::create_put(key.clone(), format_counter(sum), *expiry);
                 }
+                *expiry = mutation.get_expiry();
                 versions.push((commit_ts, mutation.value().cloned()));
                 writes[txn_index].push(mutation);
             }

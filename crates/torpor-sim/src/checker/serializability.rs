@@ -13,9 +13,7 @@ use super::feed::may_be_collected;
 use super::model::{Model, are_rows_equal};
 use super::{Audit, CheckResult, Property, Violation};
 use crate::config::ClusterConfig;
-use crate::history::{
-    History, Moment, ObservedRow, ReadExpectation, ReadRecord, TxnRecord, decode_origin,
-};
+use crate::history::{History, Moment, ObservedRow, ReadExpectation, ReadRecord, TxnRecord};
 
 pub(super) fn check_serializability(
     config: &ClusterConfig,
@@ -82,7 +80,7 @@ impl Checker<'_> {
         for (applied_ts, origin) in
             self.history.applied_writes.lock().iter().cloned().chain(delivered)
         {
-            let txn_index = decode_origin(&origin);
+            let txn_index = self.history.find_txn_index(&origin, applied_ts);
             let commit_ts = txn_index.and_then(|index| *self.model.commit_timestamps.get(index)?);
             if commit_ts != Some(applied_ts) {
                 return fail(format!(

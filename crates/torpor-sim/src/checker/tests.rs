@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::add::{AddFailure, Increment};
+use torpor_proto::expiry::Expiry;
 use torpor_proto::region::{MovePhase, Peer, ReplicaMove};
 use torpor_proto::txn::{Mutation, Outcome};
 use torpor_proto::{KeyRange, NodeId, RegionId, ReplicaId, Term};
@@ -40,6 +41,7 @@ fn find_violated_properties_after(
     steps(&mut cluster);
     let mut audit = audit_cluster(&mut cluster).unwrap();
     let mut history = cluster.environment.recorder.history.borrow_mut();
+    super::expiry::record_expiries(&mut history, audit.time);
     corrupt(&mut history, &mut audit);
     let violations =
         check_history(&cluster.environment.config, &history, &audit, &mut Coverage::default());
@@ -153,6 +155,29 @@ fn wrong_sum_passed_bound_or_untrue_failure_of_an_add_is_a_violation() {
         history.txns[3].results[0].1 = Ok(Outcome::AddFailed { key, failure });
     });
     assert_eq!(properties, [Property::Serializability]);
+}
+
+#[test]
+fn early_unfounded_or_missing_expiry_is_a_violation() {
+    let create_put = |ttl_secs: Option<u64>| {
+        let expiry = ttl_secs.map(|secs| Expiry::from_ttl(Duration::from_secs(secs)));
+        vec![Mutation::create_put(get_key(RegionId(1), 1), "value".into(), expiry)]
+    };
+    for (sent, recorded) in
+        [(Some(1), Some(1)), (Some(1), Some(3)), (Some(1), None), (None, Some(1))]
+    {
+        let draft = TxnDraft { mutations: create_put(sent), ..TxnDraft::default() };
+        let commit_put = |cluster: &mut Cluster| {
+            let commit = async |session: crate::Session<_>| session.commit(draft).await;
+            cluster.execute(cluster.get_clients()[0], commit).unwrap();
+            cluster.advance(Duration::from_secs(5));
+        };
+        let properties = find_violated_properties_after(commit_put, |it, _| {
+            it.txns[2].mutations = create_put(recorded)
+        });
+        assert_eq!(properties.contains(&Property::Expiry), sent != recorded);
+        assert_eq!(properties.is_empty(), sent == recorded);
+    }
 }
 
 #[test]

@@ -16,6 +16,7 @@ use torpor_proto::message::NodeMessage;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{NodeId, RegionId, Timestamp};
 
+use crate::checker::expiry::{record_expiries, wait_for_deadlines};
 use crate::checker::recovery::{audit_cluster, check_recovery};
 use crate::checker::{Violation, check_history};
 use crate::config::{CLIENT_COUNT, ClusterConfig};
@@ -253,10 +254,14 @@ impl Cluster {
     /// Repairs every fault, checks that the cluster recovers, and runs all checkers on the history.
     pub fn find_violations(&mut self) -> Vec<Violation> {
         self.repair_all();
-        match check_recovery(self).and_then(|()| audit_cluster(self)) {
+        match check_recovery(self)
+            .map(|()| wait_for_deadlines(self))
+            .and_then(|()| audit_cluster(self))
+        {
             Err(violation) => vec![violation],
             Ok(audit) => {
                 let Environment { config, recorder, coverage, .. } = &mut self.environment;
+                record_expiries(&mut recorder.history.borrow_mut(), audit.time);
                 check_history(config, &recorder.history.borrow(), &audit, coverage)
             }
         }

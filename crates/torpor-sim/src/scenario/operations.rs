@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use torpor_proto::add::{Increment, format_counter};
+use torpor_proto::expiry::Expiry;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::txn::{Condition, Expected, Mutation, ReadSet};
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
 use torpor_routing::{Freshness, Network, ReadOptions, Scan};
 
 use super::Profile;
+use crate::checker::expiry::MAX_AWAITED_TTL_MS;
 use crate::cluster::Cluster;
 use crate::config::get_key;
 use crate::random::Random;
@@ -163,6 +165,7 @@ pub(super) struct OperationGenerator {
     repeat_percent: u32,
     /// If it is not 0, nearly every other value is an integer too.
     add_percent: u32,
+    ttl_percent: u32,
     value_count: u64,
 }
 
@@ -176,6 +179,7 @@ impl OperationGenerator {
         Self {
             repeat_percent: random.choose(&[0, 10, 50]),
             add_percent: random.choose(&[0, 0, 0, 30, 90]),
+            ttl_percent: random.choose(&[0, 0, 0, 0, 20, 80]),
             random,
             key_space,
             creation_ts,
@@ -298,6 +302,14 @@ impl OperationGenerator {
                 4 => Mutation::Put { key, value: format!("v{:-<300}", self.value_count).into() },
                 _ => Mutation::Put { key, value: format!("v{}", self.value_count).into() },
             }
+        });
+        let mutations = Vec::from_iter(mutations).into_iter().map(|mutation| match mutation {
+            Mutation::Put { key, value } if self.random.draw_bool(self.ttl_percent) => {
+                let expiry =
+                    Expiry::from_ttl(self.random.draw_log_uniform_ms(1, MAX_AWAITED_TTL_MS));
+                Mutation::ExpiringPut { key, value, expiry }
+            }
+            mutation => mutation,
         });
         mutations.collect()
     }

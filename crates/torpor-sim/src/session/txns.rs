@@ -158,6 +158,10 @@ impl<N: Network> Session<N> {
             match mutation {
                 Mutation::Put { key, value } => txn.put(key, value),
                 Mutation::Delete { key } => txn.delete(key),
+                Mutation::ExpiringPut { key, value, expiry } => {
+                    txn.put_with_ttl(key, value, Duration::from_millis(expiry.ttl_ms))
+                }
+                Mutation::Expire { .. } => unreachable!("no client sends an expiry"),
                 Mutation::Add { key, increment } => {
                     txn.add(key, increment).expect("the keys are distinct")
                 }

@@ -11,6 +11,7 @@ mod delayed_messages;
 mod disasters;
 mod distant_zones;
 mod exhausted_buffer;
+mod expiry;
 mod failover;
 mod feed;
 mod fenced_streams;

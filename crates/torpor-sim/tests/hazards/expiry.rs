@@ -1,0 +1,93 @@
+//! Deadlines in idle regions, and across failures and clock steps.
+
+use std::time::Duration;
+
+use torpor_proto::Key;
+use torpor_proto::expiry::Expiry;
+use torpor_proto::txn::Mutation;
+use torpor_routing::Freshness::Fresh;
+use torpor_sim::{Fault, NodeSet, TxnDraft, get_key};
+
+use crate::fixture::*;
+
+fn put_with_ttl(script: &mut Script, keys: &[Key], ttl: Duration) {
+    let put =
+        |key: &Key| Mutation::create_put(key.clone(), "1".into(), Some(Expiry::from_ttl(ttl)));
+    let (client, draft) = (
+        script.consumer,
+        TxnDraft { mutations: keys.iter().map(put).collect(), ..TxnDraft::default() },
+    );
+    script.execute(client, async |session| session.commit(draft).await).unwrap();
+}
+
+#[test]
+fn regions_stay_silent_until_a_deadline_and_delete_within_a_second() {
+    run_script(|script| {
+        put_with_ttl(script, &[get_key(REGION, 1), get_key(NEXT_REGION, 1)], 20 * SECOND);
+        script.advance(5 * SECOND);
+        let message_count = script.get_count("region_messages");
+        script.advance(14_900 * MILLISECOND);
+        assert_eq!(script.get_count("region_messages"), message_count);
+        script.advance(SECOND);
+        assert_eq!([script.get_count("expiries"), script.get_count("deadline_scans")], [2, 0]);
+    });
+}
+
+#[test]
+fn removed_deadline_wakes_neither_its_leader_nor_a_later_one() {
+    run_script(|script| {
+        put_with_ttl(script, &[get_key(REGION, 0)], 15 * SECOND);
+        script.put_value("permanent");
+        script.advance(3 * SECOND);
+        script.cut_power(script.leader);
+        script.advance(7 * SECOND);
+        let wakeup_count = script.get_count("wakeups");
+        script.advance(10 * SECOND);
+        assert_eq!(
+            [script.get_count("wakeups"), script.get_count("deadline_scans")],
+            [wakeup_count, 1]
+        );
+        assert_eq!(script.read_value(script.followers[0], Fresh).unwrap(), "permanent");
+    });
+}
+
+#[test]
+fn clock_step_and_restarts_of_all_stores_neither_shorten_nor_restart_a_ttl() {
+    run_script(|script| {
+        let due_time = script.get_time() + 40 * SECOND;
+        put_with_ttl(script, &[get_key(REGION, 1)], 40 * SECOND);
+        script.advance(10 * SECOND);
+        for node in NodeSet::MEMBERS.iter() {
+            script.inject(Fault::StepClock { node, offset_ms: 60_000 });
+        }
+        for store in script.get_stores().iter() {
+            script.advance(5 * SECOND);
+            script.restart_node(store);
+        }
+        script.wait_until(30 * SECOND, |it| it.get_count("expiries") > 0);
+        let time = script.get_time();
+        assert!(
+            (due_time..due_time + 2 * SECOND).contains(&time),
+            "due at {due_time}, deleted at {time}"
+        );
+    });
+}
+
+#[test]
+fn counter_expires_although_transactions_keep_adding_to_it() {
+    run_script(|script| {
+        put_with_ttl(script, &[get_key(NEXT_REGION, 0)], SECOND);
+        for index in 0..16 {
+            script.advance(MILLISECOND);
+            script.start_loop(script.consumer, async move |session, _| {
+                let mut draft = create_draft(&[get_key(REGION, index)], "other");
+                draft
+                    .mutations
+                    .push(Mutation::Add { key: get_key(NEXT_REGION, 0), increment: 1.into() });
+                session.commit(draft).await.is_ok()
+            });
+        }
+        script.advance(2 * SECOND);
+        assert_eq!(script.get_count("expiries"), 1);
+    });
+}
