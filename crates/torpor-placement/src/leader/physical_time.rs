@@ -29,10 +29,20 @@ impl PhysicalTime {
     pub fn advance_time(&mut self, now: MonotonicTime, median_ms: u64) -> u64 {
         let min_ms = self.base_ms + scale_to_slowest_rate(now - self.base_time).as_millis() as u64;
         let is_step = median_ms > min_ms + MAX_UNCONFIRMED_STEP_MS;
+        if is_step && self.step_time.is_none() {
+            *self = Self::new(now, min_ms);
+        }
         self.step_time = is_step.then(|| self.step_time.unwrap_or(now));
         let is_unconfirmed =
             self.step_time.is_some_and(|time| now - time < STEP_CONFIRMATION_DELAY);
-        if median_ms <= min_ms || is_unconfirmed {
+        if is_unconfirmed {
+            // The median is ahead, so there is no lead to give up.
+            let elapsed_ms = (now - self.base_time).as_millis() as u64;
+            self.base_ms += elapsed_ms;
+            self.base_time = self.base_time + Duration::from_millis(elapsed_ms);
+            return self.base_ms;
+        }
+        if median_ms <= min_ms {
             return min_ms;
         }
         *self = Self::new(now, median_ms);

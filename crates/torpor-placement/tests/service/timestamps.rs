@@ -78,7 +78,7 @@ fn large_step_of_two_clocks_is_followed_only_if_it_lasts() {
     let mut cluster = Cluster::start(1, Tuning::default());
     get_timestamp(&mut cluster, MEMBER_IDS[0]);
     for (offset_ms, duration_ms, expected_lead_ms) in
-        [(2 * HOUR_MS, 10_000, -1000), (0, 1000, 0), (2 * HOUR_MS, 121_000, 2 * HOUR_MS)]
+        [(2 * HOUR_MS, 10_000, 0), (0, 1000, 0), (2 * HOUR_MS, 121_000, 2 * HOUR_MS)]
     {
         set_majority_clock_offset(&mut cluster, offset_ms);
         cluster.run_for_ms(duration_ms);
