@@ -13,6 +13,10 @@ every write that it appends. So a deletion needs no read and no condition. A sca
 
 Each deletion is a transaction of its own, which passes the lock table like any other write.
 
+A script with a clock step of just over a minute found a deletion 3.4 s late. While the placement leader ignored such a step,
+timestamps ran at 90%, as they do while they are ahead. They now keep their rate. A wait for elapsed time is also scheduled for
+the slowest rate, since after a corrected step it could have ended 11% late.
+
 ## Options that were not built
 
 | Question | Rejected | Reason |

@@ -91,3 +91,16 @@ fn counter_expires_although_transactions_keep_adding_to_it() {
         assert_eq!(script.get_count("expiries"), 1);
     });
 }
+
+#[test]
+fn clock_step_deletes_no_key_early() {
+    run_script(|script| {
+        put_with_ttl(script, &[get_key(REGION, 1)], 10 * SECOND);
+        for node in NodeSet::MEMBERS.iter() {
+            script.inject(Fault::StepClock { node, offset_ms: 30_000 });
+        }
+        script.advance(9900 * MILLISECOND);
+        assert_eq!(script.get_count("expiries"), 0);
+        script.wait_for_count("expiries", 2 * SECOND);
+    });
+}

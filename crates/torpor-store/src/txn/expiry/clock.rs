@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_proto::cluster_clock::scale_to_slowest_rate;
 use torpor_proto::elapsed_time::ElapsedTime;
 use torpor_proto::expiry::Expiry;
 use torpor_proto::{MonotonicTime, Timestamp};
@@ -93,7 +94,11 @@ impl ExpiryClock {
             age_ms => match age_ms.max(self.get_inherited_age_ms(start_ms, ttl_ms + 1)) {
                 age_ms if age_ms > ttl_ms => deadline_ms,
                 _ if self.inherited.is_none() => current_ms + INHERITANCE_WAIT_MS,
-                age_ms => current_ms + 1 + (ttl_ms - age_ms),
+                // The cluster's time can run slowly while the rest of the TTL elapses.
+                age_ms => {
+                    let remaining = scale_to_slowest_rate(Duration::from_millis(ttl_ms - age_ms));
+                    current_ms + 1 + remaining.as_millis() as u64
+                }
             },
         }
     }
@@ -146,6 +151,18 @@ mod tests {
         };
         // Each minute has an outage of 3 s.
         (0..).step_by(100).filter(|time_ms| time_ms % 60_000 < 57_000).find(is_due).unwrap() - 1000
+    }
+
+    #[test]
+    fn estimate_is_not_late_while_a_corrected_step_slows_the_timestamps() {
+        let (expiry, mut clock) =
+            (Expiry { ttl_ms: 100_000, deadline_ms: START_MS + 100_000 }, ExpiryClock::default());
+        let elapsed_time = Arc::default();
+        for (time_ms, cluster_ms) in [(0, START_MS), (100, START_MS + 3_600_000)] {
+            let now = MonotonicTime::default() + Duration::from_millis(time_ms);
+            clock.observe_round(Timestamp::from_physical_ms(cluster_ms), now, Some(&elapsed_time));
+        }
+        assert_eq!(clock.estimate_due_ms(expiry) - clock.get_current_ms(), 90_001);
     }
 
     #[test]
