@@ -153,7 +153,7 @@ pub enum FromPlacement {
     SpanPoints(SpanPoints),
     /// Follows every collection point: the named feed that holds it back, if any.
     HoldingFeed(Option<Box<str>>),
-    /// Tells a store that has started how old the earlier timestamps are.
+    /// Tells a store how old the timestamps from before its start are.
     ElapsedTime(Arc<ElapsedTime>),
     /// Its cost follows the store's replica count.
     AuditRequest,

@@ -129,7 +129,7 @@ pub(crate) struct RoundInput {
     /// For one worker to pass to the engine.
     pub collection_point: Option<CollectionPoint>,
     pub span_points: Option<SpanPoints>,
-    /// As of about the start of the store.
+    /// As of about the first deadline since the start of the store.
     pub elapsed_time: Option<Arc<ElapsedTime>>,
     pub vacancy_request: VacancyRequest,
     pub is_audit_requested: bool,
@@ -197,6 +197,8 @@ pub(crate) struct RoundReport {
     pub vacancy_request: VacancyRequest,
     pub has_stalled_leader: bool,
     pub has_late_commits: bool,
+    /// One of the worker's leaders has a key that expires.
+    pub has_deadlines: bool,
     pub has_slow_disk: bool,
     pub speed_sample: SpeedSample,
     /// The stores that hibernated leaders wait to hand over to.

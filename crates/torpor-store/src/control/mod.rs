@@ -103,7 +103,9 @@ pub struct Control {
     reporter: Reporter,
     new_collection_point: Option<CollectionPoint>,
     outage_observer: OutageObserver,
+    /// It can have 100 KB, so only a store with deadlines requests it.
     elapsed_time: Option<Arc<ElapsedTime>>,
+    has_seen_deadlines: bool,
     new_span_points: Option<SpanPoints>,
     vacancy_request: VacancyRequest,
     /// The members that get an audit from the next round.
@@ -162,6 +164,7 @@ impl Control {
             new_collection_point: None,
             outage_observer: OutageObserver::default(),
             elapsed_time: None,
+            has_seen_deadlines: false,
             new_span_points: None,
             vacancy_request: VacancyRequest::default(),
             audit_requesters: BTreeSet::new(),
@@ -218,7 +221,7 @@ impl Control {
             silent_neighbors: std::array::from_fn(|_| silent_neighbors.next()),
             outage: self.outage_observer.find_outage(now),
             version: self.config.version.get_node_version(),
-            needs_elapsed_time: self.elapsed_time.is_none(),
+            needs_elapsed_time: self.has_seen_deadlines && self.elapsed_time.is_none(),
             ..self.latest_report.get_report(now)
         }
     }
@@ -603,6 +606,7 @@ impl Control {
         if report.has_stalled_leader {
             self.detector.start_probation(Probation::AfterStall);
         }
+        self.has_seen_deadlines |= report.has_deadlines;
         if report.has_late_commits {
             self.detector.record_late_commits();
         }

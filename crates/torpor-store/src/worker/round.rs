@@ -168,6 +168,7 @@ impl Worker {
             speed_sample: self.context.output.speed_meter.take_sample(self.context.env.now),
             preferred_stores: self.context.sessions.list_preferred_stores(),
             has_late_commits: self.context.take_late_commits(),
+            has_deadlines: self.context.expiries.has_deadlines(),
         };
         self.context.output.send_to_control(ControlEvent::RoundFinished(Box::new(report)));
         self.release_deferred_messages();

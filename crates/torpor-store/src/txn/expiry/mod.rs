@@ -97,6 +97,10 @@ impl Expiries {
         (self.visits.first()?.0 <= self.clock.get_current_ms()).then_some(self.next_step_at)
     }
 
+    pub fn has_deadlines(&self) -> bool {
+        !self.visits.is_empty() || !self.schedules.is_empty()
+    }
+
     pub fn add_leader(&mut self, state: &RegionState) {
         if let Some(due_ms) = state.summary.get_next_expiry_ms() {
             self.set_visit_time(state.descriptor.id, due_ms);
