@@ -83,7 +83,8 @@ impl ExpiryClock {
     }
 
     /// Returns the cluster time at which to examine the key. It is due if that has been reached.
-    pub fn estimate_due_ms(&self, Expiry { ttl_ms, deadline_ms }: Expiry) -> u64 {
+    pub fn estimate_due_ms(&self, expiry: Expiry) -> u64 {
+        let Expiry { ttl_ms, deadline_ms } = expiry;
         let current_ms = self.get_current_ms();
         if deadline_ms > current_ms {
             return deadline_ms;
