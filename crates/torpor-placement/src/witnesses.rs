@@ -1,12 +1,13 @@
 //! Keeps the members' witness sets equal to the stores that run, so that a failed store counts in no quorum.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_proto::region::{RegionAction, RegionCommand};
 use torpor_proto::stamp::WitnessEpoch;
-use torpor_proto::{LogIndex, codec};
+use torpor_proto::{LogIndex, NodeId, codec};
 use torpor_raft::RaftGroup;
 use torpor_witness::{WitnessSet, WitnessSets, ZoneId};
 
@@ -17,6 +18,8 @@ use crate::state::{Command, State};
 
 /// Each check visits every store.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// After an outage, the stores of a zone report one by one. The first must not become its only witness.
+const REMOVAL_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct WitnessChange {
@@ -44,6 +47,8 @@ pub(crate) struct WitnessPlanner {
     published_epoch: WitnessEpoch,
     certified_epoch: WitnessEpoch,
     check_time: RunningTime,
+    /// When each failed witness leaves the set. Its delay began when another store of its zone ran.
+    removal_times: BTreeMap<NodeId, RunningTime>,
 }
 
 impl WitnessPlanner {
@@ -61,6 +66,7 @@ impl WitnessPlanner {
             published_epoch: WitnessEpoch::default(),
             certified_epoch: WitnessEpoch::default(),
             check_time: RunningTime::ZERO,
+            removal_times: BTreeMap::new(),
         }
     }
 
@@ -104,7 +110,28 @@ impl WitnessPlanner {
         (std::mem::replace(&mut self.published_epoch, sets.epoch) < sets.epoch).then_some(sets)
     }
 
-    fn plan_sets(&self, context: &Context) -> Option<WitnessSets> {
+    /// Returns the set to change to, in which a failed witness stays for `REMOVAL_DELAY`.
+    fn choose_target(&mut self, context: &Context) -> WitnessSet {
+        let sets = &self.change.sets;
+        let previous = sets.incoming.as_ref().unwrap_or(&sets.current);
+        let mut target = choose_witnesses(previous, context);
+        let previous_times = std::mem::take(&mut self.removal_times);
+        for record in context.directory.list_stores().filter(|it| it.state == StoreState::Active) {
+            let store = record.info.id;
+            if previous.contains_store(store) && !target.contains_store(store) {
+                let time =
+                    previous_times.get(&store).copied().unwrap_or(context.now + REMOVAL_DELAY);
+                self.removal_times.insert(store, time);
+                if context.now < time {
+                    target.insert_store(store, ZoneId::from_name(&record.info.zone));
+                }
+            }
+        }
+        target
+    }
+
+    fn plan_sets(&mut self, context: &Context) -> Option<WitnessSets> {
+        let target = self.choose_target(context);
         let (directory, sets) = (context.directory, &*self.change.sets);
         directory.get_created_regions().ok()?;
         let records = directory.list_stores().filter(|record| record.state != StoreState::Removed);
@@ -113,7 +140,6 @@ impl WitnessPlanner {
             last_node: directory.get_last_node_id(),
             ..sets.clone()
         };
-        let target = choose_witnesses(sets.incoming.as_ref().unwrap_or(&sets.current), context);
         // A removed store never answers, so such a set can neither learn of a change nor register a start.
         if !sets.current.can_certify(|store| next.stores.contains(&store)) {
             (next.current, next.incoming) = (target, None);

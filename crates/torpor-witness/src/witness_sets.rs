@@ -21,13 +21,17 @@ impl FromIterator<(NodeId, ZoneId)> for WitnessSet {
     fn from_iter<Stores: IntoIterator<Item = (NodeId, ZoneId)>>(stores: Stores) -> Self {
         let mut set = Self::default();
         for (store, zone) in stores {
-            set.0.entry(zone).or_default().insert(store);
+            set.insert_store(store, zone);
         }
         set
     }
 }
 
 impl WitnessSet {
+    pub fn insert_store(&mut self, store: NodeId, zone: ZoneId) {
+        self.0.entry(zone).or_default().insert(store);
+    }
+
     pub fn contains_store(&self, store: NodeId) -> bool {
         self.0.values().any(|stores| stores.contains(&store))
     }
@@ -92,6 +96,10 @@ impl WitnessSets {
 
     pub fn can_certify(&self, is_available: impl Fn(NodeId) -> bool) -> bool {
         self.list_sets().all(|set| set.can_certify(&is_available))
+    }
+
+    pub(crate) fn has_witness(&self, store: NodeId) -> bool {
+        self.list_sets().any(|set| set.contains_store(store))
     }
 
     pub(crate) fn can_register(&self, has_answered: impl Fn(NodeId) -> bool) -> bool {

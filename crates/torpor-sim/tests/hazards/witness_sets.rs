@@ -119,3 +119,19 @@ fn member_restarts_while_a_zone_and_a_drained_store_stop() {
         script.put_value("new");
     });
 }
+
+#[test]
+fn first_store_that_returns_does_not_become_the_only_witness_of_its_zone() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (_, [late, failed]) = script.get_roles();
+        let first = ((list_zone(script, late) & script.get_stores()) - late).to_vec()[0];
+        let [first_cut, late_cut] = [first, late].map(|it| script.cut_links(it, NodeSet::ALL - it));
+        script.advance(5 * SECOND);
+        script.repair(first_cut);
+        script.advance(600 * MILLISECOND);
+        stop_nodes(script, list_zone(script, failed) | first);
+        script.repair(late_cut);
+        script.advance(2 * SECOND);
+        assert!(script.measure_max_lag(MAX_LAG) < MAX_LAG, "the feed has stalled");
+    });
+}

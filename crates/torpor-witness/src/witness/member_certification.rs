@@ -21,6 +21,7 @@ const SEND_INTERVAL: Duration = Duration::from_millis(2);
 const RELAYED_SEND_INTERVAL: Duration = Duration::from_millis(20);
 /// Longer than the time between two heartbeats.
 const MAX_STORE_SILENCE: Duration = Duration::from_millis(1500);
+const OTHER_RELAY_COUNT: usize = 2;
 
 type OrderedLogEnd = (Term, LogIndex);
 
@@ -120,7 +121,8 @@ impl Witness {
         let (member, incarnation_counter) = (self.config.node, self.history.current.counter);
         let end =
             MemberLogEnd { member, incarnation_counter, leader, position, epoch: self.sets.epoch };
-        for to in self.choose_member_witnesses(now, end) {
+        let relays = needs_relays.then(|| self.choose_other_relays(now)).into_iter().flatten();
+        for to in Vec::from_iter(self.choose_member_witnesses(now, end).into_iter().chain(relays)) {
             self.send_body(&[], to, Body::MemberPosition { end, needs_relays });
         }
     }
@@ -149,6 +151,16 @@ impl Witness {
         nodes
     }
 
+    /// Returns the stores outside the sets that were heard last. They may be the only ones that this member reaches.
+    fn choose_other_relays(&self, now: MonotonicTime) -> impl Iterator<Item = NodeId> {
+        let stores = self.sets.stores.iter().filter(|it| !self.sets.has_witness(**it));
+        let mut contacts =
+            Vec::from_iter(stores.filter_map(|it| Some((self.peers.get_contact_time(*it)?, *it))));
+        contacts.retain(|(contact_time, _)| now < *contact_time + MAX_STORE_SILENCE);
+        contacts.sort_unstable();
+        contacts.into_iter().rev().take(OTHER_RELAY_COUNT).map(|(_, store)| store)
+    }
+
     /// An old disk in the zone of `member` can lack the registration that excludes a delayed request.
     pub(super) fn can_certify_member(&mut self, member: &Sender) -> bool {
         member.zone != self.config.zone
@@ -173,7 +185,8 @@ impl Witness {
         if !needs_relays {
             return;
         }
-        for to in self.choose_member_witnesses(now, end) {
+        let relays = self.is_member().then(|| self.choose_other_relays(now)).into_iter().flatten();
+        for to in Vec::from_iter(self.choose_member_witnesses(now, end).into_iter().chain(relays)) {
             if to != member.node && !member.route.contains(&to) {
                 // A region must advance if one of its stores reaches one member, so one store may relay.
                 let body = Body::MemberPosition { end, needs_relays: self.is_member() };

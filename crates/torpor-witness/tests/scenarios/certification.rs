@@ -206,3 +206,14 @@ fn position_of_a_store_is_certified_only_with_the_answer_of_another_store() {
     cluster.heal_links();
     assert!(cluster.certify_position(STORES[0]));
 }
+
+#[test]
+fn member_reaches_its_witnesses_through_a_store_outside_the_set() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.publish_sets(&[&STORES[..], &[COORDINATOR]].concat(), &STORES, None);
+    cluster.run_for(2000);
+    MEMBERS.into_iter().for_each(|member| cluster.cut_links(member, STORES));
+    cluster.run_for(2000);
+    STORES.into_iter().for_each(|store| cluster.send_frame(store, COORDINATOR, None));
+    assert!(cluster.certify_position(MEMBERS[0]));
+}
