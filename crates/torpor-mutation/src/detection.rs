@@ -23,6 +23,7 @@ pub struct Detection<'a> {
     pub mutation: &'a Mutation,
     pub max_seed_count: u64,
     pub redundancy_seed_count: u64,
+    pub searches_other_scenarios: bool,
 }
 
 impl Detection<'_> {
@@ -40,6 +41,9 @@ impl Detection<'_> {
         };
         if let Some(failure) = failure {
             return Ok(Verdict::Detected(failure));
+        }
+        if !self.searches_other_scenarios {
+            return Ok(Verdict::Survived);
         }
         Ok(self.search_other_scenarios()?.map_or(Verdict::Survived, Verdict::DetectedElsewhere))
     }

@@ -31,6 +31,9 @@ struct Args {
     /// The random seeds that each redundant mutation must pass.
     #[arg(long, default_value_t = 50)]
     redundancy_seeds: u64,
+    /// Skips what runs every script: the redundant mutations, and the search for another detection.
+    #[arg(long)]
+    quick: bool,
     /// The number of processes [default: the number of cores].
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -42,7 +45,7 @@ fn get_workspace_directory() -> PathBuf {
 }
 
 fn main() -> Result<()> {
-    let Args { name_filters, seeds, redundancy_seeds, jobs } = Args::parse();
+    let Args { name_filters, seeds, redundancy_seeds, quick, jobs } = Args::parse();
     let job_count = jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
     let workspace_directory = get_workspace_directory();
     let table = Table::load(&workspace_directory)?;
@@ -50,6 +53,7 @@ fn main() -> Result<()> {
         name_filters.is_empty() || name_filters.iter().any(|part| mutation.name.contains(part))
     };
     let mut mutations: Vec<_> = table.mutations.iter().filter(is_selected).collect();
+    mutations.retain(|mutation| !quick || mutation.redundancy.is_none());
     ensure!(!mutations.is_empty(), "no mutation's name contains one of {name_filters:?}");
     // The mutations without a test run seeds, which take longest.
     mutations.sort_by_key(|mutation| mutation.test.is_some());
@@ -67,6 +71,7 @@ fn main() -> Result<()> {
             mutation,
             max_seed_count: seeds,
             redundancy_seed_count: redundancy_seeds,
+            searches_other_scenarios: !quick,
         };
         Ok(report_verdict(mutation, detection.find_verdict()?))
     })?;
