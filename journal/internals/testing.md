@@ -71,7 +71,7 @@ make mutation-test
 cargo run --release -p torpor-mutation -- --jobs 4 merge lock_floor   # those whose name contains a word
 ```
 
-Most of the time goes to the redundant rules, for each of which every script runs.
+Most of the time goes to the redundant rules, for each of which every script runs. `--quick` skips them.
 
 The tool copies the workspace to `target/mutation`, puts every replacement behind a run-time switch, and
 builds once. The product's source and binary contain none of it. It then runs what each entry names:

@@ -90,6 +90,12 @@ fn locate_edit(source: &str, edit: &Edit) -> Result<Range<usize>> {
     let [start] = starts[..] else {
         bail!("function {function} has {} occurrences of `{find}`, expected 1", starts.len())
     };
+    let count_characters = |characters: &[char]| pattern.matches(characters).count();
+    let is_field = text[..start].ends_with('.') && !text[..start].ends_with("..");
+    ensure!(
+        !is_field && count_characters(&['(', '[', '{']) == count_characters(&[')', ']', '}']),
+        "`{find}` is no whole expression in function {function}"
+    );
     Ok(offsets[start]..offsets[start + pattern.len() - 1] + 1)
 }
 
@@ -149,6 +155,20 @@ mod tests {
         assert_eq!(&SOURCE[locate("check", "f(b)").unwrap()], "f(\n  b,\n)");
         assert!(locate("check_twice", "f(b)").is_err());
         assert!(locate("check_twice", "a &&").is_err());
+    }
+
+    #[test]
+    fn edit_must_match_a_whole_expression() {
+        let edit = |find: &str| Edit {
+            file: String::new(),
+            function: "run".into(),
+            find: find.into(),
+            replace: String::new(),
+        };
+        let source = "fn run() { f(self.a) }";
+        assert!(locate_edit(source, &edit("self.a")).is_ok());
+        assert!(locate_edit(source, &edit("a")).is_err());
+        assert!(locate_edit(source, &edit("f(self")).is_err());
     }
 
     #[test]
