@@ -59,6 +59,26 @@ zones waited for it. A simulator script found that. Evidence that a witness pass
 on the network could displace their running originals. So a waiting member asks the nodes' client addresses, and counts a node of another
 zone that reports a refused disk: only one zone has old disks, so its own is current.
 
+### A running store that is no witness
+
+In five of 15,000 seeds, timestamps stopped although two members and stores of two zones ran. We had blamed the relays. Printing the sets showed that
+each time the store that ran, or the only one within reach, had left the set for a fault or a drain that had ended.
+
+| Option | Result |
+| --- | --- |
+| Stores outside the set relay requests | Chosen |
+| A witness leaves 1 s after another store of its zone is seen to run | Chosen. A returning zone had shrunk to its first store. A dead store blocks a member's start for 1 s longer |
+| A zone keeps its last two witnesses for 10 s | Rejected, by argument: it would hide the other seeds, but a dead store would block a member's start for as long |
+| A store outside the set certifies | Unsound: a start does not ask it |
+
+So a store that returns just before its zone's other witnesses and another zone fail cannot stand in for them.
+
+### Roles
+
+A store took each node that its topology did not list as a member for a store. So a removed member's old disk superseded it. Worse, a restored store
+registered a member of its own zone that had joined after the copy, so the zone confirmed itself. No seed showed that: we found it by reading every use
+of the role, and a scenario confirmed it. Each message now names the role of its origin.
+
 ## A peer that saw a lost stamp
 
 It may have committed an empty entry, or hold entries of a term that gets a second leader, so it stops. It is now rebuilt without an
@@ -90,9 +110,11 @@ shared batches with other stores' commits. With batches of their own, the median
 
 ## What remains
 
-Both cases stop nodes, and lose nothing.
+These cases stop nodes, and lose nothing.
 
 - If both other replicas saw the lost stamp and were silent during the start, both stop. Repairing single replicas instead of whole nodes
   would need a durable mark on every term that is not yet safe.
+- A superseded store stops in all its regions. If a whole zone is restored, one of its stores can supersede a peer while another is refused, and a region of
+  those two then needs an operator. Holding a registration while a store of its zone is refused would not help if that one starts later. The fix is the same.
 - After a start that the stores registered, the log can hold a later stamp of the previous incarnation. Sending a request to the log only
   after both syncs would exclude that, at the cost of a round trip for each degraded write.

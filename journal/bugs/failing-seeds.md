@@ -123,13 +123,16 @@ Of 5,000 from 41000000, 9 failed at 45c49103. The other ten replay there too. Ea
 | 41001774 | A member had missed one replacement, and did not ask the unknown leader to witness its vote. The gate stayed closed | It asks its leader |
 | 41002825 | A source froze although a log-only follower could not report that | It does not freeze |
 | 41001171, on a later build | The announcement of a restored member's lineage was lost, and later frames arrived. The diverged member kept voting, until an assertion stopped it | The transport closes a connection that drops frames after an announcement, and the simulator greets again. It has a transport test, and no mutation |
+| 41000147 | A store took a removed member for a store, and stopped for its old disk | [Each message names its sender's role](../registration-and-witness-sets.md#roles) |
+| 31001296, 31006778 | The two members reached only a store outside the witness set, and did not ask it to relay | They do. The seeds no longer replay, so this is read from their traces |
+| 31009358 | The first store of a returning zone to report became its only witness, and then failed | A failed witness stays for 1 s after another store of its zone runs. Also read from the trace |
 
 These remain open.
 
 | Seeds | Cause |
 | --- | --- |
-| 31001296, 31002361, 31005656, 31006778, 31009358 | One member is unreachable, and the other two reach witness stores of at most one zone directly. In the first three, timestamps then stop. We infer that their bound is not certified, and did not trace the witnesses. In 31001296 timestamps continued for 1.4 s |
-| 31002899, 31005995, 41000147 | After a zone's restore, one of its nodes serves and supersedes a store of another zone, while one of its stores is refused. We infer that a region thus loses two voters, which blocks the replacement's join |
+| 31002361, 31005656, 51002164 | A store returns, and within 0.4 s the only witness of its zone fails, and another zone too. See [the witness sets](../registration-and-witness-sets.md#a-running-store-that-is-no-witness) |
+| 31002899, 31005995 | After a zone's restore, one of its stores serves and supersedes a store of another zone, while another of its stores is refused. A region of those two [loses its majority](../registration-and-witness-sets.md#what-remains) |
 | 41001227 | A member's join is answered before it is safe, and an old disk loses it. The successor runs without being a member |
 | 41004585 | 3.04 s of lag: a new leader inherits a joint configuration, over links of 170 ms |
 | 41000371 | Timestamps lagged by 0.35 s, so a fresh read had a `read_ts` below its staleness bound. The API allows that, and the checker only during faults of the members |
