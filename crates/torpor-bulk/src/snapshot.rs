@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 
 use anyhow::Result;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
-use torpor_client::{Client, Freshness, Key, KeyRange, ReadOptions, Scan, ScanRow, Timestamp};
+use torpor_client::{Client, Freshness, KeyRange, ReadOptions, Scan, ScanRow, Timestamp};
 use torpor_proto::limits::MAX_READ_KEYS;
 
 use crate::Progress;
@@ -32,19 +33,14 @@ pub(crate) struct Segment<T> {
     /// The part of the requested range that did not fit.
     remaining: Option<KeyRange>,
     pub contents: T,
-    /// Empty if there is no row.
-    pub last_key: Key,
     pub row_count: u64,
     pub byte_count: u64,
 }
 
 impl<T> Segment<T> {
     pub fn replace_contents<U>(self, new_contents: U) -> (Segment<U>, T) {
-        let Self { range, remaining, contents, last_key, row_count, byte_count } = self;
-        (
-            Segment { range, remaining, contents: new_contents, last_key, row_count, byte_count },
-            contents,
-        )
+        let Self { range, remaining, contents, row_count, byte_count } = self;
+        (Segment { range, remaining, contents: new_contents, row_count, byte_count }, contents)
     }
 }
 
@@ -92,6 +88,13 @@ impl<'a, T: Send + 'static> SnapshotReader<'a, T> {
             let (client, encoder, progress) = (client.clone(), create_encoder(), progress.clone());
             async move { scan_segment(client, range, read_ts, encoder?, progress).await }.boxed()
         })
+    }
+
+    pub fn into_stream(self) -> BoxStream<'a, Result<Segment<T>>> {
+        let read_segment = |mut reader: Self| async move {
+            Ok(reader.read_segment().await?.map(|segment| (segment, reader)))
+        };
+        stream::try_unfold(self, read_segment).boxed()
     }
 
     /// Returns the next segment. Together the segments cover the range exactly.
@@ -159,21 +162,12 @@ pub(crate) async fn scan_segment<E: RowEncoder>(
 ) -> Result<Segment<E>> {
     let options = ReadOptions { freshness: Freshness::At(read_ts), store: None };
     let mut remaining = Some(range.clone());
-    let mut segment = Segment {
-        range,
-        remaining: None,
-        contents: encoder,
-        last_key: Key::new(),
-        row_count: 0,
-        byte_count: 0,
-    };
+    let mut segment =
+        Segment { range, remaining: None, contents: encoder, row_count: 0, byte_count: 0 };
     while let Some(range) = remaining.take_if(|_| segment.byte_count < MAX_SEGMENT_BYTES) {
         let scan = Scan { range, is_reverse: false, row_limit: MAX_READ_KEYS as u32 };
         let page = client.get_router().scan(scan, options, client.get_timeout()).await?;
         segment.contents.encode_rows(&page.rows)?;
-        if let Some(ScanRow { row, .. }) = page.rows.last() {
-            segment.last_key = Key::copy_from_slice(&row.key);
-        }
         let row_sizes = page.rows.iter().map(|ScanRow { row, .. }| row.key.len() + row.value.len());
         let (row_count, byte_count) = (page.rows.len() as u64, row_sizes.sum::<usize>() as u64);
         segment.row_count += row_count;

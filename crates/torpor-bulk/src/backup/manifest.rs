@@ -4,7 +4,9 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::task::spawn_blocking;
-use torpor_client::{Checkpoint, Client, ClusterId, HistoryPosition, Key, TimelineId, Timestamp};
+use torpor_client::{
+    Checkpoint, Client, ClusterId, HistoryPosition, Key, KeyRange, TimelineId, Timestamp,
+};
 
 use super::bucket::ObjectVersion;
 use super::catalog::Catalog;
@@ -96,6 +98,8 @@ impl Layer {
 pub(super) enum Cursor {
     /// The chunks hold the snapshot's rows below this key.
     Key(Key),
+    /// The chunks hold the snapshot's rows outside these ascending ranges, in any order.
+    Ranges(Vec<KeyRange>),
     /// The chunks hold the changes up to and including this timestamp.
     Timestamp(#[serde(with = "decimal")] Timestamp),
 }

@@ -7,8 +7,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use parking_lot::Mutex;
-use torpor_client::{Client, Error, NodeId, NodeRole};
+use torpor_client::{Client, Error, Key, KeyRange, NodeId, NodeRole};
+use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::request::{Request, Response};
 use torpor_routing::Network;
 
@@ -69,6 +71,23 @@ impl StorePool {
     /// Returns how many jobs keep every store busy.
     pub fn get_parallel_count(&self) -> usize {
         JOBS_PER_STORE * self.stores.lock().len()
+    }
+
+    /// Divides the keys into one range for every three stores, each with about as many regions. Neighboring
+    /// regions often share their stores, so reading in key order would keep only a few stores busy.
+    pub async fn divide_keys(&self) -> Result<Vec<KeyRange>> {
+        let request = PlacementRequest::GetRegionSpans;
+        let spans =
+            match self.client.get_router().call_placement(request, self.client.get_timeout()).await
+            {
+                Ok(PlacementResponse::RegionSpans(spans)) => spans,
+                Ok(_) | Err(Error::PermissionDenied(_)) => Vec::new(),
+                Err(error) => return Err(error.into()),
+            };
+        let span_count = spans.len().div_ceil(self.stores.lock().len().div_ceil(3)).max(1);
+        let boundaries = spans.into_iter().step_by(span_count).skip(1).map(|span| span.start_key);
+        let bounds = [Key::new()].into_iter().chain(boundaries).chain([Key::new()]);
+        Ok(bounds.tuple_windows().map(|(start, end)| KeyRange::new(start, end)).collect())
     }
 
     /// Runs `job` at the least busy store that works, and among `preferred_stores` if one of them does.

@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use anyhow::{Result, bail};
-use futures::FutureExt;
+use futures::{FutureExt, TryStreamExt, stream};
 use tokio::task::JoinHandle;
-use torpor_client::{Client, FeedEvent, FeedOptions, FeedStart, Key, KeyRange, Timestamp};
-use torpor_proto::keys::get_successor;
+use torpor_client::{Client, FeedEvent, FeedOptions, FeedStart, KeyRange, Timestamp};
+use torpor_proto::keys::subtract_ranges;
 
 use super::Backup;
 use crate::Progress;
 use crate::backup::chunk::{Chunk, check_chunk_sizes};
-use crate::backup::jobs::{Job, JobOutput};
+use crate::backup::jobs::{JOBS_PER_STORE, Job, JobOutput};
 use crate::backup::manifest::{Cursor, Layer};
 use crate::backup::read_feed_events;
 use crate::backup::records::RecordEncoder;
@@ -20,6 +20,8 @@ use crate::backup::store_pool::StorePool;
 use crate::snapshot::{Segment, SnapshotReader};
 
 const MAX_PARALLEL_FILE_WRITES: usize = 3;
+/// Twice what the three stores of a range run at once.
+const MAX_JOBS_PER_RANGE: usize = 6 * JOBS_PER_STORE;
 /// A chunk of changes ends after this size, before compression.
 const CHANGE_CHUNK_BYTES: usize = 32 << 20;
 /// Saving the manifest takes at most about one part in this many of the elapsed time.
@@ -50,7 +52,10 @@ impl<'a> LayerWriter<'a> {
     /// Marks the layer as complete, or after an error saves its progress.
     pub async fn write_layer(mut self, progress: &Progress) -> Result<()> {
         let mut result = match self.get_layer().cursor.clone().expect("the layer is incomplete") {
-            Cursor::Key(start) => self.copy_snapshot(start, progress).await,
+            Cursor::Key(start) => {
+                self.copy_snapshot(vec![KeyRange::new(start, "")], progress).await
+            }
+            Cursor::Ranges(ranges) => self.copy_snapshot(ranges, progress).await,
             Cursor::Timestamp(start_ts) => self.copy_changes(start_ts, progress).await,
         };
         while !self.file_writes.is_empty() {
@@ -60,6 +65,8 @@ impl<'a> LayerWriter<'a> {
             result = self.check_layer().await;
         }
         if result.is_ok() {
+            // The sort is stable, and only the chunks of format 1, which come first, or of changes have no key.
+            self.get_layer().chunks.sort_by(|left, right| left.first_key.cmp(&right.first_key));
             self.get_layer().cursor = None;
             return self.save_manifest().await;
         }
@@ -82,28 +89,40 @@ impl<'a> LayerWriter<'a> {
             .await?)
     }
 
-    async fn copy_snapshot(&mut self, start: Key, progress: &Progress) -> Result<()> {
+    async fn copy_snapshot(
+        &mut self,
+        mut ranges: Vec<KeyRange>,
+        progress: &Progress,
+    ) -> Result<()> {
         progress.start_stage("Backing up", None);
         self.save_manifest().await?;
         let (client, read_ts) = (self.backup.client.clone(), self.get_layer().timestamp);
-        let range = KeyRange::new(start, Key::new());
         let Some(pool) = StorePool::connect(&client, &self.backup.storage).await? else {
-            let mut reader =
-                SnapshotReader::scan(&client, range, read_ts, RecordEncoder::new, progress);
-            while let Some(segment) = reader.read_segment().await? {
-                if let Some(cursor) = get_cursor_after(&segment) {
-                    self.add_records(segment.contents, cursor).await?;
+            for range in ranges.clone() {
+                let mut reader =
+                    SnapshotReader::scan(&client, range, read_ts, RecordEncoder::new, progress);
+                while let Some(segment) = reader.read_segment().await? {
+                    ranges = subtract_ranges(&ranges, &[segment.range]);
+                    self.add_records(segment.contents, Cursor::Ranges(ranges.clone())).await?;
                 }
             }
             return Ok(());
         };
+        if ranges == [KeyRange::default()] {
+            ranges = pool.divide_keys().await?;
+        }
         let start_job = |range| {
             write_at_store(client.clone(), pool.clone(), range, read_ts, progress.clone()).boxed()
         };
-        let mut reader = SnapshotReader::new(&client, range, pool.get_parallel_count(), start_job);
-        while let Some(segment) = reader.read_segment().await? {
-            if let (Some(cursor), Some(chunk)) = (get_cursor_after(&segment), segment.contents) {
-                self.list_chunk(chunk, cursor);
+        let parallel_count = pool.get_parallel_count().min(MAX_JOBS_PER_RANGE);
+        let readers = ranges
+            .iter()
+            .map(|range| SnapshotReader::new(&client, range.clone(), parallel_count, start_job));
+        let mut segments = stream::select_all(readers.map(SnapshotReader::into_stream));
+        while let Some(segment) = segments.try_next().await? {
+            ranges = subtract_ranges(&ranges, &[segment.range]);
+            if let Some(chunk) = segment.contents {
+                self.list_chunk(chunk, Cursor::Ranges(ranges.clone()));
                 self.save_progress_if_due().await?;
             }
         }
@@ -201,14 +220,6 @@ impl<'a> LayerWriter<'a> {
     fn get_layer(&mut self) -> &mut Layer {
         &mut self.backup.manifest.layers[self.layer_index]
     }
-}
-
-/// Returns `None` for a segment without rows.
-fn get_cursor_after<T>(segment: &Segment<T>) -> Option<Cursor> {
-    // An empty end is unbounded, and a cursor never marks the layer as complete.
-    let end = Some(segment.range.end.clone()).filter(|end| !end.is_empty());
-    (segment.row_count > 0)
-        .then(|| Cursor::Key(end.unwrap_or_else(|| get_successor(&segment.last_key))))
 }
 
 /// Prefers a store that has the first region of `range`, which then reads its own replica.

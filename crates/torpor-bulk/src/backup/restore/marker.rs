@@ -16,7 +16,7 @@ use torpor_proto::feed::TxnIdPrefix;
 use torpor_proto::txn::{ReadSet, TxnHeader};
 
 use super::plan::RestorePlan;
-use crate::backup::chunk::compute_sha256;
+use crate::backup::chunk::{Chunk, compute_sha256};
 use crate::backup::run::{
     RESTORE_ORIGIN, RestoreRun, SHARED_ID_BYTES, create_replaced_error, is_from_same_restore,
 };
@@ -75,9 +75,10 @@ enum ForeignWrites {
 }
 
 impl Marker {
-    /// Refuses a cluster that may hold any row which is not from this same restore.
-    pub async fn read(client: &Client, plan: &RestorePlan) -> Result<Self> {
-        let (manifest, chunks) = (&plan.manifest, &plan.get_snapshot().chunks);
+    /// Refuses a cluster that may hold any row which is not from this same restore. `chunks` are those of
+    /// the snapshot, in the order of their writes.
+    pub async fn read(client: &Client, plan: &RestorePlan, chunks: &[Chunk]) -> Result<Self> {
+        let manifest = &plan.manifest;
         if client.get_topology().cluster.to_string() == manifest.cluster_id {
             return Err(invalid_argument(
                 "the backup was taken from this cluster; restore it into a new, empty cluster",

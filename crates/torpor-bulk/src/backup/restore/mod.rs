@@ -5,6 +5,7 @@
 //! [`prefix`] goes into a running cluster.
 
 mod change_sorter;
+mod lanes;
 mod marker;
 mod plan;
 mod prefix;
@@ -19,6 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio_util::task::AbortOnDropHandle;
 use torpor_client::{Client, Error, Key, KeyRange, Timestamp};
 
+use self::lanes::Lanes;
 pub(super) use self::marker::read_marker_owner;
 use self::marker::{Marker, is_restore_complete};
 use self::plan::RestorePlan;
@@ -146,20 +148,25 @@ async fn run_restore(
         Err(error) if is_transient(&error) => return Err(error),
         _ => {}
     }
+    let lanes = Lanes::new(&client.get_topology(), &plan.get_snapshot().chunks);
+    let chunks = lanes.list_chunks();
     // This only refuses a wrong cluster early. The verification can outlast the history retention.
-    Marker::read(client, plan).await?;
+    Marker::read(client, plan, &chunks).await?;
     replay::check_catalog(client, plan).await?;
     let pool = StorePool::connect(client, &plan.storage).await?;
     let summary = plan.verify_files(&all_keys, pool.as_ref(), progress).await?;
-    let mut marker = Marker::read(client, plan).await?;
+    let mut marker = Marker::read(client, plan, &chunks).await?;
     let (is_resumed, run) = (marker.is_stored(), marker.get_run());
     // The hold follows the stored marker, which the next run starts from.
     marker.save_progress().await.context(INTERRUPTION)?;
     let write = async {
-        let written_chunks = &plan.get_snapshot().chunks[..marker.stages.chunk_count];
+        let (written_chunks, remaining_chunks) = chunks.split_at(marker.stages.chunk_count);
+        if written_chunks.is_empty() {
+            lanes.place_regions(client).await;
+        }
         let written_bytes: u64 = written_chunks.iter().map(|chunk| chunk.byte_count).sum();
         progress.start_stage("Restoring", Some(summary.byte_count - written_bytes));
-        write_snapshot(client, plan, pool, &mut marker, progress).await?;
+        write_snapshot(client, plan, remaining_chunks, pool, &mut marker, progress).await?;
         write_changes(client, plan, &mut marker, progress).await?;
         replay::restore_catalog(client, plan, &mut marker, progress).await?;
         marker.complete_restore().await
@@ -168,16 +175,16 @@ async fn run_restore(
     Ok(RestoreSummary { is_resumed, ..summary })
 }
 
-/// Writes the chunks that `marker` does not count. Their keys are disjoint, so any order is right.
+/// Writes `chunks`, and counts them in `marker`. Their keys are disjoint, so any order is right.
 async fn write_snapshot(
     client: &Client,
     plan: &RestorePlan,
+    chunks: &[Chunk],
     pool: Option<StorePool>,
     marker: &mut Marker,
     progress: &Progress,
 ) -> Result<()> {
-    let (run, chunks) =
-        (marker.get_run(), &plan.get_snapshot().chunks[marker.stages.chunk_count..]);
+    let run = marker.get_run();
     let parallel_count = pool.as_ref().map_or(LOCAL_PARALLEL_COUNT, StorePool::get_parallel_count);
     let committer = Committer::new(client, Run::Restore(run.clone()));
     let spawn_load = |chunk: Chunk| {
