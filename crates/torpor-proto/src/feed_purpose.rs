@@ -1,13 +1,36 @@
 //! What a backup or a restore stores with a named feed.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
+use crate::named_feed::{HOLD_NAME_PREFIX, NamedFeed};
 use crate::timeline::TimelineId;
 use crate::{ClusterId, Timestamp, TxnId};
 
 /// Holds the progress of a restore, and exists only until that is complete. It is never restored, and
 /// no restored feed delivers it.
 pub const RESTORE_MARKER_KEY: &[u8] = b"\xff\xfftorpor/restore";
+
+/// Follows [`HOLD_NAME_PREFIX`] in the name of the hold of a restore into an empty cluster.
+pub const RESTORE_HOLD_OWNER: &str = "restore-";
+
+/// No key expires during such a restore. Its later changes may replace the deadline, and its feeds must
+/// deliver the deletion.
+pub fn is_expiry_paused(feeds: &[NamedFeed]) -> bool {
+    feeds.iter().any(|feed| {
+        feed.name
+            .strip_prefix(HOLD_NAME_PREFIX)
+            .is_some_and(|it| it.starts_with(RESTORE_HOLD_OWNER))
+            && feed.shards.iter().all(|shard| shard.failed_ts.is_none())
+    })
+}
+
+/// Returns the longest time between two listings of the feeds by one store. The polls of a large cluster
+/// have a constant total rate.
+pub fn get_feed_poll_interval(node_count: usize) -> Duration {
+    Duration::from_secs(4).max(Duration::from_millis(300) * node_count as u32)
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedPurpose {

@@ -59,6 +59,8 @@ pub enum WorkerInput {
         sequence: u64,
     },
     TaskFinished(TaskResult),
+    /// While it is `true`, no leader proposes the deletion of an expired key.
+    PauseExpiry(bool),
     /// Starts a checkpoint, which truncates the log. One at a time, the driver:
     ///
     /// 1. starts a new log segment, which takes every append that it has not yet written;

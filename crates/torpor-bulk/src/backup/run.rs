@@ -6,6 +6,8 @@
 //! commits before a successor's write, that run has yet to repeat the chunk and all later ones, in
 //! order.
 
+use std::time::Duration;
+
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -14,6 +16,7 @@ use torpor_client::{
 };
 use torpor_proto::TxnId;
 use torpor_proto::feed::TxnIdPrefix;
+use torpor_proto::named_feed::get_feed_poll_interval;
 use torpor_proto::txn::{ReadSet, TxnHeader};
 
 use super::read_feed_events;
@@ -37,15 +40,34 @@ pub(crate) struct RestoreRun {
 pub(crate) struct FixedRun {
     pub id_prefix: TxnIdPrefix,
     pub read_ts: Timestamp,
+    /// By this timestamp, every store has paused expiry.
+    pub expiry_pause_ts: Timestamp,
 }
 
 impl FixedRun {
+    /// Only a restore with deadlines waits.
+    pub async fn wait_for_expiry_pause(
+        self,
+        client: &Client,
+        mutations: &[Mutation],
+    ) -> Result<(), Error> {
+        if self.read_ts < self.expiry_pause_ts
+            && mutations.iter().any(|it| it.get_expiry().is_some())
+        {
+            let now_ms = client.get_timestamp().await?.physical_ms();
+            let delay_ms = self.expiry_pause_ts.physical_ms().saturating_sub(now_ms);
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        }
+        Ok(())
+    }
+
     /// `mutations` is ascending by key, and not empty. Gives `Conflict` after any write to their range.
     pub async fn commit_batch(
         self,
         client: &Client,
         mutations: Vec<Mutation>,
     ) -> Result<usize, Error> {
+        self.wait_for_expiry_pause(client, &mutations).await?;
         let read_set = ReadSet { read_ts: self.read_ts, spans: vec![get_key_range(&mutations)] };
         let row_count = mutations.len();
         let request = CommitRequest { read_set, ..build_request(self.id_prefix, mutations) };
@@ -67,6 +89,7 @@ struct Timestamps {
     checked_ts: Timestamp,
     /// At most the `checked_ts` of the marker that this run has stored.
     saved_ts: Timestamp,
+    expiry_pause_ts: Timestamp,
 }
 
 impl RestoreRun {
@@ -75,8 +98,13 @@ impl RestoreRun {
         Self {
             client: client.clone(),
             id_prefix,
-            timestamps: Timestamps { owned_ts: checked_ts, checked_ts, saved_ts: checked_ts }
-                .into(),
+            timestamps: Timestamps {
+                owned_ts: checked_ts,
+                checked_ts,
+                saved_ts: checked_ts,
+                expiry_pause_ts: Timestamp::ZERO,
+            }
+            .into(),
             foreign_writes: Ok(foreign_writes).into(),
         }
     }
@@ -93,8 +121,8 @@ impl RestoreRun {
     }
 
     pub(super) fn fix_read_ts(&self) -> FixedRun {
-        let Timestamps { owned_ts, checked_ts, .. } = *self.timestamps.lock();
-        FixedRun { id_prefix: self.id_prefix, read_ts: owned_ts.min(checked_ts) }
+        let Timestamps { owned_ts, checked_ts, expiry_pause_ts, .. } = *self.timestamps.lock();
+        FixedRun { id_prefix: self.id_prefix, read_ts: owned_ts.min(checked_ts), expiry_pause_ts }
     }
 
     /// Raises it to the present. Fails if another run has taken over, or another writer has changed a key.
@@ -105,6 +133,16 @@ impl RestoreRun {
 
     pub(super) fn build_request(&self, mutations: Vec<Mutation>) -> CommitRequest {
         build_request(self.id_prefix, mutations)
+    }
+
+    /// Follows the creation of the run's hold, which the stores find in their next poll. One that is late
+    /// makes the run fail, like any other writer.
+    pub(super) async fn record_hold(&self) -> Result<(), Error> {
+        let delay =
+            get_feed_poll_interval(self.client.get_topology().nodes.len()) + Duration::from_secs(1);
+        let pause_ts = self.client.get_timestamp().await?.saturating_add(delay);
+        self.timestamps.lock().expiry_pause_ts = pause_ts;
+        Ok(())
     }
 
     /// Resuming needs the history above this timestamp.
@@ -153,6 +191,12 @@ impl RestoreRun {
     pub(super) fn check_writer(&self, txn: &CommittedWrite) -> Result<(), Error> {
         if is_from_same_restore(self.id_prefix, &txn.header) {
             return Ok(());
+        }
+        if let [Mutation::Expire { key }] = &txn.mutations[..] {
+            return Err(Error::InvalidArgument(format!(
+                "the key \"{}\" has expired during the restore, which pauses expiry only with the admin role",
+                key.escape_ascii()
+            )));
         }
         Err(Error::InvalidArgument(format!(
             "another writer changed the key \"{}\" during the restore; stop that writer",

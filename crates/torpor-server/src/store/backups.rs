@@ -5,16 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use torpor_proto::named_feed::NamedFeed;
+use torpor_proto::named_feed::{NamedFeed, get_feed_poll_interval, is_expiry_paused};
 use torpor_proto::{ClusterId, Timestamp};
 use torpor_routing::{Network, Router};
+use torpor_store::WorkerInput;
 use torpor_tls::Credentials;
 
 use super::Store;
 
-const MIN_POLL_INTERVAL: Duration = Duration::from_secs(3);
-/// The polls of a large cluster have a constant total rate.
-const POLL_INTERVAL_PER_NODE: Duration = Duration::from_millis(200);
+const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The agent is a client of the cluster, so the caller of [`run_store`](super::run_store) supplies it.
 pub trait BackupService: Send + Sync {
@@ -33,15 +32,29 @@ pub struct StoreEndpoint {
 }
 
 impl Store {
-    pub async fn poll_change_logs(self: Arc<Self>, router: Router<impl Network>) {
+    /// A store starts with expiry paused, since a restore may be running.
+    pub fn set_expiry_paused(&self, is_paused: bool) {
+        self.workers
+            .iter()
+            .for_each(|worker| worker.push_input(WorkerInput::PauseExpiry(is_paused)));
+    }
+
+    /// The feeds say whether a restore runs, and which change logs need a writer.
+    pub async fn poll_feeds(self: Arc<Self>, router: Router<impl Network>) {
+        let mut is_paused = true;
         loop {
-            let node_count = router.get_topology().nodes.len() as u32;
-            let interval = MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_NODE * node_count);
+            let interval = match router.list_feeds(POLL_TIMEOUT).await {
+                Ok(feeds) => {
+                    if std::mem::replace(&mut is_paused, is_expiry_paused(&feeds)) != is_paused {
+                        self.set_expiry_paused(is_paused);
+                    }
+                    self.backup_service.handle_feeds(&feeds, self.control.get_newest_timestamp());
+                    get_feed_poll_interval(router.get_topology().nodes.len())
+                }
+                Err(_) => POLL_TIMEOUT,
+            };
             // Stores that have started together would all choose the same shard.
-            tokio::time::sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
-            if let Ok(feeds) = router.list_feeds(MIN_POLL_INTERVAL).await {
-                self.backup_service.handle_feeds(&feeds, self.control.get_newest_timestamp());
-            }
+            tokio::time::sleep(interval.mul_f64(rand::random_range(0.5..1.0))).await;
         }
     }
 }

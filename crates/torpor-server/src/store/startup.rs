@@ -223,7 +223,8 @@ fn start_gateway(process: &Arc<Process>, store: &Arc<Store>, finder: UnownedData
     let timestamp_store = store.clone();
     let get_timestamp = move || timestamp_store.control.get_newest_timestamp();
     tokio::spawn(save_timelines(process.clone(), router.clone(), get_timestamp));
-    tokio::spawn(store.clone().poll_change_logs(router.clone()));
+    store.set_expiry_paused(true);
+    tokio::spawn(store.clone().poll_feeds(router.clone()));
     tokio::spawn(store.clone().identify_unknown_peers(router.clone()));
     tokio::spawn(store.clone().refresh_topology(process.clone(), router));
     tokio::spawn(store.clone().follow_placement_members(process.get_identity().zone));

@@ -180,6 +180,7 @@ impl Worker {
                     });
                 }
             }
+            WorkerInput::PauseExpiry(is_paused) => self.context.expiries.set_paused(is_paused),
             WorkerInput::TaskFinished(result) => self.handle_job_result(*result.0),
             WorkerInput::Checkpoint { truncated_sequence } => {
                 self.start_checkpoint(truncated_sequence)

@@ -7,7 +7,7 @@ use torpor_bulk::{PrefixOptions, Progress, RestoreOptions, restore_backup};
 use torpor_client::{KeyRange, Mutation, ScanOptions};
 
 use crate::bulk_support::{advance_until, assert_rows, generate_rows, load_rows};
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, wait_until};
 
 /// Returns the transactions up to the present, without their IDs and timestamps, and the last checkpoint.
 async fn consume_feed(cluster: &TestCluster, flags: &str) -> (Vec<Value>, String) {
@@ -132,4 +132,25 @@ async fn prefix_restore_writes_each_final_row_once_resumes_and_overwrites_nothin
     assert_eq!(restored_txns.map(|txn| txn[1].as_array().unwrap().len()).sum::<usize>(), 2001);
     cluster.run(&restore).await.assert_error(&["not empty"]);
     assert_eq!(client.list_feeds().await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn overdue_keys_expire_only_after_the_restore_and_its_feeds_deliver_that() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let (client, directory) = (source.connect().await, source.directory.path().join("backup"));
+    source.run_json("put a 1 --ttl 2s").await;
+    let moment_ts = client.get_timestamp().await.unwrap();
+    let is_unexpired = client.get("a").await.unwrap().is_some();
+    source.run_json(&format!("feed create billing --from {moment_ts}")).await;
+    let created_ts = client.get_timestamp().await.unwrap();
+    source.run_json(&format!("backup {}", directory.display())).await;
+    wait_until("the key has expired", async || client.get("a").await.unwrap().is_none()).await;
+
+    target.run_json(&format!("restore {} --at {created_ts}", directory.display())).await;
+    let client = target.connect().await;
+    wait_until("the key has expired again", async || client.get("a").await.unwrap().is_none())
+        .await;
+    let (txns, _) = consume_feed(&target, "--name billing").await;
+    let old_values = Vec::from_iter(txns.iter().map(|txn| &txn[1][0]["old_value"]));
+    assert!(old_values == ["1"] || !is_unexpired, "{txns:?}");
 }

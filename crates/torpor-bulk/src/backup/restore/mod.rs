@@ -19,6 +19,7 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio_util::task::AbortOnDropHandle;
 use torpor_client::{Client, Error, Key, KeyRange, Timestamp};
+use torpor_proto::named_feed::RESTORE_HOLD_OWNER;
 
 use self::lanes::Lanes;
 pub(super) use self::marker::read_marker_owner;
@@ -109,7 +110,11 @@ pub async fn restore_backup(
     if let Some(prefixes) = &options.prefix {
         return prefix::restore_prefix(client, &plan, prefixes, progress).await;
     }
-    let hold = HistoryHold::new(client, &format!("restore-{}", plan.manifest.id), RESUME_LEASE);
+    let hold = HistoryHold::new(
+        client,
+        &format!("{RESTORE_HOLD_OWNER}{}", plan.manifest.id),
+        RESUME_LEASE,
+    );
     let result = run_restore(client, &plan, &hold, progress).await;
     // Without a marker there is nothing to resume, whichever run has left the hold. But after an
     // outage, the next run needs the hold to recognize a complete restore.
@@ -160,6 +165,7 @@ async fn run_restore(
     // The hold follows the stored marker, which the next run starts from.
     marker.save_progress().await.context(INTERRUPTION)?;
     let write = async {
+        run.record_hold().await?;
         let (written_chunks, remaining_chunks) = chunks.split_at(marker.stages.chunk_count);
         if written_chunks.is_empty() {
             lanes.place_regions(client).await;

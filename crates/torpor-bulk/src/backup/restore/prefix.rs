@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::{EitherOrBoth, Itertools};
 use tokio_util::task::AbortOnDropHandle;
 use torpor_client::{
-    Client, Freshness, Key, KeyRange, Mutation, ReadOptions, ScanOptions, ScanRow,
+    Client, Freshness, Key, KeyRange, Mutation, ReadOptions, ScanOptions, ScanRow, Timestamp,
 };
 use torpor_proto::keys::get_successor;
 
@@ -210,8 +210,11 @@ impl PrefixWriter<'_> {
             split_before(&client, &rows).await;
             let mut attempt_count = 0;
             loop {
-                let run =
-                    FixedRun { id_prefix: rand::random(), read_ts: client.get_timestamp().await? };
+                let run = FixedRun {
+                    id_prefix: rand::random(),
+                    expiry_pause_ts: Timestamp::ZERO,
+                    read_ts: client.get_timestamp().await?,
+                };
                 let absent_rows = list_absent_rows(&client, range.clone(), &rows, run).await?;
                 let committer = Committer::with_pacer(&client, Run::Fixed(run), pacer.clone());
                 attempt_count += 1;
@@ -252,5 +255,8 @@ async fn list_absent_rows(
         }
     }
     absent_rows.extend_from_slice(remaining);
+    // An earlier attempt may have written such a row, and the cluster has deleted it since.
+    absent_rows
+        .retain(|row| row.get_expiry().is_none_or(|it| it.deadline_ms > run.read_ts.physical_ms()));
     Ok(absent_rows)
 }

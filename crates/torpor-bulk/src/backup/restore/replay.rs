@@ -109,6 +109,7 @@ impl Replay<'_> {
     }
 
     async fn commit_txn(&mut self, original: &CommittedWrite) -> Result<()> {
+        self.run.fix_read_ts().wait_for_expiry_pause(self.client, &original.mutations).await?;
         let read_ts = self.run.check_foreign_writes(Timestamp::ZERO).await?.min(self.commit_ts);
         self.recent_writes.retain(|_, (commit_ts, _)| *commit_ts > read_ts);
         let mut txn =

@@ -62,6 +62,7 @@ pub(crate) struct Expiries {
     waiting_scans: VecDeque<Leadership>,
     running_scan_count: usize,
     next_step_at: MonotonicTime,
+    is_paused: bool,
 }
 
 pub(crate) struct DeadlineScan {
@@ -93,8 +94,13 @@ impl Expiries {
         self.clock.observe_round(round_ts, now, elapsed_time);
     }
 
+    pub fn set_paused(&mut self, is_paused: bool) {
+        self.is_paused = is_paused;
+    }
+
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
-        (self.visits.first()?.0 <= self.clock.get_current_ms()).then_some(self.next_step_at)
+        (!self.is_paused && self.visits.first()?.0 <= self.clock.get_current_ms())
+            .then_some(self.next_step_at)
     }
 
     pub fn has_deadlines(&self) -> bool {
