@@ -23,6 +23,8 @@ pub(crate) struct SpeedMeter {
     /// Each with its sequence.
     unsynced_records: VecDeque<(MonotonicTime, u64)>,
     running_reads: VecDeque<(MonotonicTime, Weak<()>)>,
+    /// Of the oldest one at the previous round. It stands for that read's duration, which is unknown.
+    previous_read_age: Option<Duration>,
 }
 
 impl SpeedMeter {
@@ -56,8 +58,9 @@ impl SpeedMeter {
     /// Once a round. The age of unfinished work counts as a delay, since it may never end.
     pub fn take_sample(&mut self, now: MonotonicTime) -> SpeedSample {
         self.running_reads.retain(|(_, guard)| guard.strong_count() > 0);
-        if let Some((started_at, _)) = self.running_reads.front() {
-            self.sample.record_delay(Slowness::DiskReads, now - *started_at);
+        let age = self.running_reads.front().map(|(started_at, _)| now - *started_at);
+        if let Some(delay) = mem::replace(&mut self.previous_read_age, age).max(age) {
+            self.sample.record_delay(Slowness::DiskReads, delay);
         }
         if let Some((appended_at, _)) = self.unsynced_records.front() {
             self.sample.record_delay(Slowness::Syncs, now - *appended_at);
