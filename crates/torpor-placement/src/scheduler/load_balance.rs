@@ -33,9 +33,12 @@ pub(super) fn is_worth_relocating(cost: i64, from_cost: i64, to_cost: i64) -> bo
 impl Pass<'_, '_> {
     /// Relieves each overloaded store of one replica, and of one leader.
     pub fn plan_load_balance(&mut self) {
-        if self.scheduler.hot_regions.list_regions().len() == 0
-            || self.context.now < self.scheduler.next_load_plan_at
-        {
+        if self.scheduler.hot_regions.list_regions().len() == 0 {
+            return;
+        }
+        if self.context.now < self.scheduler.next_load_plan_at {
+            // The next event may be a report, seconds later.
+            self.scheduler.is_retry_needed = true;
             return;
         }
         self.scheduler.next_load_plan_at = self.context.now + PLANNING_INTERVAL;
