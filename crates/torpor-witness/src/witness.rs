@@ -288,6 +288,9 @@ impl Witness {
                 self.handle_member_position(now, sender, end, needs_relays);
             }
             Body::MemberPositionLogged(end) => {
+                if end.member == self.config.node && route.is_empty() {
+                    self.member_certification.record_direct_answer(now, *node);
+                }
                 self.handle_logged_member_position(*node, route, end)
             }
             Body::MemberPositionCertified(MemberLogEnd { member, position, epoch, .. }) => {

@@ -22,6 +22,10 @@ const RELAYED_SEND_INTERVAL: Duration = Duration::from_millis(20);
 /// Longer than the time between two heartbeats.
 const MAX_STORE_SILENCE: Duration = Duration::from_millis(1500);
 const OTHER_RELAY_COUNT: usize = 2;
+/// A store that has answered within this time is asked again. The log grows at least every 100 ms.
+const MAX_ANSWER_AGE: Duration = Duration::from_millis(250);
+/// The further such stores of each zone that are asked, so that as many slow ones delay nothing.
+const MAX_SPARE_STORE_COUNT: usize = 2;
 
 type OrderedLogEnd = (Term, LogIndex);
 
@@ -74,6 +78,8 @@ pub(super) struct MemberCertification {
     direct_ends: LoggedEnds,
     /// From then on the requests are relayed, until `direct_ends` certify one.
     relay_time: Option<MonotonicTime>,
+    /// The witnesses that have recently answered this member without a relay.
+    answer_times: BTreeMap<NodeId, MonotonicTime>,
 }
 
 impl MemberCertification {
@@ -83,6 +89,10 @@ impl MemberCertification {
             Some(_) if !self.is_request_relayed => self.relay_time,
             _ => None,
         }
+    }
+
+    pub fn record_direct_answer(&mut self, now: MonotonicTime, witness: NodeId) {
+        self.answer_times.insert(witness, now);
     }
 
     /// The answers to a request of an earlier epoch do not count any more.
@@ -115,6 +125,7 @@ impl Witness {
         let Some((leader, position)) = state.request.filter(|_| is_due && has_sets) else { return };
         let needs_relays = now >= *state.relay_time.get_or_insert(now + DIRECT_ANSWER_TIMEOUT);
         state.is_request_relayed = needs_relays;
+        state.answer_times.retain(|_, time| !needs_relays && now < *time + MAX_ANSWER_AGE);
         let interval = if needs_relays { RELAYED_SEND_INTERVAL } else { SEND_INTERVAL };
         let required_count = self.sets.list_zones().map(|(_, count)| count).max().unwrap_or(1);
         state.send_time = now + interval * required_count as u32;
@@ -129,12 +140,26 @@ impl Witness {
 
     /// Returns the other members and twice the required stores, or at a store two of each zone. Half were
     /// heard last, and so are likely to be reachable. The others take turns, in case a disk hangs.
+    ///
+    /// While enough stores keep answering, only those are asked. Each request then also carries the TCP
+    /// acknowledgement of the previous answer.
     fn choose_member_witnesses(&self, now: MonotonicTime, end: MemberLogEnd) -> BTreeSet<NodeId> {
         // A member that has missed a replacement learns of its leader's membership only after this certification.
         let members = self.config.get_other_members().chain([end.leader]);
         let mut nodes =
             BTreeSet::from_iter(members.filter(|it| self.is_member() && *it != self.config.node));
         for (stores, required_count) in self.sets.list_zones() {
+            let asked_count = required_count + required_count.min(MAX_SPARE_STORE_COUNT);
+            let answering = self
+                .member_certification
+                .answer_times
+                .keys()
+                .rev()
+                .filter(|it| stores.contains(it));
+            if answering.clone().count() >= asked_count {
+                nodes.extend(answering.take(asked_count));
+                continue;
+            }
             let find_contact =
                 |store: &NodeId| Some((self.peers.get_contact_time(*store)?, *store));
             let mut contacts = Vec::from_iter(stores.iter().filter_map(find_contact));
