@@ -38,6 +38,7 @@ pub(crate) struct Peer {
     pub zone: Option<ZoneId>,
     contact_time: Option<MonotonicTime>,
     next_request_time: MonotonicTime,
+    heartbeat_time: Option<MonotonicTime>,
 }
 
 impl Peer {
@@ -154,6 +155,15 @@ impl Peer {
         {
             self.successor = Some((incarnation, *end));
         }
+    }
+
+    /// Returns true unless the peer has got a heartbeat within `interval`.
+    pub fn try_start_heartbeat(&mut self, now: MonotonicTime, interval: Duration) -> bool {
+        let is_due = self.heartbeat_time.is_none_or(|time| now >= time + interval);
+        if is_due {
+            self.heartbeat_time = Some(now);
+        }
+        is_due
     }
 
     /// Returns true at most once per [`RETRY_INTERVAL`].

@@ -2,6 +2,7 @@
 
 mod certification;
 mod divergence;
+mod heartbeats;
 mod member_certification;
 mod registration;
 mod routing;
@@ -27,9 +28,6 @@ use crate::{
     Action, Incarnation, RECORD_INTERVAL, StaleReason, Stamp, Status, WitnessConfig, WitnessSets,
     ZoneId,
 };
-
-/// A peer that has sent nothing for this long gets no heartbeats, so a removed one costs nothing.
-const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The origin of a message.
 struct Sender {
@@ -235,6 +233,9 @@ impl Witness {
         match message.body {
             Body::Registration if can_register => self.register_peer(&sender),
             Body::Registered(_) if !has_senders_sets => {}
+            Body::Empty if is_verified && message.probe.is_none() && message.answer.is_none() => {
+                self.answer_heartbeat(now, &sender)
+            }
             body if is_verified => self.handle_body(now, &sender, body),
             _ => {}
         }
@@ -480,15 +481,6 @@ impl Witness {
         self.record_position = self.synced_position;
         let record = self.take_record();
         self.actions.push(Action::AppendLog { record });
-    }
-
-    /// Keeps the stamps that stores and members remember of each other recent, whatever other traffic there is.
-    fn send_heartbeats(&mut self, now: MonotonicTime) {
-        let recent_nodes = self.peers.get_recent_nodes(now, CONTACT_TIMEOUT);
-        let stores = recent_nodes.filter(|node| self.is_member() && !self.config.is_member(*node));
-        for to in Vec::from_iter(self.config.get_other_members().chain(stores)) {
-            self.send_through(&[], to, self.create_heartbeat(to));
-        }
     }
 
     fn create_heartbeat(&self, to: NodeId) -> Message {
