@@ -9,7 +9,6 @@ mod routing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use torpor_proto::codec::{self, DecodeError};

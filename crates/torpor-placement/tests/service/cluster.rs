@@ -66,6 +66,8 @@ pub struct Cluster {
     pub store_messages: Vec<(NodeId, FromPlacement)>,
     /// Each with its first hop.
     pub routed_messages: Vec<(NodeId, Routed)>,
+    /// The messages of one step of a member to one node share a frame.
+    pub frame_counts: BTreeMap<NodeId, usize>,
     replies: BTreeMap<Token, Reply>,
     pub deferred_read_count: usize,
     nodes: BTreeMap<NodeId, Node>,
@@ -90,6 +92,7 @@ impl Cluster {
             answers: BTreeMap::new(),
             routed_messages: Vec::new(),
             store_messages: Vec::new(),
+            frame_counts: BTreeMap::new(),
             replies: BTreeMap::new(),
             deferred_read_count: 0,
             nodes: Default::default(),
@@ -254,7 +257,10 @@ impl Cluster {
     }
 
     pub fn run_until(&mut self, timeout_ms: u64, is_done: impl Fn(&Self) -> bool) {
-        let deadline = self.now + Duration::from_millis(timeout_ms);
+        self.run_until_time(self.now + Duration::from_millis(timeout_ms), is_done);
+    }
+
+    pub fn run_until_time(&mut self, deadline: MonotonicTime, is_done: impl Fn(&Self) -> bool) {
         while !is_done(self) {
             let next_arrival = self.in_transit.first_key_value().map(|((time, _), _)| *time);
             let next_times =
@@ -305,6 +311,11 @@ impl Cluster {
         let actions: Vec<Action> = member.drain_actions().collect();
         let is_checkpoint_requested =
             actions.iter().any(|a| matches!(a, Action::RequestCheckpoint));
+        let receivers = actions.iter().filter_map(|action| match action {
+            Action::Send { to, .. } => Some(*to),
+            _ => None,
+        });
+        *self.frame_counts.entry(id).or_default() += BTreeSet::from_iter(receivers).len();
         actions.into_iter().for_each(|action| self.perform_action(id, action));
         let node = self.get_node(id);
         if node.running_sync.is_none() && node.last_sequence > node.synced_sequence {

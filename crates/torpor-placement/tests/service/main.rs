@@ -8,6 +8,7 @@ mod decisions;
 mod directory;
 mod disk_sizes;
 mod failover;
+mod frame_rates;
 mod healing;
 mod hot_regions;
 mod mock_stores;

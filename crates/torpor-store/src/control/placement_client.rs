@@ -459,8 +459,76 @@ fn answer_decisions(
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
+    use torpor_proto::stamp::{Incarnation, Stamp};
+
     use super::member_choice::MEMBER_TIMEOUT;
     use super::*;
+
+    /// Each store always needs a timestamp, and messages take no time. Returns the frames that each node
+    /// receives toward the member in the second of two periods of 250 ms.
+    fn count_received_frames(store_count: u32) -> BTreeMap<NodeId, usize> {
+        let stores = Vec::from_iter((0..store_count).map(|index| NodeId(10 + index)));
+        let mut clients = BTreeMap::from_iter(stores.iter().map(|&store| {
+            let config = StoreConfig { store, ..StoreConfig::create_for_test() };
+            let mut client = PlacementClient::new(&config);
+            client.set_zone_stores(&stores, &config);
+            client.request_timestamp(TimestampWaiter::Round);
+            (store, client)
+        }));
+        let (mut frames, mut output) = (BTreeSet::new(), Output::default());
+        let stamp = Stamp {
+            incarnation: Incarnation { counter: 1, random_id: 1 },
+            position: Default::default(),
+        };
+        for now in (0..500_000).step_by(200).map(MonotonicTime) {
+            for &sender in &stores {
+                clients.get_mut(&sender).unwrap().flush(now, &mut output);
+                for action in std::mem::take(&mut output.actions) {
+                    let ControlAction::Send { to, message } = action else { continue };
+                    frames.extend((now.0 >= 250_000).then_some((to, sender, now)));
+                    let (store, from, request) = match message {
+                        NodeMessage::Routed(routed) => match (routed.origin, routed.payload) {
+                            (None, RoutedPayload::ToPlacement(request)) => {
+                                clients
+                                    .get_mut(&to)
+                                    .unwrap()
+                                    .relay_request(Origin::from_frame(sender, stamp), request);
+                                continue;
+                            }
+                            (origin, payload) => (origin.unwrap().node, sender, payload.into()),
+                        },
+                        message => (sender, to, message),
+                    };
+                    let NodeMessage::ToPlacement(ToPlacement::Timestamps { id, .. }) = request
+                    else {
+                        panic!("unexpected request {request:?}");
+                    };
+                    let client = clients.get_mut(&store).unwrap();
+                    if client
+                        .handle_timestamps(now, from, id, Timestamp(1), Duration::ZERO, &mut output)
+                        .is_some()
+                    {
+                        client.request_timestamp(TimestampWaiter::Round);
+                    }
+                }
+            }
+        }
+        let mut counts = BTreeMap::new();
+        frames.into_iter().for_each(|(to, ..)| *counts.entry(to).or_default() += 1);
+        counts
+    }
+
+    #[test]
+    fn frames_at_the_member_and_at_each_relay_do_not_grow_with_the_zone() {
+        for store_count in [10, 24, 25, 100, 334] {
+            let counts = count_received_frames(store_count);
+            assert!(counts[&NodeId(1)] >= 500, "{store_count} stores: {counts:?}");
+            assert!(counts.values().all(|count| *count <= 700), "{store_count} stores: {counts:?}");
+            assert_eq!(counts.len() > 1, store_count > 24, "{store_count} stores: {counts:?}");
+        }
+    }
 
     #[test]
     fn late_timestamps_change_the_current_member_only_after_a_whole_cycle() {

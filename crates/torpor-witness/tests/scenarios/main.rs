@@ -4,6 +4,7 @@ mod certification;
 mod cluster;
 mod current_disk;
 mod divergence;
+mod large_zones;
 mod old_disk;
 mod quorums;
 mod single_node;
