@@ -14,6 +14,14 @@ const RELAY_DELAY: Duration = Duration::from_millis(250);
 /// A store whose registration takes longer asks every store, although two members answer. This outlasts
 /// an election, so that the start of a large cluster does not connect every pair of stores.
 const LOG_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// All stores can start at once. So the interval of a store's rounds grows with their number, which bounds
+/// the requests at a member, and so does its wait before it asks every store.
+const ROUND_INTERVAL_PER_STORE: Duration = Duration::from_millis(1);
+const MEMBER_WAIT_PER_STORE: Duration = Duration::from_millis(50);
+/// Up to this many stores, asking every store costs no more than asking the neighbors.
+const SMALL_CLUSTER_STORE_COUNT: usize = 20;
+/// A round with many requests delays the next one by this for each.
+const INTERVAL_PER_REQUEST: Duration = Duration::from_millis(2);
 /// The number of relays that a round tries for each member. It tries one for each store.
 const MEMBER_RELAY_COUNT: usize = 8;
 /// Links can change during a long wait, so the routes are then searched anew.
@@ -45,6 +53,9 @@ pub(crate) struct Startup {
     /// It grows by one interval for each round of requests, so a pause of this node does not count
     /// as silence of its witnesses.
     silence_duration: Duration,
+    round_interval: Duration,
+    /// By the newest sets, and zero at a member.
+    store_count: usize,
     round_count: usize,
     next_request_time: MonotonicTime,
 }
@@ -106,6 +117,12 @@ impl Startup {
                 receivers.into_iter().map(|(to, kind)| (to, self.answered[&to].clone(), kind)),
             );
         }
+        if is_round_due && self.store_count > SMALL_CLUSTER_STORE_COUNT {
+            let interval = ROUND_INTERVAL_PER_STORE * self.store_count as u32;
+            self.round_interval =
+                RETRY_INTERVAL.max(interval).max(INTERVAL_PER_REQUEST * requests.len() as u32);
+            self.next_request_time = now + self.round_interval;
+        }
         requests
     }
 
@@ -115,9 +132,9 @@ impl Startup {
         config: &WitnessConfig,
         sets: Option<&WitnessSets>,
     ) {
-        if self.round_count > 0 {
-            self.silence_duration += RETRY_INTERVAL;
-        }
+        self.silence_duration += std::mem::replace(&mut self.round_interval, RETRY_INTERVAL);
+        self.store_count =
+            sets.filter(|_| !config.is_member(config.node)).map_or(0, |it| it.stores.len());
         self.round_count += 1;
         self.next_request_time = now + RETRY_INTERVAL;
         if self.round_count.is_multiple_of(ROUNDS_PER_ROUTE_SEARCH) {
@@ -134,8 +151,9 @@ impl Startup {
     /// Returns whether this store has waited long enough for the placement log.
     fn needs_every_store(&self, config: &WitnessConfig) -> bool {
         let members = config.get_other_members().filter(|it| self.answered.contains_key(it));
-        self.silence_duration
-            >= if members.count() >= 2 { LOG_REGISTRATION_TIMEOUT } else { RELAY_DELAY }
+        let delay = if members.count() >= 2 { LOG_REGISTRATION_TIMEOUT } else { RELAY_DELAY };
+        let further_count = self.store_count.saturating_sub(SMALL_CLUSTER_STORE_COUNT);
+        self.silence_duration >= delay + MEMBER_WAIT_PER_STORE * further_count as u32
     }
 
     /// The nodes that have answered take turns as the last relay, which bounds the requests of a round.

@@ -140,3 +140,24 @@ fn member_keeps_asking_the_same_stores_and_replaces_failed_ones() {
     (0..30).for_each(|_| _ = cluster.certify_next_entry());
     assert!(cluster.certified_index > certified_index);
 }
+
+#[test]
+fn start_among_300_silent_stores_sends_few_requests_and_asks_every_store_late() {
+    let (store, stores) = (NodeId(100), BTreeSet::from_iter((100..400).map(NodeId)));
+    let (mut witness, _) =
+        Recovery::default().finish(create_config(store, 0), SyncPosition(0), MonotonicTime(0));
+    let epoch = WitnessEpoch { generation: 0, number: 1 };
+    witness.adopt_sets(Arc::new(WitnessSets { epoch, stores, ..WitnessSets::default() }));
+    let mut list_receivers = |steps: std::ops::Range<u32>| {
+        steps.for_each(|step| witness.flush(MonotonicTime(0) + STEP * step));
+        Vec::from_iter(witness.drain_actions().filter_map(|action| match action {
+            Action::Send { to, .. } => Some(to),
+            _ => None,
+        }))
+    };
+    let first_receivers = list_receivers(0..1000);
+    assert!(first_receivers.len() <= 110, "{} requests in 10 s", first_receivers.len());
+    let later_receivers = list_receivers(1000..2000);
+    assert!(later_receivers.len() <= 5000, "{} requests in 10 s", later_receivers.len());
+    assert_eq!(BTreeSet::from_iter(later_receivers).len(), MEMBERS.len() + 299);
+}
