@@ -22,6 +22,8 @@ use crate::replica::Replica;
 /// The bounds of the time that the last voter gets before a certification starts.
 const MIN_REQUEST_DELAY: Duration = Duration::from_millis(5);
 const MAX_REQUEST_DELAY: Duration = Duration::from_millis(25);
+/// How long a voter counts as late after a certification has overtaken it.
+const LATENESS_DURATION: Duration = Duration::from_secs(1);
 /// The caller then gets an unknown outcome, as it does from a region without a majority.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -69,8 +71,8 @@ pub(crate) struct HeldReplies {
     requested_stores: BTreeSet<NodeId>,
     next_sequence: u64,
     check_time: MonotonicTime,
-    /// The stores that were later than a certification with their last held entry.
-    late_stores: BTreeSet<NodeId>,
+    /// The stores that were later than a certification with their last held entry, and when that expires.
+    late_stores: FxHashMap<NodeId, MonotonicTime>,
     /// The sequence and the time of one unanswered request.
     timed_request: Option<(u64, MonotonicTime)>,
     certification_latency: Duration,
@@ -100,7 +102,11 @@ impl HeldReplies {
         let mut positions = Vec::new();
         self.queues.retain(|region, queue| {
             let witnessed = queue.replies.iter().take_while(|it| it.sequence <= sequence);
-            self.late_stores.extend(witnessed.clone().filter_map(|it| it.missing_store));
+            self.late_stores.extend(
+                witnessed
+                    .clone()
+                    .filter_map(|it| Some((it.missing_store?, now + LATENESS_DURATION))),
+            );
             positions.extend(
                 witnessed
                     .map(|it| (it.term, it.index))
@@ -222,7 +228,7 @@ impl Replica {
             voters.find(|it| awake.group.get_matched_index(it.replica) < index).map(|it| it.store)
         });
         let lacks_voter = is_voter_behind
-            || missing_store.is_some_and(|store| held.late_stores.contains(&store))
+            || missing_store.is_some_and(|store| held.late_stores.get(&store) > Some(&env.now))
             || self.has_gated_follower()
             || descriptor.voters.iter().any(|it| env.liveness.is_suspected(it.store));
         let delay = held.certification_latency.clamp(MIN_REQUEST_DELAY, MAX_REQUEST_DELAY);
