@@ -1,9 +1,15 @@
 //! The addresses of the other nodes, as far as this node knows them.
 
+use std::time::Duration;
+
 use tokio::sync::{Notify, watch};
 use torpor_node::TopologyView;
 use torpor_proto::NodeId;
 use torpor_proto::placement::{NodeRole, Topology};
+
+const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(500);
+/// A reply lists every node, and all nodes can ask at once. This limits them to 100 requests a second.
+const FETCH_INTERVAL_PER_NODE: Duration = Duration::from_millis(10);
 
 pub struct TopologyCache {
     topology: watch::Sender<Topology>,
@@ -27,6 +33,11 @@ impl TopologyCache {
 
     pub fn count_nodes(&self) -> usize {
         self.topology.borrow().nodes.len()
+    }
+
+    /// Returns the least time between two requests of this node for the topology.
+    pub fn get_fetch_interval(&self) -> Duration {
+        MIN_FETCH_INTERVAL.max(FETCH_INTERVAL_PER_NODE * self.count_nodes() as u32)
     }
 
     pub fn find_peer_address(&self, node: NodeId) -> Option<String> {

@@ -23,6 +23,9 @@ use crate::network::expect_response;
 const HEDGE_INTERVAL: Duration = Duration::from_millis(150);
 /// No feed waits for a store's topology, so a member that is only slow causes no hedge.
 const TOPOLOGY_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// In a large cluster, the hedges of all stores would connect most pairs of them, and each hedge is
+/// relayed to a member that is already late.
+const TOPOLOGY_HEDGE_DELAY_PER_NODE: Duration = Duration::from_millis(15);
 const MAX_HEDGE_STORES: usize = 12;
 
 /// Whether a slow request is also sent on other paths.
@@ -82,9 +85,11 @@ impl<N: Network> Router<N> {
         let (request, deadline) = (PlacementRequest::GetTopology, self.compute_deadline(timeout));
         let primary = pin!(self.call_placement(request.clone(), timeout));
         let sleep = |delay| self.get_network().sleep_until(self.compute_deadline(delay));
+        // The first hedges, at least, start before the deadline.
+        let scaled_delay = self.scale_by_nodes(TOPOLOGY_HEDGE_DELAY_PER_NODE).min(timeout * 3 / 4);
         let hedges = Box::pin(async {
             loop {
-                sleep(TOPOLOGY_HEDGE_DELAY).await;
+                sleep(TOPOLOGY_HEDGE_DELAY.max(scaled_delay)).await;
                 let hedges = pin!(self.send_hedges(&request, deadline));
                 if let Either::Left((result, _)) =
                     select(hedges, pin!(sleep(5 * HEDGE_INTERVAL))).await

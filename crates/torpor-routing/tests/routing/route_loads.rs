@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use torpor_proto::inspection::Inspection;
-use torpor_proto::placement::PlacementRequest;
+use torpor_proto::placement::{NodeInfo, PlacementRequest};
 use torpor_proto::request::Request;
 use torpor_proto::{Error, NodeId};
 use torpor_routing::{Network, ReadOptions, Router};
@@ -200,6 +200,29 @@ fn cold_clients_find_their_routes_without_any_member() {
             assert!(duration < Duration::from_secs(2), "{duration:?}");
             let search_count: usize = count_calls(&cluster, is_search).iter().sum();
             assert!(search_count < 500, "{search_count} requests of searches");
+        });
+    }
+}
+
+#[test]
+fn late_topology_is_hedged_less_often_in_a_large_cluster() {
+    for (node_count, expected_hedge_counts) in [(30, 48..=60), (300, 1..=15)] {
+        run_test(0, 10, async move |cluster| {
+            let (gateway, mut topology) =
+                (cluster.get_gateway(NodeId(1)), cluster.lock().model.get_topology());
+            let template = topology.nodes[0].clone();
+            let new_ids = (10..=node_count).map(NodeId);
+            topology.nodes.extend(new_ids.map(|id| NodeInfo { id, ..template.clone() }));
+            gateway.get_router().merge_topology(&topology);
+            cluster.lock().faults.frozen.extend((2..=node_count).map(NodeId));
+
+            gateway.get_router().fetch_topology(Duration::from_secs(5)).await.unwrap_err();
+            let state = cluster.lock();
+            let hedges = state.store_calls.iter().filter(|(node, request)| {
+                !(7..=9).contains(&node.0) && matches!(request, Request::Placement(_))
+            });
+            let hedge_count = hedges.count();
+            assert!(expected_hedge_counts.contains(&hedge_count), "{hedge_count} hedges");
         });
     }
 }

@@ -21,7 +21,9 @@ use super::disaster::{NodeReport, RecoveryRequest, RecoveryResponse};
 use super::{BootstrapReply, BootstrapRequest, BootstrapResponse, FoundingPlan, NodeDescription};
 use crate::NodeOptions;
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The stores of a new cluster start this far apart, so more would cause elections.
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Above the time after which a placement member answers that it has no leader.
@@ -257,6 +259,11 @@ fn create_no_endpoints_error() -> Error {
     Error::InvalidArgument("a store needs --endpoints until it has fetched its regions".into())
 }
 
+/// Every store of a new cluster polls the members until `torpor init` has finished, and must not starve it.
+fn compute_retry_interval(elapsed: Duration) -> Duration {
+    (elapsed / 8).clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL)
+}
+
 /// Repeats `attempt` until it succeeds or fails for good. With a `timeout`, it then returns the
 /// last error. Without one, it logs the error at intervals.
 pub async fn retry_attempt<T>(
@@ -271,7 +278,7 @@ pub async fn retry_attempt<T>(
                     last_log = Instant::now();
                     tracing::warn!(%error, "still waiting");
                 }
-                tokio::time::sleep(RETRY_INTERVAL).await;
+                tokio::time::sleep(compute_retry_interval(start.elapsed())).await;
             }
             result => return result,
         }

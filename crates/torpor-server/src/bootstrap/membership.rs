@@ -115,7 +115,7 @@ async fn confirm_membership(
 ) -> Result<()> {
     let follow_topology = async {
         loop {
-            sleep(CHECK_INTERVAL).await;
+            sleep(CHECK_INTERVAL.max(node.topology.get_fetch_interval())).await;
             if let Ok(topology) = endpoints.fetch_topology(node.membership.cluster).await {
                 let _ = check_membership(process, &endpoints, node.membership, &topology).await;
                 node.topology.merge_topology(&topology);

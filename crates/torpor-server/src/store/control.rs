@@ -45,6 +45,10 @@ impl ControlDriver {
         (control.get_report(clock::get_time()), control.list_suspects().collect())
     }
 
+    pub fn list_silent_neighbors(&self) -> Option<Vec<NodeId>> {
+        self.state.lock().control.list_silent_neighbors()
+    }
+
     pub fn get_newest_timestamp(&self) -> Timestamp {
         self.state.lock().control.get_timestamp_bound()
     }

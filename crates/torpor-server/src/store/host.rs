@@ -86,8 +86,7 @@ impl Network for StoreHost {
     }
 
     fn list_silent_neighbors(&self) -> Option<Vec<NodeId>> {
-        let (report, _) = self.0.control.get_state();
-        (report.replica_count > 0).then(|| report.silent_neighbors.into_iter().flatten().collect())
+        self.0.control.list_silent_neighbors()
     }
 
     fn get_random(&self) -> u64 {

@@ -13,7 +13,6 @@ use super::Store;
 use crate::bootstrap::join::create_join_request;
 use crate::process::Process;
 
-const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// A failed dial or an unknown peer causes a refresh at once, so this only finds the changes that
 /// have no effect on the store's connections, such as its own removal.
 const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
@@ -51,7 +50,7 @@ impl Store {
                 is_registered &= topology.find_node(membership.node).is_some();
                 router.merge_topology(&topology);
             }
-            sleep(MIN_REFRESH_INTERVAL).await;
+            sleep(self.node.topology.get_fetch_interval()).await;
             if is_registered {
                 let request = self.node.topology.wait_for_refresh_request();
                 let node_count = router.get_topology().nodes.len() as u32;

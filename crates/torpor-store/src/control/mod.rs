@@ -212,8 +212,7 @@ impl Control {
 
     /// Returns the report of the latest round, with the resolved lag as of `now`.
     pub fn get_report(&self, now: MonotonicTime) -> StoreReport {
-        let mut silent_neighbors =
-            self.liveness.neighbors.keys().copied().filter(|it| self.liveness.is_silent(*it));
+        let mut silent_neighbors = self.list_silent_neighbors().into_iter().flatten();
         StoreReport {
             health: self.summary.status.health,
             slowness: self.liveness.find_slowness(),
@@ -224,6 +223,12 @@ impl Control {
             needs_elapsed_time: self.has_seen_deadlines && self.elapsed_time.is_none(),
             ..self.latest_report.get_report(now)
         }
+    }
+
+    /// Returns `None` if this store has no neighbors. It knows them before its first round.
+    pub fn list_silent_neighbors(&self) -> Option<Vec<NodeId>> {
+        let neighbors = self.liveness.neighbors.keys().copied();
+        (neighbors.len() > 0).then(|| neighbors.filter(|it| self.liveness.is_silent(*it)).collect())
     }
 
     pub fn get_slowest_replica(&self) -> Option<&(SlowestReplica, RegionDescriptor)> {
