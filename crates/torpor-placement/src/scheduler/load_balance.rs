@@ -56,13 +56,16 @@ impl Pass<'_, '_> {
 
     fn plan_hot_replicas(&mut self) {
         let get_cost: CostSelector = |load| load.replica_cost;
-        for zone in self.view.zones.clone() {
-            for from in self.list_overloaded_stores(&zone, get_cost) {
-                // The hottest region has the most history to copy, and its leader the least time for it.
-                self.relocate_hot_region(from, get_cost, 1, |pass, hot| {
-                    pass.choose_hot_move(from, hot)
-                });
-            }
+        let zones = self.view.zones.iter();
+        let mut stores =
+            Vec::from_iter(zones.flat_map(|zone| self.list_overloaded_stores(zone, get_cost)));
+        // The zones compete for the one move that each store of a copyset may take part in.
+        stores.sort_by_key(|store| Reverse(get_cost(self.view.get_store(*store).load)));
+        for from in stores {
+            // The hottest region has the most history to copy, and its leader the least time for it.
+            self.relocate_hot_region(from, get_cost, 1, |pass, hot| {
+                pass.choose_hot_move(from, hot)
+            });
         }
     }
 
@@ -111,8 +114,9 @@ impl Pass<'_, '_> {
         let (now, regions) = (self.context.now, self.scheduler.hot_regions.list_regions());
         let mut budget = regions.len() / 4;
         let mut candidates = Vec::from_iter(regions.filter(|(id, hot)| {
-            // The cooldown would stop a region on its way to its home.
+            // A region that is on its way to its home will change stores anyway.
             hot.stores.contains(&store)
+                && !self.scheduler.load_cooldowns.contains_key(&(*id, store))
                 && self
                     .scheduler
                     .homes
@@ -129,7 +133,10 @@ impl Pass<'_, '_> {
         });
         self.spend_budget(budget);
         if let Some((region, action)) = choice {
-            self.scheduler.start_cooldown(region.record.id, now + RELOCATION_COOLDOWN);
+            if let RegionAction::Move { to, .. } | RegionAction::PreferLeader(to) = action {
+                let cooldowns = &mut self.scheduler.load_cooldowns;
+                cooldowns.insert((region.record.id, to), now + RELOCATION_COOLDOWN);
+            }
             self.start_operation(&region, action);
         }
     }

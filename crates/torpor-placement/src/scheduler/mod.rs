@@ -108,6 +108,8 @@ pub(crate) struct Scheduler {
     leader_imbalances: Imbalances,
     /// Balancing leaves these regions alone until then.
     cooldowns: FxHashMap<RegionId, RunningTime>,
+    /// A store keeps a replica or a leadership that it has received for its load until then.
+    load_cooldowns: FxHashMap<(RegionId, NodeId), RunningTime>,
     /// Where the next search in each copyset starts.
     cursors: FxHashMap<Copyset, PageId>,
     /// The stores for which no balancing step was found since the last retry.
@@ -309,6 +311,7 @@ impl Scheduler {
         if now >= self.next_retry_at {
             self.next_retry_at = now + RETRY_INTERVAL;
             self.cooldowns.retain(|_, end| now < *end);
+            self.load_cooldowns.retain(|_, end| now < *end);
             self.hot_regions.remove_expired(now);
             self.homes.remove_cold_regions(&self.hot_regions);
             self.stalled_stores.clear();

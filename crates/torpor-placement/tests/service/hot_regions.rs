@@ -40,6 +40,19 @@ fn reads_are_spread_in_the_zone_that_serves_them() {
 }
 
 #[test]
+fn reads_of_the_same_regions_are_spread_in_every_zone_without_a_cooldown() {
+    let mut mock = start_loaded_cluster(2, 900);
+    for id in list_crowded_regions(&mock) {
+        mock.regions.get_mut(&id).unwrap().read_cost_rates = [20_000; 3];
+    }
+    mock.run_for_seconds(55);
+    for zone_index in 0..3 {
+        let costs = list_store_costs(&mock, zone_index);
+        assert!(costs.iter().all(|cost| *cost <= 11 * 20_000), "zone {zone_index}: {costs:?}");
+    }
+}
+
+#[test]
 fn few_large_writes_are_spread() {
     let mut mock = start_loaded_cluster(2, 900);
     for id in list_crowded_regions(&mock) {
