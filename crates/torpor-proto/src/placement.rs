@@ -356,7 +356,12 @@ pub enum PlacementRequest {
 }
 
 pub fn hash_split_keys(keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> u64 {
-    keys.into_iter().fold(0, |hash, key| xxhash_rust::xxh64::xxh64(key.as_ref(), hash))
+    keys.into_iter().fold(0, |hash, key| extend_split_key_hash(hash, key.as_ref()))
+}
+
+/// Returns the [`hash_split_keys`] of the keys that have `hash`, followed by `key`.
+pub fn extend_split_key_hash(hash: u64, key: &[u8]) -> u64 {
+    xxhash_rust::xxh64::xxh64(key, hash)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use torpor_proto::limits::{check_key, check_limit};
 use torpor_proto::operator::{OperatorRequest, RequestTime};
-use torpor_proto::placement::{PlacementResponse, hash_split_keys};
+use torpor_proto::placement::PlacementResponse;
 use torpor_proto::{Error, Key, NodeId};
 
 use super::join::{JoinRequest, MAX_NAME_BYTES};
@@ -142,10 +142,7 @@ impl Directory {
     pub fn plan_creation(&self, split_key_count: u64, split_key_hash: u64) -> Result<Step, Error> {
         let split_keys = &self.regions.initial.split_keys;
         let staged_count = split_keys.count_keys();
-        let has_requested_keys = || {
-            let keys = (0..split_key_count).map(|index| split_keys.get_key(index));
-            hash_split_keys(keys) == split_key_hash
-        };
+        let has_requested_keys = || split_keys.hash_keys(split_key_count) == split_key_hash;
         match self.regions.initial.get_layout() {
             Some(_) if split_key_count == staged_count && has_requested_keys() => {
                 return Ok(Step::Respond(PlacementResponse::Done));

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_proto::Key;
+use torpor_proto::placement::extend_split_key_hash;
 
 /// Consecutive keys in one buffer, with 4 bytes of overhead each.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +82,9 @@ impl KeyPage {
 pub(crate) struct SplitKeys {
     /// Each page, with the index of its first key.
     pages: Vec<(u64, Arc<KeyPage>)>,
+    /// For each page, the hash of all earlier keys. A leader that hashed millions of keys in one step
+    /// would be deposed meanwhile.
+    page_hashes: Vec<u64>,
 }
 
 impl SplitKeys {
@@ -106,14 +110,24 @@ impl SplitKeys {
         first_index + page.find_partition_point(predicate) as u64
     }
 
+    /// Returns the `hash_split_keys` of the first `key_count` keys, and reads one page for it.
+    pub fn hash_keys(&self, key_count: u64) -> u64 {
+        let page_count = self.pages.partition_point(|(first_index, _)| *first_index < key_count);
+        let Some((first_index, page)) = self.pages[..page_count].last() else { return 0 };
+        let keys = page.list_keys(0..(key_count - first_index) as usize);
+        keys.fold(self.page_hashes[page_count - 1], extend_split_key_hash)
+    }
+
     /// `page` has at least one key, and its keys are above the present ones.
     pub fn push_page(&mut self, page: Arc<KeyPage>) {
+        self.page_hashes.push(self.hash_keys(self.count_keys()));
         self.pages.push((self.count_keys(), page));
     }
 
     pub fn truncate(&mut self, key_count: u64) {
         self.pages
             .truncate(self.pages.partition_point(|(first_index, _)| *first_index < key_count));
+        self.page_hashes.truncate(self.pages.len());
         if self.count_keys() > key_count
             && let Some((first_index, page)) = self.pages.last_mut()
         {
@@ -130,5 +144,27 @@ impl SplitKeys {
         let page_count = self.pages.partition_point(|(first_index, _)| *first_index <= index);
         let (first_index, page) = &self.pages[page_count - 1];
         (page, (index - first_index) as usize)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_proto::placement::hash_split_keys;
+
+    use super::*;
+
+    #[test]
+    fn hash_of_every_prefix_follows_truncations() {
+        let (mut split_keys, mut keys) = (SplitKeys::default(), Vec::new());
+        for (page_index, kept_count) in [0, 5, 7, 5, 10].into_iter().enumerate() {
+            split_keys.truncate(kept_count as u64);
+            keys.truncate(kept_count);
+            keys.extend((0..5).map(|index| [page_index as u8, index]));
+            let page = KeyPage::new(keys[kept_count..].iter().map(|key| &key[..]));
+            split_keys.push_page(Arc::new(page));
+            for count in 0..=keys.len() {
+                assert_eq!(split_keys.hash_keys(count as u64), hash_split_keys(&keys[..count]));
+            }
+        }
     }
 }
