@@ -71,5 +71,11 @@ second to clients and 1,600 times to stores. Its tick was 3 to 4 ms, whereas the
 ## Reads spread slowly
 
 With real processes, 16 regions that were busy with reads were divided 10 to 6, 13 to 3 and 16 to 0 in the three zones after 52 s.
-By the code, a move that ends within the planning interval starts no further pass, so the next waits for a report. And the
-first zone takes the only move that the shared stores allow. The mock stores' test loads one zone, and missed this.
+The mock stores' test loaded one zone, and missed this.
+
+| Change | Division |
+| --- | --- |
+| The next pass waits for no report. This was the first guess | 9 to 7, 9 to 7, 14 to 2 |
+| Also: the cooldown of 60 s binds only the store that received the load, and the busiest store of all zones goes first | 9 to 7 in each zone |
+
+The counts gave the cause away: both failing runs had made at most 16 moves, one for each region.

@@ -27,6 +27,14 @@ A commit waited 5 ms for its last voter before its certification began. If a cer
 now starts at once. Otherwise the voter gets the time of a certification, from 5 to 25 ms. In the simulator a put took 7.9 ms,
 11.3 ms with a slow or a dead follower, and 12.2 ms with a zone down.
 
+A recovered voter that acknowledges first is never seen to overtake a certification, so its lateness expires after a second.
+
+## Certification and heartbeats
+
+With a member down, each request for its certification went to twenty stores that changed every time, and each answer cost a bare TCP
+acknowledgement. A member now keeps asking those that answer, with two spare ones in each zone. It also sends a store's heartbeat in
+answer to the store's own, instead of one write for each store in a single step.
+
 ## Measurements
 
 With 21 stores on separate machines at 38,500 operations a second, members sent 2,200 to 2,800 packets a second, and 4,400 in
@@ -34,5 +42,5 @@ With 21 stores on separate machines at 38,500 operations a second, members sent 
 
 ## What failed
 
-300 stores did not start within 280 s on four shared cores. The cause is not diagnosed. With 96 local stores and a zone paused,
+300 stores [did not start](starting-large-clusters.md) on four shared cores. With 96 local stores and a zone paused,
 the median transaction took 64 ms before these changes and 75 ms after, in one run each.

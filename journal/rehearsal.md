@@ -8,5 +8,14 @@ The load machines are in no zone's partition. Version 0.2.0 served 99.2%, with a
 operations served, with a lag of at most 1.5 s, while a store is paused, the timestamp leader is killed, and a zone is cut off and
 returns? One machine cannot answer it: packets cost a tenth there, and the stores do not saturate one by one.
 
-**Question for one machine of 32 free cores:** do 300 stores start, fail over and restart, and do 10 million idle regions on 30
-stores serve from their start? An idle store takes 0.02 cores, so 300 do not fit on the four cores that were free.
+## The first run (commit 8052d491)
+
+Yes, narrowly. The load ran for 170 s. A store was paused at 60 s for 12 s, the leader was killed at 86 s for 10 s, and a zone was
+cut off at 110 s for 25 s. The clients reached their full rate in their second second.
+
+- All but 93 of the 37,522 errors were refusals at contended keys: 140 a second without a fault, and 400 with the zone cut off.
+- While the zone was cut off, each load machine dialed 1,200 times a second, and sent 13,400 packets a second instead of 8,700.
+- The three stores with the hottest key sent 9,000 to 11,000 packets a second, twice the median.
+- Gathering the hot regions took 70 s, in which the read p99 was two to three times as high as afterwards.
+
+**Question for the next runs:** what do the fixes of these findings gain, and does the final build still pass?

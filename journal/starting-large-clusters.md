@@ -1,0 +1,35 @@
+# Starting a large cluster
+
+## Problem
+
+300 stores did not start within 280 s on four cores. After 40 s they had 51,000 connections, more than one for each pair, and opened 6,400 a second.
+Each cause was a reaction to a late member that made the members later.
+
+| Cause | Now |
+| --- | --- |
+| After 3 s without its registration, a store probed every other one, 20 times a second | Beyond 20 stores it waits 50 ms more for each, and a round takes 2 ms for each of its requests |
+| Before its first round, a store took itself for one without neighbors. It probed 24 random stores for a partition, each through three members too | The control knows its neighbors from the start |
+| A late topology was hedged through 12 random stores every 1.25 s | The delay is 15 ms for each node, up to 3.75 s |
+| A store with a dead neighbor fetched the whole topology twice a second | Once in 10 ms for each node, so all stores together ask 100 times a second |
+| Stores polled ten times a second for `torpor init` | The interval grows to 500 ms. More would start the stores so far apart that they hold elections |
+| With 10 million regions, each leader hashed all split keys in one step, and was deposed meanwhile. `init` never ended | The hash grows with each staged page |
+
+The first fix alone left 26,000 connections, and no start within 60 s.
+
+**A wrong guess:** that 300 stores can run on four cores. 99 idle stores took 1.9 cores, mostly for their checks. With all fixes, 150
+start there in 43 s, but saturate the cores and keep suspecting each other.
+
+**Question for one machine of 32 free cores:** do 300 stores start, fail over and restart, and do 10 million idle regions on 30
+stores serve from their start?
+
+## 300 stores
+
+`torpor bench scenario failover --stores 300 --regions 2000000 --memory 128MB --workers 1 --restart --in-turn --node
+store-1,placement-leader --zone zone-b`, one run each. The cluster served after about 25 s.
+
+| Data | Operations/s | Lag: store killed | Leader | Zone | The zone's campaigns, wake-ups |
+| --- | --- | --- | --- | --- | --- |
+| In memory | 5,500, of which 99.94% were served | 0.51 s | 0.42 s | 0.77 s | 667,000; 40,000 |
+| On one saturated disk, with a quarter of the CPU time stolen | 11,000, which saturated the one load thread | 0.64 s | 1.6 s | 39 s | 3,470,000; 1,370,000 |
+
+**Open:** in the second run each region campaigned five times, and the cluster had not recovered 25 s later.
