@@ -6,6 +6,7 @@
 #   start [FLAG...]                start this machine's sampler and node in the background
 #   init [FLAG...]                 create the cluster; only the first load machine acts
 #   bench RUN_ID [FLAG...]         run this load machine's share of `torpor bench`
+#   record [FLAG...]               record a history and check it; only the last load machine acts
 #   client COMMAND [ARGUMENT...]   run a client command of `torpor` against the cluster
 #   pause SECONDS                  stop this machine's node with SIGSTOP, then resume it
 #   kill-leader SECONDS [FLAG...]  kill this machine's node if it is the placement leader, then restart it
@@ -17,6 +18,7 @@
 #   DATA_DIRECTORY     the node's data
 #   OUTPUT_DIRECTORY   logs, samples and reports. Give summarize.py those of all machines
 #   TORPOR             the binary (default: target/release/torpor)
+#   TORPOR_FAULTS      the recorder's binary (default: torpor-faults beside TORPOR)
 #
 # The nodes listen on ports 7400 to 7402 without TLS, so use it only on a private test network.
 set -euo pipefail
@@ -31,8 +33,9 @@ list_addresses() {
     awk -v role="$1" '$1 == role { print $3 }' "$MACHINES_FILE"
 }
 
+# Prints up to three nodes of each zone.
 list_endpoints() {
-    list_addresses "$1" | sed -n '1,9s/$/:7400/p' | paste -s -d ,
+    awk -v role="$1" '$1 == role && counts[$2]++ < 3 { print $3 ":7400" }' "$MACHINES_FILE" | paste -s -d ,
 }
 
 # Prints a store in another zone. The machines' choices are spread over those stores.
@@ -88,6 +91,14 @@ bench)
         --processes "$(list_addresses load | wc -l)" --process-index "$load_index" --run-id "$@" \
         >"$OUTPUT_DIRECTORY/$1.$extension" 2>"$OUTPUT_DIRECTORY/$1.log"
     ;;
+record)
+    [[ $ADDRESS == "$(list_addresses load | tail -n 1)" ]] || exit 0
+    recorder=${TORPOR_FAULTS:-$(dirname "$torpor")/torpor-faults}
+    mkdir -p "$DATA_DIRECTORY"
+    exec >"$OUTPUT_DIRECTORY/history.txt" 2>&1
+    "$recorder" record --endpoints "$(list_endpoints store)" --output "$DATA_DIRECTORY/history" "$@"
+    exec "$recorder" check "$DATA_DIRECTORY/history"
+    ;;
 client)
     TORPOR_ENDPOINTS=$(list_endpoints store) exec "$torpor" "$@"
     ;;
@@ -121,7 +132,7 @@ stop)
     find "$OUTPUT_DIRECTORY" \( -name '*.jsonl' -o -name '*.log' \) -size +0 -exec gzip -f {} +
     ;;
 *)
-    echo "unknown action \"$action\"; give start, init, bench, client, pause, kill-leader, mark or stop" >&2
+    echo "unknown action \"$action\"; give start, init, bench, record, client, pause, kill-leader, mark or stop" >&2
     exit 2
     ;;
 esac
