@@ -44,3 +44,6 @@ With 21 stores on separate machines at 38,500 operations a second, members sent 
 
 300 stores [did not start](starting-large-clusters.md) on four shared cores. With 96 local stores and a zone paused,
 the median transaction took 64 ms before these changes and 75 ms after, in one run each.
+
+**Question for separate machines:** do relays work under load, and do a member's packets stay level from 30 stores to 75, also while
+a member or a zone is down? 75 is the smallest cluster with relays. One machine cannot fill their frames.
