@@ -21,9 +21,11 @@ const PING_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_LATE_PING_COUNT: u32 = 4;
 /// After a shorter outage, a store has lost no leadership and needs no snapshot.
 const MIN_RAMP_OUTAGE: Duration = Duration::from_millis(500);
-/// A ramp lasts as long as the outage did, up to this long. With the two `PING_INTERVAL`s that detect
-/// the recovery of a slow store, that store has all its reads back within 4 s.
+/// A ramp lasts as long as the outage did, up to this long.
 const MAX_RAMP_DURATION: Duration = Duration::from_millis(3500);
+/// The same for a store that was slow. With the two `PING_INTERVAL`s that detect its recovery and
+/// two setbacks, it has all its reads back within 4 s.
+const MAX_SLOW_STORE_RAMP_DURATION: Duration = Duration::from_secs(3);
 /// Each read that a returning store cannot serve promptly sets its ramp back by this much.
 const RAMP_SETBACK: Duration = Duration::from_millis(200);
 /// Setbacks lengthen a ramp at most by this factor, since one region can stay unavailable.
@@ -55,7 +57,8 @@ impl Preference {
             }
             (Some(slow_duration), false) => {
                 if self.is_slow(now) {
-                    self.start_ramp(now, slow_duration.saturating_sub(SLOW_DURATION));
+                    let outage = slow_duration.saturating_sub(SLOW_DURATION);
+                    self.start_ramp(now, outage.min(MAX_SLOW_STORE_RAMP_DURATION));
                 }
                 self.slow_since.store(0, Relaxed);
             }
