@@ -67,6 +67,7 @@ pub fn parse_feed_request(request: v1::FeedRequest) -> Result<(FeedOptions, Feed
         has_old_values: request.old_values,
         skipped_origins: request.skip_origins,
         skipped_id_prefix: None,
+        uses_reserved_capacity: false,
         accepted_gaps: request.accept_gaps.into_iter().map(Timestamp).collect(),
         named: Some(named).filter(|named| !named.name.is_empty()),
         resumed_session: (request.session != 0).then_some(Timestamp(request.session)),
@@ -210,7 +211,7 @@ impl Converter {
     }
 }
 
-fn convert_txn(write: &CommittedWrite) -> v1::FeedTxn {
+pub fn convert_txn(write: &CommittedWrite) -> v1::FeedTxn {
     let changes = (write.mutations.iter()).map(|mutation| v1::Change {
         key: mutation.key().clone(),
         value: mutation.value().cloned(),

@@ -26,6 +26,7 @@ pub type Transaction = torpor_routing::Transaction<DirectNetwork>;
 #[derive(Clone)]
 pub struct Client {
     router: Router<DirectNetwork>,
+    pub(crate) config: Arc<ClientConfig>,
     pub(crate) timeout: Duration,
     origin: Bytes,
 }
@@ -42,8 +43,9 @@ impl Client {
     pub async fn connect(config: ClientConfig) -> Result<Self, Error> {
         let (network, topology) = DirectNetwork::connect(&config).await?;
         Ok(Self {
-            router: Router::new(network, config.zone, topology),
+            router: Router::new(network, config.zone.clone(), topology),
             timeout: config.timeout,
+            config: config.into(),
             origin: Bytes::new(),
         })
     }

@@ -26,11 +26,14 @@ mod named_feeds;
 mod network;
 mod operate;
 mod unsent_txns;
+mod watch;
 
 pub use client::{Client, ScanOptions, Transaction};
 pub use config::ClientConfig;
 pub use feed::Feed;
 pub use network::{DirectNetwork, count_dials, count_pings};
+pub use torpor_api::v1::WatchEvent;
+pub use torpor_api::v1::watch_event::Event as WatchUpdate;
 pub use torpor_proto::add::{AddFailure, Increment};
 pub use torpor_proto::checksum::RowDigest;
 pub use torpor_proto::disaster::{Gap, GapSpan, Survivor};
@@ -56,3 +59,4 @@ pub use torpor_routing::{
     UncheckedReplica, VerifyOptions, VerifyReport,
 };
 pub use torpor_tls::{Credentials, DestinationRole, SocketWrites, TrafficKind, list_socket_writes};
+pub use watch::{Watch, WatchedPrefixes};

@@ -57,6 +57,9 @@ pub struct FeedPoll {
     pub ranges: Vec<KeyRange>,
     /// Read only at sequence 0.
     pub filter: FeedFilter,
+    /// Read only at sequence 0. Such subscriptions have their own limit, so that other feeds cannot lock
+    /// out a named feed or a backup. It is cleared unless the caller has the right to one of those.
+    pub is_reserved: bool,
     /// Applied before `added`.
     pub removed: Vec<RegionId>,
     pub added: Vec<RegionSubscription>,

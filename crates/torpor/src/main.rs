@@ -44,6 +44,8 @@ enum Command {
     Txn(commands::txn::Args),
     /// Print the change feed as JSON Lines, or manage named feeds
     Feed(Box<commands::feed::Args>),
+    /// Print the current rows of keys or prefixes, and then their changes, as JSON Lines
+    Watch(commands::watch::Args),
     /// Load rows from a CSV or JSON Lines file
     Import(commands::import::Args),
     /// Write one snapshot as CSV or JSON Lines
@@ -100,6 +102,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Scan(args) => block_on(commands::scan::run(args)),
         Command::Txn(args) => block_on_current_thread(commands::txn::run(args)),
         Command::Feed(args) => block_on(commands::feed::run(*args)),
+        Command::Watch(args) => block_on(commands::watch::run(args)),
         Command::Import(args) => block_on(commands::import::run(args)),
         Command::Export(args) => block_on(commands::export::run(args)),
         Command::Backup(args) => block_on(commands::backup::run(args)),

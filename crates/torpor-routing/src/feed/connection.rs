@@ -98,6 +98,7 @@ impl Connection {
             sequence: self.sequence,
             ranges: Vec::new(),
             filter: FeedFilter::default(),
+            is_reserved: false,
             removed: Vec::new(),
             added: Vec::new(),
             ceiling,

@@ -99,6 +99,7 @@ pub struct Feed<N> {
     resolved_ts: Timestamp,
     ranges: Arc<[KeyRange]>,
     filter: FeedFilter,
+    is_reserved: bool,
     /// Set for the consumer of a named feed.
     session: Option<Session>,
     /// No region is subscribed until the initial scan has been delivered.
@@ -173,6 +174,7 @@ impl<N: Network> Feed<N> {
             timeline_status,
             delivery,
             filter,
+            is_reserved,
             accepted_gaps,
             session,
             consumer,
@@ -210,6 +212,7 @@ impl<N: Network> Feed<N> {
             resolved_ts: start_ts,
             ranges: ranges.into(),
             filter,
+            is_reserved,
             session,
             is_scanning: false,
             frontier,

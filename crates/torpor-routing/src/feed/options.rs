@@ -61,6 +61,9 @@ pub struct FeedOptions {
     /// The caller stops at the first resolved timestamp that reaches this one, and uses this one as
     /// its checkpoint. The feed may leave out later changes.
     pub until_ts: Option<Timestamp>,
+    /// Uses the capacity that the stores reserve for named feeds and backups, if the certificate has the
+    /// right to either.
+    pub uses_reserved_capacity: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -99,6 +102,7 @@ pub(super) struct Subscription {
     pub timeline_status: TimelineStatus,
     pub delivery: Delivery,
     pub filter: FeedFilter,
+    pub is_reserved: bool,
     pub accepted_gaps: Vec<Timestamp>,
     /// Both are set for the consumer of a named feed.
     pub session: Option<Session>,
@@ -126,6 +130,8 @@ impl Subscription {
             timeline_status,
             delivery: Delivery::Ordered,
             filter,
+            // The short feeds that verify or measure a named one.
+            is_reserved: true,
             accepted_gaps: Vec::new(),
             session: None,
             max_txn_bytes: None,
@@ -230,6 +236,7 @@ impl<N: Network> Router<N> {
             fresh_ts: fresh_ts.max(start.timestamp),
             start,
             delivery,
+            is_reserved: options.uses_reserved_capacity || options.named.is_some(),
             accepted_gaps,
             max_txn_bytes: options.max_txn_bytes,
             until_ts: options.until_ts.unwrap_or(Timestamp::MAX),

@@ -76,6 +76,7 @@ impl<N: Network> Feed<N> {
                 &self.filter,
                 ceiling,
             );
+            poll.is_reserved = self.is_reserved;
             poll.max_frame_bytes = self.read_limit.get_max_bytes().try_into().ok();
             let is_live = connection.is_established() && connection.is_direct();
             self.calls.push(Box::pin(async move {

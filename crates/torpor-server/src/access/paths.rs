@@ -22,7 +22,7 @@ pub(super) enum Rule {
 pub(super) fn find_grpc_rule(path: &str) -> Option<Rule> {
     let rule = match path.strip_prefix('/')?.split_once('/')? {
         ("torpor.v1.Torpor", method) => match method {
-            "Get" | "MultiGet" | "Scan" | "Batch" | "Feed" => Rule::Role(Role::ReadOnly),
+            "Get" | "MultiGet" | "Scan" | "Batch" | "Feed" | "Watch" => Rule::Role(Role::ReadOnly),
             "GetStatus" | "GetRegion" | "GetTimestamp" => Rule::Role(Role::ReadOnly),
             "Put" | "Add" | "Delete" | "DeletePrefix" | "Commit" => Rule::Role(Role::ReadWrite),
             "ListFeeds" | "GetFeedStatus" => Rule::EveryKey(Role::ReadOnly),

@@ -113,12 +113,14 @@ impl Caller {
             sequence,
             ranges,
             filter: _,
+            is_reserved,
             removed: _,
             added: _,
             ceiling: _,
             is_immediate: _,
             max_frame_bytes: _,
         } = poll;
+        *is_reserved &= self.check_feed_right(|_| true).is_ok();
         *subscription = self.derive_subscription_id(*subscription);
         if *sequence == 0 { self.check_feed(ranges) } else { self.check_role(Role::ReadOnly) }
     }

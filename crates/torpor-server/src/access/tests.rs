@@ -219,6 +219,7 @@ fn later_poll_reaches_a_subscription_only_with_the_prefixes_of_the_first() {
             ceiling: Timestamp::MAX,
             is_immediate: true,
             max_frame_bytes: None,
+            is_reserved: false,
         }));
         create_caller(uri).authorize_request(&mut request).unwrap();
         let Request::PollFeed(poll) = request else { unreachable!("the request is a poll") };

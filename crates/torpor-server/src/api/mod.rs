@@ -9,6 +9,7 @@ mod isolation;
 mod operations;
 mod streams;
 mod unary;
+mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +29,7 @@ use torpor_routing::{Network, Router};
 
 use self::isolation::call_placement_unless_isolated;
 use self::operations::{DecodedSize, Operations};
+use self::watch::WatchHub;
 use crate::access::Caller;
 use crate::grpc::{
     ClientConnection, EncodedMessages, PublicServices, ResponseAccount, StreamExtension,
@@ -39,7 +41,8 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn create_services<N: Network>(router: Router<N>) -> PublicServices {
     tokio::spawn(isolation::monitor_isolation(router.clone()));
-    let (cluster, service) = (router.get_topology().cluster, Arc::new(PublicService { router }));
+    let (cluster, watch_hub) = (router.get_topology().cluster, WatchHub::new(router.clone()));
+    let service = Arc::new(PublicService { router, watch_hub });
     let routes = Routes::new(AdminServer::from_arc(service.clone())).add_service(
         TorporServer::from_arc(service.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
     );
@@ -48,6 +51,7 @@ pub fn create_services<N: Network>(router: Router<N>) -> PublicServices {
 
 struct PublicService<N: Network> {
     router: Router<N>,
+    watch_hub: Arc<WatchHub<N>>,
 }
 
 impl<N: Network> PublicService<N> {
@@ -72,8 +76,15 @@ impl<N: Network> PublicService<N> {
     }
 }
 
+fn take_request_stream<T: Clone + 'static>(
+    request: &mut Request<Streaming<T>>,
+) -> BoxStream<'static, Result<T, Status>> {
+    let messages = request.extensions_mut().remove().map(StreamExtension::into_stream);
+    messages.expect("the server adds it to every call with a stream of requests")
+}
+
 fn get_call_charge<T>(request: &Request<T>) -> &MemoryCharge {
-    request.extensions().get::<Arc<MemoryCharge>>().expect("every call but Batch has one")
+    request.extensions().get::<Arc<MemoryCharge>>().expect("every call with one request has it")
 }
 
 fn charge_decoded_bytes(request: &Request<impl DecodedSize>) -> Result<(), Error> {
@@ -166,11 +177,7 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         mut request: Request<Streaming<v1::BatchRequest>>,
     ) -> GrpcResult<Self::BatchStream> {
-        let requests = request
-            .extensions_mut()
-            .remove()
-            .map(StreamExtension::into_stream)
-            .expect("the server adds it to every Batch call");
+        let requests = take_request_stream(&mut request);
         let (operations, _) = self.begin_call(request);
         let operations = Operations { timeout: DEFAULT_TIMEOUT, ..operations };
         let account = ResponseAccount(operations.client.batch_memory.clone());
@@ -190,6 +197,19 @@ impl<N: Network> Torpor for PublicService<N> {
         let (operations, request) = self.begin_call(request);
         let extensions =
             streams::serve_feed(operations, request, request_bytes).await.map_err(to_status)?;
+        Ok(Response::from_parts(Default::default(), stream::empty(), extensions))
+    }
+
+    /// The messages of both directions are in a [`StreamExtension`].
+    type WatchStream = stream::Empty<Result<v1::WatchResponse, Status>>;
+
+    async fn watch(
+        &self,
+        mut request: Request<Streaming<v1::WatchRequest>>,
+    ) -> GrpcResult<Self::WatchStream> {
+        let requests = take_request_stream(&mut request);
+        let (operations, _) = self.begin_call(request);
+        let extensions = watch::serve_watch(operations, self.watch_hub.clone(), requests);
         Ok(Response::from_parts(Default::default(), stream::empty(), extensions))
     }
 

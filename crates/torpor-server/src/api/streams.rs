@@ -24,7 +24,7 @@ use crate::access::Role;
 use crate::grpc::{EncodedMessages, ResponseAccount, encode_message};
 
 /// Well below the 4 MiB that gRPC clients accept by default. A stream that is not read holds a few.
-const TARGET_MESSAGE_BYTES: usize = 256 << 10;
+pub const TARGET_MESSAGE_BYTES: usize = 256 << 10;
 /// The copies of one range's handle that a feed and its subscription keep.
 const FEED_RANGE_BYTES: usize = 384;
 

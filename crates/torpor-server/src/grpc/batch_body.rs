@@ -1,8 +1,9 @@
-//! Receives the messages of a `Batch` stream, each once its connection has memory for it.
+//! Receives the messages of a `Batch` or `Watch` stream, each once its connection has memory for it.
 //!
 //! A decoded operation takes twenty times its encoded size or more. So a large message stays encoded,
 //! and is decoded as a sequence of small ones, at the pace at which operations start.
 
+use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,6 @@ use tokio::time::Instant;
 use tonic::Status;
 use torpor_api::error::{WriteError, to_status};
 use torpor_api::request_codec::decode_request;
-use torpor_api::v1;
 use torpor_flow::MemoryCharge;
 use torpor_proto::Error;
 use torpor_proto::txn::TryKind;
@@ -28,13 +28,14 @@ use super::{ClientConnection, MEMORY_POLL_INTERVAL, StreamExtension};
 const SMALL_MESSAGE_BYTES: usize = 512;
 const EXHAUSTED_WINDOW_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub fn open_batch_body(
+/// All fields of a `Request` are lists.
+pub fn open_batch_body<Request: Message + Default + 'static>(
     stream: RecvStream,
     client: Arc<ClientConnection>,
-) -> StreamExtension<v1::BatchRequest> {
+) -> StreamExtension<Request> {
     let state = (StreamBuffer::new(stream, client.clone()), client);
     let messages = stream::try_unfold(state, async |(mut buffer, client)| {
-        let message = receive_message(&mut buffer, &client).await?;
+        let message = receive_message::<Request>(&mut buffer, &client).await?;
         Ok::<_, Status>(message.map(|message| (message, (buffer, client))))
     });
     let requests =
@@ -42,7 +43,7 @@ pub fn open_batch_body(
     StreamExtension::new(requests.try_flatten())
 }
 
-async fn receive_message(
+async fn receive_message<Request: Message + Default>(
     buffer: &mut StreamBuffer,
     client: &ClientConnection,
 ) -> Result<Option<Bytes>, Status> {
@@ -73,15 +74,15 @@ async fn receive_message(
     let message = Bytes::from(message);
     let Some(charge) = charge else { return Ok(Some(message)) };
     // No operation of a malformed or oversized message may run.
-    decode_request::<DiscardedBatch>(message.clone())?;
+    decode_request::<DiscardedBatch<Request>>(message.clone())?;
     Ok(Some(attach_charge(message, charge)))
 }
 
-/// Decodes as a `BatchRequest`, but holds one operation at a time.
+/// Decodes as a `Request`, but holds one element at a time.
 #[derive(Default)]
-struct DiscardedBatch;
+struct DiscardedBatch<Request>(PhantomData<Request>);
 
-impl Message for DiscardedBatch {
+impl<Request: Message + Default> Message for DiscardedBatch<Request> {
     fn merge_field(
         &mut self,
         tag: u32,
@@ -89,7 +90,7 @@ impl Message for DiscardedBatch {
         input: &mut impl Buf,
         context: DecodeContext,
     ) -> Result<(), DecodeError> {
-        v1::BatchRequest::default().merge_field(tag, kind, input, context)
+        Request::default().merge_field(tag, kind, input, context)
     }
 
     fn encode_raw(&self, _: &mut impl BufMut) {}
@@ -135,6 +136,8 @@ fn divide_message(mut message: Bytes) -> impl Iterator<Item = Bytes> {
 
 #[cfg(test)]
 mod tests {
+    use torpor_api::v1;
+
     use super::*;
 
     #[test]

@@ -17,6 +17,7 @@ use h2::RecvStream;
 use h2::server::{Builder, SendResponse};
 use tokio::runtime::Handle;
 use torpor_api::direct::FEED_HEADER;
+use torpor_api::v1;
 use torpor_tls::SocketLabel;
 use tower::ServiceExt;
 
@@ -26,7 +27,7 @@ use super::bodies::read_chunks;
 use super::clients::{MAX_RESERVING_CALLS, RuntimeKind};
 use super::response::send_response;
 use super::unary::{UnaryCall, run_until_reset};
-use super::{ACKNOWLEDGE_PATH, BATCH_PATH, ClientConnection, ReadPacer, SharedLimits};
+use super::{ACKNOWLEDGE_PATH, BATCH_PATH, ClientConnection, ReadPacer, SharedLimits, WATCH_PATH};
 use crate::access::Caller;
 use crate::connection::AcceptedConnection;
 use crate::process::Process;
@@ -121,7 +122,7 @@ fn select_runtime<'a>(
         "/torpor.v1.Direct/Exchange" if !request.headers().contains_key(FEED_HEADER) => {
             RuntimeKind::EventLoop
         }
-        "/torpor.v1.Direct/Exchange" | "/torpor.v1.Torpor/Feed" => RuntimeKind::Feed,
+        "/torpor.v1.Direct/Exchange" | "/torpor.v1.Torpor/Feed" | WATCH_PATH => RuntimeKind::Feed,
         _ => RuntimeKind::Client,
     };
     client.select_runtime(runtime_kind, label)
@@ -136,7 +137,10 @@ async fn serve_call(
     let (mut head, stream) = request.into_parts();
     let is_unary_write = find_identity_tag(head.uri.path()).is_some();
     let body = if head.uri.path() == BATCH_PATH {
-        head.extensions.insert(open_batch_body(stream, client.clone()));
+        head.extensions.insert(open_batch_body::<v1::BatchRequest>(stream, client.clone()));
+        Body::empty()
+    } else if head.uri.path() == WATCH_PATH {
+        head.extensions.insert(open_batch_body::<v1::WatchRequest>(stream, client.clone()));
         Body::empty()
     } else {
         Body::from_stream(read_chunks(stream))

@@ -53,6 +53,7 @@ use crate::process::Process;
 
 const ACKNOWLEDGE_PATH: &str = "/torpor.v1.Torpor/AcknowledgeFeed";
 const BATCH_PATH: &str = "/torpor.v1.Torpor/Batch";
+const WATCH_PATH: &str = "/torpor.v1.Torpor/Watch";
 pub const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub async fn serve_grpc(
@@ -107,8 +108,8 @@ fn create_refusal_router(process: Arc<Process>) -> Router {
 }
 
 async fn admit_public_call(routes: Routes, request: Request) -> Response {
-    // It admits each of its operations.
-    if request.uri().path() == BATCH_PATH {
+    // These admit each of their operations or prefixes.
+    if matches!(request.uri().path(), BATCH_PATH | WATCH_PATH) {
         return routes.oneshot(request).await.into_response();
     }
     let client = ClientConnection::from_extensions(request.extensions());

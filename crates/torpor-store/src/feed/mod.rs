@@ -30,6 +30,7 @@ use crate::task::Job;
 use crate::worker::{Context, Replicas, Worker};
 use crate::{Counter, Tuning};
 
+/// The reserved subscriptions and the others each have this limit.
 const MAX_SUBSCRIPTIONS: usize = 1024;
 /// The ranges of a named feed are within this size, and only `MAX_SUBSCRIPTIONS` bounds their memory.
 const MAX_UNCOUNTED_RANGE_BYTES: usize = 128 << 10;
@@ -51,7 +52,7 @@ pub(crate) struct Feeds {
     /// The bytes of the live feeds' full frames minus those of all other frames, halved in each round.
     backlog_byte_balance: i64,
     live_feed_count: usize,
-    /// The same, with each shard counted as its share of a feed.
+    /// The same without the idle feeds, and with each shard counted as its share of a feed.
     live_feed_weight: f32,
     busy_feed_count: usize,
     /// Exists while several subscriptions have old values.
@@ -82,8 +83,9 @@ impl Feeds {
         self.subscriptions.values_mut().for_each(|it| it.update_busy_flag(tuning));
         let live_feeds = self.subscriptions.values().filter(|it| it.is_live);
         self.live_feed_count = live_feeds.clone().count();
+        let written_feeds = live_feeds.clone().filter(|it| it.expects_writes(now));
         self.live_feed_weight =
-            live_feeds.clone().map(|it| 1.0 / it.selection.filter.shard.count as f32).sum();
+            written_feeds.map(|it| 1.0 / it.selection.filter.shard.count as f32).sum();
         self.busy_feed_count = live_feeds.clone().filter(|it| it.is_busy).count();
         // A thread that is busy with anything else says nothing about the cause of a full frame.
         let is_thread_limiting = self.is_thread_saturated && self.backlog_byte_balance > 0;
@@ -108,8 +110,9 @@ impl Feeds {
     fn check_capacity(&self, added: &Subscription) -> Result<(), Error> {
         let count_bytes =
             |it: &Subscription| it.range_bytes.saturating_sub(MAX_UNCOUNTED_RANGE_BYTES);
-        let range_bytes: usize = self.subscriptions.values().chain([added]).map(count_bytes).sum();
-        let cause = if self.subscriptions.len() >= MAX_SUBSCRIPTIONS {
+        let others = self.subscriptions.values().filter(|it| it.is_reserved == added.is_reserved);
+        let range_bytes: usize = others.clone().chain([added]).map(count_bytes).sum();
+        let cause = if others.count() >= MAX_SUBSCRIPTIONS {
             format!("the store already serves {MAX_SUBSCRIPTIONS} feeds")
         } else if range_bytes > MAX_TOTAL_RANGE_BYTES {
             format!(
@@ -129,7 +132,8 @@ impl Feeds {
         let id = poll.subscription;
         if poll.sequence == 0 && !self.subscriptions.contains_key(&id) {
             let (ranges, filter) = (mem::take(&mut poll.ranges), mem::take(&mut poll.filter));
-            let subscription = Subscription::new(Selection { ranges, filter }, now);
+            let subscription =
+                Subscription::new(Selection { ranges, filter }, poll.is_reserved, now);
             self.check_capacity(&subscription).or_else(|_| {
                 self.drop_unpolled_subscriptions(FULL_STORE_SUBSCRIPTION_TIMEOUT, now);
                 self.check_capacity(&subscription)
@@ -296,6 +300,7 @@ mod tests {
             ceiling: Timestamp::MAX,
             is_immediate: false,
             max_frame_bytes: None,
+            is_reserved: false,
         };
         feeds.admit_poll(&mut poll, MonotonicTime(create_time(0).0 - 1000 * pause_ms)).unwrap();
         (0..pause_ms / 100).for_each(|_| feeds.record_round(create_time(0)));
@@ -306,12 +311,46 @@ mod tests {
     }
 
     #[test]
+    fn unreserved_feeds_do_not_lock_out_a_reserved_one() {
+        let create_subscription = |is_reserved| {
+            let selection = Selection { ranges: Vec::new(), filter: Default::default() };
+            Subscription::new(selection, is_reserved, create_time(0))
+        };
+        let ids = (0..MAX_SUBSCRIPTIONS as u64).map(SubscriptionId);
+        let subscriptions = ids.map(|id| (id, create_subscription(false))).collect();
+        let feeds = Feeds { subscriptions, ..Feeds::default() };
+        for is_reserved in [false, true] {
+            assert_eq!(
+                feeds.check_capacity(&create_subscription(is_reserved)).is_ok(),
+                is_reserved
+            );
+        }
+    }
+
+    #[test]
+    fn feeds_of_some_keys_slow_a_burst_only_for_a_minute_after_their_last_write() {
+        let mut feeds = Feeds::default();
+        (0..15).for_each(|pause_ms| _ = add_feed(&mut feeds, pause_ms));
+        let has_slow_start = |feeds: &mut Feeds, time_ms| {
+            feeds.update_congestion(create_time(time_ms), &Tuning::default());
+            feeds.has_many_live_feeds()
+        };
+        assert!(!has_slow_start(&mut feeds, 0));
+        for subscription in feeds.subscriptions.values_mut() {
+            subscription.next_frame_bytes = 100;
+            subscription.take_frame(create_time(0));
+        }
+        assert!(has_slow_start(&mut feeds, 59_000));
+        assert!(!has_slow_start(&mut feeds, 61_000));
+    }
+
+    #[test]
     fn large_ranges_share_a_limit_that_refuses_no_small_feed() {
         let create_subscription = |range_count| {
             let range = torpor_proto::KeyRange::new(vec![1; 1600], vec![2; 1600]);
             let selection =
                 Selection { ranges: vec![range; range_count], filter: Default::default() };
-            Subscription::new(selection, create_time(0))
+            Subscription::new(selection, false, create_time(0))
         };
         let mut feeds = Feeds::default();
         let results = [10_000, 10_000, 10_000, 10_000, 10].map(|range_count| {

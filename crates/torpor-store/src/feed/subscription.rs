@@ -12,7 +12,7 @@ use torpor_proto::cpu_cache::{BATCH_LENGTH, prefetch};
 use torpor_proto::feed::{
     FeedBatch, FeedFrame, FeedPoll, GroupId, MAX_FRAME_WRITE_BYTES, RegionSubscription,
 };
-use torpor_proto::{Epoch, Error, MonotonicTime, RegionId, Timestamp};
+use torpor_proto::{Epoch, Error, KeyRange, MonotonicTime, RegionId, Timestamp};
 
 use super::catch_up::{Interval, MAX_CATCH_UP_REGIONS};
 use super::selection::Selection;
@@ -44,6 +44,8 @@ const MAX_THREAD_DELAY: Duration = Duration::from_secs(1);
 const MAX_ENGINE_DELAY: Duration = Duration::from_secs(3);
 /// A feed is busy if its latest frame exceeds this part of `feed_frame_bytes`: by default 32 KiB.
 const BUSY_FRAME_DIVISOR: usize = 64;
+/// A feed of some keys is idle after this time without a write.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Cursor {
     /// The consumer expects the range of this epoch.
@@ -95,6 +97,7 @@ pub(super) struct Source<'a> {
 pub(super) struct Subscription {
     pub selection: Arc<Selection>,
     pub range_bytes: usize,
+    pub is_reserved: bool,
     pub next_sequence: u64,
     pub last_poll_at: MonotonicTime,
     pub poll_state: PollState,
@@ -105,6 +108,8 @@ pub(super) struct Subscription {
     /// The same for `frame`.
     pub next_frame_bytes: usize,
     was_frame_full: bool,
+    /// When the latest frame with a write was sent.
+    write_time: Option<MonotonicTime>,
     /// The oldest change of the latest frame follows this timestamp.
     frame_from_ts: Option<Timestamp>,
     /// The same for `frame`.
@@ -134,7 +139,7 @@ fn prefetch_replicas<'a>(replicas: &Replicas, regions: impl Iterator<Item = &'a 
 }
 
 impl Subscription {
-    pub fn new(selection: Selection, now: MonotonicTime) -> Self {
+    pub fn new(selection: Selection, is_reserved: bool, now: MonotonicTime) -> Self {
         Self {
             range_bytes: selection
                 .ranges
@@ -142,6 +147,7 @@ impl Subscription {
                 .map(|it| size_of_val(it) + it.start.len() + it.end.len())
                 .sum(),
             selection: Arc::new(selection),
+            is_reserved,
             next_sequence: 0,
             last_poll_at: now,
             poll_state: PollState::Answered,
@@ -149,6 +155,7 @@ impl Subscription {
             frame_bytes: 0,
             next_frame_bytes: 0,
             was_frame_full: false,
+            write_time: None,
             frame_from_ts: None,
             next_frame_from_ts: None,
             frame_factor: 1,
@@ -169,7 +176,14 @@ impl Subscription {
     pub fn take_frame(&mut self, now: MonotonicTime) -> FeedFrame {
         (self.last_poll_at, self.was_frame_full) = (now, self.frame.has_more);
         self.frame_bytes = std::mem::take(&mut self.next_frame_bytes);
+        self.write_time = (self.frame_bytes > 0).then_some(now).or(self.write_time);
         std::mem::take(&mut self.frame)
+    }
+
+    /// Returns whether a burst of writes would probably reach this feed.
+    pub fn expects_writes(&self, now: MonotonicTime) -> bool {
+        self.selection.ranges.first() == Some(&KeyRange::default())
+            || self.write_time.is_some_and(|time| now - time < IDLE_TIMEOUT)
     }
 
     pub fn record_poll(&mut self, poll: &FeedPoll, now: MonotonicTime) {

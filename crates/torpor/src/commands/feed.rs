@@ -122,7 +122,7 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn format_event(event: Event, has_old_values: bool) -> JsonObject {
+pub(super) fn format_event(event: Event, has_old_values: bool) -> JsonObject {
     let start_line = |kind: &str| JsonObject::default().add("type", kind);
     match event {
         Event::Txn(txn) => {

@@ -31,3 +31,4 @@ pub mod store;
 pub mod txn;
 pub mod upgrade;
 pub mod verify;
+pub mod watch;

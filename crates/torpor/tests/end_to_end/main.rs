@@ -35,3 +35,4 @@ mod rust_client;
 mod security;
 mod upgrades;
 mod verify_command;
+mod watches;

@@ -133,7 +133,11 @@ impl<'a> LayerWriter<'a> {
     async fn copy_changes(&mut self, start_ts: Timestamp, progress: &Progress) -> Result<()> {
         progress.start_stage("Backing up changes", None);
         let (client, end_ts) = (self.backup.client.clone(), self.get_layer().timestamp);
-        let options = FeedOptions { start: FeedStart::After(start_ts), ..FeedOptions::default() };
+        let options = FeedOptions {
+            start: FeedStart::After(start_ts),
+            uses_reserved_capacity: true,
+            ..FeedOptions::default()
+        };
         let (mut feed, mut encoder) = (client.subscribe(options).await?, RecordEncoder::new()?);
         loop {
             for event in read_feed_events(&client, &mut feed).await? {

@@ -222,6 +222,7 @@ impl MarkerState {
         from_ts: Timestamp,
     ) -> Result<Feed, Error> {
         let options = FeedOptions {
+            uses_reserved_capacity: true,
             start: FeedStart::After(from_ts),
             skipped_id_prefix: self.id_prefix,
             skipped_origins: Vec::from_iter(

@@ -147,8 +147,11 @@ impl Replay<'_> {
     /// Skips what earlier runs have committed.
     async fn find_committed_txns(&mut self) -> Result<()> {
         let now_ts = self.client.get_timestamp().await?;
-        let options =
-            FeedOptions { start: FeedStart::After(self.commit_ts), ..FeedOptions::default() };
+        let options = FeedOptions {
+            start: FeedStart::After(self.commit_ts),
+            uses_reserved_capacity: true,
+            ..FeedOptions::default()
+        };
         let mut feed = self.client.subscribe(options).await?;
         loop {
             for event in read_feed_events(self.client, &mut feed).await? {

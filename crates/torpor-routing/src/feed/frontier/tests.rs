@@ -45,6 +45,7 @@ fn count_route_requests(frontier: &mut Frontier, tick_count: usize) -> usize {
 fn build_poll(frontier: &mut Frontier) -> FeedPoll {
     let mut poll = FeedPoll {
         max_frame_bytes: None,
+        is_reserved: false,
         filter: Default::default(),
         subscription: SubscriptionId(1),
         sequence: 1,

@@ -57,6 +57,7 @@ fn build_poll(ranges: Vec<KeyRange>) -> Request {
         ceiling,
         is_immediate,
         max_frame_bytes: None,
+        is_reserved: false,
     };
     Request::PollFeed(Box::new(poll))
 }
@@ -261,6 +262,7 @@ async fn named_feeds_and_prefix_deletion_need_their_roles() {
         (&consumer, "put a/x 2"),
         (&consumer, "feed seek billing --to now"),
         (&limited, &consume),
+        (&limited, "watch a/"),
         (&limited, "feed list"),
         (&limited, "feed status billing"),
         (&limited, "delete --prefix a/ --yes"),

@@ -1,0 +1,246 @@
+//! Watches: one `Watch` call at a store, which moves to another store when it fails.
+
+use std::collections::BTreeSet;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures::channel::mpsc as request_channel;
+use futures::{Stream, StreamExt};
+use rand::seq::SliceRandom;
+use tokio::sync::mpsc;
+use tokio::time::{interval, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::transport::Endpoint;
+use tonic::{Code, Request, Status, Streaming};
+use torpor_api::direct::CLUSTER_HEADER;
+use torpor_api::v1::torpor_client::TorporClient;
+use torpor_api::v1::watch_event::Event;
+use torpor_api::v1::{WatchEvent, WatchRequest, WatchResponse, WatchStalled};
+use torpor_tls::create_grpc_connector;
+
+use crate::{Client, Error, ErrorCode, Key, NodeRole};
+
+const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
+/// An idle call costs its store one ping in this time.
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
+/// Before a failed snapshot is read again, and on average between two calls.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+const PREFIXES_PER_REQUEST: usize = 1000;
+const MAX_BUFFERED_RESPONSES: usize = 16;
+
+/// A stream of the [`WatchEvent`]s of a changing set of prefixes. It ends only after an error.
+///
+/// When its store fails, each prefix gets `Stalled`, and then `Started` with a new snapshot.
+pub struct Watch {
+    prefixes: WatchedPrefixes,
+    receiver: mpsc::Receiver<Result<Vec<WatchEvent>, Error>>,
+    current_events: std::vec::IntoIter<WatchEvent>,
+    _task: AbortOnDropHandle<()>,
+}
+
+/// Changes the prefixes of a [`Watch`], also while another task reads it.
+#[derive(Clone)]
+pub struct WatchedPrefixes(mpsc::UnboundedSender<PrefixChange>);
+
+enum PrefixChange {
+    Add(Key),
+    Remove(Key),
+}
+
+impl WatchedPrefixes {
+    /// Has no effect if `prefix` is already watched.
+    pub fn add_prefix(&self, prefix: impl Into<Key>) {
+        // The stream reports why its task has ended.
+        let _ = self.0.send(PrefixChange::Add(prefix.into()));
+    }
+
+    /// Events that are already on their way still arrive.
+    pub fn remove_prefix(&self, prefix: impl Into<Key>) {
+        let _ = self.0.send(PrefixChange::Remove(prefix.into()));
+    }
+}
+
+impl Client {
+    /// Delivers the current rows of each prefix, and then their changes. Unlike a feed, a watch costs a
+    /// store almost nothing while it is idle, and skips to the current rows after a failure.
+    pub fn watch(&self, prefixes: impl IntoIterator<Item = impl Into<Key>>) -> Watch {
+        let (change_sender, changes) = mpsc::unbounded_channel();
+        let (sender, receiver) = mpsc::channel(MAX_BUFFERED_RESPONSES);
+        let prefixes = prefixes.into_iter().map(Into::into).collect();
+        let session = Session { client: self.clone(), prefixes, changes, sender };
+        Watch {
+            prefixes: WatchedPrefixes(change_sender),
+            receiver,
+            current_events: Default::default(),
+            _task: AbortOnDropHandle::new(tokio::spawn(session.run_calls())),
+        }
+    }
+}
+
+impl Watch {
+    pub fn get_prefixes(&self) -> &WatchedPrefixes {
+        &self.prefixes
+    }
+}
+
+impl Stream for Watch {
+    type Item = Result<WatchEvent, Error>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        loop {
+            if let Some(event) = self.current_events.next() {
+                return Poll::Ready(Some(Ok(event)));
+            }
+            match ready!(self.receiver.poll_recv(context)) {
+                Some(Ok(events)) => self.current_events = events.into_iter(),
+                Some(Err(error)) => return Poll::Ready(Some(Err(error))),
+                None => return Poll::Ready(None),
+            }
+        }
+    }
+}
+
+struct Session {
+    client: Client,
+    prefixes: BTreeSet<Key>,
+    changes: mpsc::UnboundedReceiver<PrefixChange>,
+    sender: mpsc::Sender<Result<Vec<WatchEvent>, Error>>,
+}
+
+type RequestSender = request_channel::UnboundedSender<WatchRequest>;
+
+fn send_additions(requests: &RequestSender, prefixes: impl IntoIterator<Item = Key>) {
+    for prefixes in Vec::from_iter(prefixes).chunks(PREFIXES_PER_REQUEST) {
+        let request = WatchRequest { add_prefixes: prefixes.to_vec(), ..Default::default() };
+        // The responses report why the call has ended.
+        let _ = requests.unbounded_send(request);
+    }
+}
+
+fn is_final(code: &str) -> bool {
+    use ErrorCode::{InvalidArgument, PermissionDenied, TooLarge};
+    matches!(code.parse(), Ok(InvalidArgument | PermissionDenied | TooLarge))
+}
+
+impl Session {
+    async fn run_calls(mut self) {
+        let mut is_stall_reported = false;
+        loop {
+            for address in self.list_addresses() {
+                let status = match timeout(OPEN_TIMEOUT, self.open_call(&address)).await {
+                    Ok(Ok((requests, responses))) => {
+                        is_stall_reported = false;
+                        self.follow_call(&requests, responses).await
+                    }
+                    Ok(Err(status)) => status,
+                    Err(_) => Status::unavailable("the store is silent"),
+                };
+                if status.code() == Code::PermissionDenied {
+                    let error = Error::PermissionDenied(status.message().into());
+                    return drop(self.sender.send(Err(error)).await);
+                }
+                if !std::mem::replace(&mut is_stall_reported, true) {
+                    let event = Some(Event::Stalled(WatchStalled {}));
+                    let create_event =
+                        |prefix: &Key| WatchEvent { prefix: prefix.clone(), event: event.clone() };
+                    let _ = self
+                        .sender
+                        .send(Ok(self.prefixes.iter().map(create_event).collect()))
+                        .await;
+                }
+                // The clients of a failed store must not read their snapshots at the same moment.
+                sleep(RETRY_DELAY.mul_f64(rand::random_range(0.0..2.0))).await;
+            }
+            // A failure leaves the known stores, which are tried again.
+            let _ = self.client.get_router().refresh_topology(OPEN_TIMEOUT).await;
+        }
+    }
+
+    /// Lists the stores of the client's zone, the other stores, and the endpoints.
+    fn list_addresses(&self) -> Vec<String> {
+        let (topology, config) = (self.client.get_topology(), &self.client.config);
+        let mut stores =
+            Vec::from_iter(topology.nodes.iter().filter(|it| it.role == NodeRole::Store));
+        stores.shuffle(&mut rand::rng());
+        // One store of each zone comes before any second one, since a whole zone can have failed.
+        let mut zones = BTreeSet::new();
+        stores.sort_by_cached_key(|it| {
+            (!zones.insert(&it.zone), Some(&it.zone) != config.zone.as_ref())
+        });
+        let addresses = stores.into_iter().map(|store| &store.addresses.client);
+        addresses.chain(&config.endpoints).cloned().collect()
+    }
+
+    async fn open_call(
+        &self,
+        address: &str,
+    ) -> Result<(RequestSender, Streaming<WatchResponse>), Status> {
+        let convert_error = |error: tonic::transport::Error| Status::unavailable(error.to_string());
+        let endpoint = Endpoint::from_shared(format!("http://{address}")).map_err(convert_error)?;
+        let endpoint =
+            endpoint.http2_keep_alive_interval(PING_INTERVAL).keep_alive_timeout(PING_TIMEOUT);
+        let connector = create_grpc_connector(self.client.config.credentials.clone());
+        let channel = endpoint.connect_with_connector(connector).await.map_err(convert_error)?;
+        let (requests, request_stream) = request_channel::unbounded();
+        let mut request = Request::new(request_stream);
+        request.metadata_mut().insert(CLUSTER_HEADER, self.client.get_topology().cluster.0.into());
+        Ok((requests, TorporClient::new(channel).watch(request).await?.into_inner()))
+    }
+
+    /// Returns why the call has ended.
+    async fn follow_call(
+        &mut self,
+        requests: &RequestSender,
+        mut responses: Streaming<WatchResponse>,
+    ) -> Status {
+        send_additions(requests, self.prefixes.iter().cloned());
+        let (mut failed_prefixes, mut retry_timer) = (BTreeSet::new(), interval(RETRY_DELAY));
+        retry_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                Some(change) = self.changes.recv() => self.apply_change(change, requests),
+                _ = retry_timer.tick(), if !failed_prefixes.is_empty() => {
+                    send_additions(requests, &std::mem::take(&mut failed_prefixes) & &self.prefixes);
+                }
+                response = responses.next() => match response {
+                    Some(Ok(WatchResponse { mut events })) => {
+                        events.iter_mut().for_each(|it| self.handle_failure(it, &mut failed_prefixes));
+                        let _ = self.sender.send(Ok(events)).await;
+                    }
+                    Some(Err(status)) => return status,
+                    None => return Status::unavailable("the store has ended the call"),
+                },
+            }
+        }
+    }
+
+    fn apply_change(&mut self, change: PrefixChange, requests: &RequestSender) {
+        match change {
+            PrefixChange::Add(prefix) => {
+                self.prefixes.insert(prefix.clone());
+                send_additions(requests, [prefix]);
+            }
+            PrefixChange::Remove(prefix) => {
+                self.prefixes.remove(&prefix);
+                let request = WatchRequest { remove_prefixes: vec![prefix], ..Default::default() };
+                let _ = requests.unbounded_send(request);
+            }
+        }
+    }
+
+    /// Turns a failure that a retry can end into `Stalled`, and adds its prefix to `failed_prefixes`.
+    fn handle_failure(&mut self, event: &mut WatchEvent, failed_prefixes: &mut BTreeSet<Key>) {
+        match &event.event {
+            Some(Event::Failed(error)) if is_final(&error.code) => {
+                _ = self.prefixes.remove(&event.prefix)
+            }
+            Some(Event::Failed(_)) => {
+                failed_prefixes.insert(event.prefix.clone());
+                event.event = Some(Event::Stalled(WatchStalled {}));
+            }
+            _ => {}
+        }
+    }
+}
