@@ -18,8 +18,9 @@ PYTHON_PACKAGE_ROOT := clients/python/src
 build: prerequisites
 	$(CARGO) build --release --locked -p torpor -p torpor-python
 
-# Leaves target/dist/torpor-VERSION-linux-ARCHITECTURE.tar.gz and its checksum.
-dist: build
+# Leaves target/dist/torpor-VERSION-linux-ARCHITECTURE.tar.gz and its checksum, with a profile-guided build.
+dist: prerequisites
+	scripts/with-rocksdb.sh scripts/build-optimized.sh
 	scripts/build-archive.sh
 
 demo: build

@@ -1,16 +1,16 @@
 #!/usr/bin/env bash
-# Packs target/release/torpor, the manual and the deployment files into an archive in target/dist.
+# Packs target/dist/torpor, the manual and the deployment files into an archive in target/dist.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-version=$(target/release/torpor --version)
+version=$(target/dist/torpor --version)
 name=torpor-${version#torpor }-linux-$(uname -m)
 staging_directory=target/dist/$name
 
 rm -rf "$staging_directory"
 mkdir -p "$staging_directory"
 # The symbol table stays, so that backtraces name their functions.
-strip --strip-debug -o "$staging_directory/torpor" target/release/torpor
+strip --strip-debug -o "$staging_directory/torpor" target/dist/torpor
 cp -r README.md CHANGELOG.md LICENSE docs deploy workloads "$staging_directory"
 cp -r crates/torpor-api/proto "$staging_directory"
 
