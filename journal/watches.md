@@ -36,3 +36,13 @@ if it covers every key, or has had a write within a minute. The first burst afte
 Three stores with one worker each and 20,000 regions, on six cores of a busy machine. One store had 1,000 calls of 100 prefixes each.
 Each figure is one run.
 
+| Measure | Without watches | With 100,000 idle ones |
+| --- | --- | --- |
+| That store's CPU use, over 10 s, from 30 s after the last snapshot | 0.009 cores | 0.026 and 0.027 |
+| Its resident memory | 52 MB | 195 MB |
+
+The snapshots of those empty prefixes took 12.5 s, read by one Python process. A later put reached its watch in 0.19 s. A burst of 20,000 puts
+took 1.02 s beside 15 idle feeds, and 0.83 s without.
+
+**A failure.** At first only each call limited its concurrent snapshot reads, to 16. When the 1,000 calls started together, 60% of the
+snapshots failed, presumably from overload. With a limit of 64 for the whole store, none did.
