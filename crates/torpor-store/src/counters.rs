@@ -80,6 +80,8 @@ pub enum Counter {
     Locks,
     /// Validations that continued on another thread, because they needed the disk or many lookups.
     Prefetches,
+    /// Reserved reads answered from the resolution of the lock that they had waited for.
+    ReservationHandoffs,
     /// Keys deleted because their deadline had passed.
     Expiries,
     /// Scans of a region for its earliest deadlines.

@@ -22,6 +22,7 @@ mod gated_followers;
 mod health;
 mod held_history;
 mod hibernation;
+mod hot_keys;
 mod impaired_links;
 mod known_gaps;
 mod large_transactions;

@@ -187,6 +187,15 @@ impl Proposer<'_> {
         match submission.proposal {
             _ if hold != needed_hold => self.request_keys(submission, needed_hold),
             Proposal::Reserve(request) if request.needs_read => {
+                if let Some(response) =
+                    self.read_resolved_keys(&request.keys, submission.received_at)
+                {
+                    self.context.output.counters.increment(Counter::ReservationHandoffs);
+                    return self
+                        .context
+                        .output
+                        .reply(submission.token, Ok(Response::Read(response)));
+                }
                 // The timestamp is requested after those of the writes that were granted earlier, so
                 // its snapshot includes them.
                 let consistency = Consistency::FreshSnapshot;

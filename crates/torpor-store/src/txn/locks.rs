@@ -243,7 +243,14 @@ impl Proposer<'_> {
         commit_ts: Option<Timestamp>,
         results: Vec<Mutation>,
     ) {
-        let lock = self.pipeline.locks.remove(&attempt).map(|held| held.lock);
+        let (lock, locked_at) = self
+            .pipeline
+            .locks
+            .remove(&attempt)
+            .map(|held| (held.lock, held.first_seen_at))
+            .unzip();
+        let is_applied = || self.applied_state.locks.iter().any(|it| it.attempt == attempt);
+        let locked_at = locked_at.filter(|_| is_applied());
         let effects =
             lock.as_ref().zip(commit_ts).map(|(lock, ts)| lock.get_commit_effects(ts, &results));
         let index = self.append(&match commit_ts {
@@ -253,7 +260,7 @@ impl Proposer<'_> {
             _ => Command::Resolve { attempt, commit_ts },
         });
         match effects {
-            Some(Some(effects)) => self.add_effects(index, effects),
+            Some(Some(effects)) => self.add_unapplied_entry(index, effects, locked_at),
             Some(None) => self.context.output.counters.increment(Counter::LateLocksDropped),
             None => {}
         }

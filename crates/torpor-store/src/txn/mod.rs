@@ -9,6 +9,7 @@ mod add;
 mod admission;
 mod contention;
 mod expiry;
+mod handoff;
 mod lock_table;
 mod locks;
 mod pipeline;
@@ -54,6 +55,7 @@ pub(crate) enum Proposal {
 pub(crate) struct Submission {
     pub token: Token,
     pub client: ClientId,
+    pub received_at: MonotonicTime,
     /// The caller has left by then.
     pub deadline: MonotonicTime,
     pub proposal: Proposal,

@@ -42,6 +42,8 @@ pub(super) struct Unapplied {
     pub index: LogIndex,
     pub write: Option<Arc<CommittedWrite>>,
     pub record: Option<RetryRecord>,
+    /// For the resolution of an applied lock, when the leader appended or inherited that lock.
+    pub locked_at: Option<MonotonicTime>,
 }
 
 impl Unapplied {
@@ -60,6 +62,10 @@ pub(super) struct KeyCounts(FxHashMap<u32, u32>);
 impl KeyCounts {
     pub fn contains(&self, key: &[u8]) -> bool {
         !self.0.is_empty() && self.0.contains_key(&hash_key(key))
+    }
+
+    pub fn count_writes(&self, key: &[u8]) -> u32 {
+        self.0.get(&hash_key(key)).copied().unwrap_or(0)
     }
 
     fn add<'a>(&mut self, keys: impl Iterator<Item = &'a Key>) {

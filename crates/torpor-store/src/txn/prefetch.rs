@@ -265,6 +265,7 @@ mod tests {
         let submission = Submission {
             token: Token(1),
             client: ClientId(1),
+            received_at: Default::default(),
             deadline: Default::default(),
             required_grant: None,
             prefetched: None,

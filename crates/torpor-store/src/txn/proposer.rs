@@ -13,7 +13,7 @@ use torpor_proto::txn::{
     CommittedWrite, ContentHash, Outcome, OutcomeRequest, RecordedOutcome, RetryKey, RetryRecord,
     Txn, is_after_retry_window,
 };
-use torpor_proto::{Error, Key, LogIndex, Timestamp, TxnId, codec};
+use torpor_proto::{Error, Key, LogIndex, MonotonicTime, Timestamp, TxnId, codec};
 use torpor_raft::RaftGroup;
 
 use super::add::{CounterValue, replace_adds};
@@ -306,13 +306,22 @@ impl Proposer<'_> {
 
     /// Makes the effects of the entry at `index` visible to validation.
     pub fn add_effects(&mut self, index: LogIndex, effects: Effects) {
+        self.add_unapplied_entry(index, effects, None);
+    }
+
+    pub fn add_unapplied_entry(
+        &mut self,
+        index: LogIndex,
+        effects: Effects,
+        locked_at: Option<MonotonicTime>,
+    ) {
         let Effects { commit_ts, write, record, .. } = effects;
         self.pipeline.newest_commit_ts =
             self.pipeline.newest_commit_ts.max(commit_ts.unwrap_or_default());
         if let Some(write) = &write {
             self.context.expiries.record_write(self.applied_state, self.group.get_term(), write);
         }
-        self.pipeline.add_unapplied(Unapplied { index, write, record });
+        self.pipeline.add_unapplied(Unapplied { index, write, record, locked_at });
     }
 
     pub fn wait_for_log(&mut self, waiter: Waiter) {

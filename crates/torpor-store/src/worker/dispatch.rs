@@ -39,9 +39,11 @@ impl Worker {
             return context.output.reply(token, reply);
         };
         let (client, required_grant) = (request.client, request.required_grant);
+        let received_at = context.env.now;
         let create_submission = |proposal| Submission {
             token,
             client,
+            received_at,
             deadline,
             proposal,
             required_grant,

@@ -202,6 +202,7 @@ impl Replica {
             submissions.extend(key.map(|key| Submission {
                 token: Token::INTERNAL,
                 client: Default::default(),
+                received_at: env.now,
                 deadline: env.now + Duration::from_millis(RETRY_INTERVAL_MS),
                 proposal: Proposal::Expire(Box::new((
                     TxnId(random.random()),

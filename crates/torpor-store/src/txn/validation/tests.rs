@@ -60,6 +60,7 @@ impl ColdLeader {
             submission: Submission {
                 token: Token(1),
                 client: ClientId(1),
+                received_at: Default::default(),
                 deadline: Default::default(),
                 required_grant: None,
                 prefetched: None,
@@ -156,7 +157,7 @@ fn prefetch_is_repeated_after_another_try_has_recorded_an_outcome() {
     let prefetched = leader.run_prefetch(&txn);
     let write = CommittedWrite::new(Timestamp(30), txn.header.clone(), txn.mutations.clone());
     let Effects { write, record, .. } = Effects::for_write(write.into(), txn.first_try_ms, None);
-    leader.pipeline.add_unapplied(Unapplied { index: LogIndex(1), write, record });
+    leader.pipeline.add_unapplied(Unapplied { index: LogIndex(1), write, record, locked_at: None });
     leader.pipeline.take_applied(LogIndex(1));
     assert_eq!(leader.validate(&txn, Some(&prefetched)), Err(CacheMiss));
 }
