@@ -38,8 +38,7 @@ pub struct ReserveRequest {
     pub keys: SmallVec<[Key; 1]>,
     /// The owner has reservations in other regions, so the request joins no queue.
     pub holds_other_keys: bool,
-    /// The answer is a fresh snapshot of `keys`, instead of `Response::Reserved`. Only the last region
-    /// reads, because an earlier snapshot could miss a write to a key that is reserved later.
+    /// The answer is a fresh snapshot of `keys`, instead of `Response::Reserved`.
     pub needs_read: bool,
     /// Counted from the grant. The leader limits it to `MAX_RESERVATION_LIFETIME`.
     pub lifetime: Duration,

@@ -8,10 +8,10 @@ use futures::future::join_all;
 use torpor_proto::limits::{
     MAX_LOCK_WAIT, MAX_READ_KEYS, RESERVATION_TIMEOUT, check_key, check_limit,
 };
-use torpor_proto::read::ReserveRequest;
+use torpor_proto::read::{ReadResponse, ReserveRequest};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::txn::TxnIdentity;
-use torpor_proto::{Error, Key, MonotonicTime, TxnId};
+use torpor_proto::{Error, Key, MonotonicTime, Timestamp, TxnId};
 
 use super::health::SILENCE_TIMEOUT;
 use super::read::get_read_ts;
@@ -21,6 +21,39 @@ use crate::route_page::Position;
 
 /// The regions are reserved one after another, all within the time that a reservation lasts.
 pub(crate) const MAX_RESERVED_KEYS: usize = 16;
+
+/// Returns a snapshot that holds every earlier write to the reserved keys, and the rows of it that
+/// `responses` show. They are those of the first and the last reserved region, each with its keys.
+fn choose_snapshot(
+    responses: &[(Vec<Key>, ReadResponse)],
+    reserved_count: usize,
+) -> Result<(Timestamp, BTreeMap<Key, GetResult>), Error> {
+    let list_results = |read_ts| {
+        let results = responses.iter().flat_map(|(keys, response)| {
+            keys.iter().map(move |key| (key.clone(), GetResult::from_response(response, key)))
+        });
+        // A version belongs to every snapshot from its commit to its read. A response ends early at its byte limit.
+        let is_in_snapshot = |result: &GetResult| {
+            let oldest_ts = result.row.as_ref().map(|row| row.commit_ts).or(result.read_ts);
+            oldest_ts.zip(result.read_ts).is_some_and(|(from, to)| (from..=to).contains(&read_ts))
+        };
+        let results = results.filter(|(_, result)| is_in_snapshot(result));
+        BTreeMap::from_iter(
+            results.map(|(key, it)| (key, GetResult { read_ts: Some(read_ts), ..it })),
+        )
+    };
+    let timestamps = responses.iter().map(|(_, response)| get_read_ts(response));
+    let timestamps = timestamps.collect::<Result<Vec<_>, _>>()?;
+    let (Some(&first_ts), Some(&last_ts)) = (timestamps.iter().min(), timestamps.iter().max())
+    else {
+        return Err(Error::Unavailable("no response to a reservation has its rows".into()));
+    };
+    let results = list_results(first_ts);
+    Ok(match results.len() == reserved_count || first_ts == last_ts {
+        true => (first_ts, results),
+        false => (last_ts, list_results(last_ts)),
+    })
+}
 
 impl<N: Network> Router<N> {
     /// Reserves `reserved_keys` for the transaction `owner`, and reads `keys` in a snapshot that
@@ -41,8 +74,8 @@ impl<N: Network> Router<N> {
         keys.iter().chain(reserved_keys).try_for_each(|key| check_key(key))?;
         let deadline = self.compute_deadline(timeout);
         let resend_deadline = self.compute_deadline(MAX_LOCK_WAIT);
-        let mut held_keys = BTreeSet::new();
-        let (last_part, response) = loop {
+        let (mut held_keys, mut responses) = (BTreeSet::new(), Vec::new());
+        while held_keys.len() < reserved_keys.len() {
             let request = ReserveRequest {
                 owner,
                 keys: reserved_keys.difference(&held_keys).cloned().collect(),
@@ -52,8 +85,12 @@ impl<N: Network> Router<N> {
             };
             let key = if held_keys.is_empty() { &first_key } else { &request.keys[0] }.clone();
             match self.reserve_region(&key, request, deadline).await {
-                Ok((part, Response::Read(response))) => break (part, response),
-                Ok((part, _)) => held_keys.extend(part),
+                Ok((part, response)) => {
+                    held_keys.extend(part.iter().cloned());
+                    if let Response::Read(response) = response {
+                        responses.push((part, response));
+                    }
+                }
                 Err(error) => {
                     self.release_keys(owner.id, held_keys.iter()).await;
                     match error {
@@ -64,15 +101,11 @@ impl<N: Network> Router<N> {
                         _ => return Err(error),
                     }
                     // Without any reservation, the transaction may wait for this key.
-                    (first_key, held_keys) = (key, BTreeSet::new());
+                    (first_key, held_keys, responses) = (key, BTreeSet::new(), Vec::new());
                 }
             }
-        };
-        let read_ts = get_read_ts(&response)?;
-        let results =
-            last_part.iter().map(|key| (key.clone(), GetResult::from_response(&response, key)));
-        // A response ends early at its byte limit.
-        let mut results = BTreeMap::from_iter(results.filter(|(_, it)| it.read_ts.is_some()));
+        }
+        let (read_ts, mut results) = choose_snapshot(&responses, reserved_keys.len())?;
         let unread_keys =
             Vec::from_iter(keys.iter().filter(|key| !results.contains_key(*key)).cloned());
         let options = ReadOptions { freshness: Freshness::At(read_ts), store: None };
@@ -86,8 +119,8 @@ impl<N: Network> Router<N> {
         Ok(MultiGetResult { results, read_ts })
     }
 
-    /// Reserves those keys of `request` that are in the region of `key`, and returns them. If those
-    /// are all of its keys, it also makes the read of `request`.
+    /// Reserves those keys of `request` that are in the region of `key`, and returns them. If that
+    /// is the owner's first or last region, it also makes the read of `request`.
     pub(super) async fn reserve_region(
         &self,
         key: &Key,
@@ -100,7 +133,7 @@ impl<N: Network> Router<N> {
             let (route, range) = self.locate_region(Position::At(key), retry.deadline).await?;
             let mut part = request.clone();
             part.keys.retain(|key| range.contains(key));
-            part.needs_read &= part.keys.len() == request.keys.len();
+            part.needs_read &= !request.holds_other_keys || part.keys.len() == request.keys.len();
             let build_request = || {
                 Request::Region(RegionRequest::new(
                     route.region,
@@ -134,5 +167,45 @@ impl<N: Network> Router<N> {
             self.get_network().call(leader, request, self.compute_deadline(SILENCE_TIMEOUT))
         });
         join_all(releases).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_proto::NodeId;
+    use torpor_proto::read::Row;
+
+    use super::*;
+
+    fn create_response(
+        key: &'static str,
+        commit_ts: Option<u64>,
+        read_ts: u64,
+    ) -> (Vec<Key>, ReadResponse) {
+        let create_row = |commit_ts| Row {
+            key: key.into(),
+            value: "1".into(),
+            commit_ts: Timestamp(commit_ts),
+            expires_at_ms: None,
+        };
+        let (rows, read_ts) =
+            (commit_ts.map(create_row).into_iter().collect(), Some(Timestamp(read_ts)));
+        (vec![key.into()], ReadResponse { rows, last_covered_key: None, read_ts, store: NodeId(1) })
+    }
+
+    #[test]
+    fn first_snapshot_serves_only_if_no_reserved_key_can_have_changed_since() {
+        for (commit_ts, reserved_count, expected_ts, expected_keys) in [
+            (Some(10), 2, 10, &["a", "b"][..]),
+            (Some(11), 2, 20, &["b"]),
+            (None, 2, 20, &["b"]),
+            (Some(10), 3, 20, &["b"]),
+        ] {
+            let responses =
+                [create_response("a", Some(5), 10), create_response("b", commit_ts, 20)];
+            let (read_ts, results) = choose_snapshot(&responses, reserved_count).unwrap();
+            assert_eq!(read_ts, Timestamp(expected_ts));
+            assert_eq!(Vec::from_iter(results.into_keys()), expected_keys);
+        }
     }
 }
