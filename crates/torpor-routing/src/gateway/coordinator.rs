@@ -536,19 +536,59 @@ impl<'a, H: Host> Coordinator<'a, H> {
         part: &Part,
         mut retry: Retry,
     ) -> Result<(), Error> {
+        let (router, key) = (self.gateway.get_router(), &part.range.start);
+        // The cached route can name another leader than that of `part`.
+        let route = router.find_cached(Position::At(key), |page, index| page.routes[index]);
+        if let Some(route) =
+            route.filter(|it| (it.region, it.epoch) == (part.route.region, part.route.epoch))
+        {
+            match self.resolve_region(attempt, commit_ts, key, route, &mut retry).await {
+                Err(Error::StaleRoute(_)) => {}
+                reply => return reply.map(drop),
+            }
+        }
+        // Boxed, so that it does not enlarge the future of every part.
+        Box::pin(self.resolve_changed_part(attempt, commit_ts, part, retry)).await
+    }
+
+    fn resolve_region(
+        &self,
+        attempt: AttemptId,
+        commit_ts: Option<Timestamp>,
+        key: &[u8],
+        route: Route,
+        retry: &mut Retry,
+    ) -> impl Future<Output = Reply> {
+        let txn = self.key.id;
+        let build_request = move || {
+            let operation =
+                RegionOperation::Resolve { txn, attempt, epoch: route.epoch, commit_ts };
+            Request::Region(RegionRequest::new(route.region, operation))
+        };
+        self.gateway.get_router().call_region(key, route, Target::Leader, retry, build_request)
+    }
+
+    async fn resolve_changed_part(
+        &self,
+        attempt: AttemptId,
+        commit_ts: Option<Timestamp>,
+        part: &Part,
+        mut retry: Retry,
+    ) -> Result<(), Error> {
         let (deadline, mut resolved_routes) = (retry.deadline, BTreeSet::new());
         loop {
             let result = async {
                 for current in split_txn(self.gateway.get_router(), &part.txn, deadline).await? {
-                    let (key, route) = (&current.range.start, current.route);
+                    let route = current.route;
                     if !resolved_routes.contains(&(route.region, route.epoch)) {
-                        let build_operation = || RegionOperation::Resolve {
-                            txn: self.key.id,
+                        self.resolve_region(
                             attempt,
-                            epoch: route.epoch,
                             commit_ts,
-                        };
-                        self.call_leader(key, route, &mut retry, build_operation).await?;
+                            &current.range.start,
+                            route,
+                            &mut retry,
+                        )
+                        .await?;
                         resolved_routes.insert((route.region, route.epoch));
                     }
                 }
@@ -568,28 +608,20 @@ impl<'a, H: Host> Coordinator<'a, H> {
         let mut retry = Retry::new(self.gateway.get_host().now() + COORDINATION_TIMEOUT);
         let request =
             OutcomeRequest { key: self.key.clone(), content_hash: self.content_hash, outcome };
-        let build_operation = || RegionOperation::RecordOutcome(request.clone().into());
         loop {
             let (route, _) = router.locate_region(Position::At(anchor_key), retry.deadline).await?;
-            match self.call_leader(anchor_key, route, &mut retry, build_operation).await {
+            let build_request = || {
+                let operation = RegionOperation::RecordOutcome(request.clone().into());
+                Request::Region(RegionRequest::new(route.region, operation))
+            };
+            match router
+                .call_region(anchor_key, route, Target::Leader, &mut retry, build_request)
+                .await
+            {
                 Err(Error::StaleRoute(_)) => {}
                 reply => return expect_response!(reply?, Response::Outcome),
             }
         }
-    }
-
-    async fn call_leader(
-        &self,
-        key: &[u8],
-        route: Route,
-        retry: &mut Retry,
-        build_operation: impl Fn() -> RegionOperation,
-    ) -> Reply {
-        let build_request = || Request::Region(RegionRequest::new(route.region, build_operation()));
-        self.gateway
-            .get_router()
-            .call_region(key, route, Target::Leader, retry, build_request)
-            .await
     }
 
     fn publish_result(&self, result: Result<Outcome, Error>) {

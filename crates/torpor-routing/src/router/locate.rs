@@ -79,7 +79,7 @@ impl<N: Network> Router<N> {
         }
     }
 
-    pub(super) fn find_cached<T>(
+    pub(crate) fn find_cached<T>(
         &self,
         position: Position,
         inspect: impl Fn(&RoutePage, usize) -> T,
