@@ -86,6 +86,8 @@ pub enum Counter {
     Expiries,
     /// Scans of a region for its earliest deadlines.
     DeadlineScans,
+    /// Resolutions of committed locks that waited for their region's next entry.
+    DeferredResolutions,
     /// Queries of undecided add locks that delay the resolution of a committed one.
     AddOrderQueries,
     /// One-region commits sent to a coordinator, because they add to a locked counter.

@@ -7,6 +7,7 @@ mod catch_up;
 mod commit_latency;
 mod commit_outcomes;
 mod counterexamples;
+mod deferred_resolutions;
 mod delayed_messages;
 mod disasters;
 mod distant_zones;

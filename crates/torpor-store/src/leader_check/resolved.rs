@@ -77,6 +77,7 @@ impl Replica {
     /// An awake replica's step in a round: a leader runs the barrier and sends its changed claims,
     /// and every replica updates its resolved timestamp.
     pub(crate) fn run_barrier(&mut self, context: &mut Context) {
+        self.append_deferred_resolutions(context);
         let (claim, leader_attachment) = (self.get_claim(), self.get_leader_attachment());
         let own_indexes = self.is_leader().then(|| self.get_claim_indexes());
         let Activity::Awake(awake) = &mut self.activity else { return };

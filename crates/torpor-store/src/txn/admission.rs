@@ -98,6 +98,8 @@ impl Proposer<'_> {
         if is_table_empty && hold == Hold::Nothing {
             return self.handle_grant(submission, hold);
         }
+        let footprint = proposal.get_footprint(&self.pipeline.counters);
+        self.resolve_deferred_conflicts(owner.id, &footprint);
         // Validation will refuse the attempt whatever the holders do, so it does not wait for them.
         if let Proposal::Lock(request) = proposal
             && !is_table_empty
@@ -108,7 +110,6 @@ impl Proposer<'_> {
             return self.refuse_lock(submission.token, Outcome::Conflict);
         }
         let (token, is_commit) = (submission.token, matches!(proposal, Proposal::Commit(_)));
-        let footprint = proposal.get_footprint(&self.pipeline.counters);
         // The waiters of one key can fill the worker's window, which must not fail those of other keys.
         let (admission, table) = (&self.context.output.admission, &self.pipeline.table);
         let count_key_waiters =

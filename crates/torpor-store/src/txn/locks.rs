@@ -10,9 +10,10 @@ use torpor_proto::limits::LOCK_TIMEOUT;
 use torpor_proto::placement::{Decision, DecisionIntent};
 use torpor_proto::request::Response;
 use torpor_proto::txn::{AttemptId, LockRequest, LockResponse, Mutation, Outcome, TxnIdentity};
-use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp, TxnId};
+use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
 
 use super::add::{CounterValue, LockedCounters};
+use super::deferred_resolutions::Resolution;
 use super::lock_table::{Footprint, Hold, LockTable};
 use super::pipeline::{Pipeline, Waiter};
 use super::prefetch::Prefetched;
@@ -195,13 +196,7 @@ impl Proposer<'_> {
     }
 
     /// Serves a coordinator's request to end its attempt.
-    pub fn handle_resolve(
-        &mut self,
-        token: Token,
-        owner: TxnId,
-        attempt: AttemptId,
-        commit_ts: Option<Timestamp>,
-    ) {
+    pub fn handle_resolve(&mut self, Resolution { token, owner, attempt, commit_ts }: Resolution) {
         if !self.pipeline.locks.contains_key(&attempt) {
             self.pipeline.table.release(owner, Hold::Lock(attempt), self.context.env.now);
             // Only the answer to a commit is relied on, so only that needs the leader's term confirmed.

@@ -8,6 +8,7 @@
 mod add;
 mod admission;
 mod contention;
+mod deferred_resolutions;
 mod expiry;
 mod handoff;
 mod lock_table;
@@ -30,6 +31,7 @@ use torpor_proto::{Epoch, Error, MonotonicTime, Timestamp, TxnId};
 
 pub(crate) use self::add::{CounterRead, CounterValue};
 pub(crate) use self::contention::ContentionCounts;
+use self::deferred_resolutions::Resolution;
 pub(crate) use self::expiry::{DeadlineScan, Expiries, ScannedDeadlines};
 pub(crate) use self::pipeline::Pipeline;
 use self::pipeline::Waiter;
@@ -147,9 +149,14 @@ impl Replica {
                 context,
                 reserved_reads: Vec::new(),
             };
+            let last_index = proposer.group.get_last_index();
             action(&mut proposer);
             proposer.resolve_ordered_adds();
             proposer.handle_table_answers();
+            if proposer.group.get_last_index() > last_index {
+                proposer.append_deferred_resolutions();
+                proposer.handle_table_answers();
+            }
             let reads = proposer.reserved_reads;
             awake.touch(self.state.descriptor.id, context);
             reads
@@ -272,8 +279,9 @@ impl Replica {
             return context.output.reply(token, Err(error));
         }
         match self.check_leadership(context) {
-            Ok(()) => self
-                .with_proposer(context, |it| it.handle_resolve(token, owner, attempt, commit_ts)),
+            Ok(()) => self.with_proposer(context, |it| {
+                it.resolve_or_defer(Resolution { token, owner, attempt, commit_ts })
+            }),
             Err(error) => context.output.reply(token, Err(error)),
         }
     }

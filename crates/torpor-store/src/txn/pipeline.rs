@@ -11,6 +11,7 @@ use torpor_proto::txn::{AttemptId, CommittedWrite, Mutation, RetryRecord};
 use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp, TxnId, cpu_cache};
 
 use super::add::LockedCounters;
+use super::deferred_resolutions::DeferredResolutions;
 use super::lock_table::{Hold, LockTable};
 use super::locks::LeaderLock;
 use super::prefetch::PrefetchGuards;
@@ -119,6 +120,7 @@ pub(crate) struct Pipeline {
     /// The locks as of the end of the log.
     pub(super) locks: BTreeMap<AttemptId, LeaderLock>,
     pub(super) counters: LockedCounters,
+    pub(super) deferred: DeferredResolutions,
     /// The locks are asked about together, and not again until every answer has arrived.
     pub(super) unanswered_query_count: usize,
     /// The region's newest commit timestamp as of the end of the log.
@@ -143,6 +145,7 @@ impl Pipeline {
             keys: KeyCounts::default(),
             prefetch_guards: PrefetchGuards::default(),
             locks: BTreeMap::new(),
+            deferred: DeferredResolutions::new(now),
             counters: LockedCounters::default(),
             unanswered_query_count: 0,
             newest_commit_ts: state.summary.newest_commit_ts,
@@ -266,6 +269,7 @@ impl Pipeline {
         let submissions = self.table.take_unlogged().into_iter();
         let mut waiters = Vec::from_iter(submissions.map(|(it, _)| Waiter::for_failure(it.token)));
         waiters.extend(self.counters.take_waiters().map(Waiter::for_failure));
+        waiters.extend(self.deferred.take_tokens().map(Waiter::for_failure));
         for queued in self.queue.drain(..) {
             self.keys.remove(queued.list_keys());
             waiters.push(match queued {

@@ -125,6 +125,7 @@ impl Proposer<'_> {
     /// Validates the proposal and appends it, or starts it again after a prefetch.
     pub fn execute(&mut self, submission: Submission, timestamp: Timestamp) {
         let (token, prefetched) = (submission.token, submission.prefetched.as_deref());
+        self.pipeline.deferred.record_append(self.context.env.now);
         let admission = match &submission.proposal {
             Proposal::Commit(txn) => self.admit_commit(token, txn, timestamp, prefetched),
             Proposal::Expire(it) => return self.append_expiry(it.0, it.1[0].key(), timestamp),

@@ -112,6 +112,15 @@ impl<T> LockTable<T> {
         self.index.count_adders(key)
     }
 
+    /// Returns whether a request waits for the entry of `owner`, or for one of its keys.
+    pub fn has_waiters(&self, owner: TxnId) -> bool {
+        self.entries.get(&owner).is_some_and(|entry| {
+            !entry.parked.is_empty()
+                || !entry.successors.is_empty()
+                || entry.footprint.keys.iter().any(|(key, _)| self.queues.contains_key(key))
+        })
+    }
+
     /// Returns the next answer. Every submitted request gets one, in the order of the grants.
     pub fn poll_answer(&mut self) -> Option<(T, Result<(), Refusal>)> {
         self.answers.pop_front()
