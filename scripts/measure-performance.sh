@@ -12,6 +12,10 @@
 #   capacity       The capacity, a paused store at 70% of it, and an overload at 200%
 #   corners        corner, then interface=operations per second/p50 in ms; names are abbreviated
 #   pause-in-turn  One store and each placement member, paused one after another
+#   frozen-store   One of six stores paused, at 140,000 operations/s
+#   transfers      Transfers in three regions at saturation, and at one hot account
+#   counters       Atomic adds to one key; needs `cargo build --release -p torpor-client --examples`
+#   expiry         A million keys with one deadline; needs the same
 #
 # Latency and lag are in ms, and CPU time is in µs per operation. A failed step prints its exit code,
 # and the next one runs. TORPOR selects the binary. No step runs beyond TOTAL_TIMEOUT_S.
@@ -129,6 +133,21 @@ measure_corners() {
         + (map("\(.interface[:1])=\([.operations_per_s, .p50_ms] | format_list)") | join(" "))' "$result"
 }
 
+measure_transfers() {
+    local workloads=$script_directory/../workloads
+    measure_new_cluster 3000 transfers 40 --workload "$workloads/transfers.toml" --closed-loop 512 \
+        --threads 6 --warm-up 2s --duration 6s
+    measure_new_cluster 1000 hot-transfers 40 --workload "$workloads/hot-transfers.toml" --closed-loop 32 \
+        --warm-up 2s --duration 4s
+}
+
+# Usage: run_example REGION_COUNT NAME ARGUMENT...
+run_example() {
+    start_cluster "$1" && run_step 90 "$(dirname "$TORPOR")/examples/$2" "${endpoints%%,*}" "${@:3}"
+    echo "${*:2}: $(cat "$result")"
+    stop_cluster
+}
+
 simple_options=(--workload simple --closed-loop 4096 --threads 6 --duration 8s)
 for part in "$@"; do
     case $part in
@@ -150,6 +169,15 @@ for part in "$@"; do
         measure_pause pause-in-turn format_steps --stores 6 --regions 40000 --in-turn --recovery 3s \
             --node store-1,placement-1,placement-2,placement-3
         ;;
+    frozen-store)
+        measure_pause frozen-store '" \(.errors_by_code)"' --stores 6 --regions 40000 --rate 140000 --threads 8
+        ;;
+    transfers) measure_transfers ;;
+    counters)
+        run_example 1 measure_counter 1024
+        run_example 100 measure_counter 512 100
+        ;;
+    expiry) run_example 20000 measure_expiry 1000000 20000 ;;
     *) echo "unknown PART: $part" >&2 && exit 2 ;;
     esac
 done
