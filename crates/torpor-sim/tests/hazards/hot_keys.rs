@@ -38,6 +38,11 @@ fn run_transfers(
     interval: Duration,
     mut step: impl FnMut(&mut Script, u64),
 ) -> Vec<WriteResult> {
+    for region in (2..=REGION_COUNT).map(RegionId) {
+        let accounts = Vec::from_iter((0..40).map(|index| get_key(region, index)));
+        let commit = script.start_commit(&accounts, "0");
+        script.wait_for_commit(commit);
+    }
     let transfers = Vec::from_iter((0..count).map(|index| {
         step(script, index);
         script.advance(interval);
@@ -50,11 +55,9 @@ fn run_transfers(
 #[test]
 fn waiter_reads_the_value_of_its_predecessor_at_the_resolution() {
     run_script_with_config(create_config(3, REGION_COUNT), |script| {
-        let start_time = script.get_time();
-        assert_eq!(run_transfers(script, 200, MILLISECOND, |_, _| {}), []);
+        assert_eq!(run_transfers(script, 100, MILLISECOND, |_, _| {}), []);
         let handoff_count = script.get_count("reservation_handoffs");
-        println!("EXP {:?} {handoff_count}", script.get_time() - start_time);
-        assert!(handoff_count >= 150, "{handoff_count} handoffs");
+        assert!(handoff_count >= 90, "{handoff_count} handoffs");
     });
 }
 
@@ -77,25 +80,18 @@ fn reservation_after_the_decision_gets_a_fresh_snapshot() {
     });
 }
 
+/// The key is offered about three quarters of what it can commit.
 #[test]
 fn no_transfer_at_a_hot_key_fails_when_a_store_freezes() {
-    for interval in [20, 16, 13, 11] {
-        for store_index in 0..6 {
-            let mut script = Script::new(create_config(6, REGION_COUNT));
-            let store = script.get_stores().to_vec()[store_index];
-            let failures =
-                run_transfers(&mut script, 500, interval * MILLISECOND, |script, index| {
-                    if index == 100 {
-                        script.inject(Fault::PauseProcess(store));
-                    }
-                });
-            println!(
-                "EXP {interval} {store} {} {} {:?}",
-                script.get_time(),
-                failures.len(),
-                failures.first()
-            );
-            script.run_checkers();
-        }
+    for store_index in 0..6 {
+        let mut script = Script::new(create_config(6, REGION_COUNT));
+        let store = script.get_stores().to_vec()[store_index];
+        let failures = run_transfers(&mut script, 400, 25 * MILLISECOND, |script, index| {
+            if index == 100 {
+                script.inject(Fault::PauseProcess(store));
+            }
+        });
+        assert_eq!(failures, [], "store {store} is frozen");
+        script.run_checkers();
     }
 }

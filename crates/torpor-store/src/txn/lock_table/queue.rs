@@ -11,6 +11,9 @@ use super::request::Request;
 
 /// The service time is a moving average over about this many requests.
 const AVERAGED_REQUEST_COUNT: u32 = 16;
+/// One long turn, as during a failover, says nothing about the next ones. So a sample counts as at most
+/// this multiple of the previous sample or of the average.
+const MAX_SAMPLE_FACTOR: u32 = 4;
 /// No request holds a key for less. It bounds the length of a queue that has not moved yet.
 const MIN_SERVICE_TIME: Duration = Duration::from_micros(250);
 
@@ -22,13 +25,21 @@ pub(super) struct KeyQueue<T> {
     reservation_ages: BTreeSet<(u64, u64)>,
     /// The mean time for which a request stays at the head.
     service_time: Duration,
+    previous_sample: Duration,
     head_since: MonotonicTime,
 }
 
 impl<T> KeyQueue<T> {
     pub fn new(now: MonotonicTime) -> Self {
         let (requests, head_sequence, reservation_ages, service_time) = Default::default();
-        Self { requests, head_sequence, reservation_ages, service_time, head_since: now }
+        Self {
+            requests,
+            head_sequence,
+            reservation_ages,
+            service_time,
+            previous_sample: Duration::ZERO,
+            head_since: now,
+        }
     }
 
     pub fn count_requests(&self) -> usize {
@@ -67,6 +78,8 @@ impl<T> KeyQueue<T> {
     /// Removes the head at its turn.
     pub fn pop_head(&mut self, now: MonotonicTime) -> Option<Request<T>> {
         let sample = now - mem::replace(&mut self.head_since, now);
+        let usual_time = mem::replace(&mut self.previous_sample, sample).max(self.service_time);
+        let sample = sample.min(MAX_SAMPLE_FACTOR * usual_time);
         self.service_time =
             (self.service_time * (AVERAGED_REQUEST_COUNT - 1) + sample) / AVERAGED_REQUEST_COUNT;
         self.pop_request()
