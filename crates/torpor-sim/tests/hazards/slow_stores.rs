@@ -132,3 +132,20 @@ fn stores_whose_disks_are_all_slow_keep_their_work() {
         assert_eq!(script.find_leader(REGION), Some(script.leader));
     });
 }
+
+#[test]
+fn leadership_returns_after_a_verdict_that_outlasts_the_return_delay() {
+    let mut config = create_config(3, 2);
+    config.store_tuning.leader_return_delay = SECOND;
+    run_script_with_config(config, |script| {
+        let node = script.leader;
+        script.start_writer(get_key(NEXT_REGION, 1));
+        script.advance(3 * SECOND);
+        let fault = script.inject(Fault::SlowDisk { node, max_latency: 4 * SECOND });
+        script.advance(1200 * MILLISECOND);
+        script.repair(fault);
+        script.advance(4 * SECOND);
+        assert_ne!(script.find_leader(REGION), Some(node));
+        script.wait_until(6 * SECOND, |script| script.find_leader(REGION) == Some(node));
+    });
+}

@@ -23,6 +23,8 @@ const MIN_LEADER_RETURN_DELAY: Duration = Duration::from_secs(1);
 const DETECTION_DURATION: Duration = Duration::from_millis(300);
 /// A store need not notice a shorter absence of a neighbor, nor a shorter presence.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(750);
+/// A store can count as slow for this long after a stall: 1.5 s for its samples to age, and 4 s for the verdict.
+const SLOW_VERDICT_DURATION: Duration = Duration::from_millis(5500);
 /// A snapshot's bytes for each transaction besides its keys and values: the header and the retry record.
 const TXN_OVERHEAD_BYTES: usize = 300;
 /// A region is probed once it has had no write, election or fault of its voters for this long.
@@ -172,7 +174,14 @@ impl<'a> RegionActivity<'a> {
             self.budgets.grant_budget(Cause::ReturningLeader);
         }
         // Any fault can restart the delay before the preferred leader is trusted.
-        self.budgets.restart_durations(now, |cause| cause == Cause::ReturningLeader);
+        let recovered_stores =
+            timeline.get_throughout(now - SLOW_VERDICT_DURATION, now).stalled - current.stalled;
+        let mut return_start = now;
+        if recovered_stores.contains(self.descriptor.voters[0].store) {
+            let covered_duration = 2 * self.config.store_tuning.leader_return_delay;
+            return_start = now + SLOW_VERDICT_DURATION.saturating_sub(covered_duration);
+        }
+        self.budgets.restart_durations(return_start, |cause| cause == Cause::ReturningLeader);
         self.troubled_leaders = NodeSet::EMPTY;
         self.update_obstacles(now);
     }
