@@ -165,3 +165,20 @@ Of 313 mutations, 22 were no longer detected as their entries said. None showed 
 
 The tool's timeout of 600 s applied to all scripts together, which they exceed on a busy machine. It then blamed the script that was running.
 The timeout now counts from the last output.
+
+### After the new formats
+
+Of 376 mutations that are not redundant, 17 survived their named scenario. None showed a bug in the product. The patched copy also failed to compile twice
+in 20 minutes, because an edit matched a part of an expression. The table's test now refuses that, but it still misses a type error.
+
+| Cause | Mutations | Change |
+| --- | --- | --- |
+| The mutation could never take effect: one edit raised the count that another required to be low | `relay_fetches_timestamps_early` | Repaired, with a script |
+| A newer rule covers for the removed one | `claim_has_indexes_before_first_commit`, `leader_counts_unsynced_entries`, `member_answers_before_first_entry` | The first two remove both rules. The third is redundant, by argument |
+| The scenario had lost its situation | `member_ignores_sender_term`, `log_only_child_waits_for_deletion`, and four that other tests or seeds detect | A new test, a new case, and other entries |
+| The script's assertion states the promise, and no checker does | 4 | The assertion counts |
+| A failed recovery hid the product's assertion from the tool | 1 | The tool reports both |
+
+The two others were of expiry. The redundant mutations were not run again, since each takes every script: about 15 CPU minutes.
+
+Without the refusal of a late certification, 10 of the 75 `restores` seeds below 600 violate durability or serializability.

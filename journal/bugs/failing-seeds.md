@@ -123,6 +123,7 @@ Of 5,000 from 41000000, 9 failed at 45c49103. The other ten replay there too. Ea
 | 41001774 | A member had missed one replacement, and did not ask the unknown leader to witness its vote. The gate stayed closed | It asks its leader |
 | 41002825 | A source froze although a log-only follower could not report that | It does not freeze |
 | 41001171, on a later build | The announcement of a restored member's lineage was lost, and later frames arrived. The diverged member kept voting, until an assertion stopped it | The transport closes a connection that drops frames after an announcement, and the simulator greets again. It has a transport test, and no mutation |
+| 51001995 | A slow verdict outlasted the return delay of 1 s, so leadership returned after the checker's budget | The checker allows for the verdict |
 | 41000147 | A store took a removed member for a store, and stopped for its old disk | [Each message names its sender's role](../registration-and-witness-sets.md#roles) |
 | 31001296, 31006778 | The two members reached only a store outside the witness set, and did not ask it to relay | They do. The seeds no longer replay, so this is read from their traces |
 | 31009358 | The first store of a returning zone to report became its only witness, and then failed | A failed witness stays for 1 s after another store of its zone runs. Also read from the trace |
@@ -133,10 +134,14 @@ These remain open.
 | --- | --- |
 | 31002361, 31005656, 51002164 | A store returns, and within 0.4 s the only witness of its zone fails, and another zone too. See [the witness sets](../registration-and-witness-sets.md#a-running-store-that-is-no-witness) |
 | 31002899, 31005995 | After a zone's restore, one of its stores serves and supersedes a store of another zone, while another of its stores is refused. A region of those two [loses its majority](../registration-and-witness-sets.md#what-remains) |
-| 41001227 | A member's join is answered before it is safe, and an old disk loses it. The successor runs without being a member |
 | 41004585 | 3.04 s of lag: a new leader inherits a joint configuration, over links of 170 ms |
-| 41000371 | Timestamps lagged by 0.35 s, so a fresh read had a `read_ts` below its staleness bound. The API allows that, and the checker only during faults of the members |
+| 51000914 | 3.15 s of lag: two elections of the placement leader over a link of up to 200 ms, and then a region's |
+| 52002489 | 3.15 s of lag with a limit of two campaigns. The only voter that could win campaigned 2.5 s after it had refused the other. We infer that it waited for that limit |
+| 8800014 | A leader was still rated slow 5 s after a stall, and was replaced when its followers reached each other again. A script did not reproduce it |
+| 52002432 | A put took 267 ms after an overload, where 250 ms are allowed. Not traced |
 | 31008681 | Late answers to a read's repeated query, as in 3052 |
 | 41003739 | An election without a budget after a partial cut. Not traced further |
 
 A later build with these fixes failed 8 of 4,000 seeds from 42000000. None is traced: 42000867, 42002652 and 42003525 (recovery), 42003019 (lag), and 42000970, 42001437, 42002092 and 42002475 (elections without a budget).
+
+Of 2,500 seeds from 51000000, 4 failed at 6d6ff110. Of 2,500 from 52000000, 2 failed with the changes to the witness sets.

@@ -184,7 +184,8 @@ fn parse_test_report(package: &str, report: &str) -> Vec<Failure> {
     let first_panic = output.lines().find(|line| line.contains(" panicked at "));
     if first_panic.is_none_or(|line| line.contains("/tests")) {
         detectors.push(Detector::Test);
-    } else if detectors.is_empty() {
+    } else if detectors.is_empty() || first_panic.is_some_and(|it| !it.contains(SIMULATOR_PACKAGE))
+    {
         detectors.push(Detector::Assertion);
     }
     let create_failure = |detector| Failure {

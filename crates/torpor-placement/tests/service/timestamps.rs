@@ -298,3 +298,34 @@ fn successor_continues_above_a_bound_that_it_has_not_applied() {
     cluster.run_until(10_000, |cluster| cluster.sum_counter(Counter::ElectionsWon) > 0);
     assert!(get_timestamp(&mut cluster, followers[0]) > first);
 }
+
+/// The clocks step back, so that the deposed leader needs no new bound.
+#[test]
+fn follower_of_a_later_term_does_not_confirm_the_deposed_leader() {
+    (0..20).for_each(assert_deposed_leader_is_not_confirmed);
+}
+
+fn assert_deposed_leader_is_not_confirmed(seed: u64) {
+    let mut cluster = Cluster::start(seed, Tuning::default());
+    let [leader, follower, _] = cluster.get_roles();
+    get_timestamp(&mut cluster, leader);
+    MEMBER_IDS.into_iter().for_each(|member| cluster.get_node(member).clock_offset_ms = -5000);
+    cluster.run_for_ms(300 + 7 * seed);
+    cluster.pause_member(leader);
+    cluster.isolate_member(leader);
+    let newer_ts = get_timestamp(&mut cluster, follower);
+    let followers = MEMBER_IDS.into_iter().filter(|member| *member != leader);
+    let [successor] = Vec::from_iter(
+        followers.filter(|it| cluster.get_node(*it).member.as_ref().unwrap().is_leader()),
+    )[..] else {
+        panic!("one follower must have won")
+    };
+    // The answer to the append of its first step would depose it.
+    cluster.resume_member(leader);
+    cluster.cut_links.retain(|(from, to)| [*from, *to].contains(&successor));
+    let reply = cluster.call(leader, |token| Input::GetTimestamp { token });
+    assert!(
+        !matches!(reply, Ok(Response::Timestamp(ts)) if ts < newer_ts),
+        "{reply:?} follows {newer_ts:?}"
+    );
+}

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use torpor_proto::NodeId;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::ToPlacement;
-use torpor_proto::request::Request;
+use torpor_proto::request::{Request, Response};
+use torpor_proto::{NodeId, Timestamp};
 use torpor_routing::Network;
 use torpor_sim::{Fault, Links, MessageFilter, NodeSet, filters};
 
@@ -121,4 +121,22 @@ fn feed_is_managed_at_a_store_that_reaches_the_members_only_through_two_others()
         Ok::<_, torpor_proto::Error>([created_count, router.list_feeds(timeout).await?.len()])
     });
     assert_eq!(feed_counts, Ok([1, 0]));
+}
+
+#[test]
+fn timestamp_through_a_relay_exceeds_every_earlier_one() {
+    let mut script = create_script();
+    let client = script.get_clients()[1];
+    script.execute(client, async move |session| {
+        let (network, mut previous_ts) = (session.get_router().get_network(), Timestamp::ZERO);
+        for store in [OTHER_RELAY, STORE].repeat(10) {
+            let reply = network.call(store, Request::GetTimestamp, network.now() + SECOND).await;
+            let Ok(Ok(Response::Timestamp(timestamp))) = reply else { panic!("{reply:?}") };
+            assert!(
+                timestamp > previous_ts,
+                "{timestamp:?} of store {store} follows {previous_ts:?}"
+            );
+            previous_ts = timestamp;
+        }
+    });
 }
