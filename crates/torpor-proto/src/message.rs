@@ -295,6 +295,7 @@ impl DataChunk {
     pub fn is_valid_for(&self, range: &KeyRange) -> bool {
         self.list_keys().all(|key| check_key(key).is_ok() && range.contains(key))
             && self.writes.iter().all(|write| write.header.origin.len() <= MAX_ORIGIN_BYTES)
+            && !self.writes.iter().flat_map(|write| &write.mutations).any(|it| it.is_add())
     }
 }
 
