@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Installs what the build needs and this machine lacks: a C++ compiler, and libclang for RocksDB's
-# bindings. It changes nothing if both are present. With --process-test, it installs the tools of
+# Installs what the build needs and this machine lacks: a C++ compiler, libclang for RocksDB's bindings, and
+# Perl for the Kafka sink's OpenSSL. It changes nothing if all are present. With --process-test, it installs the tools of
 # tests/processes instead, which run only as root. With --minio, it installs the S3 server of the
 # backup tests in target/minio.
 set -euo pipefail
@@ -17,6 +17,9 @@ has_libclang() {
     done
     return 1
 }
+
+# A minimal Perl lacks the modules that OpenSSL's Configure uses.
+has_perl() { perl -MFindBin -MIPC::Cmd -MTime::Piece -e 1 2>/dev/null; }
 
 run_as_root() {
     if ((EUID == 0)); then "$@"; else sudo "$@"; fi
@@ -53,21 +56,21 @@ if ! has_command cargo; then
     echo "error: cargo is not on PATH; install Rust 1.95 or later from https://rustup.rs" >&2
     exit 1
 fi
-if has_compiler && has_libclang; then
+if has_compiler && has_libclang && has_perl && has_command make; then
     exit 0
 fi
 
-echo "Installing a C++ compiler and libclang, which RocksDB needs." >&2
+echo "Installing a C++ compiler, libclang, make and Perl, which RocksDB and OpenSSL need." >&2
 if has_command apt-get; then
     run_as_root apt-get update -qq
     run_as_root env DEBIAN_FRONTEND=noninteractive \
-        apt-get install -y -qq --no-install-recommends g++ libclang-dev
+        apt-get install -y -qq --no-install-recommends g++ libclang-dev make perl
 elif has_command dnf; then
-    run_as_root dnf install -y gcc-c++ clang-devel
+    run_as_root dnf install -y gcc-c++ clang-devel make perl
 elif has_command pacman; then
-    run_as_root pacman -S --needed --noconfirm gcc clang
+    run_as_root pacman -S --needed --noconfirm gcc clang make perl
 else
-    echo "error: found no apt-get, dnf or pacman; install a C++20 compiler and libclang," \
+    echo "error: found no apt-get, dnf or pacman; install a C++20 compiler, libclang, make and Perl," \
         "and set LIBCLANG_PATH if libclang.so is outside /usr/lib" >&2
     exit 1
 fi

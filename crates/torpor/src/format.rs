@@ -68,6 +68,39 @@ impl JsonObject {
         self.add_object("move", object.add("phase", &*change.phase))
     }
 
+    pub fn add_change(self, change: &v1::Change, has_old_values: bool) -> Self {
+        let object = self
+            .add_bytes("key", Some(&change.key))
+            .add_bytes("value", change.value.as_deref())
+            .add_expiry(change);
+        match has_old_values {
+            true => object.add_bytes("old_value", change.old_value.as_deref()),
+            false => object,
+        }
+    }
+
+    pub fn add_expiry(self, change: &v1::Change) -> Self {
+        self.add_optional("expires_at_ms", change.expires_at_ms)
+            .add_optional("expired", change.expired.then_some(true))
+    }
+
+    pub fn add_txn_header(self, txn: &v1::FeedTxn) -> Self {
+        let object =
+            self.add_timestamp("commit_ts", txn.commit_ts).add("id", format!("{:x}", txn.id));
+        if txn.origin.is_empty() { object } else { object.add_bytes("origin", Some(&txn.origin)) }
+    }
+
+    pub fn add_row(self, row: &v1::Row) -> Self {
+        self.add_bytes("key", Some(&row.key))
+            .add_bytes("value", row.value.as_deref())
+            .add_timestamp("commit_ts", row.commit_ts)
+            .add_optional("expires_at_ms", row.expires_at_ms)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("writing to a Vec cannot fail")
+    }
+
     /// Appends the object and a newline to `output`.
     pub fn append_line(&self, output: &mut Vec<u8>) {
         serde_json::to_writer(&mut *output, self).expect("writing to a Vec cannot fail");

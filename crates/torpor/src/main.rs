@@ -5,6 +5,7 @@ mod bulk;
 mod client_args;
 mod commands;
 mod format;
+mod kafka;
 mod node_args;
 mod output;
 mod parse;

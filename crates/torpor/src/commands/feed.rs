@@ -126,33 +126,15 @@ pub(super) fn format_event(event: Event, has_old_values: bool) -> JsonObject {
     let start_line = |kind: &str| JsonObject::default().add("type", kind);
     match event {
         Event::Txn(txn) => {
-            let changes = txn.changes.iter().map(|change| {
-                let object = JsonObject::default()
-                    .add_bytes("key", Some(&change.key))
-                    .add_bytes("value", change.value.as_deref())
-                    .add_optional("expires_at_ms", change.expires_at_ms)
-                    .add_optional("expired", change.expired.then_some(true));
-                match has_old_values {
-                    true => object.add_bytes("old_value", change.old_value.as_deref()),
-                    false => object,
-                }
-            });
-            let mut line = start_line("txn")
-                .add_timestamp("commit_ts", txn.commit_ts)
-                .add("id", format!("{:x}", txn.id));
-            if !txn.origin.is_empty() {
-                line = line.add_bytes("origin", Some(&txn.origin));
-            }
+            let changes = (txn.changes.iter())
+                .map(|change| JsonObject::default().add_change(change, has_old_values));
+            let mut line = start_line("txn").add_txn_header(&txn);
             if txn.continued {
                 line = line.add("continued", true);
             }
             line.add_list("changes", changes)
         }
-        Event::Row(row) => start_line("row")
-            .add_bytes("key", Some(&row.key))
-            .add_bytes("value", row.value.as_deref())
-            .add_timestamp("commit_ts", row.commit_ts)
-            .add_optional("expires_at_ms", row.expires_at_ms),
+        Event::Row(row) => start_line("row").add_row(&row),
         Event::ScanProgress(progress) => start_line("scan_progress")
             .add("ts", progress.ts.to_string())
             .add("checkpoint", progress.checkpoint)
@@ -175,7 +157,7 @@ pub(super) fn format_event(event: Event, has_old_values: bool) -> JsonObject {
     }
 }
 
-pub(super) fn format_gap(gap: v1::Gap) -> JsonObject {
+pub fn format_gap(gap: v1::Gap) -> JsonObject {
     let spans = gap.spans.into_iter().map(|span| {
         JsonObject::default().add_range(span.range).add("from_ts", span.from_ts.to_string())
     });

@@ -11,6 +11,7 @@ pub mod delete;
 pub mod demo;
 pub mod export;
 pub mod feed;
+mod feed_sink;
 pub mod get;
 pub mod import;
 pub mod init;

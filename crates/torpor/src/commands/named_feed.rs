@@ -11,6 +11,7 @@ use torpor_client::{
 };
 
 use super::feed::parse_start;
+use super::feed_sink;
 use crate::client_args::ClientArgs;
 use crate::format::{JsonObject, describe_timestamp, escape_bytes, format_table};
 use crate::output::{print_json, print_line};
@@ -30,6 +31,8 @@ pub enum Command {
     Seek(SeekArgs),
     /// Delete a named feed, and release the history that it holds
     Drop(NameArgs),
+    /// Deliver a named feed to a Kafka topic, at least once, until stopped
+    Sink(feed_sink::Args),
 }
 
 #[derive(clap::Args)]
@@ -107,6 +110,7 @@ pub async fn run(command: Command) -> Result<()> {
             let status = client.connect().await?.get_feed_status(&name).await?.into();
             if client.json { print_json(&format_status(status)) } else { print_status(status) }
         }
+        Command::Sink(args) => feed_sink::run(args).await,
         Command::Ack(args) => acknowledge_feed(args).await,
         Command::Seek(SeekArgs { to, shard, feed: NameArgs { name, client } }) => {
             print_feeds(vec![client.connect().await?.seek_feed(&name, shard, to).await?], &client)

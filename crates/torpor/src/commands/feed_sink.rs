@@ -1,0 +1,95 @@
+//! `torpor feed sink`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use torpor_api::feed::{FeedFormat, convert_feed};
+use torpor_api::v1;
+use torpor_client::{Error, FeedOptions, Key, NamedShard, ShardBy, Timestamp};
+
+use crate::client_args::ClientArgs;
+use crate::kafka::{Producer, RecordEncoder, RecordFormat, Sink, TopicUrl, build_producer_config};
+use crate::parse::{create_bytes_parser, parse_duration, parse_timestamp};
+use crate::signals::wait_for_termination;
+
+/// Bounds the memory of a transaction with large old values. Each change is a record of its own anyway.
+const MAX_TXN_BYTES: usize = 8 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    name: String,
+    /// kafka://HOST:PORT[,HOST:PORT...]/TOPIC; the topic must exist
+    url: TopicUrl,
+    /// The shard to deliver, if the feed has several
+    #[arg(long, value_name = "INDEX")]
+    shard: Option<u32>,
+    #[arg(long, value_enum, default_value = "json")]
+    format: RecordFormat,
+    /// librdkafka's properties as name=value lines, such as those of TLS and SASL
+    #[arg(long, value_name = "FILE")]
+    kafka_config: Option<PathBuf>,
+    /// Add each change's previous value; `--format debezium` implies this
+    #[arg(long)]
+    old_values: bool,
+    /// The shortest time between two resolved timestamps
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION", default_value = "200ms")]
+    resolved_interval: Duration,
+    /// Exit after the changes up to and including this timestamp or RFC 3339 time
+    #[arg(long, value_parser = parse_timestamp, value_name = "TS")]
+    until: Option<Timestamp>,
+    /// Leave out the transactions with this origin; can be repeated
+    #[arg(long = "skip-origin", value_parser = create_bytes_parser(), value_name = "TAG")]
+    skipped_origins: Vec<Key>,
+    /// Pass the gap with this `to_ts` by a rescan of its spans; can be repeated
+    #[arg(long = "accept-gap", value_name = "TS")]
+    accepted_gaps: Vec<u64>,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+/// A signal needs no cleanup, since the next start repeats whatever has not been acknowledged.
+pub async fn run(args: Args) -> Result<()> {
+    tokio::select! {
+        () = wait_for_termination() => Ok(()),
+        result = deliver_feed(args) => result,
+    }
+}
+
+async fn deliver_feed(args: Args) -> Result<()> {
+    let config = build_producer_config(&args.url, args.kafka_config.as_deref())?;
+    let client = args.client.connect().await?;
+    // Before the subscription, so that a sink that cannot reach its topic fences no running one.
+    let producer = Producer::connect(&config, args.url.topic, client.get_timeout()).await?;
+    let has_old_values = args.old_values || args.format == RecordFormat::Debezium;
+    let options = FeedOptions {
+        named: Some(NamedShard { name: args.name.clone(), shard_index: args.shard }),
+        has_old_values,
+        skipped_origins: args.skipped_origins,
+        accepted_gaps: args.accepted_gaps.into_iter().map(Timestamp).collect(),
+        max_txn_bytes: Some(MAX_TXN_BYTES),
+        until_ts: args.until,
+        ..FeedOptions::default()
+    };
+    let feed = client.subscribe(options).await?;
+    let consumer = feed.get_checkpoint(feed.get_start_ts()).consumer;
+    let shard = consumer.expect("the feed is named").shard;
+    if shard.count > 1 && shard.by != ShardBy::Key {
+        return Err(Error::InvalidArgument(format!(
+            "feed {:?} is sharded by transaction, so its sinks would reorder the changes of a key; create it with --shard-by key",
+            args.name
+        ))
+        .into());
+    }
+    let checkpoints = feed.get_checkpoint_table();
+    let source =
+        futures::stream::unfold(feed, |mut feed| async { Some((feed.read_events().await, feed)) });
+    let format = FeedFormat {
+        delivery: v1::Delivery::Ordered,
+        until_ts: args.until.unwrap_or(Timestamp::MAX),
+    };
+    let encoder =
+        RecordEncoder { format: args.format, feed_name: args.name, shard, has_old_values };
+    let sink = Sink { client, producer, encoder, resolved_interval: args.resolved_interval };
+    sink.deliver_feed(convert_feed(source, checkpoints, format)?).await
+}

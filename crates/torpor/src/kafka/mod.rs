@@ -1,0 +1,196 @@
+//! Delivers a shard of a named feed to a Kafka topic, at least once.
+//!
+//! Three steps run concurrently, so that none waits for the round trip of a later one:
+//!
+//! 1. Queue the records of each event. Those between two checkpoints form a group.
+//! 2. Once Kafka has acknowledged every group up to a checkpoint, send its resolved timestamp to every partition.
+//! 3. Once Kafka has acknowledged that too, acknowledge the checkpoint in the cluster.
+
+mod config;
+mod producer;
+mod records;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{Stream, TryStreamExt};
+use tokio::sync::{mpsc, watch};
+use tokio::time::sleep;
+use torpor_api::v1::feed_event::Event;
+use torpor_client::{Client, Error};
+
+pub use self::config::{TopicUrl, build_producer_config};
+pub use self::producer::Producer;
+use self::producer::{GroupCompletion, create_group};
+pub use self::records::{RecordEncoder, RecordFormat};
+use crate::commands::feed::format_gap;
+use crate::format::JsonObject;
+
+/// During an outage of Kafka, the feed pauses after this many checkpoints if the producer's queue is not full yet.
+const MAX_PENDING_GROUPS: usize = 4096;
+const METADATA_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Sink {
+    pub client: Client,
+    pub producer: Arc<Producer>,
+    pub encoder: RecordEncoder,
+    /// The shortest time between two resolved timestamps.
+    pub resolved_interval: Duration,
+}
+
+#[derive(Clone)]
+struct Position {
+    checkpoint: String,
+    /// `None` during the initial scan.
+    resolved_ts: Option<u64>,
+}
+
+impl Sink {
+    /// Runs until `events` ends and its last checkpoint is acknowledged, or until a failure.
+    pub async fn deliver_feed(
+        &self,
+        events: impl Stream<Item = Result<Vec<Event>, Error>>,
+    ) -> Result<()> {
+        let (group_sender, groups) = mpsc::channel(MAX_PENDING_GROUPS);
+        let (delivered_sender, delivered) = watch::channel(None);
+        let (published_sender, published) = watch::channel(None);
+        let steps = async {
+            let (feed_result, ..) = tokio::try_join!(
+                self.queue_records(events, group_sender),
+                self.confirm_groups(groups, delivered_sender),
+                self.publish_resolved(delivered, published_sender),
+                self.acknowledge_checkpoints(published),
+            )?;
+            Ok(feed_result?)
+        };
+        tokio::select! {
+            result = steps => result,
+            error = self.producer.wait_for_failure() => Err(error),
+            result = self.follow_partition_count() => result,
+        }
+    }
+
+    /// The inner error is the feed's. It lets the other steps finish, so that the next start is at a gap.
+    async fn queue_records(
+        &self,
+        events: impl Stream<Item = Result<Vec<Event>, Error>>,
+        groups: mpsc::Sender<(GroupCompletion, Position)>,
+    ) -> Result<Result<(), Error>> {
+        let Self { producer, encoder, .. } = self;
+        let (mut events, mut group) = (std::pin::pin!(events), create_group());
+        loop {
+            let batch = match events.try_next().await {
+                Ok(Some(batch)) => batch,
+                Ok(None) => return Ok(Ok(())),
+                Err(error @ Error::Gap(_)) => return Ok(Err(error)),
+                Err(error) => return Err(error.into()),
+            };
+            for event in batch {
+                let position = match event {
+                    Event::Txn(txn) => {
+                        for change in &txn.changes {
+                            for record in encoder.encode_change(&txn, change) {
+                                producer.send_record(&change.key, &record, &group.0).await?;
+                            }
+                        }
+                        continue;
+                    }
+                    Event::Row(row) => {
+                        producer.send_record(&row.key, &encoder.encode_row(&row), &group.0).await?;
+                        continue;
+                    }
+                    Event::Gap(gap) if gap.accepted => {
+                        let record = encoder.encode_control("gap", format_gap(gap));
+                        producer.broadcast_record(&record, &group.0).await?;
+                        continue;
+                    }
+                    Event::Resolved(it) => {
+                        Position { checkpoint: it.checkpoint, resolved_ts: Some(it.ts) }
+                    }
+                    Event::ScanProgress(it) => {
+                        Position { checkpoint: it.checkpoint, resolved_ts: None }
+                    }
+                    // The feed ends at this gap. The others belong to per-region delivery.
+                    Event::Gap(_)
+                    | Event::Region(_)
+                    | Event::RegionResolved(_)
+                    | Event::GroupResolved(_) => continue,
+                };
+                let (_, completion) = std::mem::replace(&mut group, create_group());
+                groups.send((completion, position)).await?;
+            }
+            // A feed that is behind always has events, and the other steps share this task.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn confirm_groups(
+        &self,
+        mut groups: mpsc::Receiver<(GroupCompletion, Position)>,
+        delivered: watch::Sender<Option<Position>>,
+    ) -> Result<()> {
+        while let Some((completion, position)) = groups.recv().await {
+            self.producer.wait_for_group(completion).await?;
+            delivered.send_replace(Some(position));
+        }
+        Ok(())
+    }
+
+    async fn publish_resolved(
+        &self,
+        mut delivered: watch::Receiver<Option<Position>>,
+        published: watch::Sender<Option<Position>>,
+    ) -> Result<()> {
+        while let Some(position) = receive_latest(&mut delivered).await {
+            let interval = sleep(self.resolved_interval);
+            if let Some(resolved_ts) = position.resolved_ts {
+                let object = JsonObject::default()
+                    .add("type", "resolved")
+                    .add("ts", resolved_ts.to_string());
+                let (group, completion) = create_group();
+                self.producer
+                    .broadcast_record(&self.encoder.encode_control("resolved", object), &group)
+                    .await?;
+                drop(group);
+                self.producer.wait_for_group(completion).await?;
+            }
+            published.send_replace(Some(position));
+            interval.await;
+        }
+        Ok(())
+    }
+
+    async fn acknowledge_checkpoints(
+        &self,
+        mut published: watch::Receiver<Option<Position>>,
+    ) -> Result<()> {
+        let mut last_result = Ok(());
+        while let Some(Position { checkpoint, .. }) = receive_latest(&mut published).await {
+            // The next checkpoint replaces one whose acknowledgement has timed out.
+            last_result = match self
+                .client
+                .acknowledge_feed(&self.encoder.feed_name, &checkpoint.parse()?)
+                .await
+            {
+                Err(error) if !error.is_retryable() => return Err(error.into()),
+                result => result,
+            };
+        }
+        Ok(last_result?)
+    }
+
+    async fn follow_partition_count(&self) -> Result<()> {
+        loop {
+            sleep(METADATA_INTERVAL).await;
+            // The producer itself reports an outage or a deleted topic.
+            _ = self.producer.refresh_partition_count(METADATA_INTERVAL).await;
+        }
+    }
+}
+
+/// Returns `None` once the sender has ended, and its last position has been returned.
+async fn receive_latest(positions: &mut watch::Receiver<Option<Position>>) -> Option<Position> {
+    positions.changed().await.ok()?;
+    positions.borrow_and_update().clone()
+}

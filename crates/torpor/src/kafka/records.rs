@@ -1,0 +1,135 @@
+//! The keys and values of the sink's records.
+
+use std::borrow::Cow;
+use std::time::SystemTime;
+
+use serde_json::Value;
+use torpor_api::v1;
+use torpor_client::Timestamp;
+use torpor_proto::feed::Shard;
+
+use crate::format::JsonObject;
+
+/// The header of a record that is no change. It holds the same JSON in both formats.
+const CONTROL_HEADER: &str = "torpor-control";
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum RecordFormat {
+    /// The key's bytes, and one JSON object for each change
+    Json,
+    /// Debezium's envelope without schemas, and a tombstone after each delete
+    Debezium,
+}
+
+pub struct Record<'a> {
+    pub key: Cow<'a, [u8]>,
+    pub value: Option<Vec<u8>>,
+    pub header: Option<(&'static str, Vec<u8>)>,
+}
+
+pub struct RecordEncoder {
+    pub format: RecordFormat,
+    pub feed_name: String,
+    pub shard: Shard,
+    pub has_old_values: bool,
+}
+
+impl RecordEncoder {
+    /// Returns the records of `change`, which is one of those of `txn`.
+    pub fn encode_change<'a>(
+        &self,
+        txn: &v1::FeedTxn,
+        change: &'a v1::Change,
+    ) -> impl Iterator<Item = Record<'a>> + use<'a> {
+        let value = match self.format {
+            RecordFormat::Json => JsonObject::default()
+                .add("type", "change")
+                .add_change(change, self.has_old_values)
+                .add_txn_header(txn),
+            RecordFormat::Debezium => {
+                let operation = match (&change.old_value, &change.value) {
+                    (_, None) => "d",
+                    (None, Some(_)) => "c",
+                    (Some(_), Some(_)) => "u",
+                };
+                let source = self.build_source(txn.commit_ts, false).add_txn_header(txn);
+                build_envelope(change, operation, source)
+            }
+        };
+        let needs_tombstone = self.format == RecordFormat::Debezium && change.value.is_none();
+        let tombstone = needs_tombstone.then(|| self.build_record(&change.key, None));
+        [self.build_record(&change.key, Some(value))].into_iter().chain(tombstone)
+    }
+
+    /// `row` is from the initial scan, or from the rescan after a gap.
+    pub fn encode_row<'a>(&self, row: &'a v1::Row) -> Record<'a> {
+        let value = match self.format {
+            RecordFormat::Json => JsonObject::default().add("type", "row").add_row(row),
+            RecordFormat::Debezium => {
+                let v1::Row { key, value, expires_at_ms, .. } = row.clone();
+                let source = self.build_source(row.commit_ts, true);
+                let source = source.add_timestamp("commit_ts", row.commit_ts);
+                build_envelope(
+                    &v1::Change { key, value, expires_at_ms, ..Default::default() },
+                    "r",
+                    source,
+                )
+            }
+        };
+        self.build_record(&row.key, Some(value))
+    }
+
+    /// Returns a record for every partition. A consumer of Debezium's envelope would refuse another value, so
+    /// that format has a tombstone. Compaction keeps the last record of each `kind` and shard.
+    pub fn encode_control(&self, kind: &str, object: JsonObject) -> Record<'static> {
+        let object = object.add("shard", self.shard.index).add("shard_count", self.shard.count);
+        let key = format!("__torpor/{kind}/{}/{}", self.feed_name, self.shard.index);
+        let key = self.build_record(key.as_bytes(), None).key.into_owned().into();
+        let value = (self.format == RecordFormat::Json).then(|| object.encode());
+        Record { key, value, header: Some((CONTROL_HEADER, object.encode())) }
+    }
+
+    fn build_record<'a>(&self, key: &'a [u8], value: Option<JsonObject>) -> Record<'a> {
+        let key = match self.format {
+            RecordFormat::Json => key.into(),
+            RecordFormat::Debezium => {
+                JsonObject::default().add_bytes("key", Some(key)).encode().into()
+            }
+        };
+        Record { key, value: value.map(|value| value.encode()), header: None }
+    }
+
+    fn build_source(&self, commit_ts: u64, is_snapshot: bool) -> JsonObject {
+        JsonObject::default()
+            .add("connector", "torpor")
+            .add("name", &*self.feed_name)
+            .add("ts_ms", Timestamp(commit_ts).physical_ms())
+            .add("snapshot", is_snapshot.to_string())
+    }
+}
+
+fn build_envelope(change: &v1::Change, operation: &str, source: JsonObject) -> JsonObject {
+    let mut envelope = JsonObject::default();
+    // Consumers need `before` in every delete, also in that of an absent key.
+    let has_before = change.old_value.is_some() || change.value.is_none();
+    let states = [
+        ("before", &change.old_value, has_before),
+        ("after", &change.value, change.value.is_some()),
+    ];
+    for (name, value, is_present) in states {
+        let build_row = || {
+            JsonObject::default()
+                .add_bytes("key", Some(&change.key))
+                .add_bytes("value", value.as_deref())
+        };
+        envelope = match is_present {
+            true => envelope.add_object(name, build_row()),
+            false => envelope.add(name, Value::Null),
+        };
+    }
+    let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    envelope
+        .add_object("source", source.add_expiry(change))
+        .add("op", operation)
+        .add("ts_ms", time_ms)
+}
