@@ -74,6 +74,15 @@ async def test_concurrent_transactions_are_serialized(client, prefix):
 
 
 @run_in_event_loop
+async def test_more_transactions_than_a_key_admits_wait_in_the_client(client, prefix):
+    async def increment_counter(txn):
+        txn.put(prefix, str(int(await txn.get(prefix) or 0) + 1))
+
+    await asyncio.gather(*(client.run_transaction(increment_counter) for _ in range(1500)))
+    assert await client.get(prefix) == b"1500"
+
+
+@run_in_event_loop
 async def test_body_that_does_not_finish_its_work_writes_nothing(client, prefix):
     async def write_key(txn):
         txn.put(prefix, "value")

@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 use torpor_client::{Client, ClientConfig, Error};
 
 use crate::call::{Call, Failure};
+use crate::read_gate::ReadGate;
 use crate::results::IntoPython;
 
 pub struct Connection {
@@ -16,11 +17,18 @@ pub struct Connection {
     client: OnceCell<Client>,
     pub runtime: Handle,
     pub closing: CancellationToken,
+    pub read_gate: ReadGate,
 }
 
 impl Connection {
     pub fn new(config: ClientConfig, runtime: Handle) -> Self {
-        Self { config, client: OnceCell::new(), runtime, closing: CancellationToken::new() }
+        Self {
+            config,
+            client: OnceCell::new(),
+            runtime,
+            closing: CancellationToken::new(),
+            read_gate: ReadGate::default(),
+        }
     }
 
     pub fn get_timeout(&self) -> Duration {
@@ -33,7 +41,10 @@ impl Connection {
         operation: impl FnOnce(Client) -> F + Send + 'static,
     ) -> Call {
         let connection = self.clone();
-        self.wrap_future(async move { Ok(operation(connection.get_client().await?).await?) })
+        // The worker allocates the large future of `operation`, so the thread with the GIL copies little.
+        self.wrap_future(
+            async move { Ok(Box::pin(operation(connection.get_client().await?)).await?) },
+        )
     }
 
     pub fn wrap_future<T: IntoPython>(

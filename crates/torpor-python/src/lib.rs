@@ -10,6 +10,7 @@ mod client;
 mod connection;
 mod feed;
 mod process;
+mod read_gate;
 mod results;
 mod scan;
 mod sent_commit;

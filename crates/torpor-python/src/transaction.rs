@@ -171,8 +171,14 @@ impl Attempt {
 #[pymethods]
 impl Attempt {
     fn get_many(&self, keys: &Bound<'_, PyAny>) -> PyResult<Call> {
-        let keys = parse_keys(keys)?;
-        self.create_read(|transaction| async move { transaction.get_many(&keys).await }.boxed())
+        let (keys, connection) = (parse_keys(keys)?, self.0.get()?.0.clone());
+        self.create_read(|transaction| {
+            Box::pin(async move {
+                let gated_keys = if transaction.get_read_ts().is_none() { &keys[..] } else { &[] };
+                let read = transaction.get_many(&keys);
+                connection.read_gate.run_read(gated_keys, connection.get_timeout(), read).await
+            })
+        })
     }
 
     fn scan(
