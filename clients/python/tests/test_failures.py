@@ -116,7 +116,11 @@ def test_resend_returns_the_first_outcome(cluster, client, prefix):
 
         call_until_available(lambda: writer.get(keys[0]))
         with cluster.fail_stores(), pytest.raises(torpor.OutcomeUnknownError) as commit_error:
-            writer.commit({keys[0]: torpor.Add(1)}, conditions=conditions, origin="app")
+            writer.commit(
+                {keys[0]: torpor.Add(1), prefix: torpor.Put("", ttl=3600)},
+                conditions=conditions,
+                origin="app",
+            )
         client.get(prefix)
         with pytest.raises(torpor.OutcomeUnknownError) as transaction_error:
             call_until_available(

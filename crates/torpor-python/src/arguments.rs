@@ -6,7 +6,9 @@ use bytes::Bytes;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyInt, PyString};
-use torpor_client::{Condition, Expected, Freshness, Increment, Mutation, ReadOptions, Timestamp};
+use torpor_client::{
+    Condition, Expected, Expiry, Freshness, Increment, Mutation, ReadOptions, Timestamp,
+};
 
 use crate::results::get_classes;
 
@@ -67,11 +69,17 @@ pub fn parse_increment(add: &Bound<'_, PyAny>) -> PyResult<Increment> {
     })
 }
 
-/// `write` is a value, an `Add`, or None for a delete.
+/// `write` is a value, a `Put`, an `Add`, or None for a delete.
 pub fn parse_mutation(Data(key): Data, write: &Bound<'_, PyAny>) -> PyResult<Mutation> {
+    let (py, classes) = (write.py(), get_classes(write.py())?);
     Ok(if write.is_none() {
         Mutation::Delete { key }
-    } else if write.is_instance(get_classes(write.py())?.add.bind(write.py()))? {
+    } else if write.is_instance(classes.put.bind(py))? {
+        // Rounding first keeps the error of a float from adding a millisecond.
+        let ttl_us = (write.getattr("ttl")?.extract::<f64>()? * 1e6).round().max(1.0);
+        let expiry = Expiry::from_ttl(Duration::from_micros(ttl_us as u64));
+        Mutation::create_put(key, write.getattr("value")?.extract::<Data>()?.0, Some(expiry))
+    } else if write.is_instance(classes.add.bind(py))? {
         Mutation::Add { key, increment: parse_increment(write)? }
     } else {
         Mutation::Put { key, value: write.extract::<Data>()?.0 }

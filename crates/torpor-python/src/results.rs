@@ -34,6 +34,7 @@ declare_classes! {
     failed_condition: "FailedCondition",
     feed_batch: "FeedBatch",
     feed_transaction: "FeedTransaction",
+    put: "Put",
     row: "Row",
     scan_page: "ScanPage",
     create_tuple: "create_tuple",
@@ -112,7 +113,11 @@ impl IntoPython for Row {
 impl IntoPython for v1::Row {
     fn into_python(self, py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
         let fields = (&self.key[..], self.value.as_deref(), self.commit_ts);
-        create_tuple(py, &get_classes(py)?.row, fields)
+        let row = create_tuple(py, &get_classes(py)?.row, fields)?;
+        if self.expires_at_ms.is_some() {
+            row.setattr("expires_at_ms", self.expires_at_ms)?;
+        }
+        Ok(row)
     }
 }
 
@@ -125,7 +130,12 @@ impl IntoPython for v1::ScanResponse {
 impl IntoPython for v1::Change {
     fn into_python(self, py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
         let fields = (&self.key[..], self.value.as_deref(), self.old_value.as_deref());
-        create_tuple(py, &get_classes(py)?.change, fields)
+        let change = create_tuple(py, &get_classes(py)?.change, fields)?;
+        if self.expires_at_ms.is_some() || self.expired {
+            change.setattr("expires_at_ms", self.expires_at_ms)?;
+            change.setattr("expired", self.expired)?;
+        }
+        Ok(change)
     }
 }
 

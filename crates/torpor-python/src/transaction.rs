@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -53,11 +54,9 @@ impl LentTransaction {
         while let Some(mutation) = writes.front().cloned() {
             match mutation {
                 Mutation::Put { key, value } => transaction.put(key, value),
-                Mutation::ExpiringPut { key, value, expiry } => transaction.put_with_ttl(
-                    key,
-                    value,
-                    std::time::Duration::from_millis(expiry.ttl_ms),
-                ),
+                Mutation::ExpiringPut { key, value, expiry } => {
+                    transaction.put_with_ttl(key, value, Duration::from_millis(expiry.ttl_ms))
+                }
                 Mutation::Delete { key } | Mutation::Expire { key } => transaction.delete(key),
                 Mutation::Add { key, increment } => transaction.add(key, increment)?,
             }

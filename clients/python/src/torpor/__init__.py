@@ -31,6 +31,7 @@ from torpor._types import (
     FailedCondition,
     FeedBatch,
     FeedTransaction,
+    Put,
     Row,
     ScanPage,
 )
@@ -58,6 +59,7 @@ __all__ = [
     "OutcomeUnknownError",
     "OverloadedError",
     "PermissionDeniedError",
+    "Put",
     "Row",
     "ScanPage",
     "TooLargeError",

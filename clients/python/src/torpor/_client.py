@@ -15,7 +15,17 @@ from torpor._requests import (
     encode_subscription,
 )
 from torpor._transaction import Transaction
-from torpor._types import Add, AddResult, CommitResult, Condition, Data, Row, ScanPage, encode_data
+from torpor._types import (
+    Add,
+    AddResult,
+    CommitResult,
+    Condition,
+    Data,
+    Put,
+    Row,
+    ScanPage,
+    encode_put,
+)
 from torpor.v1 import torpor_pb2
 
 Result = TypeVar("Result")
@@ -78,9 +88,19 @@ class Client(BaseClient):
         while call := scanner.read_page():
             yield wait_for_result(call)
 
-    def put(self, key: Data, value: Data, *, origin: Data = b"", partition_key: Data = b"") -> int:
-        """Returns the commit timestamp."""
-        return wait_for_result(self._native.write(key, encode_data(value), origin, partition_key))
+    def put(
+        self,
+        key: Data,
+        value: Data,
+        *,
+        ttl: float | None = None,
+        origin: Data = b"",
+        partition_key: Data = b"",
+    ) -> int:
+        """Returns the commit timestamp. With `ttl`, the key is deleted that long after it."""
+        return wait_for_result(
+            self._native.write(key, encode_put(value, ttl), origin, partition_key)
+        )
 
     def delete(self, key: Data, *, origin: Data = b"", partition_key: Data = b"") -> int:
         """Returns the commit timestamp. Deleting an absent key succeeds."""
@@ -101,7 +121,7 @@ class Client(BaseClient):
 
     def commit(
         self,
-        writes: Mapping[Key, Data | Add | None],
+        writes: Mapping[Key, Data | Put | Add | None],
         *,
         conditions: Iterable[Condition] = (),
         origin: Data = b"",

@@ -4,7 +4,17 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
-from torpor._types import Add, AddResult, CommitResult, Condition, Data, FeedBatch, Row, ScanPage
+from torpor._types import (
+    Add,
+    AddResult,
+    CommitResult,
+    Condition,
+    Data,
+    FeedBatch,
+    Put,
+    Row,
+    ScanPage,
+)
 from torpor.v1.torpor_pb2 import NamedFeed
 
 _Result = TypeVar("_Result")
@@ -43,12 +53,12 @@ class Client:
         self, request: bytes, limit: int | None, at_ts: int | None, max_staleness: float | None
     ) -> Scanner: ...
     def write(
-        self, key: Data, write: Data | None, origin: Data, partition_key: Data
+        self, key: Data, write: Data | Put | None, origin: Data, partition_key: Data
     ) -> Call[int]: ...
     def add(self, key: Data, add: Add, origin: Data, partition_key: Data) -> Call[AddResult]: ...
     def commit(
         self,
-        writes: Mapping[Any, Data | Add | None],
+        writes: Mapping[Any, Data | Put | Add | None],
         conditions: Iterable[Condition],
         origin: Data,
         partition_key: Data,
@@ -75,7 +85,7 @@ class Attempt:
     def scan(
         self, prefix: Data, start: Data, end: Data, is_reverse: bool, limit: int | None
     ) -> Call[list[tuple[bytes, bytes]]]: ...
-    def write(self, key: Data, write: Data | Add | None) -> None: ...
+    def write(self, key: Data, write: Data | Put | Add | None) -> None: ...
 
 class Feed:
     def start(self) -> Call[bool]: ...

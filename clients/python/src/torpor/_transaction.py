@@ -8,7 +8,7 @@ from torpor import _native
 from torpor._calls import await_result, wait_for_result
 from torpor._deferred import ASYNC_TYPES, find_deferred_work
 from torpor._requests import check_limit
-from torpor._types import Add, Data, encode_data
+from torpor._types import Add, Data, encode_put
 
 Result = TypeVar("Result")
 
@@ -17,8 +17,8 @@ class BaseTransaction:
     def __init__(self, attempt: _native.Attempt) -> None:
         self._attempt: _native.Attempt | None = attempt
 
-    def put(self, key: Data, value: Data) -> None:
-        self._get_attempt().write(key, encode_data(value))
+    def put(self, key: Data, value: Data, *, ttl: float | None = None) -> None:
+        self._get_attempt().write(key, encode_put(value, ttl))
 
     def delete(self, key: Data) -> None:
         self._get_attempt().write(key, None)

@@ -9,6 +9,7 @@ from torpor.v1 import torpor_pb2
 Data = bytes | str
 
 COUNTER_RANGE = range(-(1 << 63), 1 << 63)
+MAX_TTL_S = 36_525 * 86_400
 
 create_tuple = tuple.__new__
 decode_named_feed = torpor_pb2.NamedFeed.FromString
@@ -23,10 +24,16 @@ def encode_data(data: Data) -> bytes:
     raise TypeError(f"a key or value has the type {type(data).__name__}; expected bytes or str")
 
 
-class Row(NamedTuple):
+class RowFields(NamedTuple):
     key: bytes
     value: bytes
     commit_ts: int
+
+
+class Row(RowFields):
+    """`expires_at_ms` is the key's deadline in Unix milliseconds. It is no element of the tuple."""
+
+    expires_at_ms: int | None = None
 
 
 class ScanPage(NamedTuple):
@@ -34,6 +41,22 @@ class ScanPage(NamedTuple):
 
     rows: list[Row]
     checkpoint: str
+
+
+@dataclass(frozen=True)
+class Put:
+    """A write whose key is deleted `ttl` seconds after the commit, unless it is overwritten."""
+
+    value: Data
+    ttl: float
+
+    def __post_init__(self) -> None:
+        if not 0 < self.ttl <= MAX_TTL_S:
+            raise ValueError(f"ttl is {self.ttl}; expected more than 0 seconds, up to {MAX_TTL_S}")
+
+
+def encode_put(value: Data, ttl: float | None) -> bytes | Put:
+    return encode_data(value) if ttl is None else Put(value, ttl)
 
 
 @dataclass(frozen=True)
@@ -125,12 +148,21 @@ class CommitResult:
         return self.committed
 
 
-class Change(NamedTuple):
-    """`value` is None for a delete. `old_value` is None for a new key, or without `old_values`."""
-
+class ChangeFields(NamedTuple):
     key: bytes
     value: bytes | None
     old_value: bytes | None
+
+
+class Change(ChangeFields):
+    """`value` is None for a delete. `old_value` is None for a new key, or without `old_values`.
+
+    `expired` marks the deletion of a key whose deadline had passed. Like `expires_at_ms`, it is no
+    element of the tuple.
+    """
+
+    expires_at_ms: int | None = None
+    expired = False
 
 
 class FeedTransaction(NamedTuple):

@@ -15,7 +15,17 @@ from torpor._requests import (
     encode_subscription,
 )
 from torpor._transaction import AsyncTransaction as Transaction
-from torpor._types import Add, AddResult, CommitResult, Condition, Data, Row, ScanPage, encode_data
+from torpor._types import (
+    Add,
+    AddResult,
+    CommitResult,
+    Condition,
+    Data,
+    Put,
+    Row,
+    ScanPage,
+    encode_put,
+)
 from torpor.v1 import torpor_pb2
 
 __all__ = ["Client", "Feed", "Transaction"]
@@ -77,10 +87,16 @@ class Client(BaseClient):
             yield await await_result(call)
 
     async def put(
-        self, key: Data, value: Data, *, origin: Data = b"", partition_key: Data = b""
+        self,
+        key: Data,
+        value: Data,
+        *,
+        ttl: float | None = None,
+        origin: Data = b"",
+        partition_key: Data = b"",
     ) -> int:
         return await await_result(
-            self._native.write(key, encode_data(value), origin, partition_key)
+            self._native.write(key, encode_put(value, ttl), origin, partition_key)
         )
 
     async def delete(self, key: Data, *, origin: Data = b"", partition_key: Data = b"") -> int:
@@ -102,7 +118,7 @@ class Client(BaseClient):
 
     async def commit(
         self,
-        writes: Mapping[Key, Data | Add | None],
+        writes: Mapping[Key, Data | Put | Add | None],
         *,
         conditions: Iterable[Condition] = (),
         origin: Data = b"",
