@@ -1,5 +1,7 @@
 # The Python client and packaging
 
+[A binding of the Rust client](python-binding.md) has replaced this client.
+
 ## Problem
 
 Generated stubs are a complete client while one store stays up. An application also needs failover, resends that keep their
