@@ -9,7 +9,7 @@ mod runner;
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{AcqRel, Relaxed, Release};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
@@ -70,6 +70,12 @@ struct Signals {
     has_output: AtomicBool,
     /// The loop waits until no task is runnable. The runtime then clears it.
     is_running_tasks: AtomicBool,
+}
+
+impl Signals {
+    fn has_work(&self) -> bool {
+        self.has_input.load(Acquire) || self.has_output.load(Acquire)
+    }
 }
 
 pub struct EventLoop {
@@ -134,7 +140,7 @@ impl EventLoop {
         }
     }
 
-    /// Returns the time between the latest two iterations, or zero if the loop did not pause.
+    /// Returns the time between the latest two iterations, or zero if the loop runs at each input.
     pub fn get_tick(&self) -> Duration {
         Duration::from_micros(self.tick_us.load(Relaxed).into())
     }

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::num::NonZeroU64;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -46,24 +46,40 @@ impl Runner {
             self.wait_for_input(timer.as_mut()).await;
             let start_time = clock::get_time();
             event_loop.iteration_start_us.store(start_time.0, Relaxed);
-            let has_backlog = self.run_iteration().await;
+            let has_backlog = self.run_iteration(start_time + self.policy.get_tick()).await;
             event_loop.iteration_start_us.store(NOT_RUNNING, Relaxed);
 
             let (now, load) = (clock::get_time(), self.load_monitor.get_load());
             let next_start = self.policy.finish_iteration(start_time, now, load, has_backlog);
-            let tick = next_start.map_or(Duration::ZERO, |time| time - start_time);
+            let is_paced = has_backlog || next_start.is_some();
+            let tick = if is_paced { self.policy.get_tick() } else { Duration::ZERO };
             event_loop.tick_us.store(tick.as_micros() as u32, Relaxed);
             let packet_cost = self.policy.get_packet_cost(load);
             event_loop.packet_cost_ns.store(packet_cost.as_nanos() as u32, Relaxed);
-            if let Some(next_start) = next_start {
+            match next_start {
                 // The runtime does not poll meanwhile, so arriving packets wake nothing.
-                std::thread::sleep(next_start - now);
+                Some(next_start) => std::thread::sleep(next_start - now),
+                None => {
+                    self.poll_sockets(now + FlushPolicy::get_poll_duration(now - start_time, load))
+                        .await
+                }
             }
         }
     }
 
+    async fn poll_sockets(&self, end_time: MonotonicTime) {
+        let end_time = self.poll_timeout().map_or(end_time, |timeout| timeout.min(end_time));
+        while !self.event_loop.signals.has_work() && clock::get_time() < end_time {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.handler.as_ref()?.poll_timeout()
+    }
+
     async fn wait_for_input(&mut self, mut timer: Pin<&mut Sleep>) {
-        let timeout = self.handler.as_ref().and_then(|handler| handler.poll_timeout());
+        let timeout = self.poll_timeout();
         if std::mem::replace(&mut self.timeout, timeout) != timeout
             && let Some(timeout) = timeout
         {
@@ -72,8 +88,7 @@ impl Runner {
         let signals = &self.event_loop.signals;
         poll_fn(|context| {
             signals.waker.register(context.waker());
-            let is_ready = signals.has_input.load(Acquire)
-                || signals.has_output.load(Acquire)
+            let is_ready = signals.has_work()
                 || timeout.is_some_and(|timeout| {
                     timeout <= clock::get_time() || timer.as_mut().poll(context).is_ready()
                 });
@@ -82,8 +97,20 @@ impl Runner {
         .await
     }
 
+    /// Returns whether a limit has left work undone. That work delays the writes until `flush_time`.
+    async fn run_iteration(&mut self, flush_time: MonotonicTime) -> bool {
+        let mut has_backlog = self.run_batch().await;
+        while has_backlog && clock::get_time() < flush_time {
+            has_backlog = self.run_batch().await;
+        }
+        if self.flush_outputs() {
+            has_backlog |= self.run_tasks().await;
+        }
+        has_backlog
+    }
+
     /// Returns whether a limit has left work undone.
-    async fn run_iteration(&mut self) -> bool {
+    async fn run_batch(&mut self) -> bool {
         // The runtime polls the sockets before it resumes this future.
         tokio::task::yield_now().await;
         let mut has_backlog = self.run_tasks().await;
@@ -94,9 +121,6 @@ impl Runner {
         let batch = self.handler.as_mut().map(|handler| handler.run_batch(&mut self.policy));
         let batch = batch.unwrap_or_default();
         if batch.has_woken_tasks {
-            has_backlog = self.run_tasks().await;
-        }
-        if self.flush_outputs() {
             has_backlog = self.run_tasks().await;
         }
         if batch.is_full {
