@@ -11,6 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
 use torpor_tls::{Connection, Peer, SocketLabel};
 
+use crate::event_loop::WriteGate;
 use crate::grpc::ReadPacer;
 
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,8 +38,11 @@ pub struct AcceptedConnection {
     pub is_refused: bool,
     pub read_pacer: Option<ReadPacer>,
     /// h2 writes and flushes every response of 256 bytes or more by itself. So the small writes of a gRPC
-    /// connection wait here for its task's next poll, which begins with a read.
+    /// connection wait here until `write_gate` opens. Each poll of its task begins with a read, which sends them.
     unsent: BytesMut,
+    write_gate: Arc<WriteGate>,
+    /// The gate has opened, and the socket has not taken all of `unsent`.
+    is_sending: bool,
     /// TLS may still hold bytes that have left `unsent`.
     needs_flush: bool,
     timer: Pin<Box<Sleep>>,
@@ -57,6 +61,8 @@ impl AcceptedConnection {
             is_refused,
             read_pacer: None,
             unsent: BytesMut::new(),
+            write_gate: Arc::default(),
+            is_sending: false,
             needs_flush: false,
             timer,
             has_received: false,
@@ -84,6 +90,7 @@ impl AcceptedConnection {
     }
 
     fn poll_unsent(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.is_sending = true;
         while !self.unsent.is_empty() {
             let write = Pin::new(&mut self.connection).poll_write(context, &self.unsent);
             match ready!(self.observe_write(context, write))? {
@@ -97,6 +104,7 @@ impl AcceptedConnection {
             ready!(self.observe_write(context, flush))?;
             (self.unsent, self.needs_flush) = (BytesMut::new(), false);
         }
+        self.is_sending = false;
         Poll::Ready(Ok(()))
     }
 
@@ -121,7 +129,11 @@ impl AsyncRead for AcceptedConnection {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let _ = self.poll_unsent(context)?;
+        if self.is_sending
+            || !self.unsent.is_empty() && self.write_gate.poll_open(context).is_ready()
+        {
+            let _ = self.poll_unsent(context)?;
+        }
         let Self { connection, read_pacer, .. } = &mut *self;
         let read = match read_pacer {
             Some(pacer) => pacer.poll_read(connection, context, buffer),
@@ -156,6 +168,7 @@ impl AsyncWrite for AcceptedConnection {
         }
         if is_merged {
             if self.unsent.is_empty() {
+                self.unsent.reserve(MAX_MERGED_WRITE_BYTES);
                 context.waker().wake_by_ref();
             }
             slices.iter().for_each(|slice| self.unsent.extend_from_slice(slice));

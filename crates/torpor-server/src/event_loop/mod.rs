@@ -6,8 +6,8 @@
 
 mod load_monitor;
 mod runner;
+mod write_gate;
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
@@ -21,16 +21,14 @@ use torpor_proto::MonotonicTime;
 
 pub use self::load_monitor::LoadMonitor;
 use self::runner::Runner;
+use self::write_gate::CURRENT_LOOP;
+pub use self::write_gate::WriteGate;
 use crate::clock;
 use crate::metrics::Gauge;
 
 /// After this many tasks the runtime polls its sockets, and lets the loop check its time limit.
-const TASKS_PER_POLL: u32 = 16;
+const TASKS_PER_POLL: u32 = 32;
 const NOT_RUNNING: u64 = u64::MAX;
-
-thread_local! {
-    static IS_LOOP_THREAD: Cell<bool> = const { Cell::new(false) };
-}
 
 /// The state machine of one loop.
 pub trait BatchHandler: Send {
@@ -96,6 +94,8 @@ impl EventLoop {
         let runtime = Builder::new_current_thread()
             .enable_all()
             .event_interval(TASKS_PER_POLL)
+            // The calls that another loop has answered run together, and then their connection once.
+            .global_queue_interval(1)
             .on_thread_park(move || {
                 if park_signals.is_running_tasks.swap(false, Relaxed) {
                     park_signals.waker.wake();
@@ -113,8 +113,9 @@ impl EventLoop {
         });
         let runner = Runner::new(event_loop.clone(), load_monitor);
         let thread = std::thread::Builder::new().name(format!("worker-{index}"));
+        let current_loop = event_loop.clone();
         thread.spawn(move || {
-            IS_LOOP_THREAD.set(true);
+            CURRENT_LOOP.with(|cell| _ = cell.set(current_loop));
             runtime.block_on(runner.run())
         })?;
         Ok(event_loop)
@@ -153,7 +154,7 @@ impl EventLoop {
 }
 
 pub fn is_loop_thread() -> bool {
-    IS_LOOP_THREAD.get()
+    CURRENT_LOOP.with(|cell| cell.get().is_some())
 }
 
 pub fn collect_gauges(event_loops: &[Arc<EventLoop>]) -> [Gauge; 2] {

@@ -10,9 +10,10 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use tokio::time::Sleep;
-use torpor_node::FlushPolicy;
+use torpor_node::{FlushPolicy, MAX_TICK};
 use torpor_proto::MonotonicTime;
 
+use super::write_gate::IS_FLUSHING;
 use super::{BatchHandler, EventLoop, LoadMonitor, NOT_RUNNING, Output};
 use crate::clock;
 
@@ -51,8 +52,13 @@ impl Runner {
 
             let (now, load) = (clock::get_time(), self.load_monitor.get_load());
             let next_start = self.policy.finish_iteration(start_time, now, load, has_backlog);
-            let is_paced = has_backlog || next_start.is_some();
-            let tick = if is_paced { self.policy.get_tick() } else { Duration::ZERO };
+            let tick = match next_start {
+                None if has_backlog => {
+                    ((now - start_time) / 2).clamp(self.policy.get_tick(), MAX_TICK)
+                }
+                None => Duration::ZERO,
+                Some(_) => self.policy.get_tick(),
+            };
             event_loop.tick_us.store(tick.as_micros() as u32, Relaxed);
             let packet_cost = self.policy.get_packet_cost(load);
             event_loop.packet_cost_ns.store(packet_cost.as_nanos() as u32, Relaxed);
@@ -104,7 +110,9 @@ impl Runner {
             has_backlog = self.run_batch().await;
         }
         if self.flush_outputs() {
+            IS_FLUSHING.set(true);
             has_backlog |= self.run_tasks().await;
+            IS_FLUSHING.set(false);
         }
         has_backlog
     }
