@@ -23,6 +23,8 @@ const BURST_ALLOWANCE: Duration = Duration::from_millis(1);
 const MIN_PAUSE: Duration = Duration::from_micros(50);
 const MAX_POLL_DURATION: Duration = Duration::from_micros(200);
 const MIN_SPARE_CORE_COUNT: f32 = 4.0;
+/// Work outside the process has a queue of its own, so each packet there also delays all the others.
+const EXTERNAL_COST_WEIGHT: u32 = 3;
 /// A longer write was preempted, or its time went into its bytes.
 const MAX_WRITE_DURATION: Duration = Duration::from_micros(60);
 /// The number of writes over which their duration is averaged.
@@ -83,10 +85,13 @@ impl FlushPolicy {
     ) -> Option<MonotonicTime> {
         // The wake-up costs about as much as a packet.
         let packet_count = 1 + std::mem::take(&mut self.mergeable_write_count);
-        let tick = (self.get_packet_cost(load) * packet_count).div_f32(load.get_idle_share());
+        let convert_to_tick = |cost: Duration| (cost * packet_count).div_f32(load.get_idle_share());
+        let external_tick = convert_to_tick(load.external_packet_cost * EXTERNAL_COST_WEIGHT);
+        let tick = convert_to_tick(self.mean_write_duration) + external_tick;
         self.tick = tick.min(MAX_TICK);
-        let earliest_end =
-            MonotonicTime(start_time.0.saturating_sub(BURST_ALLOWANCE.as_micros() as u64));
+        // Otherwise expensive packets would make a loop pause after a single iteration.
+        let allowance = BURST_ALLOWANCE + external_tick;
+        let earliest_end = MonotonicTime(start_time.0.saturating_sub(allowance.as_micros() as u64));
         let pause_end = self.pause_end.max(earliest_end) + tick;
         self.pause_end =
             pause_end.min(if has_backlog { now } else { now.max(start_time + MAX_TICK) });
@@ -136,7 +141,7 @@ mod tests {
     #[test]
     fn idle_loop_never_pauses() {
         assert_eq!(settle_tick(LOOPBACK, 2, 100, false), None);
-        assert_eq!(settle_tick(SMALL_MACHINE, 1, 1500, false), None);
+        assert_eq!(settle_tick(SMALL_MACHINE, 1, 2500, false), None);
         assert_eq!(settle_tick(SMALL_MACHINE, 14, 100_000, false), None);
     }
 
@@ -148,7 +153,7 @@ mod tests {
             settle_tick(MachineLoad { utilization: 0.75, ..LOOPBACK }, 19, 0, false),
             Some(80)
         );
-        assert_eq!(settle_tick(SMALL_MACHINE, 2, 0, false), Some(114));
+        assert_eq!(settle_tick(SMALL_MACHINE, 2, 0, false), Some(330));
         assert_eq!(settle_tick(SMALL_MACHINE, 14, 0, false), Some(400));
     }
 
