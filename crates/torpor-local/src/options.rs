@@ -63,9 +63,9 @@ pub(crate) fn get_default_memory(store_count: usize) -> String {
     format!("{}MB", (total_mb / 4 / store_count as u64).max(32))
 }
 
-/// Divides half of the machine's cores among the stores' workers. Their other threads, the
-/// placement service and the clients need the rest.
+/// Divides two thirds of the machine's cores among the stores' workers, which also serve the sockets.
+/// Their other threads, the placement service and the clients need the rest.
 pub(crate) fn get_default_worker_count(store_count: usize) -> usize {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    (core_count / 2 / store_count).clamp(1, 8)
+    (core_count * 2 / 3 / store_count).clamp(1, 8)
 }
