@@ -26,7 +26,7 @@ def client(cluster):
     asyncio.run(client.close())
 
 
-@pytest.mark.parametrize("name", ["Client", "Feed", "Transaction"])
+@pytest.mark.parametrize("name", ["Client", "Feed", "Transaction", "Watch"])
 def test_methods_match_those_of_the_synchronous_class(name):
     def describe_methods(module):
         methods = inspect.getmembers(getattr(module, name), inspect.isfunction)

@@ -24,6 +24,7 @@ use crate::results::IntoPython;
 use crate::scan::Scanner;
 use crate::sent_commit::SentCommit;
 use crate::transaction::Runner;
+use crate::watch::Watch;
 
 #[pyclass(frozen, module = "torpor._native")]
 pub struct Client {
@@ -217,6 +218,14 @@ impl Client {
 
     fn open_feed(&self, request: &[u8]) -> PyResult<Feed> {
         Ok(Feed::new(self.get_connection()?, decode_message(request)?))
+    }
+
+    fn watch(&self, prefixes: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let (prefixes, connection) = (parse_keys(prefixes)?, self.get_connection()?);
+        let start_watch = async move |client: torpor_client::Client| {
+            Ok(Watch::new(connection, client.watch(prefixes)))
+        };
+        Ok(self.get_connection()?.create_call(start_watch))
     }
 
     fn create_feed(&self, request: &[u8]) -> PyResult<Call> {

@@ -15,6 +15,7 @@ mod results;
 mod scan;
 mod sent_commit;
 mod transaction;
+mod watch;
 
 #[pyo3::pymodule]
 mod _native {
@@ -30,4 +31,6 @@ mod _native {
     use crate::scan::Scanner;
     #[pymodule_export]
     use crate::transaction::{Attempt, Runner};
+    #[pymodule_export]
+    use crate::watch::Watch;
 }

@@ -35,7 +35,7 @@ impl<T> ProcessLocal<T> {
     pub fn get(&self) -> PyResult<&T> {
         self.value.as_ref().filter(|_| self.is_own()).ok_or_else(|| {
             PyRuntimeError::new_err(format!(
-                "this feed or transaction belongs to process {}; start a new one after fork",
+                "this feed, watch, scan or transaction belongs to process {}; start a new one after fork",
                 self.process_id
             ))
         })

@@ -37,6 +37,7 @@ declare_classes! {
     put: "Put",
     row: "Row",
     scan_page: "ScanPage",
+    watch_event: "WatchEvent",
     create_tuple: "create_tuple",
     decode_named_feed: "decode_named_feed",
 }

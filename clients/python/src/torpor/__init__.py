@@ -34,7 +34,9 @@ from torpor._types import (
     Put,
     Row,
     ScanPage,
+    WatchEvent,
 )
+from torpor._watch import Watch
 
 __all__ = [
     "Add",
@@ -67,5 +69,7 @@ __all__ = [
     "TorporError",
     "Transaction",
     "UnavailableError",
+    "Watch",
+    "WatchEvent",
     "aio",
 ]

@@ -26,6 +26,7 @@ from torpor._types import (
     ScanPage,
     encode_put,
 )
+from torpor._watch import Watch
 from torpor.v1 import torpor_pb2
 
 Result = TypeVar("Result")
@@ -205,6 +206,13 @@ class Client(BaseClient):
             name, shard, after, until_ts, old_values, skip_origins, needs_full_scan
         )
         return Feed(self._native.open_feed(request))
+
+    def watch(self, prefixes: Iterable[Data] = ()) -> Watch:
+        """Delivers the current rows of each prefix, and then their changes.
+
+        Unlike a feed, a watch is almost free while idle, and starts again after a failure.
+        """
+        return Watch(wait_for_result(self._native.watch(prefixes)))
 
     def create_feed(
         self,

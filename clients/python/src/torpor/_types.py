@@ -1,8 +1,9 @@
 """The plain types of the client's interface. The extension module creates and reads them."""
 
 from dataclasses import dataclass
-from typing import NamedTuple, Self
+from typing import Literal, NamedTuple, Self
 
+from torpor._errors import TorporError
 from torpor.v1 import torpor_pb2
 
 # A `str` is encoded as UTF-8.
@@ -183,3 +184,17 @@ class FeedBatch:
     resolved_ts: int | None
     """Every change at or below it has been delivered. None during the initial scan."""
     checkpoint: str
+
+
+class WatchEvent(NamedTuple):
+    """An event of one watched prefix. The fields of the other kinds are None."""
+
+    prefix: bytes
+    kind: Literal["started", "row", "synced", "txn", "stalled", "failed"]
+    row: Row | None
+    transaction: FeedTransaction | None
+    continued: bool
+    """Further changes of `transaction` follow in the prefix's next event."""
+    synced_ts: int | None
+    error: TorporError | None
+    """It has ended the watch of this prefix."""

@@ -26,9 +26,10 @@ from torpor._types import (
     ScanPage,
     encode_put,
 )
+from torpor._watch import AsyncWatch as Watch
 from torpor.v1 import torpor_pb2
 
-__all__ = ["Client", "Feed", "Transaction"]
+__all__ = ["Client", "Feed", "Transaction", "Watch"]
 
 Result = TypeVar("Result")
 Key = TypeVar("Key", bound=Data)
@@ -175,6 +176,9 @@ class Client(BaseClient):
             name, shard, after, until_ts, old_values, skip_origins, needs_full_scan
         )
         return Feed(self._native.open_feed(request))
+
+    async def watch(self, prefixes: Iterable[Data] = ()) -> Watch:
+        return Watch(await await_result(self._native.watch(prefixes)))
 
     async def create_feed(
         self,
