@@ -40,4 +40,6 @@ its checks of the source. It no longer rebuilds its totals at a gap.
 
 The client's README has the table. The first version reached 34,000 to 38,000 gets a second with 512 tasks, at 25 to 27 µs of CPU time, of which the
 event loop's thread took 15 µs. asyncio alone takes 3.3 µs for a future. `memmove` was 8% of the profile, because nested `async` blocks copied the router's large
-future on the thread with the GIL. The worker now allocates it.
+future on the thread with the GIL. The worker now allocates it. The next runs reached 39,000 to 47,000 at 23 µs, but the machine's load
+and the rest of the code had changed too, so that is no measure of this change. The goal of 50,000 is not demonstrated. 2,048 tasks were slower, at 25,000
+to 33,000. With the limit of 32 readers, 1,000 threads on one counter got no refusal, at 1.01 attempts for each commit.

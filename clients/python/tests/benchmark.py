@@ -159,7 +159,7 @@ def main() -> None:
             if "--counter-only" not in sys.argv:
                 compare_clients(client, StubClient(torpor_pb2_grpc.TorporStub(channel)))
                 print("| Zone | Tasks | Gets/s | CPU µs per get | Share in the zone |")
-                for task_count in (1, 64, 2048):
+                for task_count in (1, 64, 512):
                     for node in cluster.store_nodes:
                         asyncio.run(measure_async_gets(cluster, node["zone"], task_count))
             print("| Threads | Commits/s | Attempts per commit | Least of a thread | Refusals |")
