@@ -61,8 +61,25 @@ impl RouteServer {
         spawn: impl Fn(BoxFuture<'static, ()>),
     ) -> Result<PlacementResponse, Error> {
         request.query.validate()?;
+        let lookup = Lookup { router, request: &request, arrival_time: router.get_network().now() };
+        if !request.needs_index
+            && !request.is_overdue
+            && lookup.plan_load().is_none()
+            && let Some(response) = lookup.build_response()
+        {
+            return Ok(response);
+        }
+        // Boxed, so that a cache hit does not allocate and copy its large future.
+        Ok(Box::pin(self.serve_miss(lookup, spawn)).await)
+    }
+
+    async fn serve_miss<N: Network>(
+        &self,
+        lookup: Lookup<'_, N>,
+        spawn: impl Fn(BoxFuture<'static, ()>),
+    ) -> PlacementResponse {
+        let Lookup { router, request, .. } = lookup;
         let (network, index) = (router.get_network(), &router.shared.route_index);
-        let lookup = Lookup { router, request: &request, arrival_time: network.now() };
         let deadline = lookup.arrival_time + MAX_LOAD_WAIT;
         if request.needs_index && is_directory_divided(&router.get_topology()) {
             if index.needs_load(network.now()) {
@@ -72,7 +89,7 @@ impl RouteServer {
             }
             // Otherwise no page is loaded: without an index, every store is asked for every page.
             if let Some(keys) = index.get_keys() {
-                return Ok(PlacementResponse::RouteIndex(keys));
+                return PlacementResponse::RouteIndex(keys);
             }
         } else {
             let mut load = pin!(async {
@@ -102,7 +119,7 @@ impl RouteServer {
         if request.is_overdue {
             lookup.search_stores().await;
         }
-        Ok(lookup.build_response().unwrap_or(PlacementResponse::RoutesPending(self.store)))
+        lookup.build_response().unwrap_or(PlacementResponse::RoutesPending(self.store))
     }
 }
 
