@@ -11,7 +11,7 @@ use crate::workload::Workload;
 const MIN_DEFAULT_RANGE_COUNT: u64 = 1000;
 const MAX_THREAD_COUNT: usize = 1024;
 const MAX_CLIENT_COUNT: usize = 10_000;
-const DEFAULT_RATE_PER_THREAD: f64 = 40_000.0;
+const DEFAULT_RATE_PER_THREAD: f64 = 25_000.0;
 
 #[derive(Clone, Debug)]
 pub struct RunOptions {
