@@ -3,12 +3,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Instant;
 
 use anyhow::Result;
 use tokio::task::JoinSet;
+use torpor_proto::cpu_cache;
 
 use crate::generator::Operation;
 use crate::load::MAX_IN_FLIGHT_COUNT;
@@ -67,7 +69,13 @@ async fn run_worker<S: Store>(
 ) {
     let (mailbox, mut arrival) = (Rc::<Mailbox>::default(), Some(first_arrival));
     while let Some(Arrival { client_index, operation, scheduled_time }) = arrival {
-        shard.execute(client_index, operation, scheduled_time).await;
+        let mut execution = pin!(shard.execute(client_index, operation, scheduled_time));
+        poll_fn(|context| {
+            // The future has left the cache while it waited, and each of its levels would miss in turn.
+            cpu_cache::prefetch(&*execution);
+            execution.as_mut().poll(context)
+        })
+        .await;
         let mut registration = Some(mailbox.clone());
         arrival = poll_fn(|context| match (mailbox.take(), &mut *idle_workers.borrow_mut()) {
             (None, Some(workers)) => {
