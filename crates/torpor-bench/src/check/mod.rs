@@ -22,6 +22,7 @@ mod violation;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use torpor_proto::{Timestamp, cpu_cache};
@@ -56,11 +57,12 @@ pub struct Checker {
     process_index: u16,
     rows: Box<[Mutex<RowState>]>,
     /// By shard index.
-    ledgers: Box<[Mutex<Ledger>]>,
-    history: Mutex<History>,
+    ledgers: Box<[CachePadded<Mutex<Ledger>>]>,
+    /// Padded, like the other fields that each transaction writes, since every operation reads the rest.
+    history: CachePadded<Mutex<History>>,
     /// Every write of this run at or below this timestamp is either in the preload or in `rows`.
     resolved_ts: AtomicU64,
-    highest_acknowledged_ts: AtomicU64,
+    highest_acknowledged_ts: CachePadded<AtomicU64>,
     findings: Mutex<Findings>,
 }
 
@@ -69,10 +71,10 @@ impl Checker {
         Self {
             process_index,
             rows: (0..key_space.count_rows()).map(|_| Mutex::default()).collect(),
-            ledgers: (0..shard_count).map(|_| Mutex::default()).collect(),
-            history: Mutex::default(),
+            ledgers: (0..shard_count).map(|_| CachePadded::default()).collect(),
+            history: CachePadded::default(),
             resolved_ts: AtomicU64::new(0),
-            highest_acknowledged_ts: AtomicU64::new(0),
+            highest_acknowledged_ts: CachePadded::default(),
             findings: Mutex::default(),
             partition: KeyPartition::cover_all(key_space.clone()),
             key_space,
