@@ -26,10 +26,10 @@ Rejected by argument, without a measurement:
 
 | Reaction | Trigger | Now |
 | --- | --- | --- |
-| A client's miss asks a member | Always | Only if no owner answers, or after 1.5 s of a reported outage. Once per 50 ms × nodes, capped at 5 s |
+| A client's miss asks a member | Always | Only if no owner answers, or after 1.5 s once a store has had to search. Once per 50 ms × nodes, capped at 5 s |
 | A route request is sent again | 250 ms | To a store that answers pings, only after 5 s |
-| It moves to the next zone | New: the store has waited for 200 ms | One request at a time. That store owns the same share |
-| A client searches every store | 1 s without a route | 1.5 s, and only if a store reports that the directory is late, or the route stays stale. Same interval as above |
+| It moves to the next zone | New: none of the store's loads has completed for 200 ms | One request at a time. That store owns the same share |
+| A client searches every store | 1 s without a route | 1.5 s, and only if a store has had to search, or the route stays stale. Same interval as above |
 | A store searches every store | The same | Also for its clients. At most 250 requests a second, each an index lookup |
 | A feed searches every store | The directory is 500 ms late | Index lookups. Still up to 1,000 requests a second for each consumer's router |
 | A client checks a route of a store that is down | After 2 s, four times a second | From a store's cache, unless two replicas are suspected |
@@ -43,7 +43,6 @@ These are unchanged, and were judged from the code:
 
 | Reaction | Bound |
 | --- | --- |
-| **Pings while a call waits** | Up to 16 a second for each connection. **This still adds load when replies are slow** |
 | The next replica, or a proxy | After 250 ms of silence. A suspected path gets one probe a second, or four without an alternative |
 | A region request is sent again | After 5 s on a live connection. Retries after a refusal have a budget and a backoff |
 | Latency probes; polls for a new leader | Four a second for each slow store; every 75 ms for a probe at a suspected leader |
@@ -89,8 +88,34 @@ A client without ping budget notices a failure after about 0.7 s instead of 0.25
 | 1,500 clients on two cores, 9 stores on two, 5,000/s | Not run | 14% served; 8,400 dials/s | 84–93% served, no full rate; 1,600 dials/s |
 | 3,000 clients on 15 cores, 21 stores on 17, 2 million regions, 38,500/s | Not run | 8–17% served; lag 15 s | Not run |
 
-**Open: 3,000 clients have not been shown to reach their rate.** The small first setup hid the need for rule 3. Charging only
-the answered pings bounded nothing, since late answers went uncounted. The pings that a congested client now omits are unmeasured.
+The small first setup hid the need for rule 3. Charging only the answered pings bounded nothing, since late answers went uncounted.
+
+## Waiting must be free
+
+With all three rules, 3,000 clients still collapsed in two of three runs. The start saturates the stores for seconds whatever the
+clients do: 63,000 connections, 6 million routes, and two unbatched requests for each operation. The backlog drains only if waiting
+costs nothing, and it had two costs:
+
+- **Each waiting call watched its node itself**, with a timer that polled the connection and pings of its own. Now the connection
+  pings, and fails its calls once the silence is confirmed. A congested client pings only after a whole timeout. The stores, the
+  simulator, forwarded calls and slow transfers keep the router's pings, so the simulator does not run this code.
+- **A busy directory looked like a failed one.** A member reads a route in about 1.5 µs, so the stores' first loads take seconds. After
+  200 ms a store reported an outage, and each client went on to two other zones, the members and every store. Now a store waits for up to
+  2 s while other loads complete, and a client searches only after a store has had to. A member queues 65,536 routes instead of
+  262,144, which took longer than the stores' timeout.
+
+The two were measured together, so their shares are unknown. 3,000 clients on 15 cores, 21 stores and the members on 17, 2 million regions,
+38,500 operations a second for 15 s. No run had a violation.
+
+| Build | Served | Full rate after, s | Worst lag, s | Pings/s |
+| --- | --- | --- | --- | --- |
+| The three rules (98f89a47) | 24%, 49%, 99.99% | Never, never, 8 | 21, 22, 0.9 | 34,000, 23,000, 4,000 |
+| Both changes (e50d380f) | 97.3%, 99.92%, 99.99% | Not shown, not shown, 9 | 3.2, 1.0, 0.9 | 5,400, 3,100, 3,400 |
+
+Letting a client search only after a store's search had *failed* was wrong: without any member, a client with 1,000 waiting keys then got
+them one at a time. Not built: replies that carry the most requested routes instead of neighbors, which would save most second requests.
+
+Unanswered redials slow from eight to two a second for each client within 2 s. TCP repeats the first packet of each open dial anyway.
 
 ## What failed
 
