@@ -33,7 +33,6 @@ const MAX_GATEWAY_BYTES: usize = 256 << 20;
 const MIN_GATEWAY_REQUEST_BYTES: usize = 8 << 10;
 /// Coordinating a larger transaction would hold up an event loop.
 const MAX_INLINE_REQUEST_BYTES: usize = 64 << 10;
-const MAX_INLINE_ROUTE_RADIUS: u32 = 32;
 /// The capacity that a worker's share keeps after a burst.
 const RETAINED_ITEM_COUNT: usize = 256;
 
@@ -146,10 +145,6 @@ impl StoreCore {
             Request::Coordinate(_) | Request::GetTimestamp
                 if encoded_bytes <= MAX_INLINE_REQUEST_BYTES =>
             {
-                (&self.request_bytes, self.store.choose_gateway_runtime())
-            }
-            // Nearly every operation of a new client needs one, and waking a thread costs more than serving it.
-            Request::GetRoutes(request) if request.query.radius <= MAX_INLINE_ROUTE_RADIUS => {
                 (&self.request_bytes, self.store.choose_gateway_runtime())
             }
             _ => (&self.request_bytes, self.store.client_runtime.clone()),
