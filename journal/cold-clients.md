@@ -115,6 +115,26 @@ The two were measured together, so their shares are unknown. 3,000 clients on 15
 Letting a client search only after a store's search had *failed* was wrong: without any member, a client with 1,000 waiting keys then got
 them one at a time. Not built: replies that carry the most requested routes instead of neighbors, which would save most second requests.
 
+## Connections delayed Raft
+
+Serving route misses on the event loop ("Serve a client's route miss on the event loop") saves two thread wake-ups each. But it collapsed
+two of three runs, to 21 and 31% served, beside three parent runs of 99.9%. The next commit removes it.
+
+That failure showed the last cause. A loop runs its tasks in FIFO order, so a peer link waited behind every client connection with input.
+Commits then took over a second, while no worker's queue was long and so no store reported congestion. The leaders counted as stalled,
+their stores gave up all leaderships, and those elections kept the cluster overloaded. Now a loop with over 256 tasks admits the
+input of 32 connections at a time, and the others wait outside its run queue.
+
+800 clients on two cores, 9 stores on two, 100,000 regions, 5,500 operations a second for 10 s, which is above the capacity. Other work
+shared the machine, and the earlier build also lacked some unrelated changes.
+
+| Build | Served | Worst lag, s | Elections |
+| --- | --- | --- | --- |
+| Before | 45%, 68%, 40% | 10.0, 4.2, 7.8 | 30,187, 1, 39,616 |
+| 32 connections at a time | 63%, 96%, 90% | 1.0, 0.8, 0.8 | Not recorded, 0, 0 |
+
+## Redials
+
 Unanswered redials slow from eight to two a second for each client within 2 s. TCP repeats the first packet of each open dial anyway.
 
 ## What failed
