@@ -11,7 +11,8 @@ use crate::process::Process;
 use crate::{Node, PortReservation};
 
 /// How long a node may take to exit after a signal.
-const EXIT_TIMEOUT: Duration = Duration::from_secs(20);
+/// A stop can wait for 95 s of health checks.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(120);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A cluster directory. Other processes can act on the same cluster at the same time.

@@ -1,6 +1,7 @@
 //! Accepts the connections of the gRPC and HTTP listeners up to a limit, and runs their handshakes.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -44,7 +45,7 @@ impl Acceptor {
     }
 
     /// Closes `socket` at once if no descriptor is left for it.
-    fn start_handshake(&mut self, socket: TcpStream) {
+    fn start_handshake(&mut self, socket: TcpStream, address: IpAddr) {
         let (service, clients) = (self.service, &self.process.client_connections);
         let is_grpc = service == Service::Grpc;
         let is_refused = is_grpc && clients.count_connections() >= self.process.get_client_limit();
@@ -69,7 +70,7 @@ impl Acceptor {
         self.handshakes.spawn(async move {
             let start = Connection::start_server(socket, service, credentials.as_ref());
             let connection = tokio::time::timeout(HANDSHAKE_TIMEOUT, start).await??;
-            Ok(AcceptedConnection::new(connection, counter, is_refused))
+            Ok(AcceptedConnection::new(connection, address, counter, is_refused))
         });
     }
 
@@ -87,8 +88,8 @@ impl Acceptor {
             let has_capacity = self.handshakes.len() < MAX_PENDING_HANDSHAKES;
             tokio::select! {
                 // `Listener::accept` backs off after an error such as a lack of file descriptors.
-                (socket, _) = Listener::accept(&mut self.listener), if has_capacity => {
-                    self.start_handshake(socket);
+                (socket, address) = Listener::accept(&mut self.listener), if has_capacity => {
+                    self.start_handshake(socket, address.ip());
                 }
                 Some(Ok(result)) = self.handshakes.join_next() => match result {
                     Ok(connection) => return connection,
@@ -117,6 +118,6 @@ impl Listener for Acceptor {
 
 impl Connected<IncomingStream<'_, Acceptor>> for Caller {
     fn connect_info(stream: IncomingStream<'_, Acceptor>) -> Self {
-        Self(stream.io().get_peer())
+        stream.io().get_caller()
     }
 }

@@ -1,6 +1,7 @@
 //! An accepted gRPC or HTTP connection. It counts against a limit, and ends if it stays silent.
 
 use std::io::{self, IoSlice};
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -9,8 +10,9 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
-use torpor_tls::{Connection, Peer, SocketLabel};
+use torpor_tls::{Connection, SocketLabel};
 
+use crate::access::Caller;
 use crate::event_loop::WriteGate;
 use crate::grpc::ReadPacer;
 
@@ -34,6 +36,7 @@ impl ConnectionCounter {
 
 pub struct AcceptedConnection {
     connection: Connection,
+    address: IpAddr,
     /// The connection is above the limit, and stays open only to be told so.
     pub is_refused: bool,
     pub read_pacer: Option<ReadPacer>,
@@ -53,11 +56,17 @@ pub struct AcceptedConnection {
 }
 
 impl AcceptedConnection {
-    pub fn new(connection: Connection, counter: ConnectionCounter, is_refused: bool) -> Self {
+    pub fn new(
+        connection: Connection,
+        address: IpAddr,
+        counter: ConnectionCounter,
+        is_refused: bool,
+    ) -> Self {
         let timeout = if is_refused { REFUSED_CONNECTION_LIFETIME } else { FIRST_BYTE_TIMEOUT };
         let timer = Box::pin(tokio::time::sleep(timeout));
         Self {
             connection,
+            address,
             is_refused,
             read_pacer: None,
             unsent: BytesMut::new(),
@@ -75,8 +84,8 @@ impl AcceptedConnection {
         self.connection.get_label().clone()
     }
 
-    pub fn get_peer(&self) -> Peer {
-        self.connection.get_peer()
+    pub fn get_caller(&self) -> Caller {
+        Caller { peer: self.connection.get_peer(), address: self.address }
     }
 
     fn poll_timeout<T>(&mut self, context: &mut Context<'_>) -> Poll<io::Result<T>> {
@@ -207,10 +216,11 @@ mod tests {
     async fn blocked_write_ends_at_the_idle_timeout() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let _frozen_client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let socket = listener.accept().await.unwrap().0;
+        let (socket, address) = listener.accept().await.unwrap();
         let socket =
             Connection::start_server(socket, torpor_tls::Service::Grpc, None).await.unwrap();
-        let mut connection = AcceptedConnection::new(socket, ConnectionCounter::default(), false);
+        let mut connection =
+            AcceptedConnection::new(socket, address.ip(), ConnectionCounter::default(), false);
         connection.timer.as_mut().reset(Instant::now());
         connection.timer.as_mut().await;
         let response = vec![0; 64 << 20];

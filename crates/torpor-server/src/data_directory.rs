@@ -106,6 +106,10 @@ pub fn name_set_aside_directory(node: NodeId) -> String {
     format!("{}node-{node}-{}", volume::SET_ASIDE_PREFIX, clock::get_unix_ms())
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NodeRemoved(String);
+
 pub struct DataDirectory {
     path: PathBuf,
     /// Holds the lock, and syncs renames.
@@ -136,7 +140,7 @@ impl DataDirectory {
             identity.zone
         );
         if let Ok(reason) = fs::read_to_string(directory.path.join(REMOVAL_FILE)) {
-            bail!("{}", reason.trim_end());
+            bail!(NodeRemoved(reason.trim_end().into()));
         }
         if identity.membership.is_some()
             && let Err(reason) = VersionRange::SUPPORTED.check_cluster(identity.version)

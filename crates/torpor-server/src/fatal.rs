@@ -9,12 +9,19 @@ use signal_hook::low_level::exit;
 
 use crate::log_output::{FLUSH_TIMEOUT, finish_log_output};
 
+/// The systemd unit restarts no node that exits with this status.
+const REMOVAL_EXIT_STATUS: i32 = 78;
+
 pub fn exit_process(status: i32) -> ! {
     exit_after_report(status, || {})
 }
 
 pub fn stop_with_error(error: impl Display) -> ! {
     exit_after_report(1, || _ = writeln!(std::io::stderr(), "error: {error:#}"))
+}
+
+pub fn stop_after_removal(reason: impl Display) -> ! {
+    exit_after_report(REMOVAL_EXIT_STATUS, || _ = writeln!(std::io::stderr(), "error: {reason}"))
 }
 
 /// Writes the queued log lines, and makes the process exit soon even if standard error is blocked.

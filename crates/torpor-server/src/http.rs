@@ -1,10 +1,9 @@
 //! The HTTP endpoints for monitoring: `/metrics`, `/healthz`, `/readyz` and the status page.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{ConnectInfo, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -16,6 +15,7 @@ use crate::access::Caller;
 use crate::access::paths::authorize_http;
 use crate::metrics::Gauge;
 use crate::process::Process;
+use crate::readiness::UnreadyCause;
 use crate::status_page;
 
 pub async fn serve_http(listener: TcpListener, process: Arc<Process>) -> std::io::Result<()> {
@@ -51,16 +51,18 @@ async fn get_metrics(State(process): State<Arc<Process>>) -> Response {
     }
 }
 
-async fn get_readiness(State(process): State<Arc<Process>>) -> (StatusCode, String) {
-    match process.get_core() {
-        Ok(_) if process.is_stopping.load(Ordering::Relaxed) => {
-            (StatusCode::SERVICE_UNAVAILABLE, "the node is stopping\n".into())
+async fn get_readiness(
+    State(process): State<Arc<Process>>,
+    ConnectInfo(caller): ConnectInfo<Caller>,
+) -> (StatusCode, String) {
+    process.readiness.record_probe(caller.address);
+    let reason = match (process.readiness.find_cause().await, process.get_core()) {
+        (_, Err(phase)) => process.explain_phase(&phase),
+        (Some(UnreadyCause::Starting), Ok(core)) if core.is_joining() => {
+            "the member has not replaced its predecessor yet".into()
         }
-        Ok(core) if core.is_joining() => (
-            StatusCode::SERVICE_UNAVAILABLE,
-            "the member has not replaced its predecessor yet\n".into(),
-        ),
-        Ok(_) => (StatusCode::OK, "ready\n".into()),
-        Err(phase) => (StatusCode::SERVICE_UNAVAILABLE, process.explain_phase(&phase) + "\n"),
-    }
+        (Some(cause), _) => cause.to_string(),
+        (None, _) => return (StatusCode::OK, "ready\n".into()),
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, reason + "\n")
 }

@@ -39,6 +39,7 @@ mod outbox;
 mod placement;
 mod placement_gauges;
 mod process;
+mod readiness;
 mod route_reader;
 mod seal;
 mod shutdown;

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 use torpor_node::QueueLimits;
 use torpor_proto::{ClusterId, NodeId};
@@ -31,6 +32,8 @@ pub struct NodeOptions {
     pub cluster_id: Option<ClusterId>,
     /// The node that this one removes from the cluster when it joins.
     pub replaces: Option<NodeId>,
+    /// For how long a stopping node serves with failing health checks. The default follows their callers.
+    pub stop_delay: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]

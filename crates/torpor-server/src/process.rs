@@ -2,7 +2,6 @@
 //! directory, and the gRPC and HTTP servers.
 
 use std::convert::Infallible;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,8 +10,6 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, watch};
-use tonic_health::ServingStatus;
-use tonic_health::server::HealthReporter;
 use torpor_proto::ClusterId;
 use torpor_proto::placement::{NodeAddresses, NodeRole};
 use torpor_proto::version::{ClusterVersion, LocalVersion, VersionRange};
@@ -20,14 +17,15 @@ use torpor_tls::Credentials;
 
 use crate::bootstrap::disaster::RecoveryState;
 use crate::connection::ConnectionCounter;
-use crate::data_directory::{DataDirectory, Identity};
+use crate::data_directory::{DataDirectory, Identity, NodeRemoved};
 use crate::descriptors::DescriptorBudget;
 use crate::event_loop::{EventLoop, LoadMonitor};
 use crate::listeners::Listeners;
 use crate::metrics::Metrics;
 use crate::node::{Core, Node};
 use crate::options::NodeOptions;
-use crate::shutdown::StopSignals;
+use crate::readiness::{Readiness, UnreadyCause};
+use crate::shutdown::{ConnectionDrain, StopSignals};
 use crate::{fatal, grpc, http};
 
 /// A recovery of the placement service waits this long for a starting member, and then reads its log.
@@ -96,12 +94,13 @@ pub struct Process {
     pub configured_cluster: Option<ClusterId>,
     pub descriptors: DescriptorBudget,
     pub client_connections: ConnectionCounter,
-    pub health: HealthReporter,
+    pub readiness: Readiness,
+    pub connection_drain: ConnectionDrain,
+    /// The `stop_delay` setting.
+    pub stop_delay: Option<Duration>,
     pub public_services: OnceLock<Arc<grpc::PublicServices>>,
     pub identity_changed: Notify,
     pub identity_retired: Notify,
-    /// The node still serves, but asks for no new clients.
-    pub is_stopping: AtomicBool,
     pub recovery_state: RecoveryState,
     /// Follows the identity.
     pub version: LocalVersion,
@@ -142,7 +141,7 @@ pub fn run_node(
         tokio::spawn(signals.stop_on_signal(process.clone()));
         let serve = async {
             start(&process, peer_listener).await?;
-            process.health.set_service_status("", ServingStatus::Serving).await;
+            process.readiness.set_cause(UnreadyCause::Starting, false).await;
             tracing::info!(address = process.addresses.client, "serving");
             std::future::pending().await
         };
@@ -155,6 +154,9 @@ pub fn run_node(
         .into_iter()
         .chain(feed_runtime)
         .for_each(Runtime::shutdown_background);
+    if let Some(removal) = result.as_ref().err().and_then(|it| it.downcast_ref::<NodeRemoved>()) {
+        fatal::stop_after_removal(removal);
+    }
     fatal::schedule_exit(1);
     result
 }
@@ -210,11 +212,12 @@ impl Process {
             configured_cluster: options.cluster_id,
             descriptors,
             client_connections: ConnectionCounter::default(),
-            health: HealthReporter::new(),
+            readiness: Readiness::new().await,
+            connection_drain: ConnectionDrain::default(),
+            stop_delay: options.stop_delay,
             public_services: OnceLock::new(),
             identity_changed: Notify::new(),
             identity_retired: Notify::new(),
-            is_stopping: AtomicBool::new(false),
             recovery_state: RecoveryState::default(),
             version: LocalVersion::new(VersionRange::SUPPORTED, identity.version),
             requested_version: watch::Sender::default(),
@@ -223,7 +226,6 @@ impl Process {
             join_blocker: Mutex::new(None),
             node: OnceLock::new(),
         });
-        process.health.set_service_status("", ServingStatus::NotServing).await;
         tokio::spawn(process.clone().store_requested_versions());
         let limits = grpc::SharedLimits::new(options, &process);
         let client_listener = TcpListener::from_std(listeners.client)?;
@@ -301,7 +303,7 @@ impl Process {
             // No hand-over: meanwhile the node would keep serving with the other replaced nodes.
             let reason = process.record_removal(fenced_node.membership);
             fenced_node.relay_fence().await;
-            fatal::stop_with_error(reason)
+            fatal::stop_after_removal(reason)
         });
         let is_member = self.get_identity().role == NodeRole::Placement;
         self.enter_phase(StartupPhase::AwaitingWitnesses);

@@ -6,18 +6,22 @@ use std::fmt::Display;
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tonic_health::ServingStatus;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::data_directory::{Membership, name_set_aside_directory};
 use crate::fatal;
 use crate::process::Process;
+use crate::readiness::UnreadyCause;
 
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A `Feed` or `Batch` stream has no end to wait for, and its client resumes it elsewhere.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum StopMode {
@@ -66,19 +70,53 @@ pub async fn wait_for_hand_over(mode: StopMode, hand_over: impl Future<Output = 
     }
 }
 
+/// Lets the calls in progress finish before the process ends.
+#[derive(Default)]
+pub struct ConnectionDrain {
+    start: CancellationToken,
+    connections: TaskTracker,
+}
+
+impl ConnectionDrain {
+    /// The stop waits until the token is dropped.
+    pub fn register_connection(&self) -> TaskTrackerToken {
+        self.connections.token()
+    }
+
+    /// The listener then closes, and each connection tells its client to start no further call on it.
+    pub async fn wait_for_start(&self) {
+        self.start.cancelled().await
+    }
+
+    async fn close_connections(&self) {
+        self.start.cancel();
+        self.connections.close();
+        let _ = tokio::time::timeout(DRAIN_TIMEOUT, self.connections.wait()).await;
+    }
+}
+
 impl Process {
+    /// The node serves until load balancers have noticed its failing health checks.
     async fn prepare_stop(&self, mode: StopMode) {
-        self.is_stopping.store(true, Ordering::Relaxed);
-        self.health.set_service_status("", ServingStatus::NotServing).await;
-        if let Ok(core) = self.get_core() {
-            core.prepare_stop(mode).await;
+        self.readiness.set_cause(UnreadyCause::Stopping, true).await;
+        let Ok(core) = self.get_core() else { return };
+        if mode == StopMode::Immediate {
+            return core.prepare_stop(mode).await;
         }
+        let wait_for_load_balancers = async {
+            match self.stop_delay {
+                Some(delay) => tokio::time::sleep(delay).await,
+                None => self.readiness.wait_for_probers().await,
+            }
+        };
+        tokio::join!(core.prepare_stop(mode), wait_for_load_balancers);
+        self.connection_drain.close_connections().await;
     }
 
     pub async fn stop_removed_node(&self, membership: Membership) -> Infallible {
         let reason = self.record_removal(membership);
         self.prepare_stop(StopMode::HandOver).await;
-        fatal::stop_with_error(reason)
+        fatal::stop_after_removal(reason)
     }
 
     /// Returns the reason with which this and every later start ends.

@@ -96,6 +96,12 @@ pub struct NodeSettings {
     /// node with the same zone and peer address, if any]
     #[arg(long, env = "TORPOR_REPLACES", value_name = "ID")]
     replaces: Option<u32>,
+    /// For how long the node serves after SIGTERM, while its health checks fail [default: four intervals
+    /// of those checks, 8s to 95s, or 0s if there are none]
+    #[arg(long, env = "TORPOR_STOP_DELAY", value_name = "DURATION")]
+    #[arg(value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    stop_delay: Option<Duration>,
     /// The memory budget, which sizes the caches and the thread counts [default: 2GiB]
     #[arg(long, env = "TORPOR_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
@@ -220,6 +226,7 @@ impl NodeSettings {
             endpoints: self.endpoints.or(file.endpoints),
             cluster_id: self.cluster_id.or(file.cluster_id),
             replaces: self.replaces.or(file.replaces),
+            stop_delay: self.stop_delay.or(file.stop_delay),
             memory: self.memory.or(file.memory),
             workers: self.workers.or(file.workers),
             disk_full_percent: self.disk_full_percent.or(file.disk_full_percent),
@@ -257,6 +264,7 @@ impl NodeSettings {
             endpoints: self.endpoints.clone().unwrap_or_default(),
             cluster_id: cluster_id.context("--cluster-id is not a decimal ID")?.map(ClusterId),
             replaces: self.replaces.map(NodeId),
+            stop_delay: self.stop_delay,
         })
     }
 

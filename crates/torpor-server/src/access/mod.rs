@@ -14,23 +14,34 @@ mod requests;
 #[cfg(test)]
 mod tests;
 
+use std::net::{IpAddr, Ipv4Addr};
+
 use torpor_proto::txn::{Condition, Mutation, ReadSet};
 use torpor_proto::{Error, KeyRange};
 use torpor_tls::Peer;
 pub use torpor_tls::Role;
 
 /// The sender of a request. The default may do nothing.
-#[derive(Clone, Debug, Default)]
-pub struct Caller(pub Peer);
+#[derive(Clone, Debug)]
+pub struct Caller {
+    pub peer: Peer,
+    pub address: IpAddr,
+}
+
+impl Default for Caller {
+    fn default() -> Self {
+        Self { peer: Peer::Anonymous, address: Ipv4Addr::UNSPECIFIED.into() }
+    }
+}
 
 impl Caller {
     pub fn from_extensions(extensions: &tonic::Extensions) -> Self {
-        Self(extensions.get::<Peer>().cloned().unwrap_or_default())
+        extensions.get().cloned().unwrap_or_default()
     }
 
     /// Requires `role` or a higher one, for a request that involves no key.
     pub fn check_role(&self, role: Role) -> Result<(), Error> {
-        match &self.0 {
+        match &self.peer {
             Peer::Plaintext => Ok(()),
             Peer::Certified(principal) if principal.get_role() >= role => Ok(()),
             Peer::Certified(principal) => Err(Error::PermissionDenied(format!(
@@ -70,7 +81,7 @@ impl Caller {
     }
 
     fn check_feed_right(&self, predicate: impl Fn(&String) -> bool) -> Result<(), Error> {
-        match &self.0 {
+        match &self.peer {
             Peer::Certified(principal) if principal.get_feed_names().iter().any(predicate) => {
                 Ok(())
             }
@@ -115,7 +126,7 @@ impl Caller {
 
     /// Returns the ranges that the caller is limited to, if it is.
     pub fn get_ranges(&self) -> Option<&[KeyRange]> {
-        match &self.0 {
+        match &self.peer {
             Peer::Plaintext => None,
             Peer::Certified(principal) => principal.get_ranges(),
             Peer::Anonymous => Some(&[]),

@@ -46,7 +46,7 @@ impl Caller {
             Some(Rule::Role(role)) => self.check_role(role),
             Some(Rule::EveryKey(role)) => self.check_every_key(role),
             Some(Rule::NamedFeedConsumer) => self.check_feed_right(|_| true),
-            None if matches!(self.0, Peer::Plaintext) => Ok(()),
+            None if matches!(self.peer, Peer::Plaintext) => Ok(()),
             None => Err(Error::PermissionDenied("no role may call this method".into())),
         }
     }

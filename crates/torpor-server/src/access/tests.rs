@@ -12,12 +12,11 @@ use torpor_proto::request::{Request, Response};
 use torpor_proto::route_page::{Position, RoutePage};
 use torpor_proto::route_request::{RouteQuery, RouteRequest};
 use torpor_proto::{Epoch, RegionId, Timestamp};
-use torpor_tls::Principal;
 
 use super::*;
 
 fn create_caller(uri: &str) -> Caller {
-    Caller(Peer::Certified(Arc::new(uri.parse().unwrap())))
+    Caller { peer: Peer::Certified(Arc::new(uri.parse().unwrap())), ..Caller::default() }
 }
 
 #[test]
@@ -31,7 +30,7 @@ fn every_grpc_method_has_a_rule_and_an_unknown_one_is_refused() {
             }
         }
     }
-    let node = Caller(Peer::Certified(Arc::new(Principal::from(Role::Node))));
+    let node = create_caller("torpor:node");
     assert!(node.check_grpc_path("/torpor.v1.Torpor/Unknown").is_err());
     assert!(Caller::default().check_grpc_path("/torpor.v1.Torpor/Get").is_err());
     assert!(create_caller("torpor:read-write").check_http_path("/unknown").is_err());

@@ -28,10 +28,11 @@ use super::clients::{MAX_RESERVING_CALLS, RuntimeKind};
 use super::response::send_response;
 use super::unary::{UnaryCall, run_until_reset};
 use super::{ACKNOWLEDGE_PATH, BATCH_PATH, ClientConnection, ReadPacer, SharedLimits, WATCH_PATH};
-use crate::access::Caller;
 use crate::connection::AcceptedConnection;
 use crate::process::Process;
 
+const EXCHANGE_PATH: &str = "/torpor.v1.Direct/Exchange";
+const HEALTH_CHECK_PATH: &str = "/grpc.health.v1.Health/Check";
 const MAX_FRAME_BYTES: u32 = 1 << 20;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// h2 closes a connection whose unread frames exceed a budget, and counts each as 256 bytes. With this
@@ -63,7 +64,8 @@ async fn accept_calls(
     process: Arc<Process>,
     client: Arc<ClientConnection>,
 ) -> Result<(), h2::Error> {
-    let (caller, is_refused) = (Caller(socket.get_peer()), socket.is_refused);
+    let (caller, is_refused) = (socket.get_caller(), socket.is_refused);
+    let mut drain_token = Some(process.connection_drain.register_connection());
     let (label, window) = (socket.get_label(), &client.window);
     let mut connection = Builder::new()
         .initial_window_size(window.stream_bytes as u32)
@@ -80,7 +82,11 @@ async fn accept_calls(
         .await?;
     let pings = connection.ping_pong().expect("it is taken once");
     let accept = async {
+        let mut drain_start = std::pin::pin!(process.connection_drain.wait_for_start().fuse());
         while let Some(call) = poll_fn(|context| {
+            if drain_start.as_mut().poll(context).is_ready() {
+                connection.graceful_shutdown();
+            }
             if let Some(window_bytes) = window.poll_resize(context) {
                 connection.set_target_window_size(window_bytes as u32);
             }
@@ -93,12 +99,18 @@ async fn accept_calls(
         .await
         {
             let (mut request, responder) = call?;
-            request.extensions_mut().insert(caller.0.clone());
+            request.extensions_mut().insert(caller.clone());
             request.extensions_mut().insert(client.clone());
             if !is_refused && let Some(call) = UnaryCall::admit_request(&process, &client, &caller, &request) {
                 let runtime = client.select_runtime(RuntimeKind::EventLoop, &label);
                 runtime.spawn(call.serve_request(request, responder));
             } else {
+                match request.uri().path() {
+                    // The Rust client resends its requests to other nodes.
+                    EXCHANGE_PATH => drop(drain_token.take()),
+                    HEALTH_CHECK_PATH => process.readiness.record_probe(caller.address),
+                    _ => {}
+                }
                 let runtime = select_runtime(&client, &request, &label);
                 runtime.spawn(serve_call(request, responder, router.clone(), client.clone()));
             }
@@ -119,10 +131,8 @@ fn select_runtime<'a>(
 ) -> &'a Handle {
     let runtime_kind = match request.uri().path() {
         ACKNOWLEDGE_PATH => return client.get_runtime(),
-        "/torpor.v1.Direct/Exchange" if !request.headers().contains_key(FEED_HEADER) => {
-            RuntimeKind::EventLoop
-        }
-        "/torpor.v1.Direct/Exchange" | "/torpor.v1.Torpor/Feed" | WATCH_PATH => RuntimeKind::Feed,
+        EXCHANGE_PATH if !request.headers().contains_key(FEED_HEADER) => RuntimeKind::EventLoop,
+        EXCHANGE_PATH | "/torpor.v1.Torpor/Feed" | WATCH_PATH => RuntimeKind::Feed,
         _ => RuntimeKind::Client,
     };
     client.select_runtime(runtime_kind, label)

@@ -73,7 +73,9 @@ pub async fn serve_grpc(
     let cluster_check = axum::middleware::from_fn_with_state(process.clone(), check_cluster);
     let fallback_process = process.clone();
     let router = Routes::new(direct)
-        .add_service(HealthServer::new(HealthService::from_health_reporter(process.health.clone())))
+        .add_service(HealthServer::new(HealthService::from_health_reporter(
+            process.readiness.get_health_reporter(),
+        )))
         .add_service(configure_reflection().build_v1()?)
         .add_service(configure_reflection().build_v1alpha()?)
         .into_axum_router()
@@ -84,7 +86,10 @@ pub async fn serve_grpc(
     // Prepares the routes once, instead of for each call.
     let router: Router = router.with_state(());
     loop {
-        let socket = acceptor.accept_connection().await;
+        let socket = tokio::select! {
+            socket = acceptor.accept_connection() => socket,
+            () = process.connection_drain.wait_for_start() => return Ok(()),
+        };
         let router = if socket.is_refused { &refusal_router } else { &router };
         http2::serve_connection(socket, router.clone(), &process, &limits);
     }

@@ -225,6 +225,7 @@ fn start_gateway(process: &Arc<Process>, store: &Arc<Store>, finder: UnownedData
     tokio::spawn(save_timelines(process.clone(), router.clone(), get_timestamp));
     store.set_expiry_paused(true);
     tokio::spawn(store.clone().poll_feeds(router.clone()));
+    tokio::spawn(store.clone().follow_readiness(router.clone()));
     tokio::spawn(store.clone().identify_unknown_peers(router.clone()));
     tokio::spawn(store.clone().refresh_topology(process.clone(), router));
     tokio::spawn(store.clone().follow_placement_members(process.get_identity().zone));

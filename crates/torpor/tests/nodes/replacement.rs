@@ -102,9 +102,9 @@ async fn running_member_is_replaced_by_a_process_at_another_address() {
     wait_for_successor(&client, spare, old_id).await;
 
     let old_member = &mut cluster.nodes[MEMBERS[0]];
-    assert_eq!(old_member.wait_for_exit().await.code(), Some(1));
+    assert_eq!(old_member.wait_for_exit().await.code(), Some(78));
     old_member.start();
-    assert_eq!(old_member.wait_for_exit().await.code(), Some(1));
+    assert_eq!(old_member.wait_for_exit().await.code(), Some(78));
     assert_eq!(old_member.read_log().matches("has been removed").count(), 2);
     // Every majority now includes the successor.
     cluster.nodes[MEMBERS[1]].kill().await;
