@@ -217,7 +217,11 @@ impl Client {
         prefix: &[u8],
     ) -> Result<impl Stream<Item = Result<DeletionCounts, Error>> + Send + use<>, Error> {
         let options = DeletePrefixOptions { origin: self.origin.clone(), request_ts: None };
-        self.router.delete_prefix(prefix, options, self.timeout)
+        let batch_counts = self.router.delete_prefix(prefix, options, self.timeout)?;
+        let (client, command) =
+            (self.clone(), crate::BulkCommand::DeletePrefix(Key::copy_from_slice(prefix)));
+        let announce = async move { client.announce_command(command).await.map(|()| batch_counts) };
+        Ok(futures::stream::once(announce).try_flatten())
     }
 
     /// Applies `mutations` atomically, and returns the commit timestamp.

@@ -41,7 +41,7 @@ pub use torpor_proto::expiry::Expiry;
 pub use torpor_proto::feed::ShardBy;
 pub use torpor_proto::named_feed::{FeedDefinition, NamedFeed};
 pub use torpor_proto::operator::{
-    ClusterSettings, NodeList, NodeState, NodeSummary, Progress, Setting,
+    BulkCommand, ClusterSettings, NodeList, NodeState, NodeSummary, Progress, Setting,
 };
 pub use torpor_proto::placement::{ClusterStatus, NodeRole, Topology};
 pub use torpor_proto::read::Row;

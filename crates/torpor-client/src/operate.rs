@@ -1,13 +1,30 @@
 //! The client's operations on the cluster itself.
 
+use std::time::Duration;
+
 use futures::{Stream, TryStreamExt};
+use torpor_proto::operator::BulkCommand;
+use torpor_proto::placement::PlacementRequest;
 
 use crate::{
     Client, ClusterChange, ClusterSettings, Error, Gap, LostRegion, NodeId, NodeList, Progress,
     RecoveryReport, Setting, VerifyOptions, VerifyReport,
 };
 
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+
 impl Client {
+    /// Has a node write `command` to its audit log. Only a refusal is an error, since a command can
+    /// work without the placement service.
+    pub async fn announce_command(&self, command: BulkCommand) -> Result<(), Error> {
+        let (request, timeout) =
+            (PlacementRequest::Announce(command), self.timeout.min(ANNOUNCEMENT_TIMEOUT));
+        match self.get_router().call_placement(request, timeout).await {
+            Err(error @ Error::PermissionDenied(_)) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     pub async fn list_nodes(&self) -> Result<NodeList, Error> {
         self.get_router().list_nodes(self.timeout).await
     }

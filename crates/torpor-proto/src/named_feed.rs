@@ -17,6 +17,10 @@ use crate::{Error, Key, KeyRange, Timestamp};
 
 /// The feed with which a recovery of the placement service holds the history.
 pub const RECOVERY_FEED_NAME: &str = "placement-recovery";
+/// Ends the refusal of a consumer that may not read every key of its feed.
+pub const UNREADABLE_FEED_CAUSE: &str = "covers keys outside the prefixes of the certificate";
+/// Begins the name of the feed of a continuous backup.
+pub const CHANGE_LOG_NAME_PREFIX: &str = "torpor-backup-";
 /// Begins the name of each feed with which a bulk command holds history.
 pub const HOLD_NAME_PREFIX: &str = "torpor-hold-";
 /// Applies to the holds of bulk commands, and separately to the other feeds.

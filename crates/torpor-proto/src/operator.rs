@@ -52,6 +52,17 @@ pub enum OperatorRequest {
     FinalizeUpgrade,
 }
 
+/// A command that a client carries out with ordinary reads and commits. It tells a node first, for the
+/// audit log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BulkCommand {
+    Backup,
+    Restore,
+    Import,
+    Export(KeyRange),
+    DeletePrefix(Key),
+}
+
 /// When an operator issued a request that changes the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestTime {

@@ -10,7 +10,7 @@ use crate::check::Health;
 use crate::elapsed_time::{ElapsedTime, TimestampAge};
 use crate::inspection::{RegionSpan, SlowestReplica};
 use crate::named_feed::{FeedRequest, FeedResponse};
-use crate::operator::{OperatorRequest, OperatorResponse, RequestTime};
+use crate::operator::{BulkCommand, OperatorRequest, OperatorResponse, RequestTime};
 use crate::region::{RegionCommand, RegionDescriptor};
 use crate::route_page::RoutePage;
 use crate::route_request::RouteQuery;
@@ -353,6 +353,8 @@ pub enum PlacementRequest {
     /// Commits a higher bound of the timestamps. Gives `Timeline`. The history above this timestamp, at
     /// which a feed's digest begins, outlasts the retention by a few seconds.
     RaiseBound(Timestamp),
+    /// Gives `Done`. The node that receives it from a client logs it.
+    Announce(BulkCommand),
 }
 
 pub fn hash_split_keys(keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> u64 {

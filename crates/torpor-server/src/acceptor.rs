@@ -69,7 +69,13 @@ impl Acceptor {
         let credentials = self.process.credentials.clone();
         self.handshakes.spawn(async move {
             let start = Connection::start_server(socket, service, credentials.as_ref());
-            let connection = tokio::time::timeout(HANDSHAKE_TIMEOUT, start).await??;
+            let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, start).await?;
+            let connection = result.inspect_err(|error| {
+                if is_tls_error(error) {
+                    let action = format!("connect to the {service:?} listener");
+                    Caller { address, ..Caller::default() }.deny_action(action, error.to_string());
+                }
+            })?;
             Ok(AcceptedConnection::new(connection, address, counter, is_refused))
         });
     }

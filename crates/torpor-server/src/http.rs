@@ -32,6 +32,7 @@ pub async fn serve_http(listener: TcpListener, process: Arc<Process>) -> std::io
 
 async fn get_metrics(State(process): State<Arc<Process>>) -> Response {
     let mut samples = process.metrics.collect_samples();
+    samples.extend(crate::access::audit::collect_samples());
     let core = process.get_core().ok();
     samples.extend(core.iter().flat_map(|core| core.collect_samples()));
     let mut gauges = core.map(|core| core.collect_gauges()).unwrap_or_default();

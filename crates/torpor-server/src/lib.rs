@@ -50,6 +50,7 @@ mod transport;
 mod version;
 mod volume;
 
+pub use access::audit::AUDIT_TARGET;
 pub use bootstrap::disaster::{
     Attestation, MajorityLoss, PlacementRecovery, PlacementRecoveryOptions, attest_zones,
 };

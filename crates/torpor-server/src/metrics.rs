@@ -143,6 +143,9 @@ impl Metrics {
             let expiry = IntGauge::new("torpor_certificate_expiry_time_seconds", help)?;
             expiry.set(credentials.get_expiry_seconds() as i64);
             registry.register(Box::new(expiry))?;
+            let revoked = IntGauge::new("torpor_revoked_certificates", "Certificates in ca.crl.")?;
+            revoked.set(credentials.get_revocation_count() as i64);
+            registry.register(Box::new(revoked))?;
         }
         let cpu_seconds = Counter::new(CPU_METRIC, "User and system CPU time in seconds.")?;
         let cpu_time = clock_gettime(ClockId::ProcessCPUTime);

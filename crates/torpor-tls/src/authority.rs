@@ -1,18 +1,24 @@
 //! A certificate authority in a directory, and the credentials that it issues.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, SanType,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
+    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
+    RevokedCertParams, SanType,
 };
 use rustls::pki_types::ServerName;
+use x509_parser::extensions::ParsedExtension;
+use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
-use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, Principal, Role};
+use crate::credentials::parse_certificates;
+use crate::revocation::{parse_lists, read_revocation_file};
+use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, Principal, REVOCATION_FILE, Role, SerialNumber};
 
 const CA_KEY_FILE: &str = "ca.key";
 /// A new certificate is also valid on a machine whose clock is behind by this much.
@@ -20,6 +26,7 @@ const BACKDATING: Duration = Duration::from_secs(3600);
 const MAX_LIFETIME: Duration = Duration::from_secs(100 * 366 * 24 * 3600);
 
 pub struct Authority {
+    directory: PathBuf,
     issuer: Issuer<'static, KeyPair>,
     /// The contents of `ca.crt`: this authority's certificate, then any others to trust.
     trusted_pem: String,
@@ -50,7 +57,7 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let trusted_pem = parameters.self_signed(&key)?.pem();
         write_files(directory, [(CA_KEY_FILE, &key.serialize_pem()), (CA_FILE, &trusted_pem)])?;
-        Ok(Self { issuer: Issuer::new(parameters, key), trusted_pem })
+        Ok(Self { directory: directory.into(), issuer: Issuer::new(parameters, key), trusted_pem })
     }
 
     pub fn open(directory: &Path) -> Result<Self> {
@@ -59,7 +66,7 @@ impl Authority {
             let key = KeyPair::from_pem(&read_file(CA_KEY_FILE)?).context(CA_KEY_FILE)?;
             let trusted_pem = read_file(CA_FILE)?;
             let issuer = Issuer::from_ca_cert_pem(&trusted_pem, key).context(CA_FILE)?;
-            Ok(Self { issuer, trusted_pem })
+            Ok(Self { directory: directory.into(), issuer, trusted_pem })
         };
         read_authority().with_context(|| {
             let directory = directory.display();
@@ -91,7 +98,85 @@ impl Authority {
         let key = key.serialize_pem();
         let files =
             [(CA_FILE, &self.trusted_pem), (KEY_FILE, &key), (CERTIFICATE_FILE, &certificate)];
-        write_files(directory, files)
+        write_files(directory, files)?;
+        match read_revocation_file(&self.directory)? {
+            Some(lists) => write_files(directory, [(REVOCATION_FILE, &String::from_utf8(lists)?)]),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the serial number of the certificate at `path`, which is a file or a directory of
+    /// credentials. This authority must have issued it.
+    pub fn read_serial(&self, path: &Path) -> Result<SerialNumber> {
+        let path = if path.is_dir() { path.join(CERTIFICATE_FILE) } else { path.into() };
+        let read_serial = || -> Result<SerialNumber> {
+            let (chain, trusted) = (
+                parse_certificates(&fs::read(&path)?)?,
+                parse_certificates(self.trusted_pem.as_bytes())?,
+            );
+            let (certificate, authority) =
+                (parse_x509_certificate(&chain[0])?.1, parse_x509_certificate(&trusted[0])?.1);
+            ensure!(
+                !certificate.is_ca(),
+                "it is an authority; remove it from each {CA_FILE} instead"
+            );
+            ensure!(
+                certificate.issuer() == authority.subject(),
+                "its issuer is {}, not {}",
+                certificate.issuer(),
+                authority.subject()
+            );
+            Ok(SerialNumber(certificate.serial.clone()))
+        };
+        read_serial().with_context(|| format!("cannot revoke {}", path.display()))
+    }
+
+    /// Adds `serials` to this authority's `ca.crl`, and returns the number of certificates in its list.
+    /// The lists of other authorities in that file stay.
+    pub fn revoke_certificates(&self, serials: &[SerialNumber]) -> Result<usize> {
+        // Two concurrent commands would otherwise each drop the other's serials.
+        let lock = fs::File::open(&self.directory)?;
+        lock.lock()?;
+        let trusted = parse_certificates(self.trusted_pem.as_bytes())?;
+        let (authority, now) = (parse_x509_certificate(&trusted[0])?.1, SystemTime::now());
+        let (mut times, mut pem) = (BTreeMap::new(), String::new());
+        for der in parse_lists(read_revocation_file(&self.directory)?.as_deref())? {
+            let list = parse_x509_crl(&der).context(REVOCATION_FILE)?.1;
+            if list.issuer() == authority.subject() {
+                let entries = list.iter_revoked_certificates();
+                times.extend(
+                    entries.map(|it| (it.serial().clone(), it.revocation_date.to_datetime())),
+                );
+            } else {
+                pem += &pem::encode(&pem::Pem::new("X509 CRL", der.to_vec()));
+            }
+        }
+        for SerialNumber(serial) in serials {
+            times.entry(serial.clone()).or_insert(now.into());
+        }
+        let revoked_certs =
+            Vec::from_iter(times.iter().map(|(serial, &revocation_time)| RevokedCertParams {
+                serial_number: serial.to_bytes_be().into(),
+                revocation_time,
+                reason_code: None,
+                invalidity_date: None,
+            }));
+        let key_id = authority.iter_extensions().find_map(|it| match it.parsed_extension() {
+            ParsedExtension::SubjectKeyIdentifier(id) => Some(id.0.to_vec()),
+            _ => None,
+        });
+        let parameters = CertificateRevocationListParams {
+            this_update: (now - BACKDATING).into(),
+            next_update: (now + MAX_LIFETIME).into(),
+            // The list only grows.
+            crl_number: (times.len() as u64).into(),
+            issuing_distribution_point: None,
+            revoked_certs,
+            key_identifier_method: key_id.map_or(KeyIdMethod::Sha256, KeyIdMethod::PreSpecified),
+        };
+        pem.insert_str(0, &parameters.signed_by(&self.issuer)?.pem()?);
+        write_files(&self.directory, [(REVOCATION_FILE, &pem)])?;
+        Ok(times.len())
     }
 }
 

@@ -17,9 +17,7 @@ use tonic::transport::server::Connected;
 use tower::util::BoxService;
 
 use crate::credentials::{CertificateSummary, Configuration, summarize_certificate};
-use crate::{
-    CountedSocket, Credentials, DestinationRole, Principal, Role, SocketLabel, TrafficKind,
-};
+use crate::{CountedSocket, Credentials, DestinationRole, Role, SocketLabel, TrafficKind};
 
 /// rustls asks for 4 KiB at a time, which would be one system call each.
 const SOCKET_BUFFER_BYTES: usize = 32 << 10;
@@ -63,7 +61,7 @@ pub enum Peer {
     /// The connection has TLS, and the peer has no certificate.
     #[default]
     Anonymous,
-    Certified(Arc<Principal>),
+    Certified(Arc<CertificateSummary>),
     /// This process runs without TLS, so it trusts everyone who can connect.
     Plaintext,
 }
@@ -73,10 +71,10 @@ pub enum Connection {
     Tls(Box<TlsConnection>),
 }
 
-/// It fails once the peer's certificate has expired, or its authority is no longer trusted.
+/// It fails once the peer's certificate has expired or is revoked, or its authority is no longer trusted.
 pub struct TlsConnection {
     stream: TlsStream<BufReader<CountedSocket>>,
-    certificate: Option<CertificateSummary>,
+    certificate: Option<Arc<CertificateSummary>>,
     credentials: Credentials,
     verified_with: Arc<Configuration>,
     checked_tick_count: u64,
@@ -136,7 +134,8 @@ impl Connection {
         must_be_node: bool,
     ) -> io::Result<Self> {
         let leaf = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let certificate = leaf.map(summarize_certificate).transpose().map_err(create_refusal)?;
+        let certificate =
+            leaf.map(summarize_certificate).transpose().map_err(create_refusal)?.map(Arc::new);
         let role = certificate.as_ref().map(|certificate| certificate.principal.get_role());
         if must_be_node && role != Some(Role::Node) {
             return Err(create_refusal("the other end's certificate does not have the node role"));
@@ -149,8 +148,7 @@ impl Connection {
 
     pub fn get_peer(&self) -> Peer {
         let Self::Tls(connection) = self else { return Peer::Plaintext };
-        let certificate = connection.certificate.as_ref();
-        certificate.map_or(Peer::Anonymous, |summary| Peer::Certified(summary.principal.clone()))
+        connection.certificate.clone().map_or(Peer::Anonymous, Peer::Certified)
     }
 
     pub fn get_label(&self) -> &SocketLabel {

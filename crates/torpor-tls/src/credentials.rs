@@ -8,7 +8,7 @@ use std::{fmt, fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::RwLock;
-use rustls::client::{Resumption, verify_server_name};
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
@@ -19,7 +19,10 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::sync::watch;
 
 use crate::connection::parse_server_name;
-use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, Principal, Role, Service};
+use crate::revocation::{count_revocations, parse_lists, read_revocation_file};
+use crate::{
+    CA_FILE, CERTIFICATE_FILE, KEY_FILE, Principal, REVOCATION_FILE, Role, SerialNumber, Service,
+};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -37,13 +40,14 @@ struct Shared {
     principal_changes: watch::Sender<()>,
 }
 
-/// The bytes of `ca.crt`, `tls.crt` and `tls.key`.
-type FileContents = [Vec<u8>; 3];
+/// The bytes of `ca.crt`, `tls.crt` and `tls.key`, and those of `ca.crl`.
+type FileContents = ([Vec<u8>; 3], Option<Vec<u8>>);
 
 /// What one version of the files gives.
 pub(crate) struct Configuration {
     chain: Vec<CertificateDer<'static>>,
     own: CertificateSummary,
+    revocation_count: usize,
     verifier: Arc<dyn ClientCertVerifier>,
     client: ClientConfig,
     /// Requires a client certificate.
@@ -51,9 +55,20 @@ pub(crate) struct Configuration {
     optional_verifier_server: ServerConfig,
 }
 
-pub(crate) struct CertificateSummary {
-    pub principal: Arc<Principal>,
-    pub expiry: UnixTime,
+#[derive(Debug)]
+pub struct CertificateSummary {
+    pub principal: Principal,
+    /// The common name.
+    pub name: String,
+    pub serial: SerialNumber,
+    pub(crate) expiry: UnixTime,
+}
+
+impl From<Principal> for CertificateSummary {
+    fn from(principal: Principal) -> Self {
+        let (name, serial) = Default::default();
+        Self { principal, name, serial, expiry: UnixTime::since_unix_epoch(Duration::MAX) }
+    }
 }
 
 impl Credentials {
@@ -97,6 +112,15 @@ impl Credentials {
         self.get_configuration().own.expiry.as_secs()
     }
 
+    pub fn get_serial(&self) -> SerialNumber {
+        self.get_configuration().own.serial.clone()
+    }
+
+    /// Returns the number of certificates in the loaded `ca.crl`.
+    pub fn get_revocation_count(&self) -> usize {
+        self.get_configuration().revocation_count
+    }
+
     /// Checks that whoever dials `address`, a `host:port`, accepts the certificate's names. A
     /// reload keeps that so.
     pub fn check_address(&self, address: &str) -> Result<()> {
@@ -121,7 +145,8 @@ impl fmt::Debug for Credentials {
 
 fn read_files(directory: &Path) -> Result<FileContents> {
     let read_file = |name| fs::read(directory.join(name)).context(name);
-    Ok([read_file(CA_FILE)?, read_file(CERTIFICATE_FILE)?, read_file(KEY_FILE)?])
+    let required = [read_file(CA_FILE)?, read_file(CERTIFICATE_FILE)?, read_file(KEY_FILE)?];
+    Ok((required, read_revocation_file(directory)?))
 }
 
 /// Compares contents, since modification times miss a swapped symbolic link. Files that are invalid
@@ -170,7 +195,7 @@ impl Shared {
 }
 
 impl Configuration {
-    fn parse([ca_pem, certificate_pem, key_pem]: &FileContents) -> Result<Self> {
+    fn parse(([ca_pem, certificate_pem, key_pem], lists_pem): &FileContents) -> Result<Self> {
         let mut roots = RootCertStore::empty();
         for authority in parse_certificates(ca_pem).context(CA_FILE)? {
             roots.add(authority).context(CA_FILE)?;
@@ -181,7 +206,17 @@ impl Configuration {
             .map_err(|_| anyhow!("{KEY_FILE} holds no unencrypted private key in PEM format"))?;
 
         let (roots, provider) = (Arc::new(roots), create_provider());
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let lists = parse_lists(lists_pem.as_deref())?;
+        let revocation_count = count_revocations(&lists).context(REVOCATION_FILE)?;
+        // An authority without a list has revoked nothing.
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .with_crls(lists.clone())
+            .allow_unknown_revocation_status();
+        let server_verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
+            .with_crls(lists)
+            .allow_unknown_revocation_status()
+            .build()
+            .context(REVOCATION_FILE)?;
         let optional_verifier = verifier.clone().allow_unauthenticated().build()?;
         let verifier = verifier.build()?;
         let build_server = |verifier| -> Result<ServerConfig> {
@@ -198,12 +233,20 @@ impl Configuration {
         let optional_verifier_server = build_server(optional_verifier)?;
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(roots)
+            .with_webpki_verifier(server_verifier)
             .with_client_auth_cert(chain.clone(), key)?;
         client.resumption = Resumption::disabled();
 
         let own = summarize_certificate(&chain[0]).context(CERTIFICATE_FILE)?;
-        let configuration = Self { chain, own, verifier, client, server, optional_verifier_server };
+        let configuration = Self {
+            chain,
+            own,
+            revocation_count,
+            verifier,
+            client,
+            server,
+            optional_verifier_server,
+        };
         configuration
             .verify_chain(&configuration.chain)
             .with_context(|| format!("{CERTIFICATE_FILE} is not valid under {CA_FILE}"))?;
@@ -215,7 +258,7 @@ impl Configuration {
         Ok(verify_server_name(&certificate, &parse_server_name(address)?)?)
     }
 
-    /// Checks the non-empty `chain` against the trusted authorities and the current time.
+    /// Checks the non-empty `chain` against the trusted authorities, their revocations and the current time.
     pub fn verify_chain(&self, chain: &[CertificateDer]) -> Result<(), rustls::Error> {
         self.verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).map(drop)
     }
@@ -242,7 +285,7 @@ fn create_provider() -> Arc<CryptoProvider> {
 }
 
 /// Returns at least one certificate.
-fn parse_certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
+pub(crate) fn parse_certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
     let certificates = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>().ok();
     certificates.filter(|list| !list.is_empty()).context("expected certificates in PEM format")
 }
@@ -250,8 +293,11 @@ fn parse_certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
 pub(crate) fn summarize_certificate(certificate: &CertificateDer) -> Result<CertificateSummary> {
     let (_, certificate) = x509_parser::parse_x509_certificate(certificate)?;
     let expiry_seconds = certificate.validity().not_after.timestamp().try_into()?;
+    let name = certificate.subject().iter_common_name().find_map(|name| name.as_str().ok());
     Ok(CertificateSummary {
-        principal: Arc::new(Principal::from_certificate(&certificate)?),
+        principal: Principal::from_certificate(&certificate)?,
+        name: name.unwrap_or_default().into(),
+        serial: SerialNumber(certificate.serial.clone()),
         expiry: UnixTime::since_unix_epoch(Duration::from_secs(expiry_seconds)),
     })
 }

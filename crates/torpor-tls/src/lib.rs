@@ -9,14 +9,16 @@ mod credentials;
 mod failure;
 mod principal;
 mod resolver;
+mod revocation;
 mod socket_writes;
 
 pub use authority::{Authority, CertificateRequest};
 pub use connection::{Connection, Peer, Service, create_grpc_connector};
-pub use credentials::Credentials;
+pub use credentials::{CertificateSummary, Credentials};
 pub use failure::{ConnectFailure, FailureKind, is_tls_error};
 pub use principal::{Principal, Role};
 pub use resolver::connect_socket;
+pub use revocation::SerialNumber;
 pub use socket_writes::{
     CountedSocket, DestinationRole, SocketLabel, SocketWrites, TrafficKind, count_remote_writes,
     list_socket_writes,
@@ -26,3 +28,5 @@ pub use socket_writes::{
 pub const CA_FILE: &str = "ca.crt";
 pub const CERTIFICATE_FILE: &str = "tls.crt";
 pub const KEY_FILE: &str = "tls.key";
+/// The revocation lists of those authorities. The file is optional.
+pub const REVOCATION_FILE: &str = "ca.crl";

@@ -20,14 +20,25 @@ const ESCAPED_BYTES: &AsciiSet =
 /// Keeps a certificate within one TLS handshake message.
 const MAX_URI_BYTES: usize = 16 << 10;
 
-/// Each role may do everything that the roles before it may.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::EnumString)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString)]
 #[strum(serialize_all = "kebab-case")]
 pub enum Role {
+    /// Sees the cluster's state and metrics, and no key.
+    Monitor,
     ReadOnly,
+    /// Reads every key, and holds history.
+    Backup,
     ReadWrite,
     Admin,
     Node,
+}
+
+impl Role {
+    /// Returns whether this role may do everything that `other` may. Each role includes those that are
+    /// declared before it, except that a writer holds no history.
+    pub fn includes_role(self, other: Self) -> bool {
+        self as u8 >= other as u8 && (self, other) != (Self::ReadWrite, Self::Backup)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,12 +53,13 @@ pub struct Principal {
 impl Principal {
     /// Without `prefixes`, the role applies to every key.
     pub fn new(role: Role, prefixes: Vec<Key>, feed_names: Vec<String>) -> Result<Self> {
+        let can_be_limited = matches!(role, Role::ReadOnly | Role::ReadWrite);
         ensure!(
-            prefixes.is_empty() || role <= Role::ReadWrite,
+            prefixes.is_empty() || can_be_limited,
             "role {role} cannot be limited to key prefixes; only read-write and read-only can"
         );
         ensure!(
-            feed_names.is_empty() || role <= Role::ReadWrite,
+            feed_names.is_empty() || can_be_limited,
             "role {role} cannot be limited to named feeds; only read-write and read-only can"
         );
         feed_names.iter().try_for_each(|name| check_feed_name(name))?;
@@ -69,7 +81,7 @@ impl Principal {
 
     /// Returns the ranges that the principal is limited to, if it is.
     pub fn get_ranges(&self) -> Option<&[KeyRange]> {
-        (!self.prefixes.is_empty()).then_some(&self.ranges)
+        (!self.prefixes.is_empty() || self.role == Role::Monitor).then_some(&self.ranges)
     }
 
     /// Returns the named feeds that the principal may consume. `Role::Admin` may consume all.
@@ -158,6 +170,8 @@ mod tests {
             "read-only?prefx=a",
             "admin?prefix=a",
             "admin?feed=a",
+            "monitor?prefix=a",
+            "backup?feed=a",
             "read-only?feed=",
             "read-only?feed=*",
         ] {

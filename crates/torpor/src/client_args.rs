@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use torpor_client::BulkCommand;
 use torpor_client::{
     Client, ClientConfig, ClusterId, CommitRequest, Error, Freshness, Key, Mutation, NodeId,
     Outcome, ReadOptions, Timestamp,
@@ -67,6 +68,13 @@ impl ClientArgs {
             (config.timeout, config.refusal_timeout) = (timeout, timeout);
         }
         config
+    }
+
+    /// Is [`Self::connect`] for a command that appears in the audit log.
+    pub async fn connect_for_command(&self, command: BulkCommand) -> anyhow::Result<Client> {
+        let client = self.connect().await?;
+        client.announce_command(command).await?;
+        Ok(client)
     }
 
     /// Connects. The client's timeout is what connecting has left of `--timeout`.

@@ -355,8 +355,10 @@ fn load_node_credentials(directory: &Path) -> Result<Credentials> {
 /// Logs to standard error, at the levels in `RUST_LOG` or else from `info` up.
 pub fn start_logging(settings: &NodeSettings) {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+    let audit_directive =
+        format!("{}=info", torpor_server::AUDIT_TARGET).parse().expect("it is a valid directive");
     let builder = tracing_subscriber::fmt()
-        .with_env_filter(filter.from_env_lossy())
+        .with_env_filter(filter.from_env_lossy().add_directive(audit_directive))
         .with_writer(torpor_server::start_log_output())
         .with_ansi(std::io::stderr().is_terminal())
         .with_target(false)

@@ -15,6 +15,7 @@ use torpor_proto::elapsed_time::ElapsedTime;
 use torpor_proto::feed::Shard;
 use torpor_proto::keys::merge_ranges;
 use torpor_proto::limits::check_limit;
+use torpor_proto::named_feed::UNREADABLE_FEED_CAUSE;
 use torpor_proto::named_feed::{
     ConsumeRequest, ConsumerId, FeedDefinition, FeedPosition, FeedTarget, FeedUpdate, MAX_FEEDS,
     NamedFeed, ShardState, check_feed_end, is_hold_name,
@@ -104,9 +105,7 @@ impl FeedTable {
         if list_held_ranges(&self.get_feed(name)?.definition).iter().all(is_readable) {
             return Ok(());
         }
-        Err(Error::PermissionDenied(format!(
-            "feed {name:?} covers keys outside the prefixes of the certificate"
-        )))
+        Err(Error::PermissionDenied(format!("feed {name:?} {UNREADABLE_FEED_CAUSE}")))
     }
 
     /// Refuses a consumer before it fences another one. The attachment of a resumed session that

@@ -138,6 +138,7 @@ impl Member {
             | PlacementRequest::GetTimelines
             | PlacementRequest::GetRouteIndex
             | PlacementRequest::GetRoutesAround(_) => return self.start_read(token, request),
+            PlacementRequest::Announce(_) => Ok(PlacementResponse::Done),
             PlacementRequest::GetStatus => Ok(PlacementResponse::Status(self.get_status())),
             PlacementRequest::ReportDivergence(node) => {
                 self.divergence_deadlines.insert(node, self.clock.monotonic + DIVERGENCE_TIMEOUT);

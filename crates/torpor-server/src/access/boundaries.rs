@@ -6,7 +6,7 @@ use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::{Key, KeyRange};
 
-use super::{Caller, Role};
+use super::Caller;
 
 impl Caller {
     /// Shrinks a region's `range` to the smallest one that holds all of the caller's keys in it. The
@@ -22,7 +22,8 @@ impl Caller {
     }
 
     pub fn mask_contended_keys(&self, keys: &mut Vec<ContendedKey>) {
-        keys.retain(|contended| self.check_key(Role::ReadOnly, &contended.key).is_ok());
+        let Some(ranges) = self.get_ranges() else { return };
+        keys.retain(|contended| ranges.iter().any(|range| range.contains(&contended.key)));
     }
 
     pub fn mask_feed_event(&self, event: &mut Event) {
@@ -41,6 +42,7 @@ impl Caller {
     /// Returns the reply to send instead of `reply`, if that holds keys to hide.
     pub fn mask_reply(&self, reply: &Reply) -> Option<Reply> {
         self.get_ranges()?;
+        reply.as_ref().inspect_err(|error| self.audit_feed_error(error)).ok()?;
         if let Ok(Response::ContendedKeys(keys)) = reply {
             let mut keys = keys.clone();
             self.mask_contended_keys(&mut keys);

@@ -4,10 +4,12 @@
 //! - [`requests`] checks the requests inside the `Direct` service. Its patterns are exhaustive, so a
 //!   new kind of request does not compile without a rule.
 //! - [`boundaries`] hides the region boundaries outside a caller's prefixes.
+//! - [`audit`] logs administrative calls. It also creates every denial, so that none is missing.
 //!
 //! Requests are checked where they enter the cluster. Only nodes can open peer connections, so a
 //! request that arrives on one needs no second check.
 
+pub mod audit;
 mod boundaries;
 pub mod paths;
 mod requests;
@@ -16,6 +18,7 @@ mod tests;
 
 use std::net::{IpAddr, Ipv4Addr};
 
+use torpor_proto::error::abbreviate_key;
 use torpor_proto::txn::{Condition, Mutation, ReadSet};
 use torpor_proto::{Error, KeyRange};
 use torpor_tls::Peer;
@@ -39,31 +42,50 @@ impl Caller {
         extensions.get().cloned().unwrap_or_default()
     }
 
-    /// Requires `role` or a higher one, for a request that involves no key.
+    /// Requires a role that includes `role`, for a request that involves no key.
     pub fn check_role(&self, role: Role) -> Result<(), Error> {
-        match &self.peer {
-            Peer::Plaintext => Ok(()),
-            Peer::Certified(principal) if principal.get_role() >= role => Ok(()),
-            Peer::Certified(principal) => Err(Error::PermissionDenied(format!(
+        self.check_action(role, || format!("a request of the {role} role"))
+    }
+
+    /// Is [`Self::check_role`] with a description for the audit log.
+    fn check_action(&self, role: Role, describe_action: impl Fn() -> String) -> Result<(), Error> {
+        let reason = match &self.peer {
+            _ if self.has_role(role) => return Ok(()),
+            Peer::Certified(certificate) => format!(
                 "the request needs the {role} role, and the certificate has the {} role",
-                principal.get_role()
-            ))),
-            Peer::Anonymous => {
-                Err(Error::PermissionDenied("the request needs a client certificate".into()))
-            }
+                certificate.principal.get_role()
+            ),
+            _ => "the request needs a client certificate".into(),
+        };
+        Err(self.deny_action(describe_action(), reason))
+    }
+
+    /// Is [`Self::check_action`] for a request that is also logged if it is allowed.
+    fn check_audited_action(&self, role: Role, action: String) -> Result<(), Error> {
+        self.check_action(role, || action.clone())?;
+        self.audit_action(action);
+        Ok(())
+    }
+
+    fn has_role(&self, role: Role) -> bool {
+        match &self.peer {
+            Peer::Plaintext => true,
+            Peer::Certified(certificate) => certificate.principal.get_role().includes_role(role),
+            Peer::Anonymous => false,
         }
     }
 
     pub fn check_key(&self, role: Role, key: &[u8]) -> Result<(), Error> {
-        self.check_role(role)?;
-        self.find_range(|allowed| allowed.contains(key)).map(drop)
+        let describe_action = || format!("{role} access to key {}", abbreviate_key(key));
+        self.find_range(role, describe_action, |allowed| allowed.contains(key)).map(drop)
     }
 
     /// A range that is only partly allowed is refused: a narrowed answer would look complete.
     pub fn check_range(&self, role: Role, range: &KeyRange) -> Result<(), Error> {
-        self.check_role(role)?;
         let is_ordered = range.end.is_empty() || range.start <= range.end;
-        self.find_range(|allowed| is_ordered && allowed.contains_range(range)).map(drop)
+        let is_allowed = |allowed: &KeyRange| is_ordered && allowed.contains_range(range);
+        self.find_range(role, || format!("{role} access to {}", describe_range(range)), is_allowed)
+            .map(drop)
     }
 
     /// Checks the ranges of a feed. No range at all means every key.
@@ -77,19 +99,26 @@ impl Caller {
     /// A consumer fences the previous one, and its acknowledgements release history, so it needs the
     /// right to that feed. The placement service compares the feed's keys with [`Self::get_ranges`].
     pub fn check_named_feed_consumer(&self, name: &str) -> Result<(), Error> {
-        self.check_feed_right(|feed_name| feed_name == name)
+        self.check_feed_right(|| format!("consume feed {name:?}"), |feed_name| feed_name == name)
     }
 
-    fn check_feed_right(&self, predicate: impl Fn(&String) -> bool) -> Result<(), Error> {
+    fn check_feed_right(
+        &self,
+        describe_action: impl Fn() -> String,
+        predicate: impl Fn(&String) -> bool,
+    ) -> Result<(), Error> {
+        if self.has_feed_right(predicate) {
+            return Ok(());
+        }
+        let reason = "the certificate has no right to this named feed; create one with \
+                      `torpor cert client --role read-only --feed NAME`";
+        Err(self.deny_action(describe_action(), reason.into()))
+    }
+
+    fn has_feed_right(&self, predicate: impl Fn(&String) -> bool) -> bool {
         match &self.peer {
-            Peer::Certified(principal) if principal.get_feed_names().iter().any(predicate) => {
-                Ok(())
-            }
-            _ => self.check_role(Role::Admin).map_err(|_| {
-                let message = "the certificate has no right to this named feed; create one with \
-                               `torpor cert client --role read-only --feed NAME`";
-                Error::PermissionDenied(message.into())
-            }),
+            Peer::Certified(it) if it.principal.get_feed_names().iter().any(predicate) => true,
+            _ => self.has_role(Role::Admin),
         }
     }
 
@@ -106,7 +135,10 @@ impl Caller {
         read_set: &ReadSet,
     ) -> Result<(), Error> {
         let role = Role::ReadWrite;
-        self.check_role(role)?;
+        self.check_action(role, || match mutations.first() {
+            Some(mutation) => format!("commit to key {}", abbreviate_key(mutation.key())),
+            None => "commit".into(),
+        })?;
         if self.get_ranges().is_none() {
             return Ok(());
         }
@@ -128,20 +160,28 @@ impl Caller {
     pub fn get_ranges(&self) -> Option<&[KeyRange]> {
         match &self.peer {
             Peer::Plaintext => None,
-            Peer::Certified(principal) => principal.get_ranges(),
+            Peer::Certified(certificate) => certificate.principal.get_ranges(),
             Peer::Anonymous => Some(&[]),
         }
     }
 
-    /// Returns the caller's range for which `predicate` holds, or `None` if it has every key.
+    /// Requires `role`. Returns the caller's range for which `predicate` holds, or `None` if it has
+    /// every key.
     fn find_range(
         &self,
+        role: Role,
+        describe_action: impl Fn() -> String,
         predicate: impl Fn(&KeyRange) -> bool,
     ) -> Result<Option<&KeyRange>, Error> {
+        self.check_action(role, &describe_action)?;
         let Some(ranges) = self.get_ranges() else { return Ok(None) };
         ranges.iter().find(|range| predicate(range)).map(Some).ok_or_else(|| {
-            let message = "the request covers keys outside the prefixes of the certificate";
-            Error::PermissionDenied(message.into())
+            let reason = "the request covers keys outside the prefixes of the certificate";
+            self.deny_action(describe_action(), reason.into())
         })
     }
+}
+
+fn describe_range(KeyRange { start, end }: &KeyRange) -> String {
+    format!("keys [{}, {})", abbreviate_key(start), abbreviate_key(end))
 }

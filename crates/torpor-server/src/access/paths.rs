@@ -23,7 +23,8 @@ pub(super) fn find_grpc_rule(path: &str) -> Option<Rule> {
     let rule = match path.strip_prefix('/')?.split_once('/')? {
         ("torpor.v1.Torpor", method) => match method {
             "Get" | "MultiGet" | "Scan" | "Batch" | "Feed" | "Watch" => Rule::Role(Role::ReadOnly),
-            "GetStatus" | "GetRegion" | "GetTimestamp" => Rule::Role(Role::ReadOnly),
+            "GetRegion" => Rule::Role(Role::ReadOnly),
+            "GetStatus" | "GetTimestamp" => Rule::Role(Role::Monitor),
             "Put" | "Add" | "Delete" | "DeletePrefix" | "Commit" => Rule::Role(Role::ReadWrite),
             "ListFeeds" | "GetFeedStatus" => Rule::EveryKey(Role::ReadOnly),
             "AcknowledgeFeed" => Rule::NamedFeedConsumer,
@@ -34,29 +35,36 @@ pub(super) fn find_grpc_rule(path: &str) -> Option<Rule> {
         ("torpor.v1.Direct", "Exchange")
         | ("grpc.health.v1.Health", _)
         | ("grpc.reflection.v1.ServerReflection", _)
-        | ("grpc.reflection.v1alpha.ServerReflection", _) => Rule::Role(Role::ReadOnly),
+        | ("grpc.reflection.v1alpha.ServerReflection", _) => Rule::Role(Role::Monitor),
         _ => return None,
     };
     Some(rule)
 }
 
 impl Caller {
+    /// Logs no denial, so [`Self::check_grpc_path`] must follow `false`.
+    pub fn has_role_of_path(&self, path: &str) -> bool {
+        matches!(find_grpc_rule(path), Some(Rule::Role(role)) if self.has_role(role))
+    }
+
     pub fn check_grpc_path(&self, path: &str) -> Result<(), Error> {
+        let describe_action = || format!("call {path}");
         match find_grpc_rule(path) {
-            Some(Rule::Role(role)) => self.check_role(role),
+            Some(Rule::Role(role)) => self.check_action(role, describe_action),
             Some(Rule::EveryKey(role)) => self.check_every_key(role),
-            Some(Rule::NamedFeedConsumer) => self.check_feed_right(|_| true),
+            Some(Rule::NamedFeedConsumer) => self.check_feed_right(describe_action, |_| true),
             None if matches!(self.peer, Peer::Plaintext) => Ok(()),
-            None => Err(Error::PermissionDenied("no role may call this method".into())),
+            None => Err(self.deny_action(describe_action(), "no role may call this method".into())),
         }
     }
 
     pub(super) fn check_http_path(&self, path: &str) -> Result<(), Error> {
+        let describe_action = || format!("fetch {path}");
         match path {
             // An orchestrator's probes have no certificate.
             "/healthz" | "/readyz" => Ok(()),
-            "/metrics" => self.check_role(Role::ReadOnly),
-            _ => self.check_role(Role::Admin),
+            "/metrics" => self.check_action(Role::Monitor, describe_action),
+            _ => self.check_action(Role::Admin, describe_action),
         }
     }
 }

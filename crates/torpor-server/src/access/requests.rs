@@ -4,20 +4,23 @@
 #![deny(clippy::wildcard_enum_match_arm)]
 
 use sha2::{Digest, Sha256};
+use torpor_proto::disaster::RecoveryStep;
+use torpor_proto::error::abbreviate_key;
 use torpor_proto::feed::{FeedPoll, SubscriptionId};
 use torpor_proto::inspection::{Inspection, KeySearch};
-use torpor_proto::named_feed::{FeedRequest, FeedUpdate};
-use torpor_proto::operator::OperatorRequest;
+use torpor_proto::named_feed::{CHANGE_LOG_NAME_PREFIX, FeedRequest, FeedUpdate, is_hold_name};
+use torpor_proto::operator::{BulkCommand, OperatorRequest};
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::read::{ReadRequest, ReadTarget};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request};
 use torpor_proto::route_page::Position;
 use torpor_proto::route_request::RouteQuery;
 use torpor_proto::txn::Txn;
-use torpor_proto::{Error, KeyRange, codec};
+use torpor_proto::{Error, KeyRange, Timestamp, codec};
 
-use super::{Caller, Role};
+use super::{Caller, Role, describe_range};
 use crate::bootstrap::BootstrapRequest;
+use crate::bootstrap::disaster::RecoveryRequest;
 
 impl Caller {
     /// Checks `request`, narrows a request for routes to the caller's keys, and binds a poll to them.
@@ -32,17 +35,20 @@ impl Caller {
                 has_alternative: _,
             }) => self.check_operation(operation),
             Request::Coordinate(request) => self.check_txn(&request.txn),
-            Request::RunBackupJob { job: _, is_restore: _ } => self.check_every_key(Role::Admin),
+            Request::RunBackupJob { job: _, is_restore } => match is_restore {
+                true => self.check_audited_action(Role::Admin, "restore from a bucket".into()),
+                false => self.check_audited_action(Role::Backup, "access a backup's bucket".into()),
+            },
             Request::Ping => Ok(()),
             Request::KeepAlive(_) => self.check_role(Role::ReadOnly),
             Request::PollFeed(poll) => self.authorize_poll(poll),
             Request::Inspect(inspection) => match inspection {
                 // The reply's boundaries are masked like those of routes.
                 Inspection::GetReport | Inspection::GetSlowestReplica => {
-                    self.check_role(Role::ReadOnly)
+                    self.check_role(Role::Monitor)
                 }
                 // The reply holds only the keys that the caller may read.
-                Inspection::GetContendedKeys => self.check_role(Role::ReadOnly),
+                Inspection::GetContendedKeys => self.check_role(Role::Monitor),
                 Inspection::LocateKeys(KeySearch::Indexed(keys)) => {
                     self.check_role(Role::ReadOnly)?;
                     keys.iter().try_for_each(|key| self.check_key(Role::ReadOnly, key))
@@ -51,7 +57,7 @@ impl Caller {
                 | Inspection::LocateKeys(KeySearch::Exhaustive(_))
                 | Inspection::ListSurvivors(_) => self.check_role(Role::Admin),
             },
-            Request::GetTimestamp => self.check_role(Role::ReadOnly),
+            Request::GetTimestamp => self.check_role(Role::Monitor),
             Request::Placement(request) => self.authorize_placement(request),
             Request::GetRoutes(request) => self.narrow_query(&mut request.query),
             Request::Forward { store: _, request } => self.authorize_request(request),
@@ -60,9 +66,24 @@ impl Caller {
 
     pub fn authorize_bootstrap(&self, request: &mut BootstrapRequest) -> Result<(), Error> {
         match request {
-            BootstrapRequest::Describe
-            | BootstrapRequest::Found(_)
-            | BootstrapRequest::Recover(_) => self.check_role(Role::Admin),
+            BootstrapRequest::Describe => self.check_role(Role::Admin),
+            BootstrapRequest::Found(plan) => {
+                self.check_audited_action(Role::Admin, format!("create cluster {}", plan.cluster))
+            }
+            BootstrapRequest::Recover(request) => {
+                let step = match request {
+                    RecoveryRequest::Fence { .. } => "fence the store",
+                    RecoveryRequest::RollBack { .. } => "roll the store back",
+                    RecoveryRequest::Adopt { .. } => "replace the placement member",
+                    RecoveryRequest::AttestDisk => "attest the disk",
+                    RecoveryRequest::RecordLosses(_) => "record losses",
+                    RecoveryRequest::Export { .. } => "export the node's state",
+                    RecoveryRequest::Describe
+                    | RecoveryRequest::FindCommits { .. }
+                    | RecoveryRequest::Stage { .. } => return self.check_role(Role::Admin),
+                };
+                self.check_audited_action(Role::Admin, format!("recovery: {step}"))
+            }
             BootstrapRequest::Placement { cluster: _, request } => {
                 self.authorize_placement(request)
             }
@@ -88,7 +109,7 @@ impl Caller {
             }
             // Only the owner knows the transaction's random ID.
             RegionOperation::Release(_) => self.check_role(Role::ReadWrite),
-            RegionOperation::GetReplicaStatus => self.check_role(Role::ReadOnly),
+            RegionOperation::GetReplicaStatus => self.check_role(Role::Monitor),
             RegionOperation::MeasureHistory(_) => self.check_every_key(Role::ReadOnly),
             RegionOperation::DescribeSurvivor | RegionOperation::Checksum(_) => {
                 self.check_role(Role::Admin)
@@ -120,7 +141,7 @@ impl Caller {
             is_immediate: _,
             max_frame_bytes: _,
         } = poll;
-        *is_reserved &= self.check_feed_right(|_| true).is_ok();
+        *is_reserved &= self.has_feed_right(|_| true);
         *subscription = self.derive_subscription_id(*subscription);
         if *sequence == 0 { self.check_feed(ranges) } else { self.check_role(Role::ReadOnly) }
     }
@@ -138,10 +159,11 @@ impl Caller {
         match request {
             PlacementRequest::GetTopology
             | PlacementRequest::GetTopologyAbove(_)
-            | PlacementRequest::CheckHistory(_)
+            | PlacementRequest::GetStatus => self.check_role(Role::Monitor),
+            PlacementRequest::CheckHistory(_)
             | PlacementRequest::RaiseBound(_)
-            | PlacementRequest::GetTimelines
-            | PlacementRequest::GetStatus => self.check_role(Role::ReadOnly),
+            | PlacementRequest::GetTimelines => self.check_role(Role::ReadOnly),
+            PlacementRequest::Announce(command) => self.authorize_bulk_command(command),
             // The reply's keys are masked.
             PlacementRequest::GetRouteIndex => self.check_role(Role::ReadOnly),
             PlacementRequest::GetRoutes { range, limit: _ } => self.narrow_from_start(range),
@@ -151,16 +173,90 @@ impl Caller {
             PlacementRequest::GetRoutesAround(query) => self.narrow_query(query),
             PlacementRequest::Feed(request) => self.authorize_named_feed_request(request),
             PlacementRequest::Operate(OperatorRequest::ListGaps(ranges)) => self.check_feed(ranges),
-            PlacementRequest::StageSplitKeys { .. }
-            | PlacementRequest::CreateRegions { .. }
-            | PlacementRequest::GetRegionSpans
-            | PlacementRequest::OperateAt(..)
-            | PlacementRequest::Operate(_) => self.check_role(Role::Admin),
-            PlacementRequest::Join { .. }
-            | PlacementRequest::JoinMember { .. }
-            | PlacementRequest::ReportDivergence(_)
-            | PlacementRequest::GetInitialRegions { .. } => self.check_role(Role::Node),
+            PlacementRequest::StageSplitKeys { .. } | PlacementRequest::GetRegionSpans => {
+                self.check_role(Role::Admin)
+            }
+            PlacementRequest::CreateRegions { split_key_count, .. } => self.check_audited_action(
+                Role::Admin,
+                format!("create regions at {split_key_count} split keys"),
+            ),
+            PlacementRequest::Operate(request) => self.authorize_operator(request, None),
+            PlacementRequest::OperateAt(request, time) => {
+                self.authorize_operator(request, Some(time.issued_ts))
+            }
+            PlacementRequest::Join { addresses, replaces, .. }
+            | PlacementRequest::JoinMember { addresses, replaces, .. } => {
+                let replacement = replaces.map(|node| format!(" in place of node {node}"));
+                let action =
+                    format!("join at {}{}", addresses.peer, replacement.unwrap_or_default());
+                self.check_audited_action(Role::Node, action)
+            }
+            PlacementRequest::ReportDivergence(_) | PlacementRequest::GetInitialRegions { .. } => {
+                self.check_role(Role::Node)
+            }
         }
+    }
+
+    /// `issued_ts` tells a second command from a repetition of the first.
+    fn authorize_operator(
+        &self,
+        request: &OperatorRequest,
+        issued_ts: Option<Timestamp>,
+    ) -> Result<(), Error> {
+        let action = match request {
+            OperatorRequest::ListNodes
+            | OperatorRequest::CheckStop { .. }
+            | OperatorRequest::CheckRetirement(_)
+            | OperatorRequest::Locate(_)
+            | OperatorRequest::ChooseMergeBoundary(_)
+            | OperatorRequest::ListGaps(_)
+            | OperatorRequest::Recover { step: RecoveryStep::ListRegions(_), .. } => None,
+            // A backup holds the settings.
+            OperatorRequest::UpdateSettings(changes) if changes.is_empty() => {
+                match self.has_role(Role::Backup) {
+                    true => return Ok(()),
+                    false => None,
+                }
+            }
+            OperatorRequest::Recover { lost, .. } => Some(format!("Recover({lost:?})")),
+            OperatorRequest::Drain(_)
+            | OperatorRequest::UndoDrain(_)
+            | OperatorRequest::Remove(_)
+            | OperatorRequest::Split(_)
+            | OperatorRequest::Merge(_)
+            | OperatorRequest::Move { .. }
+            | OperatorRequest::TransferLeader { .. }
+            | OperatorRequest::UpdateSettings(_)
+            | OperatorRequest::FinalizeUpgrade => Some(format!("{request:?}")),
+        };
+        match (action, issued_ts) {
+            (None, _) => self.check_action(Role::Admin, || format!("{request:?}")),
+            (Some(action), None) => self.check_audited_action(Role::Admin, action),
+            (Some(action), Some(timestamp)) => {
+                self.check_audited_action(Role::Admin, format!("{action} at {timestamp}"))
+            }
+        }
+    }
+
+    fn authorize_bulk_command(&self, command: &BulkCommand) -> Result<(), Error> {
+        let (role, action) = match command {
+            BulkCommand::Backup => (Role::ReadOnly, "backup".into()),
+            BulkCommand::Restore => (Role::ReadWrite, "restore".into()),
+            BulkCommand::Import => (Role::ReadWrite, "import".into()),
+            BulkCommand::Export(range) => {
+                (Role::ReadOnly, format!("export {}", describe_range(range)))
+            }
+            BulkCommand::DeletePrefix(prefix) => return self.authorize_prefix_deletion(prefix),
+        };
+        self.check_audited_action(role, action)
+    }
+
+    pub fn authorize_prefix_deletion(&self, prefix: &[u8]) -> Result<(), Error> {
+        let (range, action) =
+            (KeyRange::from_prefix(prefix), format!("delete prefix {}", abbreviate_key(prefix)));
+        self.find_range(Role::ReadWrite, || action.clone(), |it| it.contains_range(&range))?;
+        self.audit_action(action);
+        Ok(())
     }
 
     fn authorize_named_feed_request(&self, request: &mut FeedRequest) -> Result<(), Error> {
@@ -180,11 +276,28 @@ impl Caller {
                 // It would bypass the checks of `Consume`.
                 FeedUpdate::Attach { .. } => self.check_role(Role::Node),
                 // These decide how much history the whole cluster keeps.
-                FeedUpdate::Create { .. } | FeedUpdate::Seek { .. } | FeedUpdate::Drop { .. } => {
-                    self.check_role(Role::Admin)
+                FeedUpdate::Create { request_ts, .. } => {
+                    self.authorize_feed_change("create", name, *request_ts)
+                }
+                FeedUpdate::Seek { request_ts, .. } => {
+                    self.authorize_feed_change("seek", name, *request_ts)
+                }
+                FeedUpdate::Drop { request_ts } => {
+                    self.authorize_feed_change("drop", name, *request_ts)
                 }
             },
         }
+    }
+
+    pub fn authorize_feed_change(
+        &self,
+        verb: &str,
+        name: &str,
+        request_ts: Timestamp,
+    ) -> Result<(), Error> {
+        let is_backup_feed = is_hold_name(name) || name.starts_with(CHANGE_LOG_NAME_PREFIX);
+        let role = if is_backup_feed { Role::Backup } else { Role::Admin };
+        self.check_audited_action(role, format!("{verb} feed {name:?} at {request_ts}"))
     }
 
     /// Only the placement service knows the keys of the feed, so the request takes the caller's along.
@@ -210,8 +323,13 @@ impl Caller {
     /// A router asks for the region at `position`, and for the rest of `range` only to fill its cache.
     /// So that position must be allowed, and the rest is cut off at the bounds of its prefix.
     fn narrow_range(&self, range: &KeyRange, position: Position) -> Result<KeyRange, Error> {
-        self.check_role(Role::ReadOnly)?;
-        let Some(allowed) = self.find_range(|allowed| position.is_within(allowed))? else {
+        let describe_action = || match position {
+            Position::At(key) => format!("route to key {}", abbreviate_key(key)),
+            Position::Before(end) => format!("route to the keys before {}", abbreviate_key(end)),
+        };
+        let Some(allowed) =
+            self.find_range(Role::ReadOnly, describe_action, |it| position.is_within(it))?
+        else {
             return Ok(range.clone());
         };
         allowed.intersect(range).ok_or_else(|| Error::InvalidArgument("the range is empty".into()))

@@ -12,11 +12,15 @@ use torpor_proto::request::{Request, Response};
 use torpor_proto::route_page::{Position, RoutePage};
 use torpor_proto::route_request::{RouteQuery, RouteRequest};
 use torpor_proto::{Epoch, RegionId, Timestamp};
+use torpor_tls::Principal;
 
 use super::*;
 
 fn create_caller(uri: &str) -> Caller {
-    Caller { peer: Peer::Certified(Arc::new(uri.parse().unwrap())), ..Caller::default() }
+    Caller {
+        peer: Peer::Certified(Arc::new(uri.parse::<Principal>().unwrap().into())),
+        ..Caller::default()
+    }
 }
 
 #[test]

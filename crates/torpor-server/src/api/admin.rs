@@ -15,8 +15,9 @@ use super::{GrpcResult, PublicService, build_response};
 type ProgressStream = BoxStream<'static, Result<v1::Progress, Status>>;
 
 impl<N: Network> PublicService<N> {
-    /// Is [`Self::begin_call`] for a call with `request_ts`, which it needs only if `is_change`.
-    fn begin_command<T>(
+    /// Is [`Self::begin_call`] for a call with `request_ts`. Only if `is_change` does it need that, and
+    /// appear in the audit log.
+    fn begin_command<T: std::fmt::Debug>(
         &self,
         request: Request<T>,
         request_ts: u64,
@@ -24,6 +25,7 @@ impl<N: Network> PublicService<N> {
     ) -> Result<(Operations<N>, T), Status> {
         let (mut operations, message) = self.begin_call(request);
         if is_change {
+            operations.caller.audit_action(format!("{message:?}"));
             let request_ts = parse_request_ts(request_ts).map_err(to_status)?;
             operations.router = operations.router.with_command_ts(request_ts);
         }
@@ -33,7 +35,7 @@ impl<N: Network> PublicService<N> {
     fn follow_change(
         &self,
         request_ts: u64,
-        request: Request<impl Into<ClusterChange>>,
+        request: Request<impl Into<ClusterChange> + std::fmt::Debug>,
     ) -> GrpcResult<ProgressStream> {
         let (Operations { router, timeout, .. }, request) =
             self.begin_command(request, request_ts, true)?;

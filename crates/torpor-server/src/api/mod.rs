@@ -24,7 +24,7 @@ use torpor_api::v1::torpor_server::{Torpor, TorporServer};
 use torpor_api::write::get_try_kind;
 use torpor_api::{MAX_MESSAGE_BYTES, parse_request_ts, v1};
 use torpor_flow::MemoryCharge;
-use torpor_proto::Error;
+use torpor_proto::{Error, Timestamp};
 use torpor_routing::{Network, Router};
 
 use self::isolation::call_placement_unless_isolated;
@@ -217,7 +217,10 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::CreateFeedRequest>,
     ) -> GrpcResult<v1::NamedFeed> {
-        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
+        let (Operations { router, timeout, caller, .. }, request) = self.begin_call(request);
+        caller
+            .authorize_feed_change("create", &request.name, Timestamp(request.request_ts))
+            .map_err(to_status)?;
         let name = request.name.clone();
         let request_ts = Some(parse_request_ts(request.request_ts).map_err(to_status)?);
         let checkpoint = parse_start_checkpoint(&request).map_err(to_status)?;
@@ -259,12 +262,17 @@ impl<N: Network> Torpor for PublicService<N> {
         let checkpoint = request.checkpoint.parse().map_err(to_status)?;
         let ranges = caller.get_ranges().map(Vec::from);
         let call = router.acknowledge_feed_within(&request.name, &checkpoint, ranges, timeout);
-        let result = call_placement_unless_isolated(&router, call).await;
+        let result = call_placement_unless_isolated(&router, call)
+            .await
+            .inspect_err(|error| caller.audit_feed_error(error));
         build_response(result.map(|()| v1::AcknowledgeFeedResponse {}))
     }
 
     async fn seek_feed(&self, request: Request<v1::SeekFeedRequest>) -> GrpcResult<v1::NamedFeed> {
-        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
+        let (Operations { router, timeout, caller, .. }, request) = self.begin_call(request);
+        caller
+            .authorize_feed_change("seek", &request.name, Timestamp(request.request_ts))
+            .map_err(to_status)?;
         let target = parse_seek_target(request.to).map_err(to_status)?;
         let request_ts = Some(parse_request_ts(request.request_ts).map_err(to_status)?);
         let result =
@@ -276,7 +284,10 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::DropFeedRequest>,
     ) -> GrpcResult<v1::DropFeedResponse> {
-        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
+        let (Operations { router, timeout, caller, .. }, request) = self.begin_call(request);
+        caller
+            .authorize_feed_change("drop", &request.name, Timestamp(request.request_ts))
+            .map_err(to_status)?;
         let request_ts = Some(parse_request_ts(request.request_ts).map_err(to_status)?);
         let result = router.drop_feed(&request.name, request_ts, timeout).await;
         build_response(result.map(|()| v1::DropFeedResponse {}))

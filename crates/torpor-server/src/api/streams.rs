@@ -13,14 +13,13 @@ use torpor_api::feed::{convert_feed, parse_feed_request};
 use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
 use torpor_api::{parse_request_ts, v1};
 use torpor_proto::limits::MAX_READ_KEYS;
-use torpor_proto::{Error, KeyRange};
+use torpor_proto::Error;
 use torpor_routing::{DeletePrefixOptions, DeletionCounts, Network};
 
 use super::feed_encoding::FeedEncoder;
 use super::feed_source::FeedSource;
 use super::isolation::call_placement_unless_isolated;
 use super::operations::Operations;
-use crate::access::Role;
 use crate::grpc::{EncodedMessages, ResponseAccount, encode_message};
 
 /// Well below the 4 MiB that gRPC clients accept by default. A stream that is not read holds a few.
@@ -48,7 +47,9 @@ pub async fn serve_feed<N: Network>(
         caller.check_feed(&options.ranges)?;
     }
     let subscribe = router.subscribe_within(options, caller.get_ranges().map(Vec::from), timeout);
-    let mut feed = call_placement_unless_isolated(&router, subscribe).await?;
+    let mut feed = call_placement_unless_isolated(&router, subscribe)
+        .await
+        .inspect_err(|error| caller.audit_feed_error(error))?;
     feed.defer_old_values();
     let recorder =
         name.map(|name| DeliveryRecorder { router: router.clone(), name, is_auto_ack, timeout });
@@ -105,7 +106,7 @@ pub fn serve_delete_prefix<N: Network>(
     operations: &Operations<N>,
     request: &v1::DeletePrefixRequest,
 ) -> Result<BoxStream<'static, Result<v1::DeletePrefixResponse, Status>>, Error> {
-    operations.caller.check_range(Role::ReadWrite, &KeyRange::from_prefix(&request.prefix))?;
+    operations.caller.authorize_prefix_deletion(&request.prefix)?;
     let batch_counts = operations.router.delete_prefix(
         &request.prefix,
         DeletePrefixOptions {

@@ -82,7 +82,7 @@ impl UnaryCall {
         let (path, headers) = (request.uri().path(), request.headers());
         let method = path.strip_prefix("/torpor.v1.Torpor/")?.parse().ok()?;
         let services = process.public_services.get().filter(|_| process.get_core().is_ok())?;
-        caller.check_grpc_path(path).ok()?;
+        caller.has_role_of_path(path).then_some(())?;
         if let Some(header) = headers.get(CLUSTER_HEADER_NAME) {
             cluster_check::check_header(header, services.cluster).ok()?;
         }

@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use torpor_bulk::{
     BackupKind, BackupOptions, create_backup, start_continuous_backup, stop_continuous_backup,
 };
+use torpor_client::BulkCommand;
 
 use crate::bulk::{format_amount, show_progress};
 use crate::client_args::ClientArgs;
@@ -39,7 +40,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let client = args.client.connect().await?;
+    let client = args.client.connect_for_command(BulkCommand::Backup).await?;
     let options = BackupOptions { keep_history: args.keep_history };
     let summary = show_progress(async |progress| match (args.continuous, args.stop) {
         (true, _) => start_continuous_backup(&client, &args.location, options, progress).await,

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use torpor_tls::{Authority, CertificateRequest, Credentials, Principal, Role};
+use torpor_tls::{
+    Authority, CertificateRequest, Credentials, Principal, REVOCATION_FILE, Role, SerialNumber,
+};
 
 use crate::output::print_line;
 use crate::parse::parse_duration;
@@ -39,7 +41,7 @@ enum Action {
     Client {
         #[command(flatten)]
         issue: IssueArgs,
-        #[arg(long, value_parser = PossibleValuesParser::new(["admin", "read-write", "read-only"])
+        #[arg(long, value_parser = PossibleValuesParser::new(["admin", "read-write", "backup", "read-only", "monitor"])
             .try_map(|name| name.parse::<Role>()))]
         role: Role,
         /// Limit read-write or read-only to the keys with this prefix. It can be repeated
@@ -48,6 +50,18 @@ enum Action {
         /// Let read-write or read-only consume and acknowledge this named feed. It can be repeated
         #[arg(long = "feed", value_name = "NAME")]
         feed_names: Vec<String>,
+    },
+    /// Add certificates to the authority's ca.crl, which takes effect in each --tls-dir that it is copied to
+    Revoke {
+        /// A certificate, or a directory from `torpor cert client` or `cert node`
+        #[arg(required_unless_present = "serials", value_name = "CERTIFICATE")]
+        paths: Vec<PathBuf>,
+        /// A serial number, as in the audit log. It can be repeated
+        #[arg(long = "serial", value_name = "HEX")]
+        serials: Vec<SerialNumber>,
+        /// The directory from `torpor cert ca`
+        #[arg(long = "ca", value_name = "DIRECTORY")]
+        authority_directory: PathBuf,
     },
 }
 
@@ -68,6 +82,17 @@ pub fn run(args: Args) -> Result<()> {
             Authority::create(&directory, lifetime)?;
             print_line(format_args!("Created a certificate authority in {}", directory.display()))
         }
+        Action::Revoke { paths, mut serials, authority_directory } => {
+            let authority = Authority::open(&authority_directory)?;
+            for path in paths {
+                serials.push(authority.read_serial(&path)?);
+            }
+            let count = authority.revoke_certificates(&serials)?;
+            print_line(format_args!(
+                "Revoked certificates in {}: {count}. Copy that file to the --tls-dir of every node",
+                authority_directory.join(REVOCATION_FILE).display()
+            ))
+        }
         Action::Node { issue, hosts } => issue.issue_credentials(Role::Node.into(), hosts),
         Action::Client { issue, role, prefixes, feed_names } => {
             let prefixes = prefixes.into_iter().map(|prefix| prefix.into_vec().into()).collect();
@@ -87,6 +112,9 @@ impl IssueArgs {
         )?;
         let expiry = jiff::Timestamp::from_second(credentials.get_expiry_seconds().try_into()?)?;
         let (principal, directory) = (request.principal, directory.display());
-        print_line(format_args!("Created {principal} in {directory}, valid until {expiry}"))
+        let serial = credentials.get_serial();
+        print_line(format_args!(
+            "Created {principal} in {directory}, valid until {expiry}, with serial number {serial}"
+        ))
     }
 }

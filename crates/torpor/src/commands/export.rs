@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use torpor_api::read::build_scan_range;
 use torpor_bulk::{ExportOptions, ExportSummary, Format, Progress, export_rows};
+use torpor_client::BulkCommand;
 use torpor_client::{Client, Error, Key, Timestamp};
 
 use crate::bulk::{FormatName, format_amount, show_progress};
@@ -53,7 +54,8 @@ pub async fn run(args: Args) -> Result<()> {
     let [prefix, start, end] = [args.prefix, args.start, args.end].map(Option::unwrap_or_default);
     let options =
         ExportOptions { format, range: build_scan_range(&prefix, start, end)?, read_ts: args.at };
-    let client = args.client.connect().await?;
+    let client =
+        args.client.connect_for_command(BulkCommand::Export(options.range.clone())).await?;
     let ExportSummary { read_ts, checkpoint, row_count, byte_count } =
         show_progress(async |progress| match path {
             Some(path) => export_to_file(&client, path, options, progress).await,

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use torpor_bulk::{
     CsvOptions, FieldOptions, Format, Input, InputOptions, check_inputs, import_inputs,
 };
+use torpor_client::BulkCommand;
 
 use crate::bulk::{FormatName, format_amount, show_progress};
 use crate::client_args::ClientArgs;
@@ -113,7 +114,7 @@ pub async fn run(args: Args) -> Result<()> {
     let summary = if args.dry_run {
         check_inputs(inputs)?
     } else {
-        let client = args.client.connect().await?;
+        let client = args.client.connect_for_command(BulkCommand::Import).await?;
         show_progress(async |progress| {
             import_inputs(&client, inputs, args.if_absent, progress).await
         })

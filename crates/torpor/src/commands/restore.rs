@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use torpor_bulk::{FeedOutcome, PrefixOptions, RestoreOptions, restore_backup, verify_backup};
+use torpor_client::BulkCommand;
 use torpor_client::Timestamp;
 
 use crate::bulk::{format_amount, show_progress};
@@ -56,7 +57,13 @@ pub async fn run(args: Args) -> Result<()> {
         if args.dry_run {
             return verify_backup(&args.location, options, progress).await;
         }
-        restore_backup(&args.client.connect().await?, &args.location, options, progress).await
+        restore_backup(
+            &args.client.connect_for_command(BulkCommand::Restore).await?,
+            &args.location,
+            options,
+            progress,
+        )
+        .await
     })
     .await?;
     let mut feeds = serde_json::Map::new();

@@ -8,7 +8,7 @@ use torpor_client::{
     Checkpoint, Client, CreateFeedOptions, Error, FeedDefinition, HistoryPosition, KeyRange,
     NodeRole, ShardBy, TimelineId, Timestamp,
 };
-use torpor_proto::named_feed::{FeedPurpose, MAX_SHARDS};
+use torpor_proto::named_feed::{CHANGE_LOG_NAME_PREFIX, FeedPurpose, MAX_SHARDS};
 
 use super::ChangeLog;
 use super::segment::Segment;
@@ -27,7 +27,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 impl ChangeLog {
     fn get_feed_name(self, bucket: &Bucket) -> String {
         let identity = format!("{} {}", self.start_ts, bucket.get_url());
-        format!("torpor-backup-{}", &compute_sha256(identity.as_bytes())[..16])
+        format!("{CHANGE_LOG_NAME_PREFIX}{}", &compute_sha256(identity.as_bytes())[..16])
     }
 
     /// Returns the end once that is above `min_ts`, or has stopped advancing.

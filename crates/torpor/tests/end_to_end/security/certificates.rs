@@ -135,6 +135,44 @@ async fn feed_ends_with_an_error_when_its_certificate_expires() {
     assert_denied(result.await);
 }
 
+#[tokio::test]
+async fn revoked_certificate_loses_its_connections_and_stays_revoked() {
+    let secure = SecureCluster::start().await;
+    let directory = secure.get_tls_directory();
+    let first = secure.issue_client("first", "--role read-write").await;
+    let second = secure.issue_client("second", "--role read-write").await;
+    let client = secure.connect(&first).await.unwrap();
+    client.put("key", "1").await.unwrap();
+
+    secure.run_cert("ca other-ca").await;
+    let run = async |line: &str| run_in_directory(&directory, line).await;
+    run("cert revoke first --ca other-ca").await.assert_error(&["first/tls.crt", "its issuer is"]);
+    run("cert revoke ca/ca.crt --ca ca").await.assert_error(&["is an authority"]);
+    run("cert revoke --serial xyz --ca ca").await.assert_error(&["not hexadecimal"]);
+    secure.run_cert("revoke first --ca ca").await;
+    secure.run_cert(&format!("revoke --serial {} --ca ca", second.get_serial())).await;
+    concatenate_files(&directory, &["ca/ca.crl"], "node/ca.crl");
+    wait_for_log_lines(&secure, "reloaded the TLS credentials", 1).await;
+    let client = client.with_timeout(Duration::from_secs(3));
+    wait_until("reads fail", async || client.get("key").await.is_err()).await;
+    audit_log::wait_for_audit_line(&secure, &["denied", "connect to", "Revoked"]).await;
+
+    fs::write(directory.join("node/ca.crl"), "").unwrap();
+    wait_for_log_lines(&secure, "expected revocation lists", 1).await;
+    for credentials in [&first, &second] {
+        assert_denied(secure.connect(credentials).await.map(drop));
+    }
+    let renewed = secure.issue_client("first", "--role read-write").await;
+    secure.connect(&renewed).await.unwrap().put("key", "2").await.unwrap();
+    let metrics = secure.fetch_path("/metrics", Some(&renewed)).await;
+    assert!(metrics.contains("torpor_revoked_certificates 2"), "{metrics}");
+
+    // A client with the list refuses a revoked node.
+    secure.run_cert("revoke node --ca ca").await;
+    let informed = secure.issue_client("informed", "--role read-only").await;
+    assert_denied(secure.connect(&informed).await.map(drop));
+}
+
 fn concatenate_files(directory: &Path, sources: &[&str], target: &str) {
     let contents = sources.iter().flat_map(|source| fs::read(directory.join(source)).unwrap());
     fs::write(directory.join(target), contents.collect::<Vec<u8>>()).unwrap();

@@ -1,5 +1,6 @@
 //! Clusters with TLS: what each certificate may do, and what is refused.
 
+mod audit_log;
 mod certificates;
 mod public_api;
 mod roles;
@@ -42,6 +43,13 @@ impl SecureCluster {
     async fn issue_client(&self, name: &str, flags: &str) -> Credentials {
         self.run_cert(&format!("client {name} --ca ca {flags}")).await;
         self.load_credentials(name)
+    }
+
+    /// Runs a client command with the credentials of `name`.
+    async fn run_as(&self, name: &str, line: &str) -> Output {
+        let (mut command, directory) = (self.cluster.build_command(line), self.get_tls_directory());
+        run_command(command.env("TORPOR_TLS_DIR", directory.join(name)).current_dir(directory), b"")
+            .await
     }
 
     async fn connect(&self, credentials: &Credentials) -> Result<Client, Error> {

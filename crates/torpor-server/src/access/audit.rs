@@ -1,0 +1,160 @@
+//! The audit log: one line for each administrative call, before it runs, and for each denied call.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use torpor_proto::Error;
+use torpor_proto::named_feed::UNREADABLE_FEED_CAUSE;
+use torpor_tls::{Peer, Role, SerialNumber};
+
+use super::Caller;
+use crate::metrics::Sample;
+
+/// The `tracing` target of every line. No setting of `RUST_LOG` hides it.
+pub const AUDIT_TARGET: &str = "torpor_audit";
+const WINDOW_DURATION: Duration = Duration::from_secs(10);
+/// Callers below the admin role must not displace other lines from the log's queue.
+const MAX_LINES_PER_CALLER: usize = 50;
+const MAX_LIMITED_LINES: usize = 2000;
+const MAX_ACTION_BYTES: usize = 1024;
+
+static WINDOW: Mutex<Option<LineWindow>> = Mutex::new(None);
+static DENIAL_COUNT: AtomicU64 = AtomicU64::new(0);
+static OMISSION_COUNT: AtomicU64 = AtomicU64::new(0);
+
+type CallerId = (IpAddr, Option<SerialNumber>);
+
+#[derive(Debug, PartialEq, Eq)]
+enum Admission {
+    Write,
+    /// A client repeats a request until its change is complete.
+    Repetition,
+    AboveLimit,
+}
+
+/// The lines of the current interval.
+struct LineWindow {
+    start_time: Instant,
+    actions: BTreeMap<CallerId, BTreeSet<String>>,
+    limited_line_count: usize,
+}
+
+impl LineWindow {
+    fn new(start_time: Instant) -> Self {
+        Self { start_time, actions: BTreeMap::new(), limited_line_count: 0 }
+    }
+
+    fn admit_line(
+        &mut self,
+        now: Instant,
+        caller: CallerId,
+        action: &str,
+        is_limited: bool,
+    ) -> Admission {
+        if now - self.start_time >= WINDOW_DURATION {
+            *self = Self::new(now);
+        }
+        let actions = self.actions.get(&caller);
+        if actions.is_some_and(|actions| actions.contains(action)) {
+            return Admission::Repetition;
+        }
+        let is_full = actions.map_or(0, BTreeSet::len) >= MAX_LINES_PER_CALLER
+            || self.limited_line_count >= MAX_LIMITED_LINES;
+        if is_limited && is_full {
+            return Admission::AboveLimit;
+        }
+        self.limited_line_count += usize::from(is_limited);
+        self.actions.entry(caller).or_default().insert(action.into());
+        Admission::Write
+    }
+}
+
+impl Caller {
+    /// Logs a call that the caller may make. `action` must hold no value of a row.
+    pub fn audit_action(&self, action: String) {
+        self.write_line(action, None);
+    }
+
+    /// Logs the denial of `action`, and returns its error.
+    pub fn deny_action(&self, action: String, reason: String) -> Error {
+        DENIAL_COUNT.fetch_add(1, Ordering::Relaxed);
+        self.write_line(action, Some(&reason));
+        Error::PermissionDenied(reason)
+    }
+
+    /// Logs `error` if it is the one denial that the placement service decides.
+    pub fn audit_feed_error(&self, error: &Error) {
+        if let Error::PermissionDenied(reason) = error
+            && let Some(feed) = reason.strip_suffix(UNREADABLE_FEED_CAUSE)
+            && feed.starts_with("feed ")
+        {
+            self.deny_action(format!("consume {}", feed.trim_end()), reason.clone());
+        }
+    }
+
+    fn write_line(&self, mut action: String, denial_reason: Option<&str>) {
+        action.truncate(action.floor_char_boundary(MAX_ACTION_BYTES));
+        let (certificate, is_administrator) = match &self.peer {
+            Peer::Certified(it) => (Some(it), it.principal.get_role().includes_role(Role::Admin)),
+            peer => (None, matches!(peer, Peer::Plaintext)),
+        };
+        let (caller, now) =
+            ((self.address, certificate.map(|it| it.serial.clone())), Instant::now());
+        let admission = (WINDOW.lock().get_or_insert_with(|| LineWindow::new(now))).admit_line(
+            now,
+            caller,
+            &action,
+            !is_administrator,
+        );
+        match admission {
+            Admission::Repetition => {}
+            Admission::AboveLimit => _ = OMISSION_COUNT.fetch_add(1, Ordering::Relaxed),
+            // Each string is a field, which the formatter quotes and escapes.
+            Admission::Write => tracing::info!(
+                target: AUDIT_TARGET,
+                result = if denial_reason.is_some() { "denied" } else { "allowed" },
+                action,
+                reason = denial_reason,
+                address = %self.address,
+                client = certificate.map(|it| it.name.as_str()),
+                role = certificate.map(|it| it.principal.get_role().to_string()),
+                serial = certificate.map(|it| it.serial.to_string()),
+                "audit"
+            ),
+        }
+    }
+}
+
+pub fn collect_samples() -> [Sample; 2] {
+    [
+        ("denied_calls", "Calls and TLS handshakes that were denied.", &DENIAL_COUNT),
+        ("audit_omissions", "Audit lines omitted because of their rate.", &OMISSION_COUNT),
+    ]
+    .map(|(name, help, count)| Sample::new(name, help, count.load(Ordering::Relaxed)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flood_of_one_caller_hides_no_other_and_ends_with_the_window() {
+        let (now, create_caller) = (Instant::now(), |host| ([127, 0, 0, host].into(), None));
+        let mut window = LineWindow::new(now);
+        let mut count_lines = |time, host, is_limited| {
+            let results = (0..2 * MAX_LIMITED_LINES).map(|index| {
+                window.admit_line(time, create_caller(host), &(index / 2).to_string(), is_limited)
+            });
+            results.filter(|result| *result == Admission::Write).count()
+        };
+        assert_eq!(count_lines(now, 1, true), MAX_LINES_PER_CALLER);
+        assert_eq!(count_lines(now, 1, true), 0);
+        let other_count: usize = (2..100).map(|host| count_lines(now, host, true)).sum();
+        assert_eq!(other_count, MAX_LIMITED_LINES - MAX_LINES_PER_CALLER);
+        assert_eq!(count_lines(now, 100, false), MAX_LIMITED_LINES);
+        assert_eq!(count_lines(now + WINDOW_DURATION, 1, true), MAX_LINES_PER_CALLER);
+    }
+}
