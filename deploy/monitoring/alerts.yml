@@ -123,12 +123,12 @@ groups:
           summary: "{{ $labels.instance }} refuses requests as overloaded."
           runbook: docs/runbook.md#slow-requests
       - alert: TorporFeedConsumerLate
-        expr: max by (job) (torpor_feed_lag_seconds and torpor_placement_leader == 1) > 300
+        expr: max by (job, feed) (torpor_feed_lag_seconds and ignoring (feed) torpor_placement_leader == 1) > 300
         for: 5m
         labels:
           severity: warning
         annotations:
-          summary: "A named feed has acknowledged nothing newer than {{ $value }} s; run torpor feed list."
+          summary: "Feed {{ $labels.feed }} has acknowledged nothing newer than {{ $value }} s; run torpor feed status."
           runbook: docs/runbook.md#late-feed
       - alert: TorporFeedFailed
         expr: max by (job) (torpor_feed_failed_shards and torpor_placement_leader == 1) > 0

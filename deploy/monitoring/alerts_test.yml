@@ -11,7 +11,7 @@ tests:
       - {series: 'torpor_placement_leader{job="torpor", instance="p1"}', values: 1x60}
       - {series: 'torpor_placement_leader{job="torpor", instance="p2"}', values: 0x60}
       - {series: 'torpor_regions_under_replicated{job="torpor", instance="p2"}', values: 9x60}
-      - {series: 'torpor_feed_lag_seconds{job="torpor", instance="p2"}', values: 900x60}
+      - {series: 'torpor_feed_lag_seconds{job="torpor", instance="p2", feed="billing"}', values: 900x60}
     promql_expr_test:
       - expr: count_over_time(ALERTS{alertstate="firing"}[45m])
         eval_time: 45m
@@ -100,7 +100,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'torpor_placement_leader{job="torpor", instance="p1"}', values: 1x60}
-      - {series: 'torpor_feed_lag_seconds{job="torpor", instance="p1"}', values: 0+60x60}
+      - {series: 'torpor_feed_lag_seconds{job="torpor", instance="p1", feed="billing"}', values: 0+60x60}
       - {series: 'torpor_feed_failed_shards{job="torpor", instance="p1"}', values: 1x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

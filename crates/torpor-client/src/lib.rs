@@ -46,11 +46,13 @@ pub use torpor_proto::operator::{
 pub use torpor_proto::placement::{ClusterStatus, NodeRole, Topology};
 pub use torpor_proto::read::Row;
 pub use torpor_proto::timeline::{HistoryPosition, TimelineId};
+pub use torpor_proto::traffic::{Grouping, Subject, TrafficEntry};
 pub use torpor_proto::txn::{CommittedWrite, Condition, Expected, Mutation, Outcome, ReadSet, Txn};
 pub use torpor_proto::version::{ClusterVersion, NodeVersion, Release, Version};
 pub use torpor_proto::{
     ClusterId, Error, ErrorCode, Key, KeyRange, NodeId, RegionId, Timestamp, TxnId, Value,
 };
+pub use torpor_routing::Traffic;
 pub use torpor_routing::{
     AddOutcome, BlockingRegion, Checkpoint, ClusterChange, ClusterOverview, CommitRequest,
     CreateFeedOptions, DeletionCounts, Delivery, Divergence, DivergentKey, FeedEvent, FeedOptions,

@@ -5,6 +5,8 @@ use std::time::Duration;
 use futures::{Stream, TryStreamExt};
 use torpor_proto::operator::BulkCommand;
 use torpor_proto::placement::PlacementRequest;
+use torpor_proto::traffic::Grouping;
+use torpor_routing::{Traffic, collect_traffic};
 
 use crate::{
     Client, ClusterChange, ClusterSettings, Error, Gap, LostRegion, NodeId, NodeList, Progress,
@@ -12,6 +14,8 @@ use crate::{
 };
 
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The result does without a store that takes longer.
+const TRAFFIC_TIMEOUT: Duration = Duration::from_secs(4);
 
 impl Client {
     /// Has a node write `command` to its audit log. Only a refusal is an error, since a command can
@@ -23,6 +27,12 @@ impl Client {
             Err(error @ Error::PermissionDenied(_)) => Err(error),
             _ => Ok(()),
         }
+    }
+
+    /// Returns the `limit` busiest keys, regions or clients of the last 10 s, for reads and for writes.
+    pub async fn get_traffic(&self, grouping: Grouping, limit: usize) -> Result<Traffic, Error> {
+        collect_traffic(self.get_router(), grouping, limit, self.timeout.min(TRAFFIC_TIMEOUT) / 2)
+            .await
     }
 
     pub async fn list_nodes(&self) -> Result<NodeList, Error> {

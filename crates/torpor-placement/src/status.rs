@@ -329,13 +329,15 @@ pub(crate) fn summarize_feeds<'a>(
     let mut summary = FeedSummary::default();
     // A hold has no consumer, and its expiry is its normal end.
     let feeds = feeds.filter(|feed| !is_hold_name(&feed.name) && !is_recovery_hold(feed));
-    for shard in feeds.flat_map(|feed| &feed.shards) {
+    for (feed, shard) in feeds.flat_map(|feed| feed.shards.iter().map(move |it| (feed, it))) {
         if shard.failed_ts.is_some() {
             summary.failed_shard_count += 1;
         } else {
             let acknowledged_ms = shard.acknowledged.timestamp.physical_ms();
-            summary.lag_ms =
-                summary.lag_ms.max(current_ts.physical_ms().saturating_sub(acknowledged_ms));
+            let lag_ms = current_ts.physical_ms().saturating_sub(acknowledged_ms);
+            if lag_ms >= summary.lag_ms {
+                (summary.lag_ms, summary.slowest_name) = (lag_ms, feed.name.clone());
+            }
         }
     }
     summary
@@ -366,17 +368,21 @@ mod tests {
             let (acknowledged, retained_ts, session, is_attached, seek_ts) = Default::default();
             ShardState { acknowledged, retained_ts, session, is_attached, seek_ts, failed_ts }
         };
-        let consumer_summary = FeedSummary { failed_shard_count: 1, lag_ms: 600_000 };
+        let summarize_consumer = |name: &str| FeedSummary {
+            failed_shard_count: 1,
+            lag_ms: 600_000,
+            slowest_name: name.into(),
+        };
         let one_week = Some(Duration::from_secs(7 * 24 * 3600));
         let mut feeds = crate::feeds::FeedTable::default();
         feeds.adopt_recovery(Timestamp::ZERO, Timestamp::ZERO);
         let recovery_max_hold = feeds.get_feed(RECOVERY_FEED_NAME).unwrap().definition.max_hold;
         for (name, max_hold, expected) in [
-            ("daily".into(), one_week, consumer_summary),
+            ("daily".into(), one_week, summarize_consumer("daily")),
             (format!("{HOLD_NAME_PREFIX}daily"), None, Default::default()),
             (RECOVERY_FEED_NAME.into(), recovery_max_hold, Default::default()),
-            (RECOVERY_FEED_NAME.into(), one_week, consumer_summary),
-            (RECOVERY_FEED_NAME.into(), None, consumer_summary),
+            (RECOVERY_FEED_NAME.into(), one_week, summarize_consumer(RECOVERY_FEED_NAME)),
+            (RECOVERY_FEED_NAME.into(), None, summarize_consumer(RECOVERY_FEED_NAME)),
         ] {
             let feed = NamedFeed {
                 name,

@@ -7,6 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::region::ResolvedBlocker;
+use crate::request::ClientId;
+use crate::traffic::Grouping;
 use crate::{Key, LogIndex, RegionId, Timestamp};
 
 /// The most spans in the answer to `GetRegionSpans`.
@@ -36,6 +38,10 @@ pub enum Inspection {
     ListSurvivors(Key),
     /// Gives `Response::ContendedKeys`.
     GetContendedKeys,
+    /// Gives `Response::Traffic`.
+    GetTraffic(Grouping),
+    /// Gives `Response::ClientNames`, with one for each of these connections of the store.
+    NameClients(Vec<ClientId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -40,6 +40,7 @@ pub mod stamp;
 pub mod time;
 pub mod timeline;
 mod topology;
+pub mod traffic;
 pub mod txn;
 pub mod version;
 

@@ -509,10 +509,12 @@ impl RegionCounts {
     }
 }
 
-/// The state of all named feeds together. It holds no name and no key, so every role may see it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The state of all named feeds together. It holds no key, so every role may see it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedSummary {
     pub failed_shard_count: u64,
     /// The age of the oldest acknowledgement among the shards that have not failed.
     pub lag_ms: u64,
+    /// The feed that has it. Empty if there is none.
+    pub slowest_name: String,
 }

@@ -14,6 +14,7 @@ use crate::placement::{PlacementRequest, PlacementResponse, StoreReport};
 use crate::read::{ReadRequest, ReadResponse, ReserveRequest};
 use crate::region::{RegionDescriptor, ReplicaStatus};
 use crate::route_request::RouteRequest;
+use crate::traffic::TrafficEntry;
 use crate::txn::{
     AttemptId, ContentHash, CoordinateRequest, LockRequest, LockResponse, Outcome, OutcomeRequest,
     RetryKey, Txn,
@@ -128,6 +129,23 @@ pub struct GrantId(pub u64);
 )]
 pub struct ClientId(pub u64);
 
+impl ClientId {
+    /// Returns the ID under which other nodes know a connection of `store`, unless it names a store already.
+    pub fn add_store(self, store: NodeId) -> Self {
+        Self(u64::from(self.find_store().unwrap_or(store).0) << 32 | u64::from(self.get_number()))
+    }
+
+    /// Returns `None` for a connection of this node.
+    pub fn find_store(self) -> Option<NodeId> {
+        Some(NodeId((self.0 >> 32) as u32)).filter(|store| store.0 != 0)
+    }
+
+    /// Returns 0 for a store's own requests.
+    pub fn get_number(self) -> u32 {
+        self.0 as u32
+    }
+}
+
 impl RegionRequest {
     pub fn new(region: RegionId, operation: RegionOperation) -> Self {
         Self {
@@ -219,6 +237,8 @@ pub enum Response {
     /// Answers a `Commit` that adds to a locked counter, and had no effect. A coordinator can share that lock.
     NeedsCoordinator,
     BackupJob(Bytes),
+    Traffic(Vec<TrafficEntry>),
+    ClientNames(Vec<String>),
 }
 
 pub type Reply = Result<Response, Error>;

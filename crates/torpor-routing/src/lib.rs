@@ -10,6 +10,7 @@ mod network;
 mod ranges;
 mod request_ts;
 mod router;
+mod traffic;
 mod transaction;
 mod verify;
 
@@ -28,5 +29,6 @@ pub use router::{
     RegionInfo, Reservation, ReservedWriter, Router, Scan, ScanPage, ScanRow,
 };
 use torpor_proto::route_page;
+pub use traffic::{Traffic, collect_traffic};
 pub use transaction::Transaction;
 pub use verify::{Divergence, DivergentKey, UncheckedReplica, VerifyOptions, VerifyReport};

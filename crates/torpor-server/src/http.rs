@@ -44,6 +44,7 @@ async fn get_metrics(State(process): State<Arc<Process>>) -> Response {
     match process.metrics.encode_samples(
         samples,
         gauges,
+        core.map(|core| core.collect_families()).unwrap_or_default(),
         core.is_some(),
         process.credentials.as_ref(),
     ) {

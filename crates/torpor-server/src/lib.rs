@@ -19,6 +19,7 @@ mod acceptor;
 mod access;
 mod api;
 mod bootstrap;
+mod client_names;
 mod clock;
 mod connection;
 mod data_directory;

@@ -112,6 +112,7 @@ impl Metrics {
         &self,
         samples: Vec<Sample>,
         gauges: Vec<Gauge>,
+        core_families: Vec<MetricFamily>,
         is_serving: bool,
         credentials: Option<&Credentials>,
     ) -> prometheus::Result<String> {
@@ -152,8 +153,12 @@ impl Metrics {
         cpu_seconds.inc_by(cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9);
         registry.register(Box::new(cpu_seconds))?;
         register_socket_writes(&registry)?;
-        let families =
-            [registry.gather(), self.latencies.collect_families(), collect_process_metrics()];
+        let families = [
+            registry.gather(),
+            core_families,
+            self.latencies.collect_families(),
+            collect_process_metrics(),
+        ];
         TextEncoder::new().encode_to_string(&families.concat())
     }
 }

@@ -100,6 +100,11 @@ pub trait Core: Send + Sync {
 
     fn collect_gauges(&self) -> Vec<Gauge>;
 
+    /// Returns the metrics that have labels.
+    fn collect_families(&self) -> Vec<prometheus::proto::MetricFamily> {
+        Vec::new()
+    }
+
     /// For a recovery of the placement service. The cost follows the region count.
     fn export_state(&self) -> BoxFuture<'_, Result<CoreExport, Error>>;
 

@@ -44,6 +44,8 @@ pub struct StoreOptions {
     pub trusts_rebuilt_replicas: bool,
     pub trusts_unsealed_engine: bool,
     pub worker_count: Option<usize>,
+    /// A request that takes this long is logged.
+    pub slow_request_threshold: Duration,
     /// The log size that starts a checkpoint.
     pub checkpoint_bytes: Option<usize>,
     /// Its sizes in bytes are upper bounds, which a small memory budget lowers.

@@ -53,7 +53,7 @@ impl ReplyTarget {
     pub fn get_client(&self, sender_client: ClientId) -> ClientId {
         match self {
             Self::Client { queue, .. } => queue.client,
-            Self::Peer { node, .. } => ClientId(u64::from(node.0) << 32 | sender_client.0),
+            Self::Peer { node, .. } => sender_client.add_store(*node),
             Self::Local(_) | Self::Gateway { .. } => ClientId::default(),
         }
     }

@@ -425,6 +425,10 @@ impl Core for MemberDriver {
         Box::pin(async move { Ok(CoreExport::Member(chunks.collect())) })
     }
 
+    fn collect_families(&self) -> Vec<prometheus::proto::MetricFamily> {
+        placement_gauges::collect_feed_lags(&self.state.lock().member)
+    }
+
     fn collect_gauges(&self) -> Vec<Gauge> {
         placement_gauges::collect_gauges(&self.state.lock().member)
     }

@@ -16,6 +16,7 @@ use torpor_proto::version::{ClusterVersion, LocalVersion, VersionRange};
 use torpor_tls::Credentials;
 
 use crate::bootstrap::disaster::RecoveryState;
+use crate::client_names::ClientNames;
 use crate::connection::ConnectionCounter;
 use crate::data_directory::{DataDirectory, Identity, NodeRemoved};
 use crate::descriptors::DescriptorBudget;
@@ -94,6 +95,7 @@ pub struct Process {
     pub configured_cluster: Option<ClusterId>,
     pub descriptors: DescriptorBudget,
     pub client_connections: ConnectionCounter,
+    pub client_names: ClientNames,
     pub readiness: Readiness,
     pub connection_drain: ConnectionDrain,
     /// The `stop_delay` setting.
@@ -212,6 +214,7 @@ impl Process {
             configured_cluster: options.cluster_id,
             descriptors,
             client_connections: ConnectionCounter::default(),
+            client_names: ClientNames::default(),
             readiness: Readiness::new().await,
             connection_drain: ConnectionDrain::default(),
             stop_delay: options.stop_delay,

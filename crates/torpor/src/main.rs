@@ -61,6 +61,8 @@ enum Command {
     Verify(commands::verify::Args),
     /// Summarize the cluster's nodes and regions
     Status(commands::status::Args),
+    /// List the busiest keys, regions or clients, for reads and for writes
+    Top(commands::top::Args),
     /// Describe the region that holds a key
     Region(commands::region::Args),
     /// List, drain and remove nodes
@@ -111,6 +113,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Recover(args) => block_on(commands::recover::run(args)),
         Command::Verify(args) => block_on_current_thread(commands::verify::run(args)),
         Command::Status(args) => block_on_current_thread(commands::status::run(args)),
+        Command::Top(args) => block_on_current_thread(commands::top::run(args)),
         Command::Region(args) => block_on_current_thread(commands::region::run(args)),
         Command::Node(args) => block_on_current_thread(commands::node::run(args)),
         Command::Split(args) => block_on_current_thread(commands::change::run_split(args)),

@@ -21,6 +21,7 @@ const MIN_MEMORY: ByteSize = ByteSize::mb(8);
 const MIN_DISK_CAPACITY: ByteSize = ByteSize::mb(8);
 const MIN_SIZE_SETTING: ByteSize = ByteSize::kb(64);
 const DEFAULT_DISK_FULL_PERCENT: f64 = 95.0;
+const DEFAULT_SLOW_REQUEST_THRESHOLD: Duration = Duration::from_millis(100);
 const DEFAULT_HOST: &str = "127.0.0.1";
 
 #[derive(Clone, Copy, Default, clap::ValueEnum, Deserialize)]
@@ -109,6 +110,11 @@ pub struct NodeSettings {
     /// each 256MiB of --memory]
     #[arg(long, env = "TORPOR_WORKERS", value_name = "COUNT")]
     workers: Option<usize>,
+    /// A store logs the requests that take this long, up to two a second [default: 100ms]
+    #[arg(long, env = "TORPOR_SLOW_REQUEST_THRESHOLD", value_name = "DURATION")]
+    #[arg(value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    slow_request_threshold: Option<Duration>,
     /// The disk use at which a store refuses new data [default: 95]
     #[arg(long, env = "TORPOR_DISK_FULL_PERCENT", value_name = "PERCENT")]
     disk_full_percent: Option<f64>,
@@ -227,6 +233,7 @@ impl NodeSettings {
             cluster_id: self.cluster_id.or(file.cluster_id),
             replaces: self.replaces.or(file.replaces),
             stop_delay: self.stop_delay.or(file.stop_delay),
+            slow_request_threshold: self.slow_request_threshold.or(file.slow_request_threshold),
             memory: self.memory.or(file.memory),
             workers: self.workers.or(file.workers),
             disk_full_percent: self.disk_full_percent.or(file.disk_full_percent),
@@ -335,6 +342,9 @@ impl NodeSettings {
             trusts_unsealed_engine: self.trust_unsealed_engine.unwrap_or(false),
             disk_limit,
             worker_count: self.workers,
+            slow_request_threshold: self
+                .slow_request_threshold
+                .unwrap_or(DEFAULT_SLOW_REQUEST_THRESHOLD),
             checkpoint_bytes: self.tuning.checkpoint_bytes.map(|size| size.as_u64() as usize),
             tuning,
         })

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use torpor_proto::named_feed::NamedFeed;
 use torpor_proto::placement::{
-    BatchId, ClusterStatus, FromPlacement, MAX_BATCH_LENGTH, NodeStatus, PlacementRequest,
-    PlacementResponse, RegionReport, StoreReport, ToPlacement, Topology,
+    BatchId, ClusterStatus, FeedSummary, FromPlacement, MAX_BATCH_LENGTH, NodeStatus,
+    PlacementRequest, PlacementResponse, RegionReport, StoreReport, ToPlacement, Topology,
 };
 use torpor_proto::{Error, NodeId, Timestamp};
 use torpor_witness::StoreRegistration;
@@ -235,6 +235,14 @@ impl Member {
     /// Lists the named feeds that this member knows of, which can be stale.
     pub fn list_feeds(&self) -> impl Iterator<Item = &NamedFeed> {
         self.state.feeds.list_feeds()
+    }
+
+    /// Leaves out the holds, and the feeds whose shards have all failed.
+    pub fn summarize_each_feed(&self) -> impl Iterator<Item = FeedSummary> {
+        let summaries = self
+            .list_feeds()
+            .map(|feed| summarize_feeds([feed].into_iter(), self.estimate_current_ts()));
+        summaries.filter(|summary| !summary.slowest_name.is_empty())
     }
 
     pub fn get_status(&self) -> ClusterStatus {

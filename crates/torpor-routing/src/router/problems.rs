@@ -33,7 +33,7 @@ impl ClusterOverview {
 
     /// Returns at most one problem for each code, the most severe first.
     pub fn list_problems(&self) -> Vec<Problem> {
-        let (status, regions, feeds) = (&self.status, self.status.regions, self.status.feeds);
+        let (status, regions, feeds) = (&self.status, self.status.regions, &self.status.feeds);
         let describe_count =
             |count: u64, subject| (count > 0).then(|| format!("{subject}: {count}"));
         let no_leader = status
@@ -61,8 +61,13 @@ impl ClusterOverview {
             let neighbor = node.report?.silent_neighbors.into_iter().flatten().next()?;
             Some(format!("store {} gets no answer from store {neighbor}", node.info.id))
         });
-        let late_feed = (feeds.lag_ms > MAX_FEED_LAG_MS)
-            .then(|| format!("a named feed's acknowledgement is {} s old", feeds.lag_ms / 1000));
+        let late_feed = (feeds.lag_ms > MAX_FEED_LAG_MS).then(|| {
+            format!(
+                "the acknowledgement of feed {:?} is {} s old",
+                feeds.slowest_name,
+                feeds.lag_ms / 1000
+            )
+        });
         let has_full_disk =
             status.nodes.iter().any(|node| node.report.is_some_and(|it| it.is_disk_full));
         let holding_feed = status.holding_feed.as_deref().filter(|_| has_full_disk);

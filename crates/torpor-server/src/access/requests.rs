@@ -54,6 +54,8 @@ impl Caller {
                     keys.iter().try_for_each(|key| self.check_key(Role::ReadOnly, key))
                 }
                 Inspection::GetActivity
+                | Inspection::GetTraffic(_)
+                | Inspection::NameClients(_)
                 | Inspection::LocateKeys(KeySearch::Exhaustive(_))
                 | Inspection::ListSurvivors(_) => self.check_role(Role::Admin),
             },

@@ -12,8 +12,8 @@ use torpor_api::error::to_status;
 use torpor_api::feed::{convert_feed, parse_feed_request};
 use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
 use torpor_api::{parse_request_ts, v1};
-use torpor_proto::limits::MAX_READ_KEYS;
 use torpor_proto::Error;
+use torpor_proto::limits::MAX_READ_KEYS;
 use torpor_routing::{DeletePrefixOptions, DeletionCounts, Network};
 
 use super::feed_encoding::FeedEncoder;

@@ -65,6 +65,7 @@ async fn accept_calls(
     client: Arc<ClientConnection>,
 ) -> Result<(), h2::Error> {
     let (caller, is_refused) = (socket.get_caller(), socket.is_refused);
+    let _name = process.client_names.add_connection(client.id, &caller);
     let mut drain_token = Some(process.connection_drain.register_connection());
     let (label, window) = (socket.get_label(), &client.window);
     let mut connection = Builder::new()

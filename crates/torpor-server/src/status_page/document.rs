@@ -1,10 +1,11 @@
 //! The nodes and feeds in `/status.json`.
 
 use serde_json::{Value, json};
-use torpor_proto::KeyRange;
 use torpor_proto::named_feed::{NamedFeed, is_hold_name};
 use torpor_proto::placement::NodeStatus;
-use torpor_routing::{ClusterOverview, MAX_FEED_LAG_MS};
+use torpor_proto::traffic::{Subject, TrafficEntry};
+use torpor_proto::{Error, KeyRange};
+use torpor_routing::{ClusterOverview, MAX_FEED_LAG_MS, Traffic};
 
 const MAX_SHOWN_KEY_BYTES: usize = 96;
 
@@ -71,5 +72,20 @@ pub fn describe_feed(feed: &NamedFeed, cluster_ms: u64) -> Value {
         "lag_ms": lag_ms,
         "is_hold": is_hold_name(&feed.name),
         "is_late": lag_ms > Some(MAX_FEED_LAG_MS) && !is_hold_name(&feed.name),
+    })
+}
+
+pub fn describe_traffic(traffic: &Result<Traffic, Error>) -> Value {
+    let describe_entry = |entry: &TrafficEntry| {
+        let name = match &entry.subject {
+            Subject::Key(key) => describe_key(key),
+            subject => subject.to_string(),
+        };
+        json!({ "name": name, "is_write": entry.is_write, "per_s": entry.get_rate() })
+    };
+    let entries = traffic.iter().flat_map(|traffic| &traffic.entries);
+    json!({
+        "entries": Vec::from_iter(entries.map(describe_entry)),
+        "is_complete": traffic.as_ref().is_ok_and(|it| it.silent_stores.is_empty()),
     })
 }

@@ -15,13 +15,14 @@ use axum::http::{HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
-use futures::future::{join_all, join3};
+use futures::future::{join_all, join4};
 use tokio::sync::Mutex;
 use torpor_proto::inspection::{Inspection, RegionSpan};
 use torpor_proto::limits::MAX_RESOLVED_LAG_MS;
 use torpor_proto::placement::{ClusterStatus, PlacementRequest, PlacementResponse};
+use torpor_proto::traffic::Grouping;
 use torpor_proto::{Error, NodeId, request};
-use torpor_routing::Router;
+use torpor_routing::{Router, collect_traffic};
 
 use self::activity::{ActivityHistory, TimedActivity};
 use self::network::PeerNetwork;
@@ -31,6 +32,7 @@ use crate::process::Process;
 const CACHE_DURATION: Duration = Duration::from_millis(800);
 const OVERVIEW_TIMEOUT: Duration = Duration::from_secs(3);
 const DETAIL_TIMEOUT: Duration = Duration::from_millis(700);
+const BUSIEST_COUNT: usize = 5;
 /// Even if a key did become markup, it could neither run a script nor load anything.
 const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -101,10 +103,13 @@ impl PageState {
         });
         router.merge_topology(&topology);
         let overview = router.get_overview(OVERVIEW_TIMEOUT).await?;
-        let (activities, spans, feeds) = join3(
+        let collect_busiest =
+            |grouping| collect_traffic(router, grouping, BUSIEST_COUNT, DETAIL_TIMEOUT / 2);
+        let (activities, spans, feeds, traffic) = join4(
             collect_activities(router, &overview.status),
             router.call_placement(PlacementRequest::GetRegionSpans, DETAIL_TIMEOUT),
             router.list_feeds(DETAIL_TIMEOUT),
+            join_all([Grouping::Key, Grouping::Client].map(collect_busiest)),
         )
         .await;
         if let Ok(PlacementResponse::RegionSpans(spans)) = spans {
@@ -127,6 +132,8 @@ impl PageState {
             "history": self.history.list_samples(),
             "key_map": key_map::describe_key_map(&self.spans, leaders),
             "feeds": feeds,
+            "busiest_keys": document::describe_traffic(&traffic[0]),
+            "busiest_clients": document::describe_traffic(&traffic[1]),
         });
         Ok(document.to_string().into())
     }

@@ -12,10 +12,12 @@ mod readiness;
 mod release_timer;
 mod saturation;
 mod scrubber;
+mod slow_requests;
 mod space_budget;
 mod startup;
 mod tasks;
 mod topology;
+mod traffic;
 mod unowned_data;
 mod worker;
 mod worker_inbox;
@@ -34,6 +36,7 @@ pub use self::backups::{BackupService, StoreEndpoint};
 use self::checkpoint::Checkpointer;
 use self::control::ControlDriver;
 use self::disk::DiskUse;
+use self::slow_requests::SlowRequestLog;
 pub use self::startup::run_store;
 use self::tasks::TaskPools;
 use self::worker::WorkerHandle;
@@ -64,6 +67,7 @@ struct Store {
     queue_limits: QueueLimits,
     local_reply_memory: Arc<torpor_flow::MemoryAccount>,
     disk_use: Mutex<DiskUse>,
+    slow_requests: SlowRequestLog,
     backup_service: Box<dyn BackupService>,
 }
 

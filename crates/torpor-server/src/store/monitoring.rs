@@ -13,6 +13,7 @@ use torpor_proto::inventory::Inventory;
 use torpor_proto::limits::{MAX_RESOLVED_LAG_MS, check_limit};
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{Reply, Response};
+use torpor_proto::traffic::{MAX_TRAFFIC_ENTRIES, rank_traffic};
 use torpor_proto::{Error, NodeId};
 use torpor_store::{Counter, Worker};
 
@@ -110,6 +111,15 @@ impl Store {
                 let keys = self.query_workers(Worker::list_contended_keys).await?;
                 Response::ContendedKeys(rank_contended_keys(keys))
             }
+            Inspection::GetTraffic(grouping) => {
+                let (now, workers) = (crate::clock::get_time(), self.workers.iter());
+                let entries = workers
+                    .flat_map(|it| it.traffic.list_entries(now, grouping, self.config.store));
+                Response::Traffic(rank_traffic(entries, MAX_TRAFFIC_ENTRIES))
+            }
+            Inspection::NameClients(ids) => Response::ClientNames(
+                ids.into_iter().map(|id| self.process.client_names.get_name(id)).collect(),
+            ),
             Inspection::ListSurvivors(key) => Response::Survivors(
                 self.query_workers(move |worker| worker.list_survivors(&key)).await?,
             ),

@@ -22,6 +22,7 @@ use super::disk::release_reserves_if_full;
 use super::dispatch::StoreCore;
 use super::host::StoreHost;
 use super::scrubber::run_scrubber;
+use super::slow_requests::SlowRequestLog;
 use super::tasks::TaskPools;
 use super::topology::list_nearest_members;
 use super::worker::{WorkerDriver, WorkerHandle};
@@ -145,6 +146,7 @@ async fn start_store(
         queue_limits: torpor_node::QueueLimits::new(options.get_queue_bytes()),
         local_reply_memory: MemoryBudget::new(options.node.get_client_bytes()).open_account(),
         disk_use: Default::default(),
+        slow_requests: SlowRequestLog::new(options.slow_request_threshold),
         backup_service: create_backup_service(StoreEndpoint {
             address: process.addresses.client.clone(),
             cluster: membership.cluster,

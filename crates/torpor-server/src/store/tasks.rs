@@ -89,7 +89,10 @@ impl Store {
         for token in tasks.iter().filter_map(Task::get_token) {
             let cause = format!("the disk of store {} does not answer reads", self.config.store);
             let reply = Err(Error::Unavailable(cause));
-            outbox.add_reply(self.finish_request(worker_index, token, &reply), reply);
+            outbox.add_reply(
+                self.finish_request(worker_index, token, clock::get_time(), &reply),
+                reply,
+            );
         }
         tasks.retain(|task| task.get_token().is_none());
         outbox.send_output();
@@ -108,13 +111,17 @@ impl Store {
         let (worker, mut outbox) = (&self.workers[worker_index], self.node.create_outbox());
         for task in tasks {
             let bypasses_log = task.bypasses_log();
-            let output = task.run(&*self.engine, clock::get_time());
+            let start_time = clock::get_time();
+            let output = task.run(&*self.engine, start_time);
             if bypasses_log {
                 self.advance_seals();
             }
             match output {
                 TaskOutput::Reply { token, reply } => {
-                    outbox.add_reply(self.finish_request(worker_index, token, &reply), reply);
+                    outbox.add_reply(
+                        self.finish_request(worker_index, token, start_time, &reply),
+                        reply,
+                    );
                 }
                 TaskOutput::Send { to, message } => {
                     add_message(&mut outbox, worker_index, to, message)

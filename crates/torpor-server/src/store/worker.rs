@@ -12,6 +12,8 @@ use torpor_proto::{MonotonicTime, NodeId, RegionId, cpu_cache};
 use torpor_store::{ControlInput, PrefetchDepth, Token, Worker, WorkerAction, WorkerInput};
 
 use super::saturation::SaturationMonitor;
+use super::slow_requests::RequestTrace;
+use super::traffic::{TrafficSampler, TrafficSamples};
 use super::worker_inbox::WorkerInbox;
 use super::{Store, list_samples};
 use crate::clock;
@@ -90,6 +92,7 @@ struct PendingReply {
     target: ReplyTarget,
     /// Set for a request whose latency is measured.
     arrival: Option<(RequestKind, MonotonicTime)>,
+    trace: Option<RequestTrace>,
 }
 
 /// The part of a worker that other threads use.
@@ -99,12 +102,18 @@ pub struct WorkerHandle {
     targets: Mutex<TokenTable<PendingReply>>,
     /// Published after each batch, so that a stuck worker does not block `/metrics`.
     pub samples: Mutex<Vec<Sample>>,
+    pub traffic: TrafficSamples,
 }
 
 impl WorkerHandle {
     pub fn new(event_loop: Arc<EventLoop>) -> Self {
         let targets = Mutex::new(TokenTable::new());
-        Self { inbox: WorkerInbox::new(event_loop), targets, samples: Mutex::default() }
+        Self {
+            inbox: WorkerInbox::new(event_loop),
+            targets,
+            samples: Mutex::default(),
+            traffic: TrafficSamples::default(),
+        }
     }
 
     pub fn push_input(&self, input: WorkerInput) {
@@ -115,21 +124,26 @@ impl WorkerHandle {
         &self,
         target: ReplyTarget,
         arrival: Option<(RequestKind, MonotonicTime)>,
+        trace: Option<RequestTrace>,
     ) -> Token {
-        Token(self.targets.lock().insert_waiter(PendingReply { target, arrival }))
+        Token(self.targets.lock().insert_waiter(PendingReply { target, arrival, trace }))
     }
 }
 
 impl Store {
     /// Records the request's latency, and returns where its reply goes.
-    pub fn finish_request(&self, worker_index: usize, token: Token, reply: &Reply) -> ReplyTarget {
+    pub fn finish_request(
+        &self,
+        worker_index: usize,
+        token: Token,
+        engine_start: MonotonicTime,
+        reply: &Reply,
+    ) -> ReplyTarget {
         let pending = self.workers[worker_index].targets.lock().remove_waiter(token.0);
+        let now = clock::get_time();
+        self.log_slow_request(pending.trace, engine_start, now, reply);
         if let Some((kind, received_at)) = pending.arrival {
-            self.node.metrics.latencies.record_request(
-                kind,
-                clock::get_time() - received_at,
-                reply,
-            );
+            self.node.metrics.latencies.record_request(kind, now - received_at, reply);
         }
         pending.target
     }
@@ -141,6 +155,7 @@ pub struct WorkerDriver {
     worker: Worker,
     outbox: Outbox,
     latencies: LatencyBatch,
+    traffic_sampler: TrafficSampler,
     control_inputs: Vec<ControlInput>,
     feed_saturation: SaturationMonitor,
     /// Empty between batches.
@@ -186,6 +201,7 @@ impl WorkerDriver {
         let (control_inputs, items, log_append_time) = Default::default();
         Self {
             latencies: store.node.metrics.latencies.create_batch(),
+            traffic_sampler: TrafficSampler::new(rand::random()),
             store,
             index,
             worker,
@@ -216,10 +232,12 @@ impl WorkerDriver {
             WorkerItem::Request { target, request, received_at, .. } => {
                 let arrival =
                     RequestKind::from_operation(&request.operation).zip(Some(received_at));
-                WorkerInput::Request { token: handle.create_token(target, arrival), request }
+                let trace = RequestTrace::from_request(&request, received_at, now);
+                self.traffic_sampler.observe_request(now, &request, &handle.traffic);
+                WorkerInput::Request { token: handle.create_token(target, arrival, trace), request }
             }
             WorkerItem::PollFeed { target, poll } => {
-                WorkerInput::PollFeed { token: handle.create_token(target, None), poll }
+                WorkerInput::PollFeed { token: handle.create_token(target, None, None), poll }
             }
             // A sample that ends earlier would report a saturated thread up to a round late.
             WorkerItem::Input(WorkerInput::FromControl(message)) if message.is_round() => {
@@ -242,13 +260,14 @@ impl WorkerDriver {
                     add_message(&mut self.outbox, self.index, to, message)
                 }
                 WorkerAction::Reply { token, reply } => {
-                    let PendingReply { target, arrival } =
+                    let PendingReply { target, arrival, trace } =
                         store.workers[self.index].targets.lock().remove_waiter(token.0);
                     if let Some((kind, received_at)) = arrival {
                         let (latencies, duration) =
                             (&store.node.metrics.latencies, now - received_at);
                         latencies.record_in_batch(&self.latencies, kind, duration, &reply);
                     }
+                    store.log_slow_request(trace, now, now, &reply);
                     has_gateway_reply |= matches!(target, ReplyTarget::Gateway { .. });
                     self.outbox.add_reply(target, reply);
                 }

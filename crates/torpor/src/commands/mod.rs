@@ -29,6 +29,7 @@ mod scenario;
 pub mod settings;
 pub mod status;
 pub mod store;
+pub mod top;
 pub mod txn;
 pub mod upgrade;
 pub mod verify;

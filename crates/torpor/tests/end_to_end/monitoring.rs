@@ -216,3 +216,46 @@ async fn log_is_json_on_request() {
     assert_eq!(event["level"], "INFO");
     assert!(event["message"].as_str().unwrap().contains("torpor init"), "{event}");
 }
+
+#[tokio::test]
+async fn top_names_the_busiest_key_region_and_client() {
+    let cluster = TestCluster::start_with_tls("b\nc\n").await;
+    let client = cluster.connect().await;
+    let region = client.get_region("b/hot").await.unwrap().descriptor.id.0;
+    crate::harness::wait_until("top shows the requests", async || {
+        client.put("c/written", "1").await.unwrap();
+        for key in ["a/cold", "b/hot", "b/hot", "b/hot"] {
+            client.get(key).await.unwrap();
+        }
+        let keys = cluster.run_json_object("top").await;
+        let regions = cluster.run_json_object("top --by region").await;
+        let clients = cluster.run_json_object("top --by client").await;
+        (&keys["reads"][0]["key"], &keys["writes"][0]["key"])
+            == (&"b/hot".into(), &"c/written".into())
+            && regions["reads"][0]["region"] == region
+            && clients["reads"][0]["client"] == "admin at 127.0.0.1"
+    })
+    .await;
+    assert!(cluster.run("top --by client").await.assert_success().contains("EXAMPLE KEY"));
+}
+
+#[tokio::test]
+async fn request_that_waits_for_a_paused_leader_is_logged_with_its_client_and_phases() {
+    let cluster = TestCluster::start().await;
+    cluster.put("a", "1").await;
+    let leader = cluster.connect().await.get_region("a").await.unwrap().leader.unwrap().0;
+    let stores = cluster.local.get_nodes().iter().filter(|node| node.name.starts_with("store"));
+    let (leaders, followers): (Vec<_>, Vec<_>) = stores.partition(|node| node.id == leader);
+    crate::harness::wait_until("a slow request is logged", async || {
+        cluster.local.pause_node(&leaders[0].name).unwrap();
+        cluster.local.pause_node(&followers[1].name).unwrap();
+        cluster.run(&format!("get a --store {} --timeout 1s", followers[0].id)).await;
+        [leaders[0], followers[1]]
+            .iter()
+            .for_each(|it| cluster.local.resume_node(&it.name).unwrap());
+        let log = std::fs::read_to_string(followers[0].get_log_path()).unwrap();
+        let fragments = ["slow request operation=\"read\"", "client=\"127.0.0.1\"", "region_ms="];
+        log.lines().any(|line| fragments.iter().all(|fragment| line.contains(fragment)))
+    })
+    .await;
+}

@@ -195,6 +195,13 @@ function drawContendedKeys({ contended_keys: keys, contended_keys_incomplete: is
   fillTable(getElement("contended-keys"), ["Key", "Conflicts"], rows, isIncomplete ? "Unknown." : "No conflicts.");
 }
 
+function drawTraffic(id, title, { entries, is_complete: isComplete }) {
+  getElement(`${id}-scope`).textContent = isComplete ? "last 10 s" : "incomplete: a store did not answer";
+  const rows = entries.map(({ name, is_write: isWrite, per_s: rate }) =>
+    [createElement("code", "", name), isWrite ? "writes" : "reads", compactFormat.format(rate)]);
+  fillTable(getElement(id), [title, "Kind", "Per second"], rows, isComplete ? "No requests." : "Unknown.");
+}
+
 function showVerdict(text, color, notice) {
   Object.assign(getElement("verdict"), { textContent: text, className: `badge ${color}` });
   Object.assign(getElement("notice"), { textContent: notice, hidden: !notice });
@@ -233,6 +240,8 @@ function drawPage(status) {
   drawZones(status.cluster, status.max_lag_ms);
   drawFeeds(status.feeds);
   drawContendedKeys(status.cluster);
+  drawTraffic("busiest-keys", "Key", status.busiest_keys);
+  drawTraffic("busiest-clients", "Client", status.busiest_clients);
 }
 
 let expiryTimer;
