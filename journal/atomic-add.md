@@ -27,3 +27,9 @@ Across regions, attempts share the counter's lock. The log, the engine and feeds
 | | It always goes through a coordinator while any lock exists | Those locks would keep a hot counter locked for ever. Only locks of several regions redirect, so the redirected ones drain once, in about one commit's time |
 | A new leader needs a counter's value | Each lock stores it | Every resolution would rewrite the other locks. The leader reads it once, in a task if it is not cached |
 | A caller needs the result | The retry record stores it | It is unknown when a shared lock commits. The caller reads the key at the commit timestamp |
+
+## Results
+
+On four cores, one key took 48,600 to 50,900 adds a second, and 7,600 to 7,700 across regions. The goals of 80,000 and 20,000 are for
+a whole machine, which was not measured. Across regions, 6% of the CPU time is the search for the first of about 500 pending adds. All of
+it falls on the counter's worker, so an ordered set is the next step.

@@ -45,6 +45,8 @@ So deferral saves 13 to 16% of the messages, and **neither change has a measurab
 share packets anyway. It is kept for larger clusters, whose links carry few messages in each packet. That gain is not measured. Its
 cost is that more reads meet a lock and ask for its decision: 306 instead of 170 in the first pair of runs of the mix.
 
+At saturation on the same cores, a transfer took 706, 747 and 705 µs without deferral, and 714, 728 and 721 µs with it.
+
 ## What remains
 
 A transfer still has six entries. The goal of 300 µs is missed. No part of the profile dominates:

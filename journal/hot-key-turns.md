@@ -32,6 +32,18 @@ the other columns, 500 transfers arrive at a fixed rate, and one of six stores f
 The other accounts were absent in these runs. An absent row has no timestamp, so the first snapshot never counted, and its row shows only that
 the additional read costs nothing.
 
+On processes, one binary with a temporary switch ran `workloads/hot-transfers.toml` alternately without and with all changes, including the
+[deferred resolutions](deferred-resolutions.md). Everything shared four cores of a busy machine.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 32 in flight: transfers/s | 384, 415, 410 | 427, 479, 418 |
+| One of six stores frozen, 200/s: failed | 0, 0, 0 | 0, 0, 0 |
+| The same at 450/s, of which the hottest account gets about 100: failed | 580, 427, 528 | 239, 164, 207 |
+
+A key that is offered more than its capacity still refuses the excess. The Remora mix at 140,000/s with a frozen store, which had
+400 to 1,200 failures, needs a whole machine and was not run again (`scripts/measure-performance.sh frozen-store`).
+
 ## Options that were not built
 
 | Option | Reason |
