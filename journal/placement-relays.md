@@ -47,3 +47,25 @@ the median transaction took 64 ms before these changes and 75 ms after, in one r
 
 **Question for separate machines:** do relays work under load, and do a member's packets stay level from 30 stores to 75, also while
 a member or a zone is down? 75 is the smallest cluster with relays. One machine cannot fill their frames.
+
+## 75 stores (commit 1e052d7e with the changes above)
+
+Yes. The Remora mix ran at 137,500/s on 500,000 regions, from 360 cold clients on 24 machines, with the [rehearsal's](rehearsal.md)
+faults; the paused store was a relay. In one run it served 99.91% without a violation, and the worst lag was 1.6 s. The round trip was
+2.5 to 3.9 ms. A recorded history passed its check, through a final power loss of every store and then every member.
+
+| Busiest member, per second | 30 stores | 75 stores |
+| --- | --- | --- |
+| Packets sent | 4,700 | 6,900 |
+| Of those, writes to stores; to members | 2,100; 1,800 | 2,700; 1,800 |
+| Packets with the leader killed | 9,600 | 8,300 |
+| Packets with a zone cut off | 8,100 | 6,400 |
+
+Both kinds of write have reached their limits at 75 stores, and `frame_rates.rs` shows the same frames for 300 and 1,000. What still
+grows is about two packets a second for each store's reports and heartbeats, and six for each feed consumer. So 300 stores with 90 consumers
+should give **7,800 packets, and 9,200 with a member down**. That is an estimate, and close to the limit of 10,000.
+
+The costs: a store got 69 batches of timestamps a second instead of 160, so each took about 14 ms, and the transaction p50 was 55 ms
+instead of 38. The workloads differ too. A store sent 6,100 packets a second instead of 5,000, at 62% CPU.
+
+**Seen, not fixed:** leaderships returned to a zone for 30 s, and up to 28 stores counted as catching up meanwhile, although 25 had been away.
