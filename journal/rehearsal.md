@@ -19,3 +19,5 @@ cut off at 110 s for 25 s. The clients reached their full rate in their second s
 - Gathering the hot regions took 70 s, in which the read p99 was two to three times as high as afterwards.
 
 **Question for the next runs:** what do the fixes of these findings gain, and does the final build still pass?
+
+**Question for 21 stores:** beside 0.2.0 in one cluster, does a store now stay under 4,500 packets a second and 55% CPU, at half the median latencies?
