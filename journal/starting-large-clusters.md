@@ -33,3 +33,18 @@ store-1,placement-leader --zone zone-b`, one run each. The cluster served after 
 | On one saturated disk, with a quarter of the CPU time stolen | 11,000, which saturated the one load thread | 0.64 s | 1.6 s | 39 s | 3,470,000; 1,370,000 |
 
 **Open:** in the second run each region campaigned five times, and the cluster had not recovered 25 s later.
+
+## 10 million regions on 30 stores
+
+Each store had a million replicas, one worker and about one core, and the data was in memory.
+
+| Start | Result |
+| --- | --- |
+| `torpor cluster up`, before the hash was fixed; twice | No regions after 150 s and 73 s |
+| `torpor cluster up` | Every region had a leader after 27 s. A put succeeded at once, and 7 s later the cluster was healthy. An idle store took 0.02 cores, 570 MB and 17 KB/s |
+| `bench scenario failover`; twice | A request timed out, or the run made no progress. In the run with logs, stores reported `worker_stalled` and kept suspecting each other, at full CPU |
+| The same, with a grace period that covers the first exchange of claims | The same, only it began after the first resolved timestamps. Not merged |
+
+**Open: such a cluster can collapse right after its start,** so the lag of a store's failure was not measured. Once one store is suspected, its 333,000 elections
+probably stall its neighbors in turn. The first trigger is unknown. The guess that it is the first round was wrong, or incomplete. The scenario's feed
+subscribes to every replica at that time, and should be examined next.

@@ -110,11 +110,13 @@ impl WitnessPlanner {
         (std::mem::replace(&mut self.published_epoch, sets.epoch) < sets.epoch).then_some(sets)
     }
 
-    /// Returns the set to change to, in which a failed witness stays for `REMOVAL_DELAY`.
+    /// Returns the set to change to, in which a failed witness stays for `REMOVAL_DELAY`, and then until
+    /// another witness of its zone has reported.
     fn choose_target(&mut self, context: &Context) -> WitnessSet {
         let sets = &self.change.sets;
         let previous = sets.incoming.as_ref().unwrap_or(&sets.current);
-        let mut target = choose_witnesses(previous, context);
+        let running = choose_witnesses(previous, context);
+        let mut target = running.clone();
         let previous_times = std::mem::take(&mut self.removal_times);
         for record in context.directory.list_stores().filter(|it| it.state == StoreState::Active) {
             let store = record.info.id;
@@ -122,7 +124,14 @@ impl WitnessPlanner {
                 let time =
                     previous_times.get(&store).copied().unwrap_or(context.now + REMOVAL_DELAY);
                 self.removal_times.insert(store, time);
-                if context.now < time {
+                // A store that has failed meanwhile still counts as up, and must not be left alone.
+                let has_reported_since = |other: &NodeRecord| {
+                    let silence = context.liveness.get_silence(other.info.id);
+                    other.info.zone == record.info.zone
+                        && running.contains_store(other.info.id)
+                        && silence.is_some_and(|silence| time + silence <= context.now)
+                };
+                if !context.directory.list_stores().any(has_reported_since) {
                     target.insert_store(store, ZoneId::from_name(&record.info.zone));
                 }
             }
