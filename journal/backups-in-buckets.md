@@ -14,6 +14,10 @@ which lost 544 of 3,526 charges in a trial, and it dropped the named feeds. Only
 A job can run twice or late. So a chunk in a bucket is named by its checksum, a restored batch carries a read set, and the manifest is
 replaced by a conditional put. A directory stays with the command: a path means nothing on another machine.
 
+The first version wrote chunks in key order. A split leaves both halves on the same stores, so a restore into nine stores wrote everything
+to three, and the balancer moved two thirds of it. Now the command first places one empty range on each triple of stores, and writes all
+ranges at once. A backup reads such ranges at once too, or that layout would have serialized it.
+
 ## Why a restore commits transactions
 
 Ingesting a table costs a store about a fifth of the CPU of committing its rows. But a table enters a replica outside its log. Its rows would
@@ -44,6 +48,10 @@ A consumer's checkpoint is a timestamp of the old cluster, and restored rows hav
 
 The price is one commit latency for each unacknowledged transaction. A full backup takes its snapshot at the oldest acknowledged position, so
 that it has those transactions. The restore's marker would have appeared in feeds over all keys, so a restored feed excludes that key.
+
+Expiry broke this: the new cluster deleted overdue keys in the middle of the restore. Tolerating those deletions would have hidden them from
+the restored feeds, and wide batches would conflict with them without end. So the stores pause expiry while they see a restore's hold, and
+the first row with a deadline waits for their next poll. A store that is late makes the restore fail, as any writer does.
 
 ## A prefix
 

@@ -79,7 +79,7 @@ pub async fn run(args: Args) -> Result<()> {
             FeedOutcome::Omitted => (
                 "omitted",
                 Some(
-                    "is not restored, because it had not acknowledged changes that precede this backup",
+                    "is not restored, because it needs changes that precede this backup or its --max-hold",
                 ),
             ),
         };

@@ -1,10 +1,11 @@
 //! Restores of named feeds, and of one prefix into a running cluster.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use serde_json::{Value, json};
-use torpor_bulk::{PrefixOptions, Progress, RestoreOptions, restore_backup};
-use torpor_client::{KeyRange, Mutation, ScanOptions};
+use torpor_bulk::{FeedOutcome, PrefixOptions, Progress, RestoreOptions, restore_backup};
+use torpor_client::{CreateFeedOptions, FeedDefinition, KeyRange, Mutation, ScanOptions};
 
 use crate::bulk_support::{advance_until, assert_rows, generate_rows, load_rows};
 use crate::harness::{TestCluster, wait_until};
@@ -153,4 +154,35 @@ async fn overdue_keys_expire_only_after_the_restore_and_its_feeds_deliver_that()
     let (txns, _) = consume_feed(&target, "--name billing").await;
     let old_values = Vec::from_iter(txns.iter().map(|txn| &txn[1][0]["old_value"]));
     assert!(old_values == ["1"] || !is_unexpired, "{txns:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_that_outlasts_the_max_hold_of_a_feed_omits_only_that_feed() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let (client, directory) = (target.connect().await, source.directory.path().join("backup"));
+    let backup = format!("backup {}", directory.display());
+    source.run_json(&backup).await;
+    source.run_json("feed create billing").await;
+    source.run_json("feed create brief --max-hold 3s").await;
+    source.put("a", "1").await;
+    source.run_json(&backup).await;
+    let progress = Progress::default();
+    let mut restore =
+        pin!(restore_backup(&client, &directory, RestoreOptions::default(), &progress));
+    advance_until(restore.as_mut(), &progress, |state| {
+        state.stage == "Restoring" && state.row_count > 0
+    })
+    .await;
+    let definition =
+        FeedDefinition { max_hold: Some(Duration::from_secs(3)), ..Default::default() };
+    let start_ts = Some(client.get_timestamp().await.unwrap());
+    let options = CreateFeedOptions { definition, start_ts, allows_existing: false };
+    wait_until("the replay is older than max_hold", async || {
+        client.create_feed("probe", options.clone()).await.is_err()
+            || client.drop_feed("probe").await.is_err()
+    })
+    .await;
+    let expected =
+        [("billing".into(), FeedOutcome::Restored), ("brief".into(), FeedOutcome::Omitted)];
+    assert_eq!(restore.await.unwrap().feeds, expected);
 }

@@ -113,7 +113,7 @@ pub async fn continue_log(
         let definition = FeedDefinition {
             shard_count: log.shard_count,
             shard_by: Some(ShardBy::Transaction),
-            max_hold: Some(max_hold.unwrap_or(DEFAULT_MAX_HOLD).max(age + TAKEOVER_TIMEOUT)),
+            max_hold: Some(age + max_hold.unwrap_or(DEFAULT_MAX_HOLD).max(TAKEOVER_TIMEOUT)),
             purpose: Some(FeedPurpose::ChangeLog {
                 url: bucket.get_url().into(),
                 start_ts: log.start_ts,

@@ -81,7 +81,7 @@ pub enum FeedOutcome {
     Restored,
     /// It had acknowledged changes that are not restored, and continues at the restored timestamp.
     Rewound,
-    /// It needs changes that the backup lacks, so it is not restored.
+    /// It needs changes that the backup lacks, or that are older than its `max_hold`, so it is not restored.
     Omitted,
 }
 
@@ -159,7 +159,7 @@ async fn run_restore(
     Marker::read(client, plan, &chunks).await?;
     replay::check_catalog(client, plan).await?;
     let pool = StorePool::connect(client, &plan.storage).await?;
-    let summary = plan.verify_files(&all_keys, pool.as_ref(), progress).await?;
+    let mut summary = plan.verify_files(&all_keys, pool.as_ref(), progress).await?;
     let mut marker = Marker::read(client, plan, &chunks).await?;
     let (is_resumed, run) = (marker.is_stored(), marker.get_run());
     // The hold follows the stored marker, which the next run starts from.
@@ -174,10 +174,13 @@ async fn run_restore(
         progress.start_stage("Restoring", Some(summary.byte_count - written_bytes));
         write_snapshot(client, plan, remaining_chunks, pool, &mut marker, progress).await?;
         write_changes(client, plan, &mut marker, progress).await?;
-        replay::restore_catalog(client, plan, &mut marker, progress).await?;
-        marker.complete_restore().await
+        let omitted_feeds = replay::restore_catalog(client, plan, &mut marker, progress).await?;
+        marker.complete_restore().await.map(|()| omitted_feeds)
     };
-    hold.run_held(|| run.get_saved_ts(), write).await.context(INTERRUPTION)?;
+    let omitted_feeds = hold.run_held(|| run.get_saved_ts(), write).await.context(INTERRUPTION)?;
+    for (_, outcome) in summary.feeds.iter_mut().filter(|(name, _)| omitted_feeds.contains(name)) {
+        *outcome = FeedOutcome::Omitted;
+    }
     Ok(RestoreSummary { is_resumed, ..summary })
 }
 

@@ -56,12 +56,14 @@ pub(super) async fn check_catalog(client: &Client, plan: &RestorePlan) -> Result
     Ok(())
 }
 
+/// Returns the feeds that are left out, because the replay has outlasted their `max_hold`.
 pub(super) async fn restore_catalog(
     client: &Client,
     plan: &RestorePlan,
     marker: &mut Marker,
     progress: &Progress,
-) -> Result<()> {
+) -> Result<Vec<String>> {
+    let mut omitted_feeds = Vec::new();
     if !plan.catalog.feeds.is_empty() {
         if marker.stages.replay_start_ts.is_none() {
             marker.stages.replay_start_ts = Some(client.get_timestamp().await?);
@@ -80,16 +82,18 @@ pub(super) async fn restore_catalog(
         // A replaced run must not drop a feed of its successor.
         replay.run.raise_read_ts().await?;
         for feed in &plan.catalog.feeds {
-            replay
-                .create_feed(plan, feed)
-                .await
-                .with_context(|| format!("cannot restore feed {:?}", feed.name))?;
+            match replay.create_feed(plan, feed).await {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::TooOld(_))) => {
+                    omitted_feeds.push(feed.name.clone());
+                }
+                result => result.with_context(|| format!("cannot restore feed {:?}", feed.name))?,
+            }
         }
     }
     if !plan.catalog.settings.is_empty() {
         client.update_settings(plan.catalog.settings.clone()).await?;
     }
-    Ok(())
+    Ok(omitted_feeds)
 }
 
 impl Replay<'_> {
