@@ -263,7 +263,7 @@ impl BulkRun {
         let victims = Vec::from_iter(cluster.get_nodes().iter().filter(is_leader).cloned());
         ensure!(victims.iter().any(|node| node.role == Role::Store), "the region has no leader");
 
-        let line = format!("restore {backup}");
+        let (line, start_ts) = (format!("restore {backup}"), client.get_timestamp().await?);
         self.spawn_restore(&command_line, &client, &line, true).await?.kill().await?;
         // A restore that has removed its marker is complete, also if it was killed before its exit.
         if client.get(RESTORE_MARKER_KEY).await?.is_some() {
@@ -284,7 +284,9 @@ impl BulkRun {
             };
             try_join(complete_command(command, fault, fault_duration / 4), repair).await?;
         }
-        command_line.run("export --output export.jsonl").await.map(drop)
+        // The restored keys whose deadline has passed expire after that moment.
+        let end_ts = find_restore_end(&client, start_ts).await?;
+        command_line.run(&format!("export --output export.jsonl --at {end_ts}")).await.map(drop)
     }
 
     /// Returns once the restore has verified the backup and has written its marker, or has exited.
@@ -316,6 +318,22 @@ impl BulkRun {
         }
         self.history.append(BulkEvent::Snapshot { source: source.into(), ts, rows });
         Ok(())
+    }
+}
+
+/// Returns the timestamp at which a restore that began after `start_ts` deleted its marker.
+async fn find_restore_end(client: &Client, start_ts: torpor_client::Timestamp) -> Result<u64> {
+    let ranges = vec![KeyRange::from_key(RESTORE_MARKER_KEY)];
+    let start = FeedStart::After(start_ts);
+    let mut feed = client.subscribe(FeedOptions { ranges, start, ..Default::default() }).await?;
+    loop {
+        for event in tokio::time::timeout(STEP_TIMEOUT, feed.read_events()).await?? {
+            if let FeedEvent::Txn(txn) = event
+                && txn.mutations[0].is_deletion()
+            {
+                return Ok(txn.commit_ts.0);
+            }
+        }
     }
 }
 
