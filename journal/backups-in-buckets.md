@@ -25,6 +25,21 @@ appear below published resolved timestamps, a follower's incremental snapshot wo
 key whose deletion has been collected. Each needs a rule in the replication protocol, and 0.2.0 promises that feeds see restored rows.
 That was not built, so **a restore misses its target of 100 MB/s for each store**; see [the figures](../docs/performance.md#backups-and-repair).
 
+| One run each, 2 GB on three stores, `--memory 256MB` | Before (8052d491, a directory) | After (cccb1a6f, a bucket) |
+| --- | --- | --- |
+| Refill; bytes written per table byte | 73 MB/s; 6.26 | 162 MB/s; 1.09 |
+| Backup; the stores' CPU per GB | 351 MB/s; 6 s | 382 MB/s; 14 s, now with compression and upload |
+| Restore; the stores' CPU per GB | 53 MB/s; 123 s | **43 MB/s**; 156 s |
+| Transaction p99 alone, and during backups | 6.5 and 22.5 ms | 5.5 and 25.2 ms |
+
+So three stores gain nothing, and only nine show the point: 894 and 85 MB/s. The slower restore was not isolated. Compaction was 30% of a
+profile, and nine chunks at once instead of six may make more flushed files overlap. The target of twice the p99 is missed. In a profile of
+a backup, 28% of the samples were on a worker's thread, which sends the scanned pages; a connection outside the workers was not tried.
+
+Nine stores under load were then killed and paused at random, as were members and the command. A restore of a logged moment into six stores,
+under eleven more faults, equaled `export --at` of the source, and its feed delivered the same 591 transactions. It held over four times the
+data in versions, because a repeated job writes its whole chunk again.
+
 ## The change log
 
 A named feed already has what the log needs: shards, fencing, held history and a lag alert. Its definition now also holds the URL. Each
