@@ -179,6 +179,7 @@ in 20 minutes, because an edit matched a part of an expression. The table's test
 | The script's assertion states the promise, and no checker does | 4 | The assertion counts |
 | A failed recovery hid the product's assertion from the tool | 1 | The tool reports both |
 
-The two others were of expiry. The redundant mutations were not run again, since each takes every script: about 15 CPU minutes.
+The two others were of expiry. Twenty minutes of other changes later, `changed_claim_is_not_sent` had lost its script, and 400 seeds missed
+`repeated_lock_is_added`, which now shows only as a stalled feed. The redundant mutations were not run again, since each takes every script: about 15 CPU minutes.
 
 Without the refusal of a late certification, 10 of the 75 `restores` seeds below 600 violate durability or serializability.

@@ -137,8 +137,10 @@ These remain open.
 | 41004585 | 3.04 s of lag: a new leader inherits a joint configuration, over links of 170 ms |
 | 51000914 | 3.15 s of lag: two elections of the placement leader over a link of up to 200 ms, and then a region's |
 | 52002489 | 3.15 s of lag with a limit of two campaigns. The only voter that could win campaigned 2.5 s after it had refused the other. We infer that it waited for that limit |
-| 8800014 | A leader was still rated slow 5 s after a stall, and was replaced when its followers reached each other again. A script did not reproduce it |
-| 52002432 | A put took 267 ms after an overload, where 250 ms are allowed. Not traced |
+| 8800014, 53000558 | A leader was still rated slow 5 s after a stall, and was replaced once its followers were fit. A budget for that passed the second seed, but made the checker accept 21% of its made-up elections instead of 18%, so it was not kept |
+| 52002432, 53000862, 53000657 | A put across regions is up to 65 ms too slow after an overload, or too few requests succeed during one. Not traced |
+| 53000652, 53000797 | An election without a budget, while partial cuts keep timestamps from some voters. Not traced further |
+| 53001411 | 3.15 s of lag. Not traced |
 | 31008681 | Late answers to a read's repeated query, as in 3052 |
 | 41003739 | An election without a budget after a partial cut. Not traced further |
 
