@@ -21,3 +21,5 @@ cut off at 110 s for 25 s. The clients reached their full rate in their second s
 **Question for the next runs:** what do the fixes of these findings gain, and does the final build still pass?
 
 **Question for 21 stores:** beside 0.2.0 in one cluster, does a store now stay under 4,500 packets a second and 55% CPU, at half the median latencies?
+
+**Question after two failed runs:** is the later build worse, or were the machines? The builds alternate in one cluster.
