@@ -27,3 +27,8 @@ administrator's stolen certificate could revoke all the others. A list's expiry 
 
 `backup` breaks the linear order of the roles: a writer must not hold history, and a backup job must not write. `monitor` is a
 principal with no key range, so the masks for prefixes already hide every key from it.
+
+## A mistake
+
+The LUKS commands were first in `docs/deployment.md`, every shell block of which a test runs. Only the absence of `cryptsetup`
+stopped that test. They are now in `docs/packaging.md`, and nothing has run them.

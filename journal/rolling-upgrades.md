@@ -42,11 +42,12 @@ stores (`torpor-placement/tests/service/upgrades.rs`), and the refusals with rea
 The test restarts all 9 nodes three times (up, back, up). It kills a store just before `finalize`, and the placement leader
 between the two steps. The previous release's binary runs the Remora mix throughout.
 
-One run, with 6 stores, 300 regions and 1,100 operations/s for 240 s, on two cores of a busy machine at optimization level 1:
+Two runs on different commits, with 6 stores, 300 regions and 1,100 operations/s for 240 and 180 s, on two cores of a busy machine at optimization level 1:
 
 | Errors | Violations | Lag p99 | Highest lag | Transaction p99 | Read p99 |
 | --- | --- | --- | --- | --- | --- |
 | 0 | 0 | 303 ms | 610 ms | 44 ms | 16 ms |
+| 0 | 0 | 303 ms | 406 ms | 25 ms | 8 ms |
 
 The simulator runs one version only.
 
