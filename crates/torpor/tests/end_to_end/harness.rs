@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::process::Stdio;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
@@ -18,8 +19,11 @@ pub const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 /// A test cluster has one region for each of the prefixes `a` to `d`.
 pub const REGION_COUNT: usize = 4;
 
-/// Bounds the processes and the disk space that concurrent tests use.
-static CLUSTER_SLOTS: Semaphore = Semaphore::const_new(4);
+/// Bounds the processes and the disk space that concurrent tests use. Each cluster gets about four cores.
+static CLUSTER_SLOTS: LazyLock<Semaphore> = LazyLock::new(|| {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    Semaphore::new((core_count / 4).clamp(4, 8))
+});
 
 pub async fn acquire_cluster_slot() -> SemaphorePermit<'static> {
     CLUSTER_SLOTS.acquire().await.unwrap()
