@@ -9,7 +9,7 @@ PYTHON_SOURCES := clients/python/src/torpor examples/billing/billing.py examples
 PYTHON_TEST_DIRECTORIES := clients/python/tests examples/billing
 PYTHON_PACKAGE_ROOT := clients/python/src
 
-.PHONY: build dist demo test fault-test mutation-test fuzz upgrade-fixture lint prerequisites clean
+.PHONY: build dist demo test fault-test mutation-test fuzz upgrade-fixture schemas lint prerequisites clean
 .PHONY: python-environment python-stubs python-lint python-test python-installation-test process-test monitoring-test
 .PHONY: audit-test audit-self-test power-loss-test upgrade-test
 
@@ -53,6 +53,10 @@ fuzz: prerequisites
 upgrade-fixture: prerequisites
 	$(if $(and $(BINARY),$(RELEASE)),,$(error pass both, as in: make upgrade-fixture BINARY=bin/torpor RELEASE=0.2.0))
 	TORPOR_FIXTURE_RELEASE=$(RELEASE) TORPOR_FIXTURE_BINARY=$(abspath $(BINARY)) $(CARGO) test --release --locked -p torpor --test end_to_end cluster_of_each_release
+
+# Rewrites the snapshots of the newest cluster version's encodings. That version must not be released yet.
+schemas: prerequisites
+	TORPOR_UPDATE_SCHEMAS=1 $(CARGO) test --release --locked --workspace --lib schema_is_frozen
 
 lint: prerequisites
 	cargo fmt --all --check

@@ -51,6 +51,20 @@ Two runs on different commits, with 6 stores, 300 regions and 1,100 operations/s
 
 The simulator runs one version only.
 
+## Frozen encodings
+
+Postcard is positional, so one added field breaks every older decoder. `crates/torpor-schema` writes one line for each struct
+and each variant that is sent or stored, and samples of the custom encodings. A test in each crate compares them with the
+snapshot of the binary's version, and requires every line of the previous version's.
+
+`serde-reflection` 0.7 was the first choice, and was rejected after reading its source. It refuses an enum without variants,
+which reserves an index in the placement log. It needs each nested enum to be traced by name, although many are private. It
+also builds complete values, which a validating type such as `RoutePage` refuses. The replacement follows one path through a
+type and then aborts, so it needs only the root types.
+
+A renamed type or field changes lines although no byte changes. Rename it in the previous version's snapshot too. The snapshots
+do not cover the JSON files, whose new fields need defaults, or the meaning of a field. The fixtures of each release do.
+
 ## The last stop
 
 No code for the peer protocol of 0.2.0 remains. A node with a directory of that release asks the nodes in its topology file

@@ -130,3 +130,8 @@ pub fn build_scan_response(
     let checkpoint = checkpoint.unwrap_or_default();
     v1::ScanResponse { rows: rows.collect(), read_ts: read_ts.0, next_page_token, checkpoint }
 }
+
+#[test]
+fn schema_is_frozen() {
+    torpor_schema::Schema::default().add_type::<PageToken>("page token").assert_snapshot("scan");
+}

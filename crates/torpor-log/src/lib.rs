@@ -32,6 +32,8 @@ mod error;
 mod log;
 mod manifest;
 mod recovery;
+#[cfg(test)]
+mod schema;
 
 use serde::{Deserialize, Serialize};
 pub use torpor_proto::stamp::SyncPosition;

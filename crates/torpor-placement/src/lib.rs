@@ -23,6 +23,8 @@ mod pacing;
 mod rebuild;
 mod recovery;
 mod scheduler;
+#[cfg(test)]
+mod schema;
 mod state;
 mod status;
 mod timelines;

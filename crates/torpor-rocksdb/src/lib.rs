@@ -29,6 +29,8 @@ mod partition;
 mod read_tracker;
 mod row_cache;
 mod scan;
+#[cfg(test)]
+mod schema;
 mod scrubber;
 mod space_use;
 mod span_points;

@@ -36,7 +36,7 @@ pub fn get_first_live_bucket(family: Family, point: CollectionPoint) -> u64 {
     get_bucket(if is_changes { point.history_ts.physical_ms() } else { point.first_try_ms })
 }
 
-fn encode_pack_key(bucket: u64, flush_number: u64, entry_key: &[u8]) -> Vec<u8> {
+pub fn encode_pack_key(bucket: u64, flush_number: u64, entry_key: &[u8]) -> Vec<u8> {
     [&bucket.to_be_bytes(), &flush_number.to_be_bytes(), entry_key].concat()
 }
 
@@ -49,6 +49,11 @@ pub struct Pack {
 }
 
 impl Pack {
+    #[cfg(test)]
+    pub fn get_entries(&self) -> &[u8] {
+        &self.entries
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

@@ -42,6 +42,8 @@ mod placement_gauges;
 mod process;
 mod readiness;
 mod route_reader;
+#[cfg(test)]
+mod schema;
 mod seal;
 mod shutdown;
 mod status_page;

@@ -22,6 +22,8 @@ mod read;
 mod recovery;
 mod region;
 mod replica;
+#[cfg(test)]
+mod schema;
 mod stored_log;
 mod task;
 mod txn;

@@ -49,6 +49,8 @@ mod message;
 mod peers;
 mod record;
 mod registry;
+#[cfg(test)]
+mod schema;
 mod startup;
 mod witness;
 mod witness_sets;

@@ -14,6 +14,9 @@ mod compaction;
 mod probes;
 mod survey;
 
+#[cfg(test)]
+pub use self::probes::Probe;
+
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::ops::Bound::{Excluded, Included};

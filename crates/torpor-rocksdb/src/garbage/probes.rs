@@ -18,7 +18,7 @@ const MIN_PROBES_PER_FILE: u64 = 32;
 const VERSION_OVERHEAD_BYTES: usize = 128;
 
 /// A version key, and the number of versions for which it stands.
-type Probe = (Bytes, f32);
+pub type Probe = (Bytes, f32);
 
 /// Selects the probes of one flush. Their lookups can read the disk, so the flush leaves them to the collector.
 pub struct ProbeWriter {

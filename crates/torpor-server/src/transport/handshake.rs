@@ -178,3 +178,10 @@ async fn read_message<T: DeserializeOwned>(stream: &mut ByteStream) -> Result<T,
         stream.fill_buffer().await?;
     }
 }
+
+#[test]
+fn schema_is_frozen() {
+    torpor_schema::Schema::default()
+        .add_type::<(Hello, Answer, Confirmation)>("handshake")
+        .assert_snapshot("handshake");
+}
