@@ -60,7 +60,7 @@ a member the other members and the stores. A node that starts behind what a witn
   then serves with the third zone, without those writes. That breaks the promise, and is a [known issue](../docs/known-issues.md). Do not restore snapshots into a cluster that lacks a zone.
 - An old disk that has served stops at the first objection. Each peer that saw what it forgot stops too, before it handles
   a message of a node that has continued with that disk. All keep their data, and `status` shows [`diverged`](../docs/runbook.md#diverged).
-- Witnesses see only the log. A [seal](../crates/torpor-server/src/seal.rs) in the log and in the engine shows whether
+- Witnesses see only the log. A [seal](../crates/torpor-server/src/storage_generation.rs) in the log and in the engine shows whether
   the two belong together.
 - If all nodes are restored from copies of one moment, no witness is left to object. The cluster serves the copy, and
   [refuses the checkpoints and backups](../docs/disaster-recovery.md#rolling-back-every-node) of the abandoned history.

@@ -284,6 +284,6 @@ requests are queued at the region's keys. A store that is asked to stop suspects
 | A read of history checks the collection point after it has read | The point only rises, so the data was still there | [`read/lookup.rs`](../../crates/torpor-store/src/read/lookup.rs) |
 
 The collection point is one value for the whole cluster, and the oldest named feed holds it back. Keys that no
-such feed covers have a higher [span point](../../crates/torpor-proto/src/span_points.rs), below which only overwritten
+such feed covers have a higher [span point](../../crates/torpor-proto/src/range_safe_points.rs), below which only overwritten
 versions are dropped. Reads and feeds check both, and a snapshot carries both. Each engine collects in the
 background, so collection proposes nothing and wakes no region.

@@ -36,7 +36,7 @@ pub use torpor_api::v1::WatchEvent;
 pub use torpor_api::v1::watch_event::Event as WatchUpdate;
 pub use torpor_proto::add::{AddFailure, Increment};
 pub use torpor_proto::checksum::RowDigest;
-pub use torpor_proto::disaster::{Gap, GapSpan, Survivor};
+pub use torpor_proto::disaster::{Gap, GapSpan, SurvivingReplica};
 pub use torpor_proto::expiry::Expiry;
 pub use torpor_proto::feed::ShardBy;
 pub use torpor_proto::named_feed::{FeedDefinition, NamedFeed};

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use torpor_proto::placement::CollectionPoint;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::placement::GcSafePoint;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::txn::{RecordedOutcome, RetryKey};
 use torpor_proto::{Key, KeyRange, Timestamp};
 
@@ -47,37 +47,37 @@ impl CachedEngine {
         self.0.prefetch_keys(keys);
     }
 
-    pub fn raise_collection_point(&self, point: CollectionPoint) {
-        self.0.raise_collection_point(point);
+    pub fn raise_gc_safe_point(&self, point: GcSafePoint) {
+        self.0.raise_gc_safe_point(point);
     }
 
-    pub fn raise_span_points(&self, points: &SpanPoints) {
-        self.0.raise_span_points(points);
+    pub fn raise_range_safe_points(&self, points: &RangeSafePoints) {
+        self.0.raise_range_safe_points(points);
     }
 
-    pub fn get_collection_point(&self) -> CollectionPoint {
-        self.0.get_collection_point()
+    pub fn get_gc_safe_point(&self) -> GcSafePoint {
+        self.0.get_gc_safe_point()
     }
 
-    pub fn get_span_points_above(&self, timestamp: Timestamp) -> Option<SpanPoints> {
-        self.0.get_span_points_above(timestamp)
+    pub fn get_range_safe_points_above(&self, timestamp: Timestamp) -> Option<RangeSafePoints> {
+        self.0.get_range_safe_points_above(timestamp)
     }
 }
 
 /// What a check for collected history reads, through either handle.
 pub trait HistoryBounds {
-    /// Returns the collection point, and the span points unless they are all at or below `timestamp`.
-    fn get_history_bounds(&self, timestamp: Timestamp) -> (CollectionPoint, Option<SpanPoints>);
+    /// Returns the GC safe point, and the range safe points unless they are all at or below `timestamp`.
+    fn get_history_bounds(&self, timestamp: Timestamp) -> (GcSafePoint, Option<RangeSafePoints>);
 }
 
 impl HistoryBounds for dyn Engine + '_ {
-    fn get_history_bounds(&self, timestamp: Timestamp) -> (CollectionPoint, Option<SpanPoints>) {
-        (self.get_collection_point(), self.get_span_points_above(timestamp))
+    fn get_history_bounds(&self, timestamp: Timestamp) -> (GcSafePoint, Option<RangeSafePoints>) {
+        (self.get_gc_safe_point(), self.get_range_safe_points_above(timestamp))
     }
 }
 
 impl HistoryBounds for CachedEngine {
-    fn get_history_bounds(&self, timestamp: Timestamp) -> (CollectionPoint, Option<SpanPoints>) {
+    fn get_history_bounds(&self, timestamp: Timestamp) -> (GcSafePoint, Option<RangeSafePoints>) {
         self.0.get_history_bounds(timestamp)
     }
 }

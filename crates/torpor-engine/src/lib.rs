@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::expiry::Expiry;
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
-use torpor_proto::placement::CollectionPoint;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::placement::GcSafePoint;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::txn::{CommittedWrite, Mutation, RecordedOutcome, RetryKey, RetryRecord};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, Value};
 
@@ -59,11 +59,11 @@ impl WriteBatch {
     }
 
     /// Returns whether the point of a written key in `points` is above `history_ts` and its own in `limits`.
-    pub fn has_higher_span_point(
+    pub fn has_higher_range_safe_point(
         &self,
-        points: &SpanPoints,
+        points: &RangeSafePoints,
         history_ts: Timestamp,
-        limits: &SpanPoints,
+        limits: &RangeSafePoints,
     ) -> bool {
         let mut keys = self.writes.iter().flat_map(|write| &write.mutations).map(Mutation::key);
         keys.any(|key| points.get_key_ts(key) > history_ts.max(limits.get_key_ts(key)))
@@ -124,14 +124,14 @@ pub trait Engine: Send + Sync {
         self.write(batch);
     }
 
-    /// Is [`Self::write`] if the collection point is at most `history_ts`, and each written key's span point
-    /// is at most that or its own in `span_points`. Returns whether it wrote. Nothing is collected by a
+    /// Is [`Self::write`] if the GC safe point is at most `history_ts`, and each written key's range safe point
+    /// is at most that or its own in `range_safe_points`. Returns whether it wrote. Nothing is collected by a
     /// higher point between the comparison and the write. A full disk can refuse it too.
     fn write_unless_collected(
         &self,
         batch: WriteBatch,
         history_ts: Timestamp,
-        span_points: &SpanPoints,
+        range_safe_points: &RangeSafePoints,
     ) -> bool;
 
     /// Starts a table for a key range that is empty, with a flush since any deletion of it. Nothing else may
@@ -222,7 +222,7 @@ pub trait Engine: Send + Sync {
     /// Returns about `byte_limit` of the versions and retry records in `range` with timestamps in
     /// `(since, until]`. Following `next_cursor` from an empty cursor returns all that were written before
     /// the first call, each key's newest version first, except versions that have a newer one at or
-    /// below the collection point or their key's span point. A malformed cursor gives `None`.
+    /// below the GC safe point or their key's range safe point. A malformed cursor gives `None`.
     /// `until` is at least all those points. A chunk that has skipped much data can be short, or empty.
     ///
     /// A chunk that continues a key's history repeats the last deletion that was returned for that key.
@@ -237,19 +237,19 @@ pub trait Engine: Send + Sync {
     ) -> Option<DataChunk>;
 
     /// Is cheap, and never decreases. A caller that reads history checks it *after* the read.
-    fn get_collection_point(&self) -> CollectionPoint;
+    fn get_gc_safe_point(&self) -> GcSafePoint;
 
     /// Lets the engine drop, in the background, the versions, changes and retry records that the point
     /// makes unnecessary. The point is durable before anything is dropped, and after the next flush.
-    fn raise_collection_point(&self, point: CollectionPoint);
+    fn raise_gc_safe_point(&self, point: GcSafePoint);
 
-    /// Returns the span points, unless they are all at or below `timestamp`, which is cheap. They
+    /// Returns the range safe points, unless they are all at or below `timestamp`, which is cheap. They
     /// never decrease. A caller that reads history checks them *after* the read.
-    fn get_span_points_above(&self, timestamp: Timestamp) -> Option<SpanPoints>;
+    fn get_range_safe_points_above(&self, timestamp: Timestamp) -> Option<RangeSafePoints>;
 
     /// Lets the engine drop the overwritten versions, the deletions and the changes at or below `points`.
-    /// They become durable as the collection point does.
-    fn raise_span_points(&self, points: &SpanPoints);
+    /// They become durable as the GC safe point does.
+    fn raise_range_safe_points(&self, points: &RangeSafePoints);
 
     /// Takes the available bytes of a disk that counts as full, or `None`. On a full disk the engine
     /// releases the space of any collected data, however little, if that needs no more than those bytes.

@@ -11,8 +11,8 @@ use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
-use torpor_proto::placement::CollectionPoint;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::placement::GcSafePoint;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::txn::{
     CommittedWrite, Mutation, RecordedOutcome, RetryKey, RetryRecord, slice_mutations,
 };
@@ -39,8 +39,8 @@ enum Update {
     Write(WriteBatch),
     DeleteRange(KeyRange),
     /// Collects at once, which is the least that a caller may rely on.
-    Collect(CollectionPoint),
-    CollectSpans(SpanPoints),
+    Collect(GcSafePoint),
+    CollectSpans(RangeSafePoints),
 }
 
 #[derive(Clone, Default)]
@@ -51,8 +51,8 @@ struct Tables {
     retry_records: BTreeMap<RetryKey, RetryRecord>,
     region_records: BTreeMap<RegionId, Vec<u8>>,
     log_pages: BTreeMap<LogPageId, Bytes>,
-    collection_point: CollectionPoint,
-    span_points: SpanPoints,
+    gc_safe_point: GcSafePoint,
+    range_safe_points: RangeSafePoints,
 }
 
 /// The first item that an export has not returned. Versions come before retry records.
@@ -156,8 +156,8 @@ impl Tables {
         }
     }
 
-    fn collect(&mut self, point: CollectionPoint) {
-        self.collection_point = point;
+    fn collect(&mut self, point: GcSafePoint) {
+        self.gc_safe_point = point;
         self.retry_records.retain(|key, _| key.first_try_ms >= point.first_try_ms);
         let mut needed_timestamps = BTreeSet::new();
         self.versions.retain(|_, history| {
@@ -172,8 +172,8 @@ impl Tables {
         self.writes.retain(|ts, _| *ts > point.history_ts || needed_timestamps.contains(ts));
     }
 
-    fn collect_spans(&mut self, points: &SpanPoints) {
-        self.span_points = points.clone();
+    fn collect_spans(&mut self, points: &RangeSafePoints) {
+        self.range_safe_points = points.clone();
         for (key, history) in &mut self.versions {
             let Some(newest) = find_version(history, points.get_key_ts(key)) else { continue };
             let Version { commit_ts, value, .. } = newest;
@@ -244,7 +244,8 @@ impl Tables {
     ) -> Option<ExportCursor> {
         let range = KeyRange::new((&start.0).max(&range.start).clone(), range.end.clone());
         for (key, history) in self.iterate_histories(&range) {
-            let point_ts = self.collection_point.history_ts.max(self.span_points.get_key_ts(key));
+            let point_ts =
+                self.gc_safe_point.history_ts.max(self.range_safe_points.get_key_ts(key));
             let oldest_needed = find_version(history, point_ts);
             let floor_ts = oldest_needed.map_or(since, |it| since.max(it.commit_ts.previous()));
             let is_returned = |commit_ts| *key == start.0 && commit_ts > start.1;
@@ -311,38 +312,42 @@ impl Engine for MemoryEngine {
         &self,
         batch: WriteBatch,
         history_ts: Timestamp,
-        span_points: &SpanPoints,
+        range_safe_points: &RangeSafePoints,
     ) -> bool {
         let mut state = self.state.write();
-        let is_current = state.visible.collection_point.history_ts <= history_ts
-            && !batch.has_higher_span_point(&state.visible.span_points, history_ts, span_points);
+        let is_current = state.visible.gc_safe_point.history_ts <= history_ts
+            && !batch.has_higher_range_safe_point(
+                &state.visible.range_safe_points,
+                history_ts,
+                range_safe_points,
+            );
         if is_current {
             state.add_update(Update::Write(batch));
         }
         is_current
     }
 
-    fn get_collection_point(&self) -> CollectionPoint {
-        self.state.read().visible.collection_point
+    fn get_gc_safe_point(&self) -> GcSafePoint {
+        self.state.read().visible.gc_safe_point
     }
 
-    fn raise_collection_point(&self, point: CollectionPoint) {
+    fn raise_gc_safe_point(&self, point: GcSafePoint) {
         let mut state = self.state.write();
-        let point = point.merge(state.visible.collection_point);
-        if point != state.visible.collection_point {
+        let point = point.merge(state.visible.gc_safe_point);
+        if point != state.visible.gc_safe_point {
             state.add_update(Update::Collect(point));
         }
     }
 
-    fn get_span_points_above(&self, timestamp: Timestamp) -> Option<SpanPoints> {
-        let points = &self.state.read().visible.span_points;
+    fn get_range_safe_points_above(&self, timestamp: Timestamp) -> Option<RangeSafePoints> {
+        let points = &self.state.read().visible.range_safe_points;
         (points.get_max_ts() > timestamp).then(|| points.clone())
     }
 
-    fn raise_span_points(&self, points: &SpanPoints) {
+    fn raise_range_safe_points(&self, points: &RangeSafePoints) {
         let mut state = self.state.write();
-        let points = points.merge(&state.visible.span_points);
-        if points != state.visible.span_points {
+        let points = points.merge(&state.visible.range_safe_points);
+        if points != state.visible.range_safe_points {
             state.add_update(Update::CollectSpans(points));
         }
     }
@@ -446,7 +451,7 @@ impl Engine for MemoryEngine {
             mutations
                 .retain(|it| shard.contains_change(|| it.key(), || write.header.partition_hash));
             // The real change index can lack these entries, even that of a key's newest version.
-            mutations.retain(|it| commit_ts > state.visible.span_points.get_key_ts(it.key()));
+            mutations.retain(|it| commit_ts > state.visible.range_safe_points.get_key_ts(it.key()));
             if mutations.is_empty() {
                 continue;
             }

@@ -10,7 +10,7 @@ pub trait TableWriter: Send {
     /// `false` if the disk is full or the order is wrong. The caller then drops the table.
     fn add_chunk(&mut self, chunk: DataChunk) -> bool;
 
-    /// Makes the chunks and the current collection points visible and durable, and returns `true`. On a
+    /// Makes the chunks and the current GC safe points visible and durable, and returns `true`. On a
     /// full disk it can change nothing and return `false`. A crash during the call can keep any part.
     /// `engine` has created this table.
     fn ingest(self: Box<Self>, engine: &dyn Engine) -> bool;

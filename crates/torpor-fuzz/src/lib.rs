@@ -15,14 +15,14 @@ const MAX_ALLOCATION_FACTOR: u64 = 400;
 const ALLOCATION_ALLOWANCE_BYTES: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum DecodeResult {
     Accepted,
     /// More bytes may make the input valid.
     Incomplete,
     Rejected,
 }
 
-impl<T> From<Result<T, DecodeError>> for Verdict {
+impl<T> From<Result<T, DecodeError>> for DecodeResult {
     fn from(result: Result<T, DecodeError>) -> Self {
         match result {
             Ok(_) => Self::Accepted,
@@ -34,11 +34,11 @@ impl<T> From<Result<T, DecodeError>> for Verdict {
     }
 }
 
-type Decoder = dyn Fn(&[u8]) -> Verdict + Send + Sync;
+type Decoder = dyn Fn(&[u8]) -> DecodeResult + Send + Sync;
 
 pub struct Target {
     pub name: &'static str,
-    /// A valid input, for a format whose decoder never answers [`Verdict::Incomplete`].
+    /// A valid input, for a format whose decoder never answers [`DecodeResult::Incomplete`].
     pub sample: &'static [u8],
     decode: Box<Decoder>,
     /// Passes an accepted input to the code that first relies on its content.
@@ -46,7 +46,7 @@ pub struct Target {
 }
 
 impl Target {
-    fn new<R: Into<Verdict>>(
+    fn new<R: Into<DecodeResult>>(
         name: &'static str,
         decode: impl Fn(&[u8]) -> R + Send + Sync + 'static,
     ) -> Self {
@@ -59,9 +59,10 @@ impl Target {
     }
 
     /// Panics if the decoder does, or if it allocates too much.
-    pub fn check_input(&self, input: &[u8]) -> Verdict {
-        let mut verdict = Verdict::Rejected;
-        let peak_bytes = allocation_counter::measure(|| verdict = (self.decode)(input)).bytes_max;
+    pub fn check_input(&self, input: &[u8]) -> DecodeResult {
+        let mut decode_result = DecodeResult::Rejected;
+        let peak_bytes =
+            allocation_counter::measure(|| decode_result = (self.decode)(input)).bytes_max;
         let limit_bytes = ALLOCATION_ALLOWANCE_BYTES + MAX_ALLOCATION_FACTOR * input.len() as u64;
         assert!(
             peak_bytes <= limit_bytes,
@@ -69,9 +70,9 @@ impl Target {
             self.name,
             input.len()
         );
-        if verdict == Verdict::Accepted {
+        if decode_result == DecodeResult::Accepted {
             (self.consume)(input);
         }
-        verdict
+        decode_result
     }
 }

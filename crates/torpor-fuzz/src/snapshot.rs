@@ -7,8 +7,8 @@ use tempfile::TempDir;
 use torpor_engine::{Engine, MemoryEngine, WriteBatch};
 use torpor_proto::message::{DataChunk, RegionBody, RegionMessage, SnapshotOffer, SnapshotPull};
 use torpor_proto::raft::LogPosition;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::region::RegionDescriptor;
-use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{KeyRange, LogIndex, MonotonicTime, NodeId, ReplicaId, Term, Timestamp, codec};
 use torpor_rocksdb::RocksEngine;
 use torpor_store::{Recovery, StoreConfig, Tuning, WorkerInput};
@@ -16,7 +16,7 @@ use torpor_store::{Recovery, StoreConfig, Tuning, WorkerInput};
 const EXPORT_BYTES: usize = 256;
 
 /// The pulled range, and the content of the chunk's message.
-pub type ChunkInput = (KeyRange, DataChunk, SpanPoints);
+pub type ChunkInput = (KeyRange, DataChunk, RangeSafePoints);
 
 thread_local! {
     static ENGINE: (RocksEngine, TempDir) = {

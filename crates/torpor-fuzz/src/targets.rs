@@ -11,7 +11,7 @@ use torpor_routing::Checkpoint;
 use torpor_server::frame::{self, Frame, MAX_PAYLOAD_BYTES};
 
 use crate::snapshot::{ChunkInput, export_chunk, import_chunk, offer_state};
-use crate::{Target, Verdict};
+use crate::{DecodeResult, Target};
 
 pub fn list_targets() -> Vec<Target> {
     let mut targets = vec![
@@ -57,18 +57,18 @@ fn decode_batch<T: DeserializeOwned>(input: &[u8]) -> Result<(), DecodeError> {
 }
 
 /// Parses `input` as a checkpoint, and as the fields of one whose checksum is right.
-fn parse_checkpoint(input: &[u8]) -> Verdict {
+fn parse_checkpoint(input: &[u8]) -> DecodeResult {
     let fields = String::from_utf8_lossy(input);
     let text = format!("cp1-{fields}-{:08x}", crc32fast::hash(input));
-    to_verdict(fields.parse::<Checkpoint>().is_ok() || text.parse::<Checkpoint>().is_ok())
+    to_decode_result(fields.parse::<Checkpoint>().is_ok() || text.parse::<Checkpoint>().is_ok())
 }
 
-fn parse_scan_token(input: &[u8]) -> Verdict {
+fn parse_scan_token(input: &[u8]) -> DecodeResult {
     let request =
         v1::ScanRequest { page_token: Bytes::copy_from_slice(input), ..Default::default() };
-    to_verdict(parse_scan_request(request).is_ok())
+    to_decode_result(parse_scan_request(request).is_ok())
 }
 
-fn to_verdict(is_accepted: bool) -> Verdict {
-    if is_accepted { Verdict::Accepted } else { Verdict::Rejected }
+fn to_decode_result(is_accepted: bool) -> DecodeResult {
+    if is_accepted { DecodeResult::Accepted } else { DecodeResult::Rejected }
 }

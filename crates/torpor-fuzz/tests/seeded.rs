@@ -4,14 +4,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use torpor_fuzz::{Target, Verdict, list_targets};
+use torpor_fuzz::{DecodeResult, Target, list_targets};
 use torpor_proto::codec;
 
 const GENERATION_COUNT: usize = 1000;
 const MUTATIONS_PER_INPUT: usize = 30;
 const MAX_GENERATION_STEPS: usize = 600;
 
-fn check_input(target: &Target, input: &[u8]) -> Verdict {
+fn check_input(target: &Target, input: &[u8]) -> DecodeResult {
     catch_unwind(AssertUnwindSafe(|| target.check_input(input)))
         .unwrap_or_else(|_| panic!("{} failed on b\"{}\"", target.name, input.escape_ascii()))
 }
@@ -27,15 +27,15 @@ fn draw_byte(random: &mut SmallRng) -> u8 {
 fn generate_valid_input(target: &Target, random: &mut SmallRng) -> Option<Vec<u8>> {
     if !target.sample.is_empty() {
         return Some(target.sample.to_vec())
-            .filter(|it| check_input(target, it) == Verdict::Accepted);
+            .filter(|it| check_input(target, it) == DecodeResult::Accepted);
     }
     let mut input = Vec::new();
     for _ in 0..MAX_GENERATION_STEPS {
         input.push(draw_byte(random));
         match check_input(target, &input) {
-            Verdict::Accepted => return Some(input),
-            Verdict::Incomplete => {}
-            Verdict::Rejected => drop(input.pop()),
+            DecodeResult::Accepted => return Some(input),
+            DecodeResult::Incomplete => {}
+            DecodeResult::Rejected => drop(input.pop()),
         }
     }
     None

@@ -136,7 +136,7 @@ pub struct Message {
     last_term: Option<Term>,
     /// The sender has synced more than the copy of its disk holds.
     has_uncopied_stamp: bool,
-    /// The greeting of the connection shows these two.
+    /// The handshake of the connection shows these two.
     has_seen_uncopied_stamp: bool,
     announces_new_incarnation: bool,
 }

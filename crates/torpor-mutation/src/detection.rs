@@ -8,7 +8,7 @@ use crate::runner::{Detector, Failure, Runner, Scenario};
 use crate::table::Mutation;
 use crate::workspace::SIMULATOR_PACKAGE;
 
-pub enum Verdict {
+pub enum MutationResult {
     Detected(Failure),
     Redundant,
     /// The entry's test or the seeds detect nothing, and another scenario does.
@@ -27,25 +27,27 @@ pub struct Detection<'a> {
 }
 
 impl Detection<'_> {
-    pub fn find_verdict(&self) -> Result<Verdict> {
+    pub fn find_mutation_result(&self) -> Result<MutationResult> {
         if self.mutation.redundancy.is_some() {
             let failure = match self.search_tests(SIMULATOR_PACKAGE, "")? {
                 None => self.search_seeds(self.redundancy_seed_count)?,
                 failure => failure,
             };
-            return Ok(failure.map_or(Verdict::Redundant, Verdict::NotRedundant));
+            return Ok(failure.map_or(MutationResult::Redundant, MutationResult::NotRedundant));
         }
         let failure = match self.mutation.get_test() {
             Some((package, name)) => self.search_tests(package, name)?,
             None => self.search_seeds(self.max_seed_count)?,
         };
         if let Some(failure) = failure {
-            return Ok(Verdict::Detected(failure));
+            return Ok(MutationResult::Detected(failure));
         }
         if !self.searches_other_scenarios {
-            return Ok(Verdict::Survived);
+            return Ok(MutationResult::Survived);
         }
-        Ok(self.search_other_scenarios()?.map_or(Verdict::Survived, Verdict::DetectedElsewhere))
+        Ok(self
+            .search_other_scenarios()?
+            .map_or(MutationResult::Survived, MutationResult::DetectedElsewhere))
     }
 
     fn search_other_scenarios(&self) -> Result<Option<Failure>> {

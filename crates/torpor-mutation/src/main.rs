@@ -16,7 +16,7 @@ use std::thread;
 use anyhow::{Result, ensure};
 use clap::Parser;
 
-use crate::detection::{Detection, Verdict};
+use crate::detection::{Detection, MutationResult};
 use crate::runner::Runner;
 use crate::table::{Mutation, Table};
 
@@ -65,7 +65,7 @@ fn main() -> Result<()> {
     let executables = workspace::build_executables(&copy_directory, job_count)?;
 
     let runner = &Runner { executables };
-    let verdicts = run_in_parallel(&mutations, job_count, |mutation| {
+    let mutation_results = run_in_parallel(&mutations, job_count, |mutation| {
         let detection = Detection {
             runner,
             mutation,
@@ -73,22 +73,24 @@ fn main() -> Result<()> {
             redundancy_seed_count: redundancy_seeds,
             searches_other_scenarios: !quick,
         };
-        Ok(report_verdict(mutation, detection.find_verdict()?))
+        Ok(report_mutation_result(mutation, detection.find_mutation_result()?))
     })?;
-    let unexpected_count = verdicts.iter().filter(|is_expected| !**is_expected).count();
-    println!("{} mutations, {unexpected_count} with an unexpected result", verdicts.len());
+    let unexpected_count = mutation_results.iter().filter(|is_expected| !**is_expected).count();
+    println!("{} mutations, {unexpected_count} with an unexpected result", mutation_results.len());
     ensure!(unexpected_count == 0, "see the lines in capital letters above");
     Ok(())
 }
 
-/// Prints one line, and returns whether the verdict is the expected one.
-fn report_verdict(mutation: &Mutation, verdict: Verdict) -> bool {
-    let (label, detail, is_expected) = match verdict {
-        Verdict::Detected(failure) => ("detected", failure.to_string(), true),
-        Verdict::Redundant => ("redundant", mutation.redundancy.clone().unwrap_or_default(), true),
-        Verdict::DetectedElsewhere(failure) => ("ELSEWHERE", failure.to_string(), false),
-        Verdict::Survived => ("SURVIVED", mutation.rule.clone(), false),
-        Verdict::NotRedundant(failure) => ("NOT REDUNDANT", failure.to_string(), false),
+/// Prints one line, and returns whether the mutation result is the expected one.
+fn report_mutation_result(mutation: &Mutation, mutation_result: MutationResult) -> bool {
+    let (label, detail, is_expected) = match mutation_result {
+        MutationResult::Detected(failure) => ("detected", failure.to_string(), true),
+        MutationResult::Redundant => {
+            ("redundant", mutation.redundancy.clone().unwrap_or_default(), true)
+        }
+        MutationResult::DetectedElsewhere(failure) => ("ELSEWHERE", failure.to_string(), false),
+        MutationResult::Survived => ("SURVIVED", mutation.rule.clone(), false),
+        MutationResult::NotRedundant(failure) => ("NOT REDUNDANT", failure.to_string(), false),
     };
     println!("{label:<14}{:<50}{detail}", mutation.name);
     is_expected

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use torpor_log::{Disk, Log, LogError, SegmentId, Stream, SyncPosition};
-use torpor_witness::Witness;
+use torpor_witness::RollbackDetector;
 
 use crate::QueueItem;
 
@@ -72,7 +72,7 @@ pub struct SyncedAppends {
 
 impl CompletedSync {
     /// The stamp moves first, so a frame that acknowledges the returned appends carries their position.
-    pub fn advance_stamp(self, witness: &mut Witness) -> SyncedAppends {
+    pub fn advance_stamp(self, witness: &mut RollbackDetector) -> SyncedAppends {
         witness.handle_log_synced(self.position);
         if self.ends_batch {
             witness.handle_batch_synced();
@@ -115,7 +115,7 @@ impl<D: Disk> GroupCommit<D> {
     pub fn start_batch(
         &mut self,
         commands: impl IntoIterator<Item = LogCommand>,
-        witness: &mut Witness,
+        witness: &mut RollbackDetector,
     ) {
         assert!(self.is_idle(), "a log batch starts before the previous one has ended");
         let stamps = witness.take_stamp_record().map(|record| LogCommand::AppendWitness { record });

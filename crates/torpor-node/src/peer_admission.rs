@@ -6,7 +6,7 @@
 use torpor_proto::message::NodeMessage;
 use torpor_proto::routed::{Routed, RoutedPayload};
 use torpor_proto::{MonotonicTime, NodeId};
-use torpor_witness::{Stamp, Status, Witness};
+use torpor_witness::{RollbackDetector, Stamp, Status};
 
 /// What the driver knows of the cluster's nodes.
 pub trait TopologyView {
@@ -34,7 +34,7 @@ pub enum FrameAdmission {
 }
 
 pub struct PeerAdmission {
-    witness: Witness,
+    witness: RollbackDetector,
     /// The generation of the placement service, which changes only with a restart.
     generation: u32,
     /// The generation of the peer that has reported this node's removal.
@@ -43,16 +43,16 @@ pub struct PeerAdmission {
 }
 
 impl PeerAdmission {
-    pub fn new(witness: Witness, generation: u32) -> Self {
+    pub fn new(witness: RollbackDetector, generation: u32) -> Self {
         Self { witness, generation, fencing_generation: None, is_core_started: false }
     }
 
-    pub fn get_witness(&self) -> &Witness {
+    pub fn get_rollback_detector(&self) -> &RollbackDetector {
         &self.witness
     }
 
     /// The driver performs the witness's actions after each change, and after [`Self::admit_frame`].
-    pub fn get_witness_mut(&mut self) -> &mut Witness {
+    pub fn get_rollback_detector_mut(&mut self) -> &mut RollbackDetector {
         &mut self.witness
     }
 
@@ -147,7 +147,7 @@ impl PeerAdmission {
         view: &mut impl TopologyView,
     ) {
         view.record_contact(from);
-        if self.is_serving() && is_outsider_objection(&self.witness, from, payload, view) {
+        if self.is_serving() && is_outsider_rejection(&self.witness, from, payload, view) {
             view.request_refresh();
         } else if let Err(error) = self.witness.handle_message(now, from, stamp, payload) {
             tracing::warn!(%from, %error, "ignoring a malformed witness message");
@@ -167,9 +167,10 @@ impl PeerAdmission {
         if matches!(routed.payload, RoutedPayload::Witness(_)) {
             view.record_contact(from);
         }
-        let is_refused = |witness: &Witness, origin, payload: &RoutedPayload| match payload {
+        let is_refused = |witness: &RollbackDetector, origin, payload: &RoutedPayload| match payload
+        {
             RoutedPayload::Witness(payload)
-                if is_serving && is_outsider_objection(witness, origin, payload, view) =>
+                if is_serving && is_outsider_rejection(witness, origin, payload, view) =>
             {
                 view.request_refresh();
                 true
@@ -191,13 +192,13 @@ fn is_peer_fenced(peer: NodeId, generation: u32, view: &impl TopologyView) -> bo
 
 /// After a rollback of every node, a store that joined later belongs to the abandoned history. One that
 /// is only newer than this topology objects again once it is listed.
-fn is_outsider_objection(
-    witness: &Witness,
+fn is_outsider_rejection(
+    witness: &RollbackDetector,
     origin: NodeId,
     payload: &[u8],
     view: &impl TopologyView,
 ) -> bool {
-    view.is_unknown(origin) && witness.is_objection(origin, payload)
+    view.is_unknown(origin) && witness.is_rejection(origin, payload)
 }
 
 #[cfg(test)]
@@ -207,7 +208,7 @@ pub(crate) mod tests {
     use torpor_log::SyncPosition;
     use torpor_proto::placement::FromPlacement;
     use torpor_proto::routed::Origin;
-    use torpor_witness::{Recovery, WitnessConfig, ZoneId};
+    use torpor_witness::{Recovery, RollbackDetectorConfig, ZoneId};
 
     use super::FrameAdmission::{Admitted, ReceiverFenced, SenderFenced, Unverified};
     use super::*;
@@ -232,9 +233,9 @@ pub(crate) mod tests {
         fn request_refresh(&mut self) {}
     }
 
-    pub fn create_witness(node: NodeId) -> Witness {
+    pub fn create_witness(node: NodeId) -> RollbackDetector {
         let zone = ZoneId::from_name("a");
-        let config = WitnessConfig {
+        let config = RollbackDetectorConfig {
             node,
             zone,
             placement_members: [1, 2, 3].map(|id| (NodeId(id), zone)).into(),
@@ -264,7 +265,7 @@ pub(crate) mod tests {
     fn removed_node_of_an_earlier_generation_reaches_no_core_through_a_relay() {
         for (origin, is_delivered) in [(REMOVED_PEER, false), (NodeId(7), true)] {
             let mut admission = PeerAdmission::new(create_witness(NodeId(4)), 1);
-            admission.get_witness_mut().attest_disk(NOW);
+            admission.get_rollback_detector_mut().attest_disk(NOW);
             let origin = Origin::from_frame(origin, create_witness(origin).get_stamp());
             let payload = RoutedPayload::FromPlacement(FromPlacement::Resuming);
             let mut message = Routed::from_relay(LISTED_PEER, origin, payload).into();

@@ -34,7 +34,7 @@ pub struct Tuning {
     pub rank_delay: Duration,
     /// A log whose syncs take longer than this is slow, and its member avoids leading.
     pub slow_sync_latency: Duration,
-    /// How far the collection point trails the issued timestamps.
+    /// How far the GC safe point trails the issued timestamps.
     pub decision_retention: Duration,
     /// A checkpoint starts when the log exceeds twice the size of the previous one by this much.
     pub checkpoint_log_bytes: usize,
@@ -42,7 +42,7 @@ pub struct Tuning {
     pub log_tail_bytes: usize,
     /// The size of one chunk of a checkpoint, a snapshot or the staged split keys.
     pub chunk_bytes: usize,
-    /// The least step of the collection point that stores get.
+    /// The least step of the GC safe point that stores get.
     pub collection_interval: Duration,
     /// The stores' setting of the same name.
     pub placement_frame_cost: Duration,

@@ -51,36 +51,36 @@ pub(crate) type DecisionPage = (AttemptId, Arc<Vec<DecisionRecord>>);
 
 /// Pages are copied on write, so a clone costs one pointer per page.
 ///
-/// Members drop records at their own pace. That is safe: only records below the collection point
+/// Members drop records at their own pace. That is safe: only records below the GC safe point
 /// are dropped, and no entry can add a record there.
 #[derive(Clone)]
 pub(crate) struct DecisionTable {
     /// Always has a page at [`MIN_ATTEMPT`].
     pages: BTreeMap<AttemptId, Arc<Vec<DecisionRecord>>>,
-    collection_point: Timestamp,
+    gc_safe_point: Timestamp,
     /// The pages before the one that holds this attempt have no record that can be dropped.
     collection_cursor: AttemptId,
 }
 
 impl DecisionTable {
-    pub fn new(collection_point: Timestamp) -> Self {
+    pub fn new(gc_safe_point: Timestamp) -> Self {
         let pages = BTreeMap::from([(MIN_ATTEMPT, Arc::default())]);
-        Self { pages, collection_point, collection_cursor: MIN_ATTEMPT }
+        Self { pages, gc_safe_point, collection_cursor: MIN_ATTEMPT }
     }
 
-    pub fn get_collection_point(&self) -> Timestamp {
-        self.collection_point
+    pub fn get_gc_safe_point(&self) -> Timestamp {
+        self.gc_safe_point
     }
 
-    pub fn advance_collection_point(&mut self, collection_point: Timestamp) {
-        self.collection_point = self.collection_point.max(collection_point);
+    pub fn advance_gc_safe_point(&mut self, gc_safe_point: Timestamp) {
+        self.gc_safe_point = self.gc_safe_point.max(gc_safe_point);
     }
 
     /// Returns `None` if the attempt can still be decided.
     pub fn get_decision(&self, attempt: AttemptId) -> Option<Decision> {
         match self.find_record(attempt) {
             Some(record) => Some(record.get_decision()),
-            None => (attempt.begin_ts < self.collection_point).then_some(Decision::Expired),
+            None => (attempt.begin_ts < self.gc_safe_point).then_some(Decision::Expired),
         }
     }
 
@@ -88,9 +88,9 @@ impl DecisionTable {
         self.find_record(attempt).is_some_and(DecisionRecord::is_unfinalized_commit)
     }
 
-    /// Adds `record`, unless its attempt is decided or below the collection point.
+    /// Adds `record`, unless its attempt is decided or below the GC safe point.
     pub fn decide(&mut self, record: DecisionRecord) {
-        if record.attempt.begin_ts < self.collection_point {
+        if record.attempt.begin_ts < self.gc_safe_point {
             return;
         }
         let page = self.get_page_mut(record.attempt);
@@ -105,7 +105,7 @@ impl DecisionTable {
 
     /// Notes that no lock of a committed attempt is left, so that its record can be dropped.
     pub fn finalize(&mut self, attempt: AttemptId) {
-        let is_below_point = attempt.begin_ts < self.collection_point;
+        let is_below_point = attempt.begin_ts < self.gc_safe_point;
         let page = self.get_page_mut(attempt);
         let Ok(index) = search_page(page, attempt) else { return };
         if is_below_point {
@@ -117,13 +117,13 @@ impl DecisionTable {
     }
 
     /// Drops the records of a bounded number of pages, and returns whether more can be dropped.
-    /// The page that holds the collection point is left for later.
+    /// The page that holds the GC safe point is left for later.
     pub fn collect_garbage(&mut self) -> bool {
         for _ in 0..MAX_PAGES_PER_COLLECTION_STEP {
             let cursor = self.collection_cursor;
             let mut later_pages = self.pages.range((Bound::Excluded(cursor), Bound::Unbounded));
             match later_pages.next() {
-                Some((&next_start, _)) if next_start.begin_ts < self.collection_point => {
+                Some((&next_start, _)) if next_start.begin_ts < self.gc_safe_point => {
                     let page = self.get_page_mut(cursor);
                     page.retain(DecisionRecord::is_unfinalized_commit);
                     page.shrink_to_fit();
@@ -206,7 +206,7 @@ mod tests {
             }
         }
         let clone = table.clone();
-        table.advance_collection_point(Timestamp(99_000));
+        table.advance_gc_safe_point(Timestamp(99_000));
         while table.collect_garbage() {}
 
         assert!(table.pages.len() < 16, "{} pages are left", table.pages.len());

@@ -151,7 +151,7 @@ impl ElectionTimer {
     }
 
     /// This member has refused its vote to a shorter log, as after a transfer, which has no pre-vote.
-    pub fn expedite_campaign(&mut self, now: RunningTime) {
+    pub fn advance_campaign_time(&mut self, now: RunningTime) {
         if self.is_election_running && now >= self.abstention_end {
             self.deadline = self.deadline.min(now);
         }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::disaster::Gap;
 use torpor_proto::elapsed_time::{ElapsedTime, Tick};
 use torpor_proto::named_feed::{FeedUpdate, NamedFeed};
-use torpor_proto::placement::CollectionPoint;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::placement::GcSafePoint;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::stamp::Observation;
 use torpor_proto::timeline::{Restart, Timeline, TimelineId};
 use torpor_proto::txn::AttemptId;
@@ -23,7 +23,7 @@ use crate::digest_holds::DigestHolds;
 use crate::directory::{
     Directory, DirectoryCommand, DirectoryHeader, KeyPage, ManualMerge, Page, PageId, RequestRecord,
 };
-use crate::feeds::{ChangeTotals, FeedTable, FeedUsage, History, LazySpanPoints};
+use crate::feeds::{ChangeTotals, FeedTable, FeedUsage, History, LazyRangeSafePoints};
 use crate::timelines::Timelines;
 use crate::witnesses::WitnessChange;
 
@@ -35,7 +35,7 @@ const MAX_COLLECTION_STEP: Duration = Duration::from_secs(60);
 pub(crate) enum Command {
     Advance {
         timestamp_bound: Timestamp,
-        collection_point: Timestamp,
+        gc_safe_point: Timestamp,
     },
     Decide {
         records: Vec<DecisionRecord>,
@@ -51,7 +51,7 @@ pub(crate) enum Command {
     },
     /// Only in logs of earlier formats. It compares `max_hold` with a time that is up to
     /// `MAX_COLLECTION_STEP` ahead, and a replay must fail the same shards.
-    CollectSpans(CollectionPoint),
+    CollectSpans(GcSafePoint),
     /// Precedes the `Advance` that lets the timeline issue its first timestamp.
     StartTimeline(Timeline),
     UpdateFeedInOrder {
@@ -62,7 +62,7 @@ pub(crate) enum Command {
     /// Replaces `StartTimeline`, which only format 3 holds. See [`Timelines::first_strict_id`].
     StartStrictTimeline(Timeline),
     /// Only in logs of earlier formats, which have no elapsed time.
-    CollectHistory(CollectionPoint),
+    CollectHistory(GcSafePoint),
     /// Also registers the new incarnations among them, so the log's order decides every race of the two.
     CertifyStamps(Vec<Observation>),
     ChangeWitnesses(WitnessChange),
@@ -120,8 +120,8 @@ impl Command {
 pub(crate) enum Chunk {
     Header {
         timestamp_bound: Timestamp,
-        collection_point: Timestamp,
-        store_collection_point: CollectionPoint,
+        gc_safe_point: Timestamp,
+        store_gc_safe_point: GcSafePoint,
         directory: DirectoryHeader,
     },
     SplitKeys(Vec<Arc<KeyPage>>),
@@ -130,7 +130,7 @@ pub(crate) enum Chunk {
     Regions(Vec<(PageId, Page)>),
     Feeds(FeedTable),
     Gap(Gap),
-    SpanPoints(SpanPoints),
+    RangeSafePoints(RangeSafePoints),
     Timelines(Timelines),
     /// These follow `Feeds`, which holds the feeds themselves only in formats 2 and 3.
     Feed(Arc<NamedFeed>, FeedUsage),
@@ -153,9 +153,9 @@ pub(crate) struct State {
     /// No timestamp above this one has been issued.
     pub timestamp_bound: Timestamp,
     pub decisions: DecisionTable,
-    /// The history that stores may drop. `decisions` has a collection point of its own.
-    pub store_collection_point: CollectionPoint,
-    pub span_points: LazySpanPoints,
+    /// The history that stores may drop. `decisions` has a GC safe point of its own.
+    pub store_gc_safe_point: GcSafePoint,
+    pub range_safe_points: LazyRangeSafePoints,
     pub directory: Directory,
     pub stamps: StampRegistry,
     pub witnesses: WitnessChange,
@@ -171,8 +171,8 @@ impl Default for State {
         Self {
             timestamp_bound: Timestamp::ZERO,
             decisions: DecisionTable::new(Timestamp::ZERO),
-            store_collection_point: CollectionPoint::default(),
-            span_points: LazySpanPoints::default(),
+            store_gc_safe_point: GcSafePoint::default(),
+            range_safe_points: LazyRangeSafePoints::default(),
             directory: Directory::default(),
             stamps: StampRegistry::default(),
             witnesses: WitnessChange::default(),
@@ -187,9 +187,9 @@ impl Default for State {
 impl State {
     pub fn apply_command(&mut self, command: Command) {
         match command {
-            Command::Advance { timestamp_bound, collection_point } => {
+            Command::Advance { timestamp_bound, gc_safe_point } => {
                 self.timestamp_bound = self.timestamp_bound.max(timestamp_bound);
-                self.decisions.advance_collection_point(collection_point);
+                self.decisions.advance_gc_safe_point(gc_safe_point);
             }
             Command::Decide { records, finalized } => {
                 records.into_iter().for_each(|record| self.decisions.decide(record));
@@ -223,7 +223,7 @@ impl State {
             Command::CollectSpans(point) => self.replay_collection(point, MAX_COLLECTION_STEP),
             Command::CollectHistory(point) => self.replay_collection(point, Duration::ZERO),
             Command::Collect(current_ts) => {
-                self.raise_store_point(self.compute_collection_point(current_ts), current_ts);
+                self.raise_store_point(self.compute_gc_safe_point(current_ts), current_ts);
             }
             Command::Tick(tick) => {
                 Arc::make_mut(self.elapsed_time.get_or_insert_default()).apply_tick(tick)
@@ -240,40 +240,41 @@ impl State {
     /// Raising the bound keeps the IDs ascending, even if the timeline issues no timestamp.
     pub fn start_timeline(&mut self, timeline: Timeline) {
         self.timestamp_bound = self.timestamp_bound.max(timeline.id.0);
-        self.timelines.add_timeline(timeline, self.store_collection_point.history_ts);
+        self.timelines.add_timeline(timeline, self.store_gc_safe_point.history_ts);
     }
 
     /// Returns the point without the holds of named feeds.
-    pub fn compute_collection_point(&self, current_ts: Timestamp) -> CollectionPoint {
+    pub fn compute_gc_safe_point(&self, current_ts: Timestamp) -> GcSafePoint {
         let (history, settings) =
             (History { current_ts, ..self.get_history() }, self.directory.settings);
-        CollectionPoint {
+        GcSafePoint {
             history_ts: history.get_cutoff_ts(settings.history_retention),
             first_try_ms: history.get_cutoff_ts(settings.retry_window).physical_ms(),
         }
     }
 
-    fn replay_collection(&mut self, point: CollectionPoint, clock_lead: Duration) {
+    fn replay_collection(&mut self, point: GcSafePoint, clock_lead: Duration) {
         // `point` excludes an unconfirmed step of the timestamps, which must not fail a feed either.
         let max_age = self.directory.settings.history_retention + clock_lead;
         let current_ts = self.timestamp_bound.min(point.history_ts.saturating_add(max_age));
         self.raise_store_point(point, current_ts);
     }
 
-    fn raise_store_point(&mut self, point: CollectionPoint, current_ts: Timestamp) {
+    fn raise_store_point(&mut self, point: GcSafePoint, current_ts: Timestamp) {
         let history_ts =
             self.digest_holds.limit_collection(point.history_ts, &self.timelines.restarts);
-        let point = CollectionPoint { history_ts, ..point };
+        let point = GcSafePoint { history_ts, ..point };
         let held_point =
             self.feeds.limit_collection(point, &History { current_ts, ..self.get_history() });
-        self.store_collection_point = self.store_collection_point.merge(held_point);
-        self.span_points.apply_collection(self.feeds.limit_span_points(point.history_ts));
+        self.store_gc_safe_point = self.store_gc_safe_point.merge(held_point);
+        self.range_safe_points
+            .apply_collection(self.feeds.limit_range_safe_points(point.history_ts));
     }
 
     pub fn get_history(&self) -> History {
         History {
-            collection_point: self.store_collection_point,
-            span_points: self.span_points.clone(),
+            gc_safe_point: self.store_gc_safe_point,
+            range_safe_points: self.range_safe_points.clone(),
             current_ts: self.timestamp_bound,
             elapsed_time: self.elapsed_time.clone(),
         }
@@ -283,8 +284,8 @@ impl State {
     pub fn take_image(&self, chunk_bytes: usize) -> Image {
         let header = Chunk::Header {
             timestamp_bound: self.timestamp_bound,
-            collection_point: self.decisions.get_collection_point(),
-            store_collection_point: self.store_collection_point,
+            gc_safe_point: self.decisions.get_gc_safe_point(),
+            store_gc_safe_point: self.store_gc_safe_point,
             directory: self.directory.get_header(),
         };
         let key_chunks =
@@ -307,7 +308,7 @@ impl State {
         chunks.extend(self.directory.manual_merges.list_merges().cloned().map(Chunk::ManualMerge));
         chunks
             .extend(self.directory.request_log.list_records().cloned().map(Chunk::OperatorRequest));
-        chunks.push_back(Chunk::SpanPoints(SpanPoints::clone(&self.span_points)));
+        chunks.push_back(Chunk::RangeSafePoints(RangeSafePoints::clone(&self.range_safe_points)));
         chunks.push_back(Chunk::Timelines(self.timelines.clone()));
         chunks.extend(self.timelines.first_strict_id.map(Chunk::FirstStrictTimeline));
         chunks.extend(self.elapsed_time.clone().map(Chunk::ElapsedTime));
@@ -325,15 +326,10 @@ impl State {
     /// Adds the next chunk of an image to a state that started as the default.
     pub fn load_chunk(&mut self, encoded_chunk: &[u8]) -> Result<(), codec::DecodeError> {
         match codec::decode(encoded_chunk)? {
-            Chunk::Header {
-                timestamp_bound,
-                collection_point,
-                store_collection_point,
-                directory,
-            } => {
-                self.store_collection_point = store_collection_point;
+            Chunk::Header { timestamp_bound, gc_safe_point, store_gc_safe_point, directory } => {
+                self.store_gc_safe_point = store_gc_safe_point;
                 self.timestamp_bound = timestamp_bound;
-                self.decisions = DecisionTable::new(collection_point);
+                self.decisions = DecisionTable::new(gc_safe_point);
                 self.directory = Directory::from_header(directory);
             }
             Chunk::SplitKeys(pages) if !pages.iter().all(|page| page.is_valid()) => {
@@ -343,7 +339,7 @@ impl State {
             Chunk::Gap(gap) => self.directory.apply_command(DirectoryCommand::RecordGap(gap)),
             Chunk::ManualMerge(merge) => self.directory.manual_merges.add_merge(merge),
             Chunk::OperatorRequest(record) => self.directory.request_log.add_record(record),
-            Chunk::SpanPoints(points) => self.span_points = points.into(),
+            Chunk::RangeSafePoints(points) => self.range_safe_points = points.into(),
             Chunk::Timelines(timelines) => self.timelines = timelines,
             Chunk::FirstStrictTimeline(id) => self.timelines.first_strict_id = Some(id),
             Chunk::ElapsedTime(elapsed_time) => self.elapsed_time = Some(elapsed_time),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use torpor_proto::check::Health;
 use torpor_proto::named_feed::{NamedFeed, is_hold_name};
-use torpor_proto::placement::{CollectionPoint, FeedSummary, RegionCounts, StoreReport};
+use torpor_proto::placement::{FeedSummary, GcSafePoint, RegionCounts, StoreReport};
 use torpor_proto::version::NodeVersion;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
@@ -49,7 +49,7 @@ pub(crate) struct ReportedStore {
     has_been_absent: bool,
     /// Of the process's last reports, the newest first.
     recent_counts: [CountSample; 3],
-    pub sent_collection_point: CollectionPoint,
+    pub sent_gc_safe_point: GcSafePoint,
 }
 
 /// Not replicated: every store reports to every member, and the followers forward that to the leader.
@@ -110,7 +110,7 @@ impl StoreReports {
             report,
             healthy_since: (report.health == Health::Healthy).then_some(healthy_since),
             lagged_at: previous.and_then(|it| it.lagged_at),
-            sent_collection_point: previous.map(|it| it.sent_collection_point).unwrap_or_default(),
+            sent_gc_safe_point: previous.map(|it| it.sent_gc_safe_point).unwrap_or_default(),
         };
         self.stores.entry(store).insert_entry(reported).into_mut()
     }
@@ -346,7 +346,7 @@ pub(crate) fn summarize_feeds<'a>(
 /// Returns the name of a feed that keeps `point` from rising.
 pub(crate) fn find_holding_feed<'a>(
     mut feeds: impl Iterator<Item = &'a NamedFeed>,
-    point: CollectionPoint,
+    point: GcSafePoint,
 ) -> Option<Box<str>> {
     let is_holding = |feed: &&NamedFeed| {
         feed.shards.iter().any(|it| it.failed_ts.is_none() && it.retained_ts <= point.history_ts)

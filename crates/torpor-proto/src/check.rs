@@ -34,7 +34,7 @@ pub struct CheckMessage {
     /// The newest round of the receiver that every worker of the sender has examined.
     pub acknowledged: Option<RoundAcknowledgement>,
     /// The receiver's claims whose acceptance changed, up to and including that examination.
-    pub verdicts: Vec<Verdict>,
+    pub claim_responses: Vec<ClaimResponse>,
     pub replica_queries: Vec<ReplicaQuery>,
     /// The sender has won elections or reset the session, so the receiver runs an extra round.
     pub is_urgent: bool,
@@ -170,7 +170,7 @@ pub struct ClaimIndexes {
 
 /// A follower's answer to a claim. It stands until another replaces it or the session ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Verdict {
+pub struct ClaimResponse {
     pub region: RegionId,
     /// The claim's term if it is accepted, and otherwise the higher term that supersedes it.
     pub term: Term,

@@ -79,7 +79,7 @@ impl Gap {
 
 /// A replica's description of itself, for a recovery.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Survivor {
+pub struct SurvivingReplica {
     pub descriptor: RegionDescriptor,
     /// The replica has every commit at or below this timestamp.
     pub complete_ts: Timestamp,
@@ -92,7 +92,7 @@ pub struct Survivor {
     pub is_retained: bool,
 }
 
-impl Survivor {
+impl SurvivingReplica {
     /// Returns whether the recovery of `range` replaces this replica, and keeps its region ID.
     pub fn is_replaced_by(&self, range: &KeyRange) -> bool {
         !self.is_retained && range.start == self.descriptor.range.start
@@ -125,7 +125,7 @@ pub enum RecoveryStep {
     /// `Progress` with the number of regions that have neither recovered nor changed otherwise.
     ReplaceVoters {
         gap_ts: Timestamp,
-        survivors: Vec<(KeyRange, Survivor)>,
+        survivors: Vec<(KeyRange, SurvivingReplica)>,
         /// By start key, for those regions and the regions at which their survivors start.
         removed_peers: RemovedPeers,
     },

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::disaster::Gap;
-use crate::placement::CollectionPoint;
+use crate::placement::GcSafePoint;
 use crate::raft::LogPosition;
+use crate::range_safe_points::RangeSafePoints;
 use crate::region::RegionDescriptor;
-use crate::span_points::SpanPoints;
 use crate::timeline::TimelineRecord;
 use crate::txn::AttemptId;
 use crate::{KeyRange, RegionId, ReplicaId, Timestamp, TxnId};
@@ -58,8 +58,8 @@ pub struct Inventory {
     pub last_dropped_replica: ReplicaId,
     /// `None` if the store has been through no recovery that wrote one.
     pub loss_record: Option<LossRecord>,
-    pub collection_point: CollectionPoint,
-    pub span_points: SpanPoints,
+    pub gc_safe_point: GcSafePoint,
+    pub range_safe_points: RangeSafePoints,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,7 +104,7 @@ impl Inventory {
         if let Some(record) = other.loss_record {
             self.loss_record.get_or_insert_default().merge(record);
         }
-        self.collection_point = self.collection_point.merge(other.collection_point);
-        self.span_points = self.span_points.merge(&other.span_points);
+        self.gc_safe_point = self.gc_safe_point.merge(other.gc_safe_point);
+        self.range_safe_points = self.range_safe_points.merge(&other.range_safe_points);
     }
 }

@@ -32,12 +32,12 @@ impl MeasuredSize {
         self.live_bytes.into()
     }
 
-    /// Returns the collection point from which none of the measured history is retained.
+    /// Returns the GC safe point from which none of the measured history is retained.
     pub fn get_history_end_ts(self) -> Timestamp {
         Timestamp::from_physical_ms(u64::from(self.history_end_s) * 1000)
     }
 
-    /// Returns an upper bound of the measured history that the collection point `history_ts` retains.
+    /// Returns an upper bound of the measured history that the GC safe point `history_ts` retains.
     pub fn get_history_bytes(self, history_ts: Timestamp) -> u64 {
         if history_ts < self.get_history_end_ts() { self.history_bytes.into() } else { 0 }
     }

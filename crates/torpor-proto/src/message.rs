@@ -9,11 +9,11 @@ use crate::check::CheckMessage;
 use crate::election::ElectionList;
 use crate::limits::{MAX_ORIGIN_BYTES, check_key};
 use crate::measured_size::{MeasuredSize, saturate_to_u32};
-use crate::placement::{CollectionPoint, FromPlacement, ToPlacement, is_statistics_batch};
+use crate::placement::{FromPlacement, GcSafePoint, ToPlacement, is_statistics_batch};
 use crate::raft::{Entry, LogPosition, RaftMessage, WonElection};
+use crate::range_safe_points::RangeSafePoints;
 use crate::request::{Reply, Request};
 use crate::routed::Routed;
-use crate::span_points::SpanPoints;
 use crate::txn::{AttemptId, CommittedWrite, RetryRecord};
 use crate::{Epoch, Key, KeyRange, LogIndex, RegionId, ReplicaId, Term, Timestamp};
 
@@ -101,12 +101,12 @@ pub enum RegionBody {
     SnapshotOffer(Box<SnapshotOffer>),
     SnapshotPull(Box<SnapshotPull>),
     /// `chunk` is `None` if the sender cannot serve the pull. The points are the sender's, as of a
-    /// moment after it read the chunk. `span_points` is restricted to the pulled range.
+    /// moment after it read the chunk. `range_safe_points` is restricted to the pulled range.
     SnapshotChunk {
         id: QueryId,
         chunk: Option<Box<DataChunk>>,
-        collection_point: CollectionPoint,
-        span_points: Option<SpanPoints>,
+        gc_safe_point: GcSafePoint,
+        range_safe_points: Option<RangeSafePoints>,
     },
     /// The addressed replica does not exist yet. It needs a snapshot, or its store's split.
     ReplicaMissing,
@@ -193,9 +193,9 @@ pub struct SnapshotPull {
     /// The chunk may have this many times the usual size, within the sender's limit.
     pub size_factor: u8,
     /// The follower's. The sender raises its own to it.
-    pub collection_point: CollectionPoint,
+    pub gc_safe_point: GcSafePoint,
     /// Likewise, for the keys of `range`.
-    pub span_points: Option<SpanPoints>,
+    pub range_safe_points: Option<RangeSafePoints>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

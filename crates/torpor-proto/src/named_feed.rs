@@ -155,7 +155,7 @@ pub struct NamedFeed {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardState {
     pub acknowledged: FeedPosition,
-    /// Unless the shard has failed, the collection point stays at or below this timestamp, which is
+    /// Unless the shard has failed, the GC safe point stays at or below this timestamp, which is
     /// itself at or below `acknowledged` and the current consumer's start.
     pub retained_ts: Timestamp,
     /// Only a consumer with a higher session can attach.

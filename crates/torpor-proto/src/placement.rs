@@ -11,11 +11,11 @@ use crate::elapsed_time::{ElapsedTime, TimestampAge};
 use crate::inspection::{RegionSpan, SlowestReplica};
 use crate::named_feed::{FeedRequest, FeedResponse};
 use crate::operator::{BulkCommand, OperatorRequest, OperatorResponse, RequestTime};
+use crate::range_safe_points::RangeSafePoints;
 use crate::region::{RegionCommand, RegionDescriptor};
 use crate::route_page::RoutePage;
 use crate::route_request::RouteQuery;
 use crate::slowness::Slowness;
-use crate::span_points::SpanPoints;
 use crate::stamp::{CertificationResult, Observation};
 use crate::timeline::{HistoryPosition, TimelineRecord, TimelineStatus};
 use crate::txn::AttemptId;
@@ -96,7 +96,7 @@ pub struct ReplicaLoad {
 
 /// The history that stores may drop. Each field never decreases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CollectionPoint {
+pub struct GcSafePoint {
     /// Reads and feeds below this timestamp are refused. Of the versions at or below it, only each
     /// key's newest is needed, and not even that if it is a deletion.
     pub history_ts: Timestamp,
@@ -104,7 +104,7 @@ pub struct CollectionPoint {
     pub first_try_ms: u64,
 }
 
-impl CollectionPoint {
+impl GcSafePoint {
     /// Refuses a read, or the start of a feed, at a timestamp whose history may be incomplete.
     pub fn check_history(self, timestamp: Timestamp) -> Result<(), Error> {
         if timestamp < self.history_ts {
@@ -148,10 +148,10 @@ pub enum FromPlacement {
     /// later timestamp ignores them, since an operator may have asked for the opposite by then.
     Commands(Vec<RegionCommand>, Timestamp),
     /// Replicated before it is sent. It should move no more often than every few seconds.
-    CollectionPoint(CollectionPoint),
-    /// Follows a collection point that a named feed holds back.
-    SpanPoints(SpanPoints),
-    /// Follows every collection point: the named feed that holds it back, if any.
+    GcSafePoint(GcSafePoint),
+    /// Follows a GC safe point that a named feed holds back.
+    RangeSafePoints(RangeSafePoints),
+    /// Follows every GC safe point: the named feed that holds it back, if any.
     HoldingFeed(Option<Box<str>>),
     /// Tells a store how old the timestamps from before its start are.
     ElapsedTime(Arc<ElapsedTime>),
@@ -225,7 +225,7 @@ pub enum Decision {
     Undecided {
         as_of: Timestamp,
     },
-    /// The attempt is below the collection point and has no record: it can no longer commit, and if
+    /// The attempt is below the GC safe point and has no record: it can no longer commit, and if
     /// it did commit, all of its locks have been resolved.
     Expired,
 }
@@ -438,7 +438,7 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     pub regions: RegionCounts,
     pub feeds: FeedSummary,
-    /// The named feed that holds the collection point back.
+    /// The named feed that holds the GC safe point back.
     pub holding_feed: Option<Box<str>>,
     /// By how much each live member's wall clock is ahead of the timestamps. Empty without a leader.
     pub clock_offsets_ms: Vec<(NodeId, i64)>,

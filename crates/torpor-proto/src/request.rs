@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::checksum::{Checksum, ChecksumRequest};
-use crate::disaster::Survivor;
+use crate::disaster::SurvivingReplica;
 use crate::feed::{FeedFrame, FeedPoll};
 use crate::inspection::{ContendedKey, Inspection, SlowestReplica, StoreActivity};
 use crate::placement::{PlacementRequest, PlacementResponse, StoreReport};
@@ -222,7 +222,7 @@ pub enum Response {
     Slowest(Option<Box<(SlowestReplica, RegionDescriptor)>>),
     Activity(Box<StoreActivity>),
     ContendedKeys(Vec<ContendedKey>),
-    Survivor(Box<Survivor>),
+    Survivor(Box<SurvivingReplica>),
     /// Replaces `Feed` once the placement service has been recovered. The consumer must have listed
     /// the gaps in this generation before it uses the frame.
     FeedAfterRecovery {
@@ -232,7 +232,7 @@ pub enum Response {
     Checksum(Box<Checksum>),
     /// The last replica of the region that the store has held.
     RemovedReplica(ReplicaId),
-    Survivors(Vec<Survivor>),
+    Survivors(Vec<SurvivingReplica>),
     Reserved(GrantId),
     /// Answers a `Commit` that adds to a locked counter, and had no effect. A coordinator can share that lock.
     NeedsCoordinator,

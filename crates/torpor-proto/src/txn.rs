@@ -392,7 +392,7 @@ impl From<Txn> for Box<CoordinateRequest> {
 /// One try of a coordinator to commit a transaction across regions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId {
-    /// A recently issued timestamp. The timestamp service compares it with its collection point.
+    /// A recently issued timestamp. The timestamp service compares it with its GC safe point.
     pub begin_ts: Timestamp,
     /// Random.
     pub nonce: u64,

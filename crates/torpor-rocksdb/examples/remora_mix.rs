@@ -115,7 +115,7 @@ impl Worker<'_> {
         self.last_ts
     }
 
-    fn touch_row(&mut self, row_index: usize) -> Key {
+    fn update_row(&mut self, row_index: usize) -> Key {
         self.rows[row_index].commit_ts = self.last_ts;
         self.format_row_key(row_index, "status")
     }
@@ -152,7 +152,7 @@ impl Worker<'_> {
             self.add_txn(keys, &mut batch);
             self.engine.write(batch);
         };
-        split_into_txns(ROWS_PER_THREAD).for_each(|indexes| load(indexes, Self::touch_row));
+        split_into_txns(ROWS_PER_THREAD).for_each(|indexes| load(indexes, Self::update_row));
         for indexes in split_into_txns(cold_count) {
             load(indexes, |worker, index| format_cold_key(index * THREAD_COUNT + worker.index));
         }
@@ -163,7 +163,7 @@ impl Worker<'_> {
         for _ in 0..TXNS_PER_STEP {
             self.issue_timestamp();
             let row_index = self.pick_row(0.6);
-            let mut keys = vec![self.touch_row(row_index)];
+            let mut keys = vec![self.update_row(row_index)];
             match self.rng.random_range(0..10) {
                 0..7 => {
                     self.rows[row_index].event_count += 1;
@@ -171,9 +171,8 @@ impl Worker<'_> {
                     keys.push(self.format_row_key(row_index, &suffix));
                 }
                 7..9 => {}
-                _ => {
-                    keys.extend([self.pick_row(0.6), self.pick_row(0.6)].map(|i| self.touch_row(i)))
-                }
+                _ => keys
+                    .extend([self.pick_row(0.6), self.pick_row(0.6)].map(|i| self.update_row(i))),
             }
             self.add_txn(keys, &mut batch);
         }

@@ -231,8 +231,8 @@ impl View<'_> {
         let read_part = |(key, buffered): (&&[u8], Option<_>)| {
             let check_absence = || {
                 let user_key = decode_user_key(key).or_abort(self.database.get_directory());
-                let span_ts = self.span_points.get_points().get_key_ts(&user_key);
-                let history_ts = self.collection_point.get_point().history_ts;
+                let span_ts = self.range_safe_points.get_points().get_key_ts(&user_key);
+                let history_ts = self.gc_safe_point.get_point().history_ts;
                 let is_needed = get_commit_ts(key) > history_ts.max(span_ts);
                 is_needed.then_some(Err(FormatError("change index: an entry has no version")))
             };

@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use rocksdb::BottommostLevelCompaction;
-use torpor_proto::placement::CollectionPoint;
+use torpor_proto::placement::GcSafePoint;
 
 use crate::database::{Family, Summary};
 use crate::deletions::DeletionRemover;
 use crate::garbage::{GarbageCompactor, request_full_survey, resolve_probes};
 use crate::pack::{get_bucket, get_first_live_bucket};
-use crate::span_points::VersionPoints;
+use crate::range_safe_points::VersionPoints;
 use crate::storage::Storage;
 
 /// A compaction that fails takes the disk's last byte for a moment, so it is not repeated at once.
@@ -33,21 +33,21 @@ pub struct Collector {
     peak_bytes: u64,
     /// For each of `INDEX_FAMILIES`, the flush up to which it was compacted to nothing.
     emptied_flush_numbers: [Option<u64>; 2],
-    /// The earlier buckets of the change index were compacted after the highest span point had passed them.
+    /// The earlier buckets of the change index were compacted after the highest range safe point had passed them.
     first_unfiltered_bucket: u64,
     /// Set while the latest compaction has failed.
     retry_time: Option<Instant>,
 }
 
 /// Returns whether the step from `previous` to `current` is large enough for another pass.
-pub fn is_pass_due(previous: CollectionPoint, current: CollectionPoint) -> bool {
+pub fn is_pass_due(previous: GcSafePoint, current: GcSafePoint) -> bool {
     let has_advanced = |&family: &Family| {
         get_first_live_bucket(family, current) > get_first_live_bucket(family, previous)
     };
     INDEX_FAMILIES.iter().any(has_advanced)
 }
 
-fn is_fully_expired(family: Family, summary: Summary, point: CollectionPoint) -> bool {
+fn is_fully_expired(family: Family, summary: Summary, point: GcSafePoint) -> bool {
     let max_time_ms = match family {
         Family::Changes => summary.max_commit_ts.physical_ms(),
         _ => summary.max_first_try_ms,
@@ -136,7 +136,7 @@ impl Collector {
         }
     }
 
-    fn empty_expired_indexes(&mut self, summary: Summary, point: CollectionPoint) {
+    fn empty_expired_indexes(&mut self, summary: Summary, point: GcSafePoint) {
         for (family, flush_number) in
             INDEX_FAMILIES.into_iter().zip(&mut self.emptied_flush_numbers)
         {
@@ -186,12 +186,8 @@ impl Collector {
         Some(())
     }
 
-    /// Drops the packs that only the span points have passed. The collection point drops whole files.
-    fn compact_change_index(
-        &mut self,
-        point: CollectionPoint,
-        points: &VersionPoints,
-    ) -> Option<()> {
+    /// Drops the packs that only the range safe points have passed. The GC safe point drops whole files.
+    fn compact_change_index(&mut self, point: GcSafePoint, points: &VersionPoints) -> Option<()> {
         let start = self.first_unfiltered_bucket.max(get_first_live_bucket(Family::Changes, point));
         let end = get_bucket(points.max_ts.physical_ms());
         if start < end {

@@ -102,8 +102,8 @@ impl Database {
         let marker = read_marker(directory)?;
         let filter_state = Arc::new(FilterState::default());
         if let Some(marker) = &marker {
-            filter_state.durable_point.raise_to(marker.collection_point);
-            filter_state.durable_span_points.raise_to(&marker.span_points);
+            filter_state.durable_point.raise_to(marker.gc_safe_point);
+            filter_state.durable_range_safe_points.raise_to(&marker.range_safe_points);
         }
         let mut options = build_database_options(budget);
         options.create_if_missing(marker.is_none());
@@ -336,7 +336,7 @@ impl Updater<'_> {
 mod tests {
     use rocksdb::BottommostLevelCompaction;
     use torpor_proto::KeyRange;
-    use torpor_proto::placement::CollectionPoint;
+    use torpor_proto::placement::GcSafePoint;
     use torpor_proto::txn::{CommittedWrite, Mutation};
 
     use super::*;
@@ -364,7 +364,7 @@ mod tests {
             database.compact_range(Family::Versions, bounds, BottommostLevelCompaction::Force);
         }
         store_versions("b", 4, [2, 4]);
-        let point = CollectionPoint { history_ts: Timestamp(4), first_try_ms: 0 };
+        let point = GcSafePoint { history_ts: Timestamp(4), first_try_ms: 0 };
         database.filter_state.durable_point.raise_to(point);
         database.compact_family(Family::Versions);
         let files = database.db.live_files().unwrap();

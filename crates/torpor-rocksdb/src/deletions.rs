@@ -10,7 +10,7 @@ use crate::database::{Family, Updater};
 use crate::error::OrAbort;
 use crate::format::{Bounds, decode_user_key, get_commit_ts, get_deleted_version_key};
 use crate::garbage::{KeyedSample, Sampler};
-use crate::span_points::VersionPoints;
+use crate::range_safe_points::VersionPoints;
 use crate::storage::Storage;
 
 /// Flushes wait for at most this many deletions.
@@ -45,7 +45,7 @@ impl DeletionRemover {
 
     /// Removes the deletions that `points` have passed, with at most `limit_bytes` of tombstones.
     pub fn remove_expired(&mut self, storage: &Storage, points: &VersionPoints, limit_bytes: u64) {
-        // The index is in time order, and a stopped feed's entries stay. So above the collection point, a
+        // The index is in time order, and a stopped feed's entries stay. So above the GC safe point, a
         // pass reads only the times at which a deletion can have expired or arrived since the last one.
         let new_ts = storage.pause_flushes().min_new_deletion_ts.take();
         let unvisited = new_ts.into_iter().chain(self.postponed_ts.take());

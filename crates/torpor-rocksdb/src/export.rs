@@ -12,7 +12,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use rocksdb::ReadTier;
 use torpor_proto::message::DataChunk;
-use torpor_proto::placement::CollectionPoint;
+use torpor_proto::placement::GcSafePoint;
 use torpor_proto::txn::{CommittedWrite, RetryRecord};
 use torpor_proto::{KeyRange, Timestamp};
 
@@ -28,11 +28,11 @@ use crate::format::{
     get_row_end, get_row_prefix,
 };
 use crate::pack::{PackReader, get_bucket, get_bucket_end_ms};
-use crate::span_points::VersionPoints;
+use crate::range_safe_points::VersionPoints;
 use crate::view::View;
 
 const AFTER_DELETION: u8 = b'd';
-/// A chunk is read again if the collection point has risen meanwhile. So it ends once it has read this
+/// A chunk is read again if the GC safe point has risen meanwhile. So it ends once it has read this
 /// much beyond its size, at the next row or bucket.
 const MAX_SKIPPED_BYTES: usize = 2 << 20;
 
@@ -44,7 +44,7 @@ struct Export<'a> {
     range: &'a KeyRange,
     since: Timestamp,
     until: Timestamp,
-    point: CollectionPoint,
+    point: GcSafePoint,
     version_points: VersionPoints,
     byte_limit: usize,
     chunk: DataChunk,
@@ -60,9 +60,9 @@ impl View<'_> {
         position: &[u8],
         byte_limit: usize,
     ) -> Option<DataChunk> {
-        let (point, chunk) = (self.collection_point.get_point(), DataChunk::default());
-        let span_points = self.span_points.get_points().restrict_to(range);
-        let version_points = VersionPoints::new(point.history_ts, &span_points);
+        let (point, chunk) = (self.gc_safe_point.get_point(), DataChunk::default());
+        let range_safe_points = self.range_safe_points.get_points().restrict_to(range);
+        let version_points = VersionPoints::new(point.history_ts, &range_safe_points);
         let mut export = Export {
             view: self,
             range,

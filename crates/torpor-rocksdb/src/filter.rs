@@ -1,4 +1,4 @@
-//! The compaction filters, which drop what the durable collection points make unnecessary.
+//! The compaction filters, which drop what the durable GC safe points make unnecessary.
 
 use std::ffi::CStr;
 use std::sync::Arc;
@@ -8,45 +8,45 @@ use std::sync::atomic::Ordering::SeqCst;
 use rocksdb::compaction_filter::{CompactionFilter, Decision};
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 use torpor_proto::Timestamp;
-use torpor_proto::placement::CollectionPoint;
+use torpor_proto::placement::GcSafePoint;
 
 use crate::database::Family;
 use crate::format::{get_commit_ts, get_flush_number, get_row_prefix};
 use crate::pack::{get_bucket, get_first_live_bucket, is_every_key};
-use crate::span_points::{SharedSpanPoints, VersionPoints};
+use crate::range_safe_points::{SharedRangeSafePoints, VersionPoints};
 use crate::statistics::Counters;
 
 #[derive(Default)]
-pub struct AtomicCollectionPoint {
+pub struct AtomicGcSafePoint {
     history_ts: AtomicU64,
     first_try_ms: AtomicU64,
 }
 
-impl AtomicCollectionPoint {
-    pub fn get_point(&self) -> CollectionPoint {
+impl AtomicGcSafePoint {
+    pub fn get_point(&self) -> GcSafePoint {
         let history_ts = Timestamp(self.history_ts.load(SeqCst));
-        CollectionPoint { history_ts, first_try_ms: self.first_try_ms.load(SeqCst) }
+        GcSafePoint { history_ts, first_try_ms: self.first_try_ms.load(SeqCst) }
     }
 
     /// Returns the previous point.
-    pub fn raise_to(&self, point: CollectionPoint) -> CollectionPoint {
+    pub fn raise_to(&self, point: GcSafePoint) -> GcSafePoint {
         let history_ts = Timestamp(self.history_ts.fetch_max(point.history_ts.0, SeqCst));
         let first_try_ms = self.first_try_ms.fetch_max(point.first_try_ms, SeqCst);
-        CollectionPoint { history_ts, first_try_ms }
+        GcSafePoint { history_ts, first_try_ms }
     }
 }
 
 #[derive(Default)]
 pub struct FilterState {
-    pub durable_point: AtomicCollectionPoint,
-    pub durable_span_points: SharedSpanPoints,
+    pub durable_point: AtomicGcSafePoint,
+    pub durable_range_safe_points: SharedRangeSafePoints,
     pub counters: Counters,
 }
 
 impl FilterState {
     pub fn get_version_points(&self) -> VersionPoints {
         let history_ts = self.durable_point.get_point().history_ts;
-        VersionPoints::new(history_ts, &self.durable_span_points.get_points())
+        VersionPoints::new(history_ts, &self.durable_range_safe_points.get_points())
     }
 }
 
@@ -60,7 +60,7 @@ pub struct Filter {
     family: Family,
     state: Arc<FilterState>,
     read_bytes: u64,
-    point: CollectionPoint,
+    point: GcSafePoint,
     version_points: VersionPoints,
     /// The prefix of the last row that had a version at or below its point.
     complete_row: Vec<u8>,
@@ -95,7 +95,7 @@ impl Filter {
             && commit_ts <= self.version_points.get_point(version_key)
     }
 
-    /// A pack of the change index also expires once the span points have passed all of its entries.
+    /// A pack of the change index also expires once the range safe points have passed all of its entries.
     fn is_pack_obsolete(&self, key: &[u8], entries: &[u8]) -> bool {
         let is_before = |bucket: u64| *key < bucket.to_be_bytes()[..];
         is_before(get_first_live_bucket(self.family, self.point))

@@ -61,7 +61,7 @@ struct TableFile {
 /// What a flush would have derived from the chunks. An idle region has none of it.
 #[derive(Default)]
 struct Indexes {
-    /// Each version above the collection point, with its partition hash and its size.
+    /// Each version above the GC safe point, with its partition hash and its size.
     changes: Pack,
     retry_records: BTreeMap<EngineKey, Vec<u8>>,
     deletions: Pack,
@@ -112,7 +112,7 @@ impl RocksTableWriter {
 
     fn add_writes(&mut self, writes: &[CommittedWrite]) -> Option<()> {
         let (mut header, mut version) = (Vec::new(), Vec::new());
-        let history_ts = self.storage.collection_point.get_point().history_ts;
+        let history_ts = self.storage.gc_safe_point.get_point().history_ts;
         for write in writes {
             for mutation in &write.mutations {
                 header.clear();

@@ -26,6 +26,7 @@ mod marker;
 mod options;
 mod pack;
 mod partition;
+mod range_safe_points;
 mod read_tracker;
 mod row_cache;
 mod scan;
@@ -33,7 +34,6 @@ mod scan;
 mod schema;
 mod scrubber;
 mod space_use;
-mod span_points;
 mod statistics;
 mod storage;
 mod torn_manifest;
@@ -56,8 +56,8 @@ use torpor_engine::{
 use torpor_files::Volume;
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
-use torpor_proto::placement::CollectionPoint;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::placement::GcSafePoint;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::txn::{RecordedOutcome, RetryKey};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, codec};
 
@@ -129,7 +129,7 @@ impl RocksEngine {
         })
     }
 
-    /// Runs a pass of the collector on this thread. A rising collection point starts one by itself.
+    /// Runs a pass of the collector on this thread. A rising GC safe point starts one by itself.
     pub fn collect_garbage(&self) {
         self.collector.lock().run_pass();
     }
@@ -248,13 +248,13 @@ impl Engine for RocksEngine {
         &self,
         batch: WriteBatch,
         history_ts: Timestamp,
-        span_points: &SpanPoints,
+        range_safe_points: &RangeSafePoints,
     ) -> bool {
         let write_sizes = batch.writes.iter().map(|write| codec::count_encoded_bytes(&**write));
         let chunk_bytes =
             write_sizes.sum::<usize>() + codec::count_encoded_bytes(&batch.retry_records);
         let is_written = self.storage.admit_import(chunk_bytes)
-            && self.storage.insert_unless_collected(batch, history_ts, span_points);
+            && self.storage.insert_unless_collected(batch, history_ts, range_safe_points);
         self.limit_buffer(self.budget.max_buffer_bytes);
         is_written
     }
@@ -385,26 +385,26 @@ impl Engine for RocksEngine {
         self.storage.open_view().export_chunk(range, since, until, cursor, byte_limit)
     }
 
-    fn get_collection_point(&self) -> CollectionPoint {
-        self.storage.collection_point.get_point()
+    fn get_gc_safe_point(&self) -> GcSafePoint {
+        self.storage.gc_safe_point.get_point()
     }
 
-    fn raise_collection_point(&self, point: CollectionPoint) {
-        if is_pass_due(self.storage.collection_point.raise_to(point), point) {
+    fn raise_gc_safe_point(&self, point: GcSafePoint) {
+        if is_pass_due(self.storage.gc_safe_point.raise_to(point), point) {
             self.collector_thread.request_run();
             // An ingestion or a range deletion can have left seeds of deleted spans.
             self.flusher.request_run();
         }
     }
 
-    fn get_span_points_above(&self, timestamp: Timestamp) -> Option<SpanPoints> {
-        let points = &self.storage.span_points;
+    fn get_range_safe_points_above(&self, timestamp: Timestamp) -> Option<RangeSafePoints> {
+        let points = &self.storage.range_safe_points;
         (points.get_max_ts() > timestamp).then(|| points.get_points())
     }
 
     /// The next pass of the collector uses them.
-    fn raise_span_points(&self, points: &SpanPoints) {
-        self.storage.span_points.raise_to(points);
+    fn raise_range_safe_points(&self, points: &RangeSafePoints) {
+        self.storage.range_safe_points.raise_to(points);
     }
 
     fn set_full_disk(&self, available_bytes: Option<u64>) {

@@ -1,4 +1,4 @@
-//! The marker file, which holds the format version, the last flush and the collection points.
+//! The marker file, which holds the format version, the last flush and the GC safe points.
 //!
 //! It is outside RocksDB for three reasons. An unknown format is refused before RocksDB modifies any
 //! file. RocksDB takes a damaged end of its MANIFEST for a torn write, and then silently opens an
@@ -11,8 +11,8 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use torpor_files::{replace_file, retry_until_space};
 use torpor_proto::codec;
-use torpor_proto::placement::CollectionPoint;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::placement::GcSafePoint;
+use torpor_proto::range_safe_points::RangeSafePoints;
 
 use crate::OpenError;
 
@@ -22,8 +22,8 @@ const FILE_NAME: &str = "TORPOR-ENGINE";
 #[derive(Default, Serialize, Deserialize)]
 pub struct Marker {
     pub flush_number: u64,
-    pub collection_point: CollectionPoint,
-    pub span_points: SpanPoints,
+    pub gc_safe_point: GcSafePoint,
+    pub range_safe_points: RangeSafePoints,
 }
 
 /// Returns `None` if `directory` has no marker.

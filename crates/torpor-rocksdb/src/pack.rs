@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use bytes::{Buf, BufMut};
-use torpor_proto::placement::CollectionPoint;
+use torpor_proto::placement::GcSafePoint;
 
 use crate::cursor::Cursor;
 use crate::database::{Database, Family, Updater};
@@ -31,7 +31,7 @@ pub fn get_bucket_end_ms(bucket: u64) -> u64 {
 }
 
 /// Returns the first bucket of an index that `point` still needs.
-pub fn get_first_live_bucket(family: Family, point: CollectionPoint) -> u64 {
+pub fn get_first_live_bucket(family: Family, point: GcSafePoint) -> u64 {
     let is_changes = family == Family::Changes;
     get_bucket(if is_changes { point.history_ts.physical_ms() } else { point.first_try_ms })
 }

@@ -11,23 +11,23 @@ use std::{iter, thread};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rocksdb::BottommostLevelCompaction;
 use torpor_engine::WriteBatch;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::{Key, KeyRange, Timestamp, cpu_cache};
 
 use crate::OpenError;
 use crate::buffer::WriteBuffer;
 use crate::database::{Database, Family, Summary, Updater};
 use crate::error::OrAbort;
-use crate::filter::AtomicCollectionPoint;
+use crate::filter::AtomicGcSafePoint;
 use crate::format::{Bounds, RETRY_SPACE, VERSION_SPACE, decode_user_key};
 use crate::garbage::{GarbageLedger, Sampler, initialize_ledger};
 use crate::import_budget::ImportBudget;
 use crate::marker::{Marker, write_marker};
 use crate::options::MemoryBudget;
 use crate::pack::{get_first_live_bucket, remove_entries};
+use crate::range_safe_points::SharedRangeSafePoints;
 use crate::row_cache::RowCache;
 use crate::scrubber::ScrubProgress;
-use crate::span_points::SharedSpanPoints;
 use crate::view::View;
 
 /// A write of this many keys, such as a batch of an import, evicts no row from the row cache.
@@ -40,13 +40,13 @@ pub struct Storage {
     pub import_budget: Mutex<ImportBudget>,
     pub garbage: GarbageLedger,
     pub scrub_progress: Mutex<ScrubProgress>,
-    pub collection_point: AtomicCollectionPoint,
-    pub span_points: SharedSpanPoints,
+    pub gc_safe_point: AtomicGcSafePoint,
+    pub range_safe_points: SharedRangeSafePoints,
     /// The available bytes of the disk, while that counts as full.
     pub full_disk_bytes: Mutex<Option<u64>>,
     /// The collector writes tombstones or compacts, or will repeat a compaction.
     pub is_collecting: AtomicBool,
-    /// Keeps the collection points from rising in [`Self::store_marker`], and so for the collector,
+    /// Keeps the GC safe points from rising in [`Self::store_marker`], and so for the collector,
     /// between the comparison and the insertion of [`Self::insert_unless_collected`].
     point_lock: RwLock<()>,
     flush_state: Mutex<FlushState>,
@@ -88,10 +88,10 @@ impl Storage {
         initialize_ledger(&database, summary.flush_number == 0);
         let buffer = WriteBuffer::new(summary.flush_number + 1, Default::default());
         let layers = Layers { buffers: vec![Arc::new(buffer)], summary };
-        let collection_point = AtomicCollectionPoint::default();
-        collection_point.raise_to(database.filter_state.durable_point.get_point());
-        let span_points = SharedSpanPoints::default();
-        span_points.raise_to(&database.filter_state.durable_span_points.get_points());
+        let gc_safe_point = AtomicGcSafePoint::default();
+        gc_safe_point.raise_to(database.filter_state.durable_point.get_point());
+        let range_safe_points = SharedRangeSafePoints::default();
+        range_safe_points.raise_to(&database.filter_state.durable_range_safe_points.get_points());
         Ok(Self {
             row_cache: RowCache::new(budget.row_cache_bytes, summary.max_commit_ts),
             layers: RwLock::new(Arc::new(layers)),
@@ -99,8 +99,8 @@ impl Storage {
             import_budget: Mutex::default(),
             scrub_progress: Mutex::default(),
             database,
-            collection_point,
-            span_points,
+            gc_safe_point,
+            range_safe_points,
             full_disk_bytes: Mutex::default(),
             is_collecting: AtomicBool::new(false),
             point_lock: RwLock::default(),
@@ -112,8 +112,8 @@ impl Storage {
 
     pub fn open_view(&self) -> View<'_> {
         let layers = self.layers.read().clone();
-        let Self { database, collection_point, span_points, .. } = self;
-        View { layers, database, collection_point, span_points }
+        let Self { database, gc_safe_point, range_safe_points, .. } = self;
+        View { layers, database, gc_safe_point, range_safe_points }
     }
 
     pub fn get_active_bytes(&self) -> usize {
@@ -153,14 +153,14 @@ impl Storage {
         &self,
         batch: WriteBatch,
         history_ts: Timestamp,
-        span_points: &SpanPoints,
+        range_safe_points: &RangeSafePoints,
     ) -> bool {
         let _point_guard = self.point_lock.read();
-        let is_current = self.collection_point.get_point().history_ts <= history_ts
-            && !batch.has_higher_span_point(
-                &self.span_points.get_points(),
+        let is_current = self.gc_safe_point.get_point().history_ts <= history_ts
+            && !batch.has_higher_range_safe_point(
+                &self.range_safe_points.get_points(),
                 history_ts,
-                span_points,
+                range_safe_points,
             );
         if is_current {
             self.insert_batch(batch);
@@ -178,9 +178,9 @@ impl Storage {
 
     /// Deletions are small, so they may never fill the buffer, and only flushed ones release space.
     pub fn flush_expired_deletions(&self) {
-        let history_ts = self.collection_point.get_point().history_ts;
+        let history_ts = self.gc_safe_point.get_point().history_ts;
         let min_deletion_ts = self.layers.read().buffers[0].get_min_deletion_ts();
-        if min_deletion_ts <= history_ts.max(self.span_points.get_max_ts()) {
+        if min_deletion_ts <= history_ts.max(self.range_safe_points.get_max_ts()) {
             self.flush_buffer(0);
         }
     }
@@ -287,25 +287,25 @@ impl Storage {
         }
     }
 
-    /// Makes the collection points durable, and then lets compactions use them.
+    /// Makes the GC safe points durable, and then lets compactions use them.
     pub fn store_marker(&self, _: &MutexGuard<FlushState>) {
         let flush_number = self.database.get_complete_flush_number();
-        let (collection_point, span_points) = {
+        let (gc_safe_point, range_safe_points) = {
             let _point_guard = self.point_lock.write();
-            (self.collection_point.get_point(), self.span_points.get_points())
+            (self.gc_safe_point.get_point(), self.range_safe_points.get_points())
         };
         let directory = self.database.get_directory();
-        let marker = Marker { flush_number, collection_point, span_points };
+        let marker = Marker { flush_number, gc_safe_point, range_safe_points };
         write_marker(directory, &marker).or_abort(directory);
-        self.database.filter_state.durable_span_points.raise_to(&marker.span_points);
-        self.database.filter_state.durable_point.raise_to(collection_point);
+        self.database.filter_state.durable_range_safe_points.raise_to(&marker.range_safe_points);
+        self.database.filter_state.durable_point.raise_to(gc_safe_point);
     }
 
     /// Is [`Self::store_marker`] if a point has risen since the last call of that.
     pub fn store_raised_points(&self, state: &MutexGuard<FlushState>) {
         let durable = &self.database.filter_state;
-        if self.collection_point.get_point() != durable.durable_point.get_point()
-            || self.span_points.get_points() != durable.durable_span_points.get_points()
+        if self.gc_safe_point.get_point() != durable.durable_point.get_point()
+            || self.range_safe_points.get_points() != durable.durable_range_safe_points.get_points()
         {
             self.store_marker(state);
         }

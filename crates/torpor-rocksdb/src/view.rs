@@ -12,13 +12,13 @@ use crate::buffer::WriteBuffer;
 use crate::cursor::Cursor;
 use crate::database::{Database, Family};
 use crate::error::OrAbort;
-use crate::filter::AtomicCollectionPoint;
+use crate::filter::AtomicGcSafePoint;
 use crate::format::{
     Bounds, REGION_SPACE, RETRY_SPACE, VERSION_SPACE, append_timestamp, decode_region_key,
     decode_retry_record, decode_version, encode_version_key, get_first_try_ms,
 };
 use crate::pack::{PackReader, get_bucket};
-use crate::span_points::SharedSpanPoints;
+use crate::range_safe_points::SharedRangeSafePoints;
 use crate::storage::Layers;
 
 /// Holds every write that ended before its creation: a buffer leaves the layers only when all its
@@ -26,8 +26,8 @@ use crate::storage::Layers;
 pub struct View<'a> {
     pub layers: Arc<Layers>,
     pub database: &'a Database,
-    pub collection_point: &'a AtomicCollectionPoint,
-    pub span_points: &'a SharedSpanPoints,
+    pub gc_safe_point: &'a AtomicGcSafePoint,
+    pub range_safe_points: &'a SharedRangeSafePoints,
 }
 
 pub fn pick_newest(versions: impl IntoIterator<Item = Option<Version>>) -> Option<Version> {
@@ -125,7 +125,7 @@ impl<'a> View<'a> {
             self.database.open_cursor(Family::Versions, &versions.start, &versions.end);
         cursor.iterator.seek_to_first();
         let mut has_data = cursor.get_entry().is_some();
-        let first_bucket = get_bucket(self.collection_point.get_point().first_try_ms);
+        let first_bucket = get_bucket(self.gc_safe_point.get_point().first_try_ms);
         let buckets = first_bucket..=get_bucket(u64::MAX);
         let mut reader = PackReader::new(self.database, Family::RetryRecords, buckets);
         while !has_data && reader.get_group().is_some() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use torpor_engine::{Engine, WriteBatch};
 use torpor_proto::message::DataChunk;
-use torpor_proto::placement::CollectionPoint;
+use torpor_proto::placement::GcSafePoint;
 use torpor_proto::txn::{
     CommittedWrite, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord,
 };
@@ -29,10 +29,7 @@ fn export_recent_items(
         (0..ITEM_COUNT).step_by(step).for_each(|it| add_item(&mut batch, it, Timestamp(timestamp)));
         engine.write(batch);
     }
-    engine.raise_collection_point(CollectionPoint {
-        history_ts: Timestamp(history_ts),
-        first_try_ms: 0,
-    });
+    engine.raise_gc_safe_point(GcSafePoint { history_ts: Timestamp(history_ts), first_try_ms: 0 });
     let export_chunk = |cursor: &Bytes| {
         engine
             .export_chunk(&KeyRange::default(), Timestamp(1), Timestamp(3), cursor, 3 << 20)
@@ -48,7 +45,7 @@ fn add_version(batch: &mut WriteBatch, index: u64, timestamp: Timestamp) {
 }
 
 #[test]
-fn export_above_the_collection_point_reads_no_old_version() {
+fn export_above_the_gc_safe_point_reads_no_old_version() {
     let chunks = export_recent_items(0, add_version);
     assert_eq!(Vec::from_iter(chunks.iter().map(|chunk| chunk.writes.len())), [4 + 20]);
 }

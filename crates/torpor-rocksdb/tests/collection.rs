@@ -13,8 +13,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use torpor_engine::{Engine, WriteBatch};
 use torpor_proto::feed::Shard;
-use torpor_proto::placement::CollectionPoint;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::placement::GcSafePoint;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::txn::{
     CommittedWrite, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord, TxnHeader,
 };
@@ -57,7 +57,7 @@ fn write_rows(engine: &RocksEngine, rows: Range<u64>, second: u64, is_deletion: 
 
 fn raise_point(engine: &RocksEngine, second: u64) {
     let (history_ts, first_try_ms) = (to_timestamp(second), second * 1000);
-    engine.raise_collection_point(CollectionPoint { history_ts, first_try_ms });
+    engine.raise_gc_safe_point(GcSafePoint { history_ts, first_try_ms });
 }
 
 fn count_table_bytes(directory: &Path) -> u64 {
@@ -73,7 +73,7 @@ fn wait_until_collected(engine: &RocksEngine, directory: &Path, max_bytes: u64) 
         && actual_bytes > max_bytes
     {
         assert!(start.elapsed() < TIMEOUT, "{actual_bytes} bytes remain, expected {max_bytes}");
-        raise_point(engine, engine.get_collection_point().first_try_ms / 1000 + 10);
+        raise_point(engine, engine.get_gc_safe_point().first_try_ms / 1000 + 10);
         thread::sleep(Duration::from_millis(10));
     }
 }
@@ -94,34 +94,34 @@ fn idle_engine_drops_overwritten_versions() {
     wait_until_collected(&engine, directory.path(), 2 * ROW_COUNT * VALUE_BYTES);
     drop(engine);
     let engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
-    assert!(engine.get_collection_point().history_ts >= to_timestamp(20));
+    assert!(engine.get_gc_safe_point().history_ts >= to_timestamp(20));
     for key in (0..ROW_COUNT).map(format_key) {
         assert_eq!(engine.get(&key, Timestamp::MAX).unwrap().commit_ts, to_timestamp(20));
     }
 }
 
 #[test]
-fn span_points_drop_the_history_of_other_keys_and_survive_a_restart() {
+fn range_safe_points_drop_the_history_of_other_keys_and_survive_a_restart() {
     const HELD_ROW_COUNT: u64 = 10;
     let directory = tempfile::tempdir().unwrap();
     let engine = create_history(directory.path(), 20);
     let held_range = KeyRange::new(format_key(200), format_key(200 + HELD_ROW_COUNT));
     let held_ranges = std::slice::from_ref(&held_range);
-    let points = SpanPoints::from_ranges(held_ranges, Timestamp::ZERO, to_timestamp(30));
-    engine.raise_span_points(&points);
+    let points = RangeSafePoints::from_ranges(held_ranges, Timestamp::ZERO, to_timestamp(30));
+    engine.raise_range_safe_points(&points);
     let max_bytes = (ROW_COUNT + 20 * HELD_ROW_COUNT) * VALUE_BYTES * 5 / 4;
-    let (start, mut point) = (Instant::now(), CollectionPoint::default());
+    let (start, mut point) = (Instant::now(), GcSafePoint::default());
     while count_table_bytes(directory.path()) > max_bytes {
         assert!(start.elapsed() < TIMEOUT, "the table files exceed {max_bytes} bytes");
         point.first_try_ms += 10_000;
-        engine.raise_collection_point(point);
+        engine.raise_gc_safe_point(point);
         thread::sleep(Duration::from_millis(10));
     }
     drop(engine);
 
     let engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
-    assert_eq!(engine.get_span_points_above(to_timestamp(29)), Some(points));
-    assert_eq!(engine.get_span_points_above(to_timestamp(30)), None);
+    assert_eq!(engine.get_range_safe_points_above(to_timestamp(29)), Some(points));
+    assert_eq!(engine.get_range_safe_points_above(to_timestamp(30)), None);
     for key in (0..ROW_COUNT).map(format_key) {
         assert_eq!(engine.get(&key, Timestamp::MAX).unwrap().commit_ts, to_timestamp(20));
         assert_eq!(engine.get(&key, to_timestamp(1)).is_some(), held_range.contains(&key));
@@ -152,7 +152,7 @@ fn deletions_are_dropped_with_older_versions_that_arrived_later() {
     let start = Instant::now();
     while engine.has_data(&KeyRange::default()) {
         assert!(start.elapsed() < TIMEOUT, "the last deletion remains");
-        raise_point(&engine, engine.get_collection_point().first_try_ms / 1000 + 10);
+        raise_point(&engine, engine.get_gc_safe_point().first_try_ms / 1000 + 10);
         thread::sleep(Duration::from_millis(10));
     }
     assert_eq!(engine.get(&format_key(0), Timestamp::MAX), None);
@@ -261,7 +261,7 @@ fn conditional_write_is_refused_once_the_point_has_risen() {
         let write = CommittedWrite::new(to_timestamp(1), TxnHeader::default(), vec![put]);
         let batch = WriteBatch { writes: vec![Arc::new(write)], ..WriteBatch::default() };
         assert_eq!(
-            engine.write_unless_collected(batch, to_timestamp(second), &SpanPoints::default()),
+            engine.write_unless_collected(batch, to_timestamp(second), &RangeSafePoints::default()),
             is_expected
         );
         assert_eq!(engine.has_data(&KeyRange::default()), is_expected);

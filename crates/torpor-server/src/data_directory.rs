@@ -8,7 +8,7 @@
 //! | `engine/` | A store's RocksDB |
 //! | `engine/PROBE` | Is synced at intervals if `engine/` has its own file system, to detect a stall |
 //! | `TORPOR-RESERVE` | Space that a store releases on a full disk. `log/` or `engine/` on another file system has its own |
-//! | `log/SEAL`, `engine/SEAL` | The proof that the two [belong together](crate::seal) |
+//! | `log/SEAL`, `engine/SEAL` | The proof that the two [belong together](crate::storage_generation) |
 //! | `losses`, `timelines`, `timestamp` | What a store keeps for a recovery of the placement service |
 //! | `log-of-*/` | The log of a member that a recovery is creating, until it becomes `log/` |
 //! | `set-aside-*/` | The files of an earlier identity. Nothing deletes them. Those of a [separate volume](crate::volume) stay on it |
@@ -33,7 +33,7 @@ use crate::bootstrap::FoundingPlan;
 use crate::bootstrap::disaster::{Fence, Successor};
 use crate::{clock, volume};
 
-/// Covers the whole directory, including the records of its log and its engine. Version 2 adds seals,
+/// Covers the whole directory, including the records of its log and its engine. Version 2 adds generations,
 /// and the content hashes of transactions, version 3 the witness's lineages, and version 4 registrations
 /// and witness sets. Each is a subset of the next. From version 4 on, [`Identity::version`] guards the formats.
 const FORMAT_VERSION: u32 = 4;
@@ -154,7 +154,7 @@ impl DataDirectory {
             }
         }
         if identity.set_aside_name.is_none() {
-            directory.check_seals(&identity)?;
+            directory.check_generations(&identity)?;
             if identity.is_bootstrapped {
                 // A mount point without its volume exists too.
                 check_exists(&directory.get_log_path().join(torpor_log::MANIFEST_FILE_NAME))?;

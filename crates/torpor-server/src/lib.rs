@@ -44,9 +44,9 @@ mod readiness;
 mod route_reader;
 #[cfg(test)]
 mod schema;
-mod seal;
 mod shutdown;
 mod status_page;
+mod storage_generation;
 mod store;
 mod topology;
 mod transport;

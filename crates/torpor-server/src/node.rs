@@ -24,8 +24,8 @@ use torpor_proto::request::Request;
 use torpor_proto::stamp::{CertificationRequest, CertificationResult, Incarnation, WitnessEpoch};
 use torpor_proto::{Error, NodeId, Timestamp};
 use torpor_witness::{
-    Action, RESET_RECORD, StaleReason, Status, StoreRegistration, Witness, WitnessConfig,
-    WitnessSets, ZoneId,
+    Action, RESET_RECORD, RollbackDetector, RollbackDetectorConfig, StaleReason, Status,
+    StoreRegistration, WitnessSets, ZoneId,
 };
 
 use crate::bootstrap::disaster::CoreExport;
@@ -193,7 +193,7 @@ impl Node {
         peer_listener: std::net::TcpListener,
     ) -> Result<Arc<Self>> {
         let NodeConfig { membership, topology, neighbors, leader_timeout } = config;
-        let witness_config = WitnessConfig {
+        let witness_config = RollbackDetectorConfig {
             node: membership.node,
             zone: ZoneId::from_name(&process.get_identity().zone),
             placement_members: list_member_zones(&topology),
@@ -301,7 +301,7 @@ impl Node {
         self.log_commands.take_items(&mut commands);
         let record_bytes = commands.iter().map(|it| it.get_record().len() as u64).sum();
         self.metrics.add(Metric::LogRecordBytes, record_bytes);
-        group_commit.start_batch(commands, admission.get_witness_mut());
+        group_commit.start_batch(commands, admission.get_rollback_detector_mut());
     }
 
     pub fn request_certification(&self, writer_index: usize, sequence: u64, stores: Vec<NodeId>) {
@@ -347,7 +347,7 @@ impl Node {
     pub fn start_log_segment(&self) {
         // The lock orders the snapshot among the witness's other records.
         let admission = self.admission.lock();
-        let witness_snapshot = admission.get_witness().create_snapshot();
+        let witness_snapshot = admission.get_rollback_detector().create_snapshot();
         self.log_commands.push_items([(LogCommand::StartSegment { witness_snapshot }, 0)]);
     }
 
@@ -374,8 +374,8 @@ impl Node {
         }
     }
 
-    fn update_witness<T>(&self, update: impl FnOnce(&mut Witness) -> T) -> T {
-        self.update_admission(|admission| update(admission.get_witness_mut()))
+    fn update_witness<T>(&self, update: impl FnOnce(&mut RollbackDetector) -> T) -> T {
+        self.update_admission(|admission| update(admission.get_rollback_detector_mut()))
     }
 
     fn update_admission<T>(&self, update: impl FnOnce(&mut PeerAdmission) -> T) -> T {
@@ -391,7 +391,7 @@ impl Node {
         if admission.is_fenced() {
             self.fenced.notify_one();
         }
-        let witness = admission.get_witness_mut();
+        let witness = admission.get_rollback_detector_mut();
         self.transport.set_stamp(witness.get_stamp());
         let (mut outbox, mut core_actions) = (self.create_outbox(), Vec::new());
         for action in witness.drain_actions() {
@@ -465,7 +465,7 @@ impl Node {
         let result = admission.admit_frame(now, from, frame.stamp, messages, &mut &*self.topology);
         let has_consumed_message =
             frame.messages.iter().any(|(message, _)| PeerAdmission::consumes_message(message));
-        match has_consumed_message || admission.get_witness().has_actions() {
+        match has_consumed_message || admission.get_rollback_detector().has_actions() {
             true => self.apply_admission(admission),
             false => drop(admission),
         }
@@ -512,8 +512,8 @@ fn list_member_zones(topology: &Topology) -> BTreeMap<NodeId, ZoneId> {
 }
 
 impl FrameHandler for Node {
-    fn create_greeting(&self, peer: NodeId) -> NodeMessage {
-        NodeMessage::Witness(self.admission.lock().get_witness().create_greeting(peer))
+    fn create_handshake(&self, peer: NodeId) -> NodeMessage {
+        NodeMessage::Witness(self.admission.lock().get_rollback_detector().create_handshake(peer))
     }
 
     fn find_fencing_generation(&self, peer: NodeId) -> Option<u32> {

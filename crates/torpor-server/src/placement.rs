@@ -43,7 +43,7 @@ const HAND_OVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STORE_SILENCE_INTERVAL: Duration = Duration::from_secs(2);
 const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const FORWARDED_PING_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_GREETED_STORES: usize = 8;
+const MAX_HANDSHAKE_STORES: usize = 8;
 
 /// Serves until a signal or a fatal error ends the process. Returns only if it cannot start.
 /// `split_bytes` is the stores' setting, from which the sizes for merging follow.
@@ -177,7 +177,7 @@ fn start_member(
     };
     let (driver, process) = (Arc::new(driver), process.clone());
     node.set_core(driver.clone());
-    process.peer_runtime.spawn(driver.clone().greet_silent_stores());
+    process.peer_runtime.spawn(driver.clone().send_handshakes_to_silent_stores());
     watch_membership(process.clone(), driver.clone(), endpoints)?;
     process.peer_runtime.clone().spawn(async move {
         let mut logged_leader = None;
@@ -272,8 +272,8 @@ impl MemberDriver {
     }
 
     /// The stores never contact a member that a recovery has replaced, as during a long pause. They
-    /// answer its greeting with [`NodeMessage::Fenced`].
-    async fn greet_silent_stores(self: Arc<Self>) {
+    /// answer its handshake with [`NodeMessage::Fenced`].
+    async fn send_handshakes_to_silent_stores(self: Arc<Self>) {
         loop {
             tokio::time::sleep(STORE_SILENCE_INTERVAL).await;
             if std::mem::take(&mut self.state.lock().has_heard_store) {
@@ -282,11 +282,11 @@ impl MemberDriver {
             let (topology, mut outbox) =
                 (self.node.topology.get_topology(), self.node.create_outbox());
             let stores = topology.list_nodes(NodeRole::Store);
-            for store in stores.choose_multiple(&mut rand::rng(), MAX_GREETED_STORES) {
+            for store in stores.choose_multiple(&mut rand::rng(), MAX_HANDSHAKE_STORES) {
                 outbox.add_message(
                     store.id,
                     Lane::Interactive,
-                    &self.node.create_greeting(store.id),
+                    &self.node.create_handshake(store.id),
                 );
             }
             outbox.send_output();

@@ -59,8 +59,8 @@ pub(crate) struct Environment {
     pub topology: Topology,
     /// The members in `topology`: the newest that any member has applied.
     pub members: Members,
-    /// For each node, the peers that have its greeting on the current connection.
-    pub greeted_peers: [NodeSet; NODE_ID_LIMIT],
+    /// For each node, the peers that have its handshake on the current connection.
+    pub handshake_peers: [NodeSet; NODE_ID_LIMIT],
     /// Numbers calls across all processes, so that no ID is reused.
     pub call_count: u64,
     /// The nodes that have started from an old disk, which can supersede their peers.
@@ -92,7 +92,7 @@ impl Environment {
             digest: None,
             members: Members::from_topology(&topology),
             topology,
-            greeted_peers: Default::default(),
+            handshake_peers: Default::default(),
             call_count: 0,
             old_disk_nodes: NodeSet::EMPTY,
             restores: RestoreRecord::default(),
@@ -139,7 +139,7 @@ impl Environment {
         }
         let nodes = (packet.from, packet.to);
         // A server's connection delivers nothing after lost lineages, and the next one repeats them.
-        let is_greeting = self.network.has_fault(packet.from, packet.to)
+        let is_handshake = self.network.has_fault(packet.from, packet.to)
             && matches!(packet.get_message(), Some(NodeMessage::Witness(payload))
             if torpor_witness::has_lineages(payload));
         let description = packet.get_message().filter(|_| self.trace.is_enabled());
@@ -150,9 +150,9 @@ impl Environment {
                 Ok(time - self.now)
             }
             Transit::Lost => {
-                if is_greeting {
-                    let greeted_peers = &mut self.greeted_peers[nodes.0.0 as usize];
-                    *greeted_peers = *greeted_peers - nodes.1;
+                if is_handshake {
+                    let handshake_peers = &mut self.handshake_peers[nodes.0.0 as usize];
+                    *handshake_peers = *handshake_peers - nodes.1;
                 }
                 Err("lost")
             }
@@ -272,10 +272,14 @@ fn find_topic(message: &NodeMessage) -> Topic {
         NodeMessage::Elections(list) => {
             Topic::Regions(list.items.iter().map(|item| item.region).collect())
         }
-        NodeMessage::Check(check) if !check.claims.is_empty() || !check.verdicts.is_empty() => {
+        NodeMessage::Check(check)
+            if !check.claims.is_empty() || !check.claim_responses.is_empty() =>
+        {
             let claimed = check.claims.iter().map(|update| update.region);
             Topic::Regions(
-                claimed.chain(check.verdicts.iter().map(|verdict| verdict.region)).collect(),
+                claimed
+                    .chain(check.claim_responses.iter().map(|claim_response| claim_response.region))
+                    .collect(),
             )
         }
         NodeMessage::Request { request, .. } if !matches!(**request, Request::PollFeed(_)) => {

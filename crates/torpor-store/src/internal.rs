@@ -4,22 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::audit::ReplicaAudit;
-use torpor_proto::check::{ClaimUpdate, Congestion, ReplicaQuery, Verdict};
+use torpor_proto::check::{ClaimResponse, ClaimUpdate, Congestion, ReplicaQuery};
 use torpor_proto::elapsed_time::ElapsedTime;
 use torpor_proto::election::ElectionList;
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::SourceStatus;
-use torpor_proto::placement::{
-    CollectionPoint, Decision, DecisionRequest, RegionReport, StoreReport,
-};
+use torpor_proto::placement::{Decision, DecisionRequest, GcSafePoint, RegionReport, StoreReport};
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::region::{RegionCommand, RegionDescriptor};
-use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Epoch, Key, NodeId, RegionId, ReplicaId, Timestamp};
 
 use crate::admin::MergeQuery;
 use crate::control::SpeedSample;
-use crate::lifecycle::{Handoff, VacancyRequest};
+use crate::lifecycle::{Handoff, RangeReleaseRequest};
 use crate::liveness::Liveness;
 use crate::read::{PlacementContact, ReadId};
 
@@ -97,14 +95,14 @@ pub(crate) enum ControlEvent {
     RequestExtraRound,
     SendElections { to: NodeId, list: ElectionList },
     RequestTimestamps { count: u32 },
-    RequestDecisions(Vec<(Asker, DecisionRequest)>),
+    RequestDecisions(Vec<(DecisionRequester, DecisionRequest)>),
     Report(Vec<RegionReport>),
     Relay { region: RegionId, message: LocalMessage },
 }
 
 /// What a worker needs a decision for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Asker {
+pub(crate) enum DecisionRequester {
     Read(ReadId),
     Leader(RegionId),
     /// A leader that resolves add locks in the order of their commit timestamps.
@@ -113,7 +111,7 @@ pub(crate) enum Asker {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct DecisionAnswer {
-    pub asker: Asker,
+    pub requester: DecisionRequester,
     pub attempt: AttemptId,
     /// `None` if the timestamp service did not answer in time.
     pub decision: Option<Decision>,
@@ -127,11 +125,11 @@ pub(crate) struct RoundInput {
     pub running_time: Duration,
     pub placement_contact: PlacementContact,
     /// For one worker to pass to the engine.
-    pub collection_point: Option<CollectionPoint>,
-    pub span_points: Option<SpanPoints>,
+    pub gc_safe_point: Option<GcSafePoint>,
+    pub range_safe_points: Option<RangeSafePoints>,
     /// As of about the first deadline since the start of the store.
     pub elapsed_time: Option<Arc<ElapsedTime>>,
-    pub vacancy_request: VacancyRequest,
+    pub range_release_request: RangeReleaseRequest,
     pub is_audit_requested: bool,
     /// For one worker, since all share the log.
     pub needs_disk_probe: bool,
@@ -164,18 +162,18 @@ pub(crate) struct Watermarks {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Deltas {
     pub claims: Vec<ClaimUpdate>,
-    pub verdicts: Vec<Verdict>,
+    pub claim_responses: Vec<ClaimResponse>,
     pub replica_queries: Vec<ReplicaQuery>,
 }
 
 impl Deltas {
     pub fn len(&self) -> usize {
-        self.claims.len() + self.verdicts.len() + self.replica_queries.len()
+        self.claims.len() + self.claim_responses.len() + self.replica_queries.len()
     }
 
     pub fn append(&mut self, mut later: Self) {
         self.claims.append(&mut later.claims);
-        self.verdicts.append(&mut later.verdicts);
+        self.claim_responses.append(&mut later.claim_responses);
         self.replica_queries.append(&mut later.replica_queries);
     }
 }
@@ -194,7 +192,7 @@ pub(crate) struct RoundReport {
     pub lagging_stores: Vec<NodeId>,
     /// The stores of the leaders' log-only followers.
     pub log_only_stores: Vec<NodeId>,
-    pub vacancy_request: VacancyRequest,
+    pub range_release_request: RangeReleaseRequest,
     pub has_stalled_leader: bool,
     pub has_late_commits: bool,
     /// One of the worker's leaders has a key that expires.

@@ -30,17 +30,17 @@
 //! A disk that lacks only uncertified stamps can register. Nothing beyond it was acknowledged, but a peer of
 //! the same role that saw such a stamp may hold entries that the other replicas replace under the same term.
 //! Once that disk has served, the peer stops with [`StaleReason::Superseded`].
-//! Each log batch includes [`Witness::take_stamp_record`], so a
+//! Each log batch includes [`RollbackDetector::take_stamp_record`], so a
 //! node that has logged an entry has also logged the stamp of the frame that brought it. A node announces a
-//! new lineage on its connections, and in the greeting of later ones. So the proof precedes every frame of a
+//! new lineage on its connections, and in the handshake of later ones. So the proof precedes every frame of a
 //! replica that has continued with the old disk.
 //!
 //! # Driving it
 //!
-//! [`Recovery`] creates the [`Witness`]. The driver then calls [`Witness::handle_message`] for
-//! every `NodeMessage::Witness`, [`Witness::handle_routed`] for every `NodeMessage::Routed`,
-//! [`Witness::admit`] for every other frame,
-//! [`Witness::handle_log_synced`] after every sync, and [`Witness::flush`] at [`Witness::poll_timeout`], and
+//! [`Recovery`] creates the [`RollbackDetector`]. The driver then calls [`RollbackDetector::handle_message`] for
+//! every `NodeMessage::Witness`, [`RollbackDetector::handle_routed`] for every `NodeMessage::Routed`,
+//! [`RollbackDetector::admit`] for every other frame,
+//! [`RollbackDetector::handle_log_synced`] after every sync, and [`RollbackDetector::flush`] at [`RollbackDetector::poll_timeout`], and
 //! performs the resulting [`Action`]s. It runs the store or the placement member only while the status is
 //! [`Status::Serving`].
 
@@ -69,7 +69,7 @@ pub use torpor_proto::stamp::{Incarnation, Stamp};
 
 pub use record::{RESET_RECORD, Recovery};
 pub use registry::StampRegistry;
-pub use witness::Witness;
+pub use witness::RollbackDetector;
 pub use witness_sets::{WitnessSet, WitnessSets};
 
 /// The time between two log records, and between two heartbeats.
@@ -90,7 +90,7 @@ impl ZoneId {
 }
 
 #[derive(Clone, Debug)]
-pub struct WitnessConfig {
+pub struct RollbackDetectorConfig {
     /// A placement member if it is one of `placement_members`, and otherwise a store.
     pub node: NodeId,
     pub zone: ZoneId,
@@ -102,7 +102,7 @@ pub struct WitnessConfig {
     pub leader_timeout: Duration,
 }
 
-impl WitnessConfig {
+impl RollbackDetectorConfig {
     fn is_member(&self, node: NodeId) -> bool {
         self.placement_members.contains_key(&node)
     }
@@ -185,14 +185,14 @@ pub enum Action {
     Send { to: NodeId, message: NodeMessage },
     /// Sends `NodeMessage::Witness(payload)` on each lane that is in use with `to`, ahead of that lane's later frames.
     Announce { to: NodeId, payload: Bytes },
-    /// Answers [`Witness::request_certification`].
+    /// Answers [`RollbackDetector::request_certification`].
     PositionsWitnessed { writer_index: usize, sequence: u64 },
-    /// Answers [`Witness::certify_member_log`] of `member`, at the placement leader.
+    /// Answers [`RollbackDetector::certify_member_log`] of `member`, at the placement leader.
     MemberWitnessed { member: NodeId, position: LogPosition, epoch: WitnessEpoch },
-    /// Joins the store's next batch for the placement service. [`Witness::handle_certified_stamps`]
+    /// Joins the store's next batch for the placement service. [`RollbackDetector::handle_certified_stamps`]
     /// takes the result, if there is one.
     CertifyStamps(CertificationRequest),
-    /// Goes to this placement member. [`Witness::handle_registered_store`] takes the result, if there is one.
+    /// Goes to this placement member. [`RollbackDetector::handle_registered_store`] takes the result, if there is one.
     RegisterStore(StoreRegistration),
     /// Restarts the process. Its leaders count acknowledgements that can never be certified, because their sender
     /// has registered a disk without them. That disk may never serve, so this store need not be superseded.

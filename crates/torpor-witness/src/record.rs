@@ -9,9 +9,9 @@ use torpor_proto::{MonotonicTime, NodeId};
 
 use crate::history::History;
 use crate::peers::{PeerChanges, Peers};
-use crate::{StaleReason, Witness, WitnessConfig, WitnessSets};
+use crate::{RollbackDetector, RollbackDetectorConfig, StaleReason, WitnessSets};
 
-/// Makes the node forget its stale verdict and its peers' stamps, once an operator has abandoned the
+/// Makes the node forget its stale disk state and its peers' stamps, once an operator has abandoned the
 /// history that they refer to. No [`Record`] starts with this byte.
 pub const RESET_RECORD: &[u8] = &[0xff];
 const RECORD_TAG: u8 = 0xfd;
@@ -20,10 +20,10 @@ const LINEAGE_TAG: u8 = 0xfe;
 
 /// The conclusions that outlast an incarnation.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Verdict {
+pub(crate) struct DiskState {
     /// That of the latest incarnation that was registered.
     pub registered_counter: u64,
-    /// Otherwise a restart while the objecting witness is down would serve.
+    /// Otherwise a restart while the rejecting witness is down would serve.
     pub stale_reason: Option<StaleReason>,
 }
 
@@ -31,7 +31,7 @@ pub(crate) struct Verdict {
 pub(crate) struct Record {
     /// Present in a snapshot, which replaces all earlier records.
     pub history: Option<History>,
-    pub verdict: Verdict,
+    pub disk_state: DiskState,
     pub peers: PeerChanges,
     pub lineages: Vec<Observation>,
     /// Every incarnation that this node has registered, and has not seen serve.
@@ -53,16 +53,16 @@ impl Record {
             [LINEAGE_TAG, record @ ..] => codec::decode(record)?,
             _ => (codec::decode(bytes)?, Vec::new()),
         };
-        let verdict = Verdict { registered_counter: 0, stale_reason };
-        Ok(Self { history, verdict, peers, lineages, registrations: Vec::new(), sets: None })
+        let disk_state = DiskState { registered_counter: 0, stale_reason };
+        Ok(Self { history, disk_state, peers, lineages, registrations: Vec::new(), sets: None })
     }
 }
 
-/// Rebuilds a [`Witness`] from the log.
+/// Rebuilds a [`RollbackDetector`] from the log.
 #[derive(Debug, Default)]
 pub struct Recovery {
     history: Option<History>,
-    verdict: Verdict,
+    disk_state: DiskState,
     peers: Peers,
     sets: Arc<WitnessSets>,
     has_records: bool,
@@ -72,15 +72,18 @@ impl Recovery {
     /// Takes the next record of the log's witness stream.
     pub fn replay(&mut self, record: &[u8]) -> Result<(), DecodeError> {
         if record == RESET_RECORD {
-            (self.verdict.stale_reason, self.peers, self.sets) = Default::default();
+            (self.disk_state.stale_reason, self.peers, self.sets) = Default::default();
             return Ok(());
         }
-        let Record { history, verdict, peers, lineages, registrations, sets } =
+        let Record { history, disk_state, peers, lineages, registrations, sets } =
             Record::decode(record)?;
         self.history = history.or(self.history.take());
-        self.verdict = Verdict {
-            registered_counter: self.verdict.registered_counter.max(verdict.registered_counter),
-            stale_reason: self.verdict.stale_reason.or(verdict.stale_reason),
+        self.disk_state = DiskState {
+            registered_counter: self
+                .disk_state
+                .registered_counter
+                .max(disk_state.registered_counter),
+            stale_reason: self.disk_state.stale_reason.or(disk_state.stale_reason),
         };
         self.peers.replay_changes(peers);
         self.peers.replay_lineages(lineages);
@@ -96,24 +99,25 @@ impl Recovery {
 
     /// Returns why an earlier incarnation was found stale, if one was.
     pub fn get_stale_reason(&self) -> Option<StaleReason> {
-        self.verdict.stale_reason
+        self.disk_state.stale_reason
     }
 
     /// Starts a new incarnation. `log_position` is the synced position of the log as recovered.
     ///
     /// Before it sends any frame, the driver must append the returned record, sync it and call
-    /// [`Witness::handle_log_synced`].
+    /// [`RollbackDetector::handle_log_synced`].
     pub fn finish(
         mut self,
-        config: WitnessConfig,
+        config: RollbackDetectorConfig,
         log_position: SyncPosition,
         now: MonotonicTime,
-    ) -> (Witness, Vec<u8>) {
+    ) -> (RollbackDetector, Vec<u8>) {
         if self.has_records && self.history.is_none() {
-            self.verdict.stale_reason.get_or_insert(StaleReason::MissingHistory);
+            self.disk_state.stale_reason.get_or_insert(StaleReason::MissingHistory);
         }
         let history = History::start(self.history, log_position, config.random_id);
-        let witness = Witness::new(config, history, self.verdict, self.peers, self.sets, now);
+        let witness =
+            RollbackDetector::new(config, history, self.disk_state, self.peers, self.sets, now);
         let record = witness.create_snapshot();
         (witness, record)
     }

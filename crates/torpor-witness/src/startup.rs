@@ -7,7 +7,7 @@ use torpor_proto::routed::Route;
 use torpor_proto::{MonotonicTime, NodeId};
 
 use crate::message::Answer;
-use crate::{RETRY_INTERVAL, Stamp, WitnessConfig, WitnessSets};
+use crate::{RETRY_INTERVAL, RollbackDetectorConfig, Stamp, WitnessSets};
 
 /// Longer than a round trip between zones, so a start with working links relays nothing.
 const RELAY_DELAY: Duration = Duration::from_millis(250);
@@ -61,7 +61,7 @@ pub(crate) struct Startup {
 }
 
 impl Startup {
-    pub fn new(config: &WitnessConfig, sets: &WitnessSets, now: MonotonicTime) -> Self {
+    pub fn new(config: &RollbackDetectorConfig, sets: &WitnessSets, now: MonotonicTime) -> Self {
         let neighbors = config.neighbors.iter().copied().filter(|node| *node != config.node);
         let unanswered = config.get_other_members().chain(neighbors).collect();
         Self {
@@ -84,7 +84,7 @@ impl Startup {
     pub fn poll_requests(
         &mut self,
         now: MonotonicTime,
-        config: &WitnessConfig,
+        config: &RollbackDetectorConfig,
         sets: Option<&WitnessSets>,
     ) -> Vec<(NodeId, Route, RequestKind)> {
         let (mut requests, is_round_due) = (Vec::new(), now >= self.next_request_time);
@@ -129,7 +129,7 @@ impl Startup {
     fn start_round(
         &mut self,
         now: MonotonicTime,
-        config: &WitnessConfig,
+        config: &RollbackDetectorConfig,
         sets: Option<&WitnessSets>,
     ) {
         self.silence_duration += std::mem::replace(&mut self.round_interval, RETRY_INTERVAL);
@@ -149,7 +149,7 @@ impl Startup {
     }
 
     /// Returns whether this store has waited long enough for the placement log.
-    fn needs_every_store(&self, config: &WitnessConfig) -> bool {
+    fn needs_every_store(&self, config: &RollbackDetectorConfig) -> bool {
         let members = config.get_other_members().filter(|it| self.answered.contains_key(it));
         let delay = if members.count() >= 2 { LOG_REGISTRATION_TIMEOUT } else { RELAY_DELAY };
         let further_count = self.store_count.saturating_sub(SMALL_CLUSTER_STORE_COUNT);
@@ -159,7 +159,7 @@ impl Startup {
     /// The nodes that have answered take turns as the last relay, which bounds the requests of a round.
     fn choose_routes(
         &self,
-        config: &WitnessConfig,
+        config: &RollbackDetectorConfig,
         witness: NodeId,
     ) -> impl Iterator<Item = Route> {
         let count = match config.is_member(witness) {
@@ -182,7 +182,7 @@ impl Startup {
 
     pub fn record_answer(
         &mut self,
-        config: &WitnessConfig,
+        config: &RollbackDetectorConfig,
         node: NodeId,
         stamp: Stamp,
         route: Route,
@@ -201,7 +201,11 @@ impl Startup {
         self.registrars.insert(node);
     }
 
-    pub fn is_registered(&self, config: &WitnessConfig, sets: Option<&WitnessSets>) -> bool {
+    pub fn is_registered(
+        &self,
+        config: &RollbackDetectorConfig,
+        sets: Option<&WitnessSets>,
+    ) -> bool {
         self.is_quorum(&self.registrars, config, sets)
     }
 
@@ -209,7 +213,7 @@ impl Startup {
     fn is_quorum(
         &self,
         nodes: &BTreeSet<NodeId>,
-        config: &WitnessConfig,
+        config: &RollbackDetectorConfig,
         sets: Option<&WitnessSets>,
     ) -> bool {
         if config.is_member(config.node) {

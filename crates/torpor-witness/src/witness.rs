@@ -21,11 +21,11 @@ use self::member_certification::MemberCertification;
 use crate::history::History;
 use crate::message::{Answer, Body, MemberLogEnd, Message, Probe};
 use crate::peers::Peers;
-use crate::record::{Record, Verdict};
+use crate::record::{DiskState, Record};
 use crate::startup::Startup;
 use crate::{
-    Action, Incarnation, RECORD_INTERVAL, StaleReason, Stamp, Status, WitnessConfig, WitnessSets,
-    ZoneId,
+    Action, Incarnation, RECORD_INTERVAL, RollbackDetectorConfig, StaleReason, Stamp, Status,
+    WitnessSets, ZoneId,
 };
 
 /// The origin of a message.
@@ -40,10 +40,10 @@ struct Sender {
 
 /// One node's part in the protocol: it checks its own disk, and witnesses its peers.
 #[derive(Debug)]
-pub struct Witness {
-    config: WitnessConfig,
+pub struct RollbackDetector {
+    config: RollbackDetectorConfig,
     history: History,
-    verdict: Verdict,
+    disk_state: DiskState,
     peers: Peers,
     /// The newest that this node has heard of.
     sets: Arc<WitnessSets>,
@@ -67,20 +67,20 @@ pub struct Witness {
     actions: Vec<Action>,
 }
 
-impl Witness {
+impl RollbackDetector {
     pub(crate) fn new(
-        config: WitnessConfig,
+        config: RollbackDetectorConfig,
         history: History,
-        verdict: Verdict,
+        disk_state: DiskState,
         peers: Peers,
         sets: Arc<WitnessSets>,
         now: MonotonicTime,
     ) -> Self {
         Self {
-            startup: verdict.stale_reason.is_none().then(|| Startup::new(&config, &sets, now)),
+            startup: disk_state.stale_reason.is_none().then(|| Startup::new(&config, &sets, now)),
             config,
             history,
-            verdict,
+            disk_state,
             peers,
             recorded_epoch: sets.epoch,
             sets,
@@ -98,7 +98,7 @@ impl Witness {
     }
 
     pub fn get_status(&self) -> Status {
-        match (self.verdict.stale_reason, &self.startup) {
+        match (self.disk_state.stale_reason, &self.startup) {
             (Some(reason), _) => Status::Stale(reason),
             (None, Some(_)) => Status::Starting,
             (None, None) => Status::Serving,
@@ -155,10 +155,10 @@ impl Witness {
         self.admit_origin(now, &Origin::from_frame(from, stamp))
     }
 
-    /// Is [`Witness::admit`] for a message that may have passed through other nodes.
+    /// Is [`RollbackDetector::admit`] for a message that may have passed through other nodes.
     fn admit_origin(&mut self, now: MonotonicTime, origin: &Origin) -> bool {
         let &Origin { node: from, stamp, ref return_route } = origin;
-        if self.verdict.stale_reason.is_some() {
+        if self.disk_state.stale_reason.is_some() {
             return false;
         }
         let peer = self.peers.get_or_insert(from);
@@ -189,7 +189,7 @@ impl Witness {
         payload: &[u8],
     ) -> Result<(), DecodeError> {
         let message: Message = codec::decode(payload)?;
-        if self.verdict.stale_reason.is_some() {
+        if self.disk_state.stale_reason.is_some() {
             return Ok(());
         }
         let Origin { node, stamp, return_route: route } = origin;
@@ -198,7 +198,7 @@ impl Witness {
         if let Some(remembered) = message.remembered
             && let Err(reason) = self.check_own_stamp(node, remembered)
         {
-            self.handle_objection(&sender, remembered, reason);
+            self.handle_rejection(&sender, remembered, reason);
             return Ok(());
         }
         self.resolve_exclusion(node, message.remembered, &message.body);
@@ -312,11 +312,11 @@ impl Witness {
 
     /// Returns whether a registration has excluded `remembered`, which can then never be certified.
     fn is_stamp_excluded(&self, remembered: Stamp) -> bool {
-        remembered.incarnation.counter < self.verdict.registered_counter
+        remembered.incarnation.counter < self.disk_state.registered_counter
     }
 
     /// `sender` remembers a stamp that this node lacks. Once this node has served without it, `sender` stops.
-    fn handle_objection(&mut self, sender: &Sender, remembered: Stamp, reason: StaleReason) {
+    fn handle_rejection(&mut self, sender: &Sender, remembered: Stamp, reason: StaleReason) {
         let is_excluded = self.is_stamp_excluded(remembered);
         if is_excluded && self.is_syncing_registration() {
             self.peers.get_or_insert(sender.node).is_superseded = true;
@@ -340,8 +340,8 @@ impl Witness {
         Observation { node: self.config.node, stamp: self.get_stamp(), ends }
     }
 
-    /// Returns whether [`Witness::handle_message`] would stop this node for the `payload` of `origin`.
-    pub fn is_objection(&self, origin: NodeId, payload: &[u8]) -> bool {
+    /// Returns whether [`RollbackDetector::handle_message`] would stop this node for the `payload` of `origin`.
+    pub fn is_rejection(&self, origin: NodeId, payload: &[u8]) -> bool {
         let Ok(message) = codec::decode::<Message>(payload) else { return false };
         let is_behind = (message.remembered).is_some_and(|it| {
             self.check_own_stamp(origin, it).is_err() && !self.is_stamp_excluded(it)
@@ -353,8 +353,8 @@ impl Witness {
 
     /// Returns a `NodeMessage::Witness` payload to send first on a new connection. It lets `to`
     /// verify this node at once. Without it, `to` can drop frames for one round trip.
-    pub fn create_greeting(&self, to: NodeId) -> Bytes {
-        let body = self.create_greeting_body(to);
+    pub fn create_handshake(&self, to: NodeId) -> Bytes {
+        let body = self.create_handshake_body(to);
         codec::encode(&self.complete_message(to, Message { body, ..self.create_proof(to) })).into()
     }
 
@@ -363,7 +363,7 @@ impl Witness {
     pub fn create_snapshot(&self) -> Vec<u8> {
         let record = Record {
             history: Some(self.history.clone()),
-            verdict: self.verdict,
+            disk_state: self.disk_state,
             peers: self.peers.create_snapshot(),
             lineages: self.peers.list_lineages().collect(),
             registrations: self.peers.list_pending_registrations(),
@@ -384,7 +384,7 @@ impl Witness {
         let previous_epoch = std::mem::replace(&mut self.recorded_epoch, self.sets.epoch);
         let record = Record {
             history: None,
-            verdict: self.verdict,
+            disk_state: self.disk_state,
             peers: self.peers.take_changes(),
             lineages: self.peers.take_changed_lineages(),
             registrations: self.peers.list_pending_registrations(),
@@ -401,7 +401,7 @@ impl Witness {
         self.unbatched_answers.insert((to, route.into()), answer);
     }
 
-    /// Follows the sync of the batch that ends with [`Witness::take_stamp_record`].
+    /// Follows the sync of the batch that ends with [`RollbackDetector::take_stamp_record`].
     pub fn handle_batch_synced(&mut self) {
         for ((to, route), answer) in std::mem::take(&mut self.unsynced_answers) {
             match answer {
@@ -420,7 +420,7 @@ impl Witness {
         }
     }
 
-    /// Returns the time at which to call [`Witness::flush`]. A message can move it earlier.
+    /// Returns the time at which to call [`RollbackDetector::flush`]. A message can move it earlier.
     pub fn poll_timeout(&self) -> MonotonicTime {
         let request_time = self.startup.as_ref().map(Startup::get_next_request_time);
         let times = [
@@ -464,15 +464,15 @@ impl Witness {
     }
 
     fn become_stale(&mut self, reason: StaleReason) {
-        if self.verdict.stale_reason.is_none() {
-            self.verdict.stale_reason = Some(reason);
+        if self.disk_state.stale_reason.is_none() {
+            self.disk_state.stale_reason = Some(reason);
             (self.startup, self.certification, self.member_certification) = Default::default();
             self.append_record();
         }
     }
 
     fn can_append_record(&self) -> bool {
-        self.verdict.stale_reason.is_none() && self.synced_position > self.record_position
+        self.disk_state.stale_reason.is_none() && self.synced_position > self.record_position
     }
 
     /// The record is written even if it is empty, so that the position shows the age of a copy.

@@ -1,7 +1,7 @@
 //! One established stream to a node: reply matching and deadlines.
 //!
 //! A caller encodes its request into the [`Outbox`]. One task sends the batches, delivers the replies
-//! and tracks the [`Silence`]. A call has no timer: one sweep expires all that are due.
+//! and tracks the [`Silence`]. A call has no timer: one check expires all that are due.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -28,9 +28,9 @@ use super::silence::Silence;
 use super::stream::{EnvelopeStream, StreamClosed};
 use super::transfer::TransferProgress;
 
-const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(25);
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// Bounds how long an abandoned call counts as pending, and keeps a retired connection open.
-const MAX_SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PENDING_CALLS: usize = 1 << 16;
 const MAX_OUTBOX_BYTES: usize = 32 << 20;
 
@@ -63,7 +63,7 @@ struct State {
     pending_calls: FxHashMap<u64, PendingCall>,
     next_id: u64,
     /// `None` while no call is pending.
-    sweep_time: Option<Instant>,
+    check_time: Option<Instant>,
     silence: Silence,
     has_unsent_ping: bool,
     driver_waker: Option<Waker>,
@@ -160,8 +160,8 @@ impl Connection {
         let old_flush_time = state.outbox.get_flush_time();
         state.outbox.push_request(id, request, pending_count, now);
         state.has_unsent_ping |= is_ping;
-        let sweep_time = state.sweep_time.unwrap_or_else(|| now + MAX_SWEEP_INTERVAL);
-        state.sweep_time = Some(sweep_time.min(limits.deadline));
+        let check_time = state.check_time.unwrap_or_else(|| now + MAX_CHECK_INTERVAL);
+        state.check_time = Some(check_time.min(limits.deadline));
         let needs_wake_up =
             state.outbox.has_due_batch(now) || state.outbox.get_flush_time() != old_flush_time;
         let driver_waker = state.driver_waker.take_if(|_| needs_wake_up);
@@ -183,8 +183,8 @@ impl Drop for Connection {
 }
 
 impl State {
-    fn sweep_calls(&mut self, now: Instant) {
-        if self.sweep_time.is_some_and(|time| time <= now) {
+    fn expire_calls(&mut self, now: Instant) {
+        if self.check_time.is_some_and(|time| time <= now) {
             let (calls, silence) = (&mut self.pending_calls, self.silence);
             let get_deadline = |call: &PendingCall| {
                 let CallLimits { deadline, silence_timeout } = call.limits;
@@ -193,10 +193,10 @@ impl State {
             };
             calls.retain(|_, call| get_deadline(call) > now && !call.reply_sender.is_closed());
             let deadlines = calls.values().map(get_deadline);
-            let due_time = deadlines.fold(now + MAX_SWEEP_INTERVAL, Instant::min);
-            self.sweep_time = Some(due_time.max(now + MIN_SWEEP_INTERVAL));
+            let due_time = deadlines.fold(now + MAX_CHECK_INTERVAL, Instant::min);
+            self.check_time = Some(due_time.max(now + MIN_CHECK_INTERVAL));
         }
-        self.sweep_time.take_if(|_| self.pending_calls.is_empty());
+        self.check_time.take_if(|_| self.pending_calls.is_empty());
     }
 
     fn update_silence(&mut self, target: &Target, has_contact: bool, now: Instant) {
@@ -224,7 +224,7 @@ impl State {
                 target.ping_budget.charge_ping(target.clock.get_time());
             }
         } else if self.silence.is_confirmed() {
-            self.sweep_time = Some(now);
+            self.check_time = Some(now);
         }
     }
 }
@@ -281,7 +281,7 @@ impl Driver {
                 let health = if was_silent { Health::Responsive } else { Health::Silent };
                 self.shared.health.send_replace(health);
             }
-            state.sweep_calls(now);
+            state.expire_calls(now);
             if state.is_retired && state.pending_calls.is_empty() {
                 return Err(StreamClosed);
             }
@@ -289,7 +289,7 @@ impl Driver {
             if !has_due_batch || !self.stream.poll_capacity(context) {
                 state.driver_waker.get_or_insert_with(|| context.waker().clone());
                 let flush_time = state.outbox.get_flush_time().filter(|_| !has_due_batch);
-                let times = [flush_time, state.sweep_time, state.silence.get_deadline()];
+                let times = [flush_time, state.check_time, state.silence.get_deadline()];
                 return Ok(times.into_iter().flatten().min());
             }
         }

@@ -205,7 +205,7 @@ impl Shared {
             // At first, up to two links keep their own interval.
             let min_interval = self.target.get_silence_timeout() / 2;
             self.redials
-                .wait_for_turn((silence / 4).min(MAX_REDIAL_INTERVAL).max(min_interval))
+                .acquire_permit((silence / 4).min(MAX_REDIAL_INTERVAL).max(min_interval))
                 .await;
         }
     }

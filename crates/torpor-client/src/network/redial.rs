@@ -19,7 +19,7 @@ impl Default for RedialQueue {
 
 impl RedialQueue {
     /// The next turn follows after `interval`.
-    pub async fn wait_for_turn(&self, interval: Duration) {
+    pub async fn acquire_permit(&self, interval: Duration) {
         let turn = async {
             let mut next_dial_time = self.next_dial_time.lock().await;
             sleep_until(*next_dial_time).await;

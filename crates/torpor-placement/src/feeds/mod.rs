@@ -1,6 +1,6 @@
-//! The named feeds, which hold the stores' collection point back.
+//! The named feeds, which hold the stores' GC safe point back.
 //!
-//! Invariant: the collection point, and the span points of a feed's keys, are at or below
+//! Invariant: the GC safe point, and the range safe points of a feed's keys, are at or below
 //! `retained_ts` of each of its shards that has not failed. Both sides of it are checked when a log
 //! entry is *applied*: an update is refused if it needs history below a point, and new points are
 //! lowered to the feeds. So no order of the two entries, and no leader change, can break it.
@@ -20,18 +20,18 @@ use torpor_proto::named_feed::{
     ConsumeRequest, ConsumerId, FeedDefinition, FeedPosition, FeedTarget, FeedUpdate, MAX_FEEDS,
     NamedFeed, ShardState, check_feed_end, is_hold_name,
 };
-use torpor_proto::placement::CollectionPoint;
+use torpor_proto::placement::GcSafePoint;
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
 pub(crate) use self::order::FeedUsage;
+pub(crate) use self::range_safe_points::LazyRangeSafePoints;
+use self::range_safe_points::SpanCollection;
 pub(crate) use self::recovery_hold::{choose_hold_name, is_recovery_hold};
-pub(crate) use self::span_points::LazySpanPoints;
-use self::span_points::SpanCollection;
 pub(crate) use self::totals::ChangeTotals;
 
 mod order;
+mod range_safe_points;
 mod recovery_hold;
-mod span_points;
 #[cfg(test)]
 mod tests;
 mod totals;
@@ -41,8 +41,8 @@ const DROP_RECORD_RETENTION: Duration = Duration::from_secs(600);
 
 /// The timestamps that a feed can be positioned at.
 pub(crate) struct History {
-    pub collection_point: CollectionPoint,
-    pub span_points: LazySpanPoints,
+    pub gc_safe_point: GcSafePoint,
+    pub range_safe_points: LazyRangeSafePoints,
     /// At least every issued timestamp, and replicated.
     pub current_ts: Timestamp,
     pub elapsed_time: Option<Arc<ElapsedTime>>,
@@ -212,11 +212,7 @@ impl FeedTable {
     }
 
     /// Fails the shards that exceed their `max_hold`, and lowers `point` to what the others hold.
-    pub fn limit_collection(
-        &mut self,
-        mut point: CollectionPoint,
-        history: &History,
-    ) -> CollectionPoint {
+    pub fn limit_collection(&mut self, mut point: GcSafePoint, history: &History) -> GcSafePoint {
         let oldest_drop_ts = history.get_cutoff_ts(DROP_RECORD_RETENTION);
         self.drops.retain(|_, request_ts| *request_ts >= oldest_drop_ts);
         for feed in self.feeds.values_mut() {
@@ -233,7 +229,7 @@ impl FeedTable {
     }
 
     /// Returns `history_ts` for each key, lowered to what the feeds of that key hold.
-    pub fn limit_span_points(&self, history_ts: Timestamp) -> SpanCollection {
+    pub fn limit_range_safe_points(&self, history_ts: Timestamp) -> SpanCollection {
         let holds = self.list_feeds().filter_map(|feed| {
             let live_shards = feed.shards.iter().filter(|shard| shard.failed_ts.is_none());
             Some((feed.definition.clone(), live_shards.map(|shard| shard.retained_ts).min()?))
@@ -324,9 +320,9 @@ impl History {
     /// Checks that a feed with `definition` can hold the history above `start_ts`.
     fn check_start(&self, definition: &FeedDefinition, start_ts: Timestamp) -> Result<(), Error> {
         self.check_issued(start_ts)?;
-        self.collection_point.check_history(start_ts)?;
+        self.gc_safe_point.check_history(start_ts)?;
         for range in list_held_ranges(definition) {
-            self.span_points.check_history(&range, start_ts)?;
+            self.range_safe_points.check_history(&range, start_ts)?;
         }
         let limit_ts = self.get_hold_limit(definition);
         if start_ts < limit_ts {

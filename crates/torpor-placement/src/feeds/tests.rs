@@ -86,11 +86,11 @@ impl Fixture {
         self.apply_update(&update)
     }
 
-    /// Applies a collection point, and returns the one that stores get, both in seconds.
+    /// Applies a GC safe point, and returns the one that stores get, both in seconds.
     fn collect_history(&mut self, seconds: u64) -> u64 {
-        let point = CollectionPoint { history_ts: build_ts(seconds), first_try_ms: 0 };
+        let point = GcSafePoint { history_ts: build_ts(seconds), first_try_ms: 0 };
         self.state.apply_command(Command::CollectHistory(point));
-        self.state.store_collection_point.history_ts.physical_ms() / 1000
+        self.state.store_gc_safe_point.history_ts.physical_ms() / 1000
     }
 
     fn get_acknowledged_ts(&self) -> Timestamp {
@@ -212,7 +212,7 @@ fn feed_holds_only_its_own_keys() {
     let mut fixture = Fixture::new();
     fixture.create_feed(100, define_feed(b"b")).unwrap();
     assert_eq!(fixture.collect_history(500), 100);
-    let points = [b"a", b"b", b"c"].map(|key| fixture.state.span_points.get_key_ts(key));
+    let points = [b"a", b"b", b"c"].map(|key| fixture.state.range_safe_points.get_key_ts(key));
     assert_eq!(points, [500, 100, 500].map(build_ts));
 
     let request_ts = fixture.issue_request_ts();

@@ -23,7 +23,7 @@ impl AttemptLeases {
     }
 
     /// Drops the leases that have ended, and lowers `point` so that no other attempt expires.
-    pub fn limit_collection_point(&mut self, point: Timestamp, current_ts: Timestamp) -> Timestamp {
+    pub fn limit_gc_safe_point(&mut self, point: Timestamp, current_ts: Timestamp) -> Timestamp {
         self.0.retain(|_, end_ts| current_ts < *end_ts);
         self.0.keys().map(|attempt| attempt.begin_ts).fold(point, Timestamp::min)
     }

@@ -56,9 +56,9 @@ impl Collector {
         follows_renewal: bool,
         interval: Duration,
     ) {
-        // It is bounded by an issued timestamp, so the collection point never passes a fresh read.
+        // It is bounded by an issued timestamp, so the GC safe point never passes a fresh read.
         let current_ts = allocator.get_elapsed_ts();
-        let compute_history_ts = || state.compute_collection_point(current_ts).history_ts;
+        let compute_history_ts = || state.compute_gc_safe_point(current_ts).history_ts;
         let mut is_due = current_ts.saturating_sub(interval) > self.collection_ts;
         if follows_renewal
             && self.tick_time.is_none_or(|time| now - time >= TICK_INTERVAL.min(interval))

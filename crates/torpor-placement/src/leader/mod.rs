@@ -227,8 +227,8 @@ impl Leadership {
         if let Some(timestamp_bound) = renewal {
             let current_ts = allocator.get_current_ts();
             let point = current_ts.saturating_sub(config.tuning.decision_retention);
-            let collection_point = self.decisions.leases.limit_collection_point(point, current_ts);
-            raft.propose(Command::Advance { timestamp_bound, collection_point }.encode());
+            let gc_safe_point = self.decisions.leases.limit_gc_safe_point(point, current_ts);
+            raft.propose(Command::Advance { timestamp_bound, gc_safe_point }.encode());
         }
         if can_propose {
             let (now, interval) = (reading.monotonic, config.tuning.collection_interval);
@@ -256,7 +256,7 @@ impl Leadership {
 
     fn answer_history_requests(&mut self, state: &State, last_issued: Timestamp) {
         let get_status =
-            || state.timelines.get_status(state.store_collection_point.history_ts, last_issued);
+            || state.timelines.get_status(state.store_gc_safe_point.history_ts, last_issued);
         let checks = self.history_queue.0.drain(..).map(|(origin, position)| {
             let result = state.timelines.check_position(position, last_issued);
             (
@@ -319,7 +319,7 @@ fn propose_first_bound(
     });
     let advance = allocator.take_renewal(Timestamp::ZERO).map(|timestamp_bound| Command::Advance {
         timestamp_bound,
-        collection_point: Timestamp::ZERO,
+        gc_safe_point: Timestamp::ZERO,
     });
     for command in timeline.into_iter().chain(advance) {
         raft.propose(command.encode());

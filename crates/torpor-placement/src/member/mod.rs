@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use torpor_flow::SlownessDetector;
 use torpor_proto::elapsed_time::{OutageObserver, TimestampAge};
-use torpor_proto::placement::{CollectionPoint, FromPlacement};
+use torpor_proto::placement::{FromPlacement, GcSafePoint};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::version::ClusterVersion;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, Timestamp};
@@ -252,8 +252,8 @@ impl Member {
         self.state.timestamp_bound.saturating_sub(BOUND_LEAD)
     }
 
-    pub fn get_collection_point(&self) -> CollectionPoint {
-        self.state.store_collection_point
+    pub fn get_gc_safe_point(&self) -> GcSafePoint {
+        self.state.store_gc_safe_point
     }
 
     pub fn get_term(&self) -> Term {
@@ -334,7 +334,7 @@ impl Member {
         let mut context = Context {
             now,
             current_ts: leadership.get_current_ts(),
-            attempt_expiry_ts: self.state.decisions.get_collection_point(),
+            attempt_expiry_ts: self.state.decisions.get_gc_safe_point(),
             links: &self.links,
             log_syncs: &self.log_syncs,
             directory: &self.state.directory,

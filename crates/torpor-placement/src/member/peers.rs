@@ -198,7 +198,7 @@ impl Member {
             self.election.restart_election(now);
         }
         if is_from_shorter_log {
-            self.election.expedite_campaign(now);
+            self.election.advance_campaign_time(now);
         }
         if self.raft.is_leader() && !self.is_leader() {
             self.leadership = Some(Leadership::new(now, self.config.id, &self.raft, &self.state));

@@ -87,7 +87,7 @@ impl Member {
         }
     }
 
-    /// A collection point that is lost is made up for by the next one.
+    /// A GC safe point that is lost is made up for by the next one.
     fn handle_store_report(&mut self, store: NodeId, report: StoreReport) {
         if !self.is_leader() {
             self.heard_stores.insert(store);
@@ -107,17 +107,17 @@ impl Member {
         if report.version.stored.is_behind(version) {
             self.send_to_store(store, FromPlacement::ClusterVersion(version), false);
         }
-        let point = self.safe_points.get_collection_point();
+        let point = self.safe_points.get_gc_safe_point();
         let reported = self.store_reports.record(&self.clock, store, report, &self.state.directory);
-        let sent_point = std::mem::replace(&mut reported.sent_collection_point, point);
+        let sent_point = std::mem::replace(&mut reported.sent_gc_safe_point, point);
         if sent_point != point {
             let node_count = self.state.directory.list_nodes(&self.config).count();
-            let span_message = (self.safe_points.get_span_points())
+            let span_message = (self.safe_points.get_range_safe_points())
                 .select_for_store(store, node_count, sent_point, point)
-                .map(FromPlacement::SpanPoints);
+                .map(FromPlacement::RangeSafePoints);
             let holding_feed =
                 FromPlacement::HoldingFeed(find_holding_feed(self.list_feeds(), point));
-            let messages = [FromPlacement::CollectionPoint(point), holding_feed];
+            let messages = [FromPlacement::GcSafePoint(point), holding_feed];
             for message in messages.into_iter().chain(span_message) {
                 self.send_to_store(store, message, false);
             }
@@ -282,7 +282,7 @@ impl Member {
             nodes: nodes.collect(),
             regions: liveness.count_regions(directory),
             feeds: summarize_feeds(self.list_feeds(), current_ts),
-            holding_feed: find_holding_feed(self.list_feeds(), self.state.store_collection_point),
+            holding_feed: find_holding_feed(self.list_feeds(), self.state.store_gc_safe_point),
             clock_offsets_ms: clocks.map(|(id, unix_ms)| (id, get_offset_ms(unix_ms))).collect(),
             diverged_nodes: (self.divergence_deadlines.iter())
                 .filter_map(|(node, deadline)| (self.clock.monotonic < *deadline).then_some(*node))

@@ -111,9 +111,8 @@ impl Rebuild {
         state.directory.adopt_nodes(nodes);
         // The stores may continue from copies, and none has witnessed the new members.
         (state.stamps, state.witnesses) = Default::default();
-        state.store_collection_point =
-            state.store_collection_point.merge(inventory.collection_point);
-        state.span_points = state.span_points.merge(&inventory.span_points);
+        state.store_gc_safe_point = state.store_gc_safe_point.merge(inventory.gc_safe_point);
+        state.range_safe_points = state.range_safe_points.merge(&inventory.range_safe_points);
 
         if inventory.timeline_record.bound_ts > state.timestamp_bound {
             state.timestamp_bound = inventory.timeline_record.bound_ts;
@@ -166,7 +165,7 @@ impl Rebuild {
     ) -> (Vec<Vec<u8>>, RebuildReport) {
         let (txns, mut spans) = self.decide_attempts(found_commits);
         let (mut state, end_ts) = (self.state, self.end_ts);
-        let history_ts = state.store_collection_point.history_ts;
+        let history_ts = state.store_gc_safe_point.history_ts;
         let unrecorded_gaps = self.unrecorded_gaps.into_iter();
         spans.extend(unrecorded_gaps.map(|range| GapSpan { range, from_ts: history_ts }));
         spans.extend(self.losses.pending_from_ts.map(|from_ts| GapSpan {
@@ -216,7 +215,7 @@ impl Rebuild {
         for (attempt, commit_ts) in &self.logged_commits {
             self.state.decisions.decide(DecisionRecord::new_commit(*attempt, *commit_ts));
         }
-        self.state.decisions.advance_collection_point(self.end_ts);
+        self.state.decisions.advance_gc_safe_point(self.end_ts);
         (txns, spans)
     }
 }

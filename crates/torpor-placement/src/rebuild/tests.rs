@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
 use torpor_proto::named_feed::{ConsumerId, FeedUpdate, RECOVERY_FEED_NAME};
-use torpor_proto::placement::{CollectionPoint, Decision, NodeRole};
+use torpor_proto::placement::{Decision, GcSafePoint, NodeRole};
 use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::timeline::{HistoryPosition, TimelineRecord};
 use torpor_proto::{Epoch, RegionId, ReplicaId, codec};
@@ -161,7 +161,7 @@ fn lost_gap_of_a_region_is_recorded_again_over_the_retained_history() {
         create_replica(1, 1, ["", "m"], &[]),
         create_replica(2, RECOVERY_EPOCH_STEP + 1, ["m", ""], &[]),
     ]);
-    inventory.collection_point.history_ts = Timestamp(30);
+    inventory.gc_safe_point.history_ts = Timestamp(30);
     let nodes = create_nodes(&[4, 5, 6]);
     let (state, report) = rebuild_state(None, &inventory, &nodes, &[]).unwrap();
     let expected = GapSpan { range: KeyRange::new("m", ""), from_ts: Timestamp(30) };
@@ -186,7 +186,7 @@ fn consumers_are_fenced_and_history_is_held_for_the_feeds_that_were_lost() {
     let feed = survivor.feeds.get_feed("kept").unwrap();
     let consumer: ConsumerId = identify_consumer(feed, None, Timestamp(70)).unwrap();
     let mut inventory = create_inventory([create_replica(1, 1, ["", ""], &[])]);
-    inventory.collection_point.history_ts = Timestamp(30);
+    inventory.gc_safe_point.history_ts = Timestamp(30);
     let (mut state, report) =
         rebuild_state(Some(&survivor), &inventory, &create_nodes(&[4, 5, 6]), &[]).unwrap();
     assert_eq!(report.feeds[0].shards[0].acknowledged.timestamp, Timestamp(60));
@@ -198,7 +198,7 @@ fn consumers_are_fenced_and_history_is_held_for_the_feeds_that_were_lost() {
     let result = state.feeds.plan_update("lost", &create_feed(now, now), history);
     assert!(matches!(result, Err(Error::InvalidArgument(it)) if it.contains(RECOVERY_FEED_NAME)));
     assert!(state.feeds.plan_update("lost", &create_feed(now, Timestamp(30)), history).is_ok());
-    let point = CollectionPoint { history_ts: now, first_try_ms: 0 };
+    let point = GcSafePoint { history_ts: now, first_try_ms: 0 };
     assert_eq!(state.feeds.limit_collection(point, history).history_ts, Timestamp(30));
 }
 
@@ -233,7 +233,7 @@ fn rollback_supersedes_a_newer_directory_that_has_been_through_a_recovery() {
 fn recorded_loss_becomes_a_gap_below_the_retained_history_and_outlasts_all_members() {
     let (nodes, from_ts) = (create_nodes(&[4, 5, 6]), Timestamp(20));
     let mut inventory = create_inventory([create_replica(1, 1, ["", ""], &[])]);
-    inventory.collection_point.history_ts = Timestamp(30);
+    inventory.gc_safe_point.history_ts = Timestamp(30);
     inventory.loss_record = Some(LossRecord { gaps: Vec::new(), pending_from_ts: Some(from_ts) });
     let gap = rebuild_state(None, &inventory, &nodes, &[]).unwrap().1.gap.unwrap();
     assert_eq!(gap.spans, [GapSpan { range: KeyRange::default(), from_ts }]);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use torpor_proto::disaster::{
     Gap, LostRegions, PLACEMENT_CONTACT_TIMEOUT, RECOVERY_EPOCH_STEP, RecoveryStep, RemovedPeers,
-    Survivor,
+    SurvivingReplica,
 };
 use torpor_proto::operator::{OperatorResponse, Progress};
 use torpor_proto::placement::RegionReport;
@@ -126,10 +126,10 @@ impl Scheduler {
         removed_peers: &RemovedPeers,
         gap_ts: Timestamp,
         known: RegionDescriptor,
-        survivor: &Survivor,
+        survivor: &SurvivingReplica,
         context: &Context,
     ) -> Result<(), Error> {
-        let Survivor { descriptor: source, peer, .. } = survivor;
+        let SurvivingReplica { descriptor: source, peer, .. } = survivor;
         let epoch = known.epoch.max(source.epoch).0.checked_add(RECOVERY_EPOCH_STEP);
         let epoch = epoch.ok_or_else(|| {
             Error::InvalidArgument(format!("region {} has no epoch left; restore it", known.id))

@@ -1,4 +1,4 @@
-//! The collection point after an outage.
+//! The GC safe point after an outage.
 
 use std::time::Duration;
 
@@ -150,7 +150,7 @@ fn retry_records_last_for_the_retry_window_across_a_clock_step_and_its_correctio
         for _ in 0..duration_s {
             first_tries_ms.push(get_timestamp(&mut mock.cluster, MEMBER_IDS[0]).physical_ms());
             mock.run_for_seconds(1);
-            let point_ms = mock.get_store(4).collection_point.first_try_ms;
+            let point_ms = mock.get_store(4).gc_safe_point.first_try_ms;
             let kept_count = first_tries_ms.iter().filter(|it| **it >= point_ms).count();
             let min_count = first_tries_ms.len().min(4);
             assert!((min_count..15).contains(&kept_count), "{kept_count} s at {offset_ms} ms");

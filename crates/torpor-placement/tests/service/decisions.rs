@@ -64,7 +64,7 @@ fn appended_decision_delays_its_query_but_no_timestamp_or_other_query() {
 }
 
 #[test]
-fn only_unfinalized_commits_outlive_the_collection_point() {
+fn only_unfinalized_commits_outlive_the_gc_safe_point() {
     let mut cluster = Cluster::start(1, Tuning { checkpoint_log_bytes: 1024, ..Tuning::default() });
     let [unfinalized, undecided] = [(); 2].map(|()| begin_attempt(&mut cluster));
     let commit = decide_attempt(&mut cluster, unfinalized, Commit { first_try_ms: u64::MAX });

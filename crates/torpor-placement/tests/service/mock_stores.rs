@@ -9,7 +9,7 @@ use torpor_placement::{MEMBER_IDS, Tuning};
 use torpor_proto::audit::{CopysetAudit, ReplicaAudit};
 use torpor_proto::operator::{OperatorRequest, OperatorResponse, Progress};
 use torpor_proto::placement::{
-    BatchId, CollectionPoint, DiskSpace, FromPlacement, NodeAddresses, PlacementRequest,
+    BatchId, DiskSpace, FromPlacement, GcSafePoint, NodeAddresses, PlacementRequest,
     PlacementResponse, RegionReport, RegionStatistics, ReplicaLoad, StoreReport, ToPlacement,
 };
 use torpor_proto::region::{
@@ -56,7 +56,7 @@ pub struct MockStore {
     pub missing_voter_count: u64,
     /// If set, the store reports the size of its replicas as its disk use.
     pub capacity_bytes: Option<u64>,
-    pub collection_point: CollectionPoint,
+    pub gc_safe_point: GcSafePoint,
     /// Each with the time from which it may be sent.
     queue: Vec<(MonotonicTime, RegionReport)>,
     batch: Option<(BatchId, MonotonicTime, Vec<RegionReport>)>,
@@ -351,9 +351,9 @@ impl MockCluster {
                 store.report.version.stored = store.report.version.stored.merge(version)
             }
             FromPlacement::AuditRequest => self.send_audit(to),
-            FromPlacement::SpanPoints(_) | FromPlacement::HoldingFeed(_) => {}
-            FromPlacement::CollectionPoint(point) => {
-                store.collection_point = store.collection_point.merge(point)
+            FromPlacement::RangeSafePoints(_) | FromPlacement::HoldingFeed(_) => {}
+            FromPlacement::GcSafePoint(point) => {
+                store.gc_safe_point = store.gc_safe_point.merge(point)
             }
             FromPlacement::Regions { id, is_removed } => {
                 let Some((_, _, reports)) = store.batch.take_if(|batch| batch.0 == id) else {

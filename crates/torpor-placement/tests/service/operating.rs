@@ -1,4 +1,4 @@
-//! An operator's requests, and the collection point.
+//! An operator's requests, and the GC safe point.
 
 use std::time::Duration;
 
@@ -189,13 +189,13 @@ fn manual_split_move_transfer_and_merge_complete() {
     assert_eq!((region.range.start, region.range.end), (make_key(1000), make_key(4000)));
 }
 
-/// The collection point follows the issued timestamps, so this asks for one every second.
+/// The GC safe point follows the issued timestamps, so this asks for one every second.
 fn assert_collection_lags(mock: &mut MockCluster, history_seconds: u64, retry_seconds: u64) {
     for _ in 0..5 {
         get_timestamp(&mut mock.cluster, NodeId(1));
         mock.run_for_seconds(1);
     }
-    let (now_ms, point) = (mock.cluster.get_true_unix_ms(), mock.get_store(4).collection_point);
+    let (now_ms, point) = (mock.cluster.get_true_unix_ms(), mock.get_store(4).gc_safe_point);
     for (point_ms, seconds) in
         [(point.history_ts.physical_ms(), history_seconds), (point.first_try_ms, retry_seconds)]
     {
@@ -207,7 +207,7 @@ fn assert_collection_lags(mock: &mut MockCluster, history_seconds: u64, retry_se
 }
 
 #[test]
-fn settings_are_validated_replicated_and_move_the_collection_point() {
+fn settings_are_validated_replicated_and_move_the_gc_safe_point() {
     let mut mock = MockCluster::start(1, Tuning::default(), 2, 60);
     let zero_window = vec![Setting::RetryWindow(Duration::ZERO)];
     assert_refused(&mut mock, OperatorRequest::UpdateSettings(zero_window), "retry window");

@@ -118,7 +118,7 @@ fn restart_with_wrong_clocks_collects_nothing_early() {
         cluster.run_for_ms(60_000);
         get_timestamp(&mut cluster, MEMBER_IDS[0]);
         cluster.run_for_ms(100);
-        let point = cluster.get_node(MEMBER_IDS[0]).member.as_ref().unwrap().get_collection_point();
+        let point = cluster.get_node(MEMBER_IDS[0]).member.as_ref().unwrap().get_gc_safe_point();
         assert_eq!(point.history_ts > written_ts, minute >= 60, "in minute {minute}");
         let is_record_collected = point.first_try_ms > written_ts.physical_ms();
         assert_eq!(is_record_collected, minute >= 10, "in minute {minute}");
@@ -139,7 +139,7 @@ fn leader_change_after_the_retry_window_still_ignores_a_step_for_history() {
         get_timestamp(&mut cluster, MEMBER_IDS[0]);
         cluster.run_for_ms(100);
     }
-    let point = cluster.get_node(MEMBER_IDS[0]).member.as_ref().unwrap().get_collection_point();
+    let point = cluster.get_node(MEMBER_IDS[0]).member.as_ref().unwrap().get_gc_safe_point();
     let current_ms = get_timestamp(&mut cluster, MEMBER_IDS[0]).physical_ms();
     assert!(point.first_try_ms.abs_diff(current_ms - 600_000) < 20_000);
     assert!(point.history_ts < written_ts);

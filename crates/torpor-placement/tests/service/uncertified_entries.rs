@@ -68,14 +68,14 @@ fn uncertified_joint_configuration_ends_only_if_the_predecessor_stays_down() {
 }
 
 #[test]
-fn store_gets_no_uncertified_collection_point() {
+fn store_gets_no_uncertified_gc_safe_point() {
     let (mut cluster, [_, follower, _]) = start_without_third_member();
     cluster.can_certify = false;
-    let safe_point = get_member(&mut cluster, follower).get_collection_point();
+    let safe_point = get_member(&mut cluster, follower).get_gc_safe_point();
     // The point follows the issued timestamps.
     get_timestamp(&mut cluster, follower);
     cluster.run_for_ms(100);
-    let applied_point = get_member(&mut cluster, follower).get_collection_point();
+    let applied_point = get_member(&mut cluster, follower).get_gc_safe_point();
     assert_ne!(applied_point, safe_point);
     for can_certify in [false, true] {
         (cluster.can_certify, cluster.store_messages) = (can_certify, Vec::new());
@@ -87,7 +87,7 @@ fn store_gets_no_uncertified_collection_point() {
         );
         cluster.run_for_ms(100);
         let is_published = cluster.store_messages.iter().any(|(_, message)| {
-            matches!(message, FromPlacement::CollectionPoint(it) if it.merge(applied_point) == *it)
+            matches!(message, FromPlacement::GcSafePoint(it) if it.merge(applied_point) == *it)
         });
         assert_eq!(is_published, can_certify);
     }

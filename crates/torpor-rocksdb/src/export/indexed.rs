@@ -23,7 +23,7 @@ const VERSIONS_PER_LOOKUP: usize = 8;
 impl Export<'_> {
     /// Returns whether the index has every version in `bounds` above `since`, and costs less than a scan.
     pub(super) fn should_use_index(&self, bounds: &Bounds) -> bool {
-        let span_ts = self.view.span_points.get_points().restrict_to(self.range).get_max_ts();
+        let span_ts = self.view.range_safe_points.get_points().restrict_to(self.range).get_max_ts();
         let until = self.until.min(self.view.layers.summary.max_commit_ts);
         let bucket_count = to_bucket(until).saturating_sub(to_bucket(self.since));
         let get_table_bytes = || {

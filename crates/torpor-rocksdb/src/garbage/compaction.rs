@@ -10,7 +10,7 @@ use torpor_proto::Timestamp;
 use super::{KeyedSample, is_collectable, run_survey_step};
 use crate::database::Family;
 use crate::format::{Bounds, VERSION_SPACE, append_timestamp, get_row_prefix};
-use crate::span_points::VersionPoints;
+use crate::range_safe_points::VersionPoints;
 use crate::storage::Storage;
 
 /// A range is compacted when its uncompressed garbage times this reaches its table bytes. Under writes,

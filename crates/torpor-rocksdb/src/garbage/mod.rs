@@ -35,7 +35,7 @@ pub use self::survey::{initialize_ledger, request_full_survey, run_survey_step, 
 use crate::database::{Database, Family, Updater};
 use crate::error::OrAbort;
 use crate::format::SAMPLE_SPACE;
-use crate::span_points::VersionPoints;
+use crate::range_safe_points::VersionPoints;
 
 /// A file's worth of garbage has at least this many samples.
 const SAMPLES_PER_FILE: u64 = 128;

@@ -2,7 +2,7 @@
 
 use rocksdb::{DB, Options};
 use torpor_proto::KeyRange;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::range_safe_points::RangeSafePoints;
 
 use super::*;
 
@@ -134,7 +134,9 @@ fn stopped_feed_keeps_only_the_deletions_of_its_own_keys() {
             let range = KeyRange::new(format_key(10 * index), format_key(10 * index + 10));
             (vec![range], to_timestamp(second))
         }));
-        engine.raise_span_points(&SpanPoints::default().raise_to_holds(&holds, to_timestamp(50)));
+        engine.raise_range_safe_points(
+            &RangeSafePoints::default().raise_to_holds(&holds, to_timestamp(50)),
+        );
         engine.collect_garbage();
         (0..100).filter(|&index| engine.get(&format_key(index), Timestamp::MAX).is_some()).count()
     };

@@ -12,7 +12,7 @@ use std::{fs, thread};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use torpor_engine::{Engine, WriteBatch};
-use torpor_proto::placement::CollectionPoint;
+use torpor_proto::placement::GcSafePoint;
 use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_proto::{Key, Timestamp};
 use torpor_rocksdb::RocksEngine;
@@ -63,7 +63,7 @@ fn flush_and_wait(engine: &RocksEngine) {
 
 fn collect_until(engine: &RocksEngine, second: u64) {
     let (history_ts, first_try_ms) = (to_timestamp(second), second * 1000);
-    engine.raise_collection_point(CollectionPoint { history_ts, first_try_ms });
+    engine.raise_gc_safe_point(GcSafePoint { history_ts, first_try_ms });
     engine.collect_garbage();
 }
 

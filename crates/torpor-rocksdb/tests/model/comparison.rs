@@ -16,8 +16,9 @@ use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 use crate::generator::Generator;
 
 fn is_needed(engine: &dyn Engine, key: &[u8], commit_ts: Timestamp, is_put: bool) -> bool {
-    let span_points = engine.get_span_points_above(Timestamp::ZERO).unwrap_or_default();
-    is_put || commit_ts > engine.get_collection_point().history_ts.max(span_points.get_key_ts(key))
+    let range_safe_points = engine.get_range_safe_points_above(Timestamp::ZERO).unwrap_or_default();
+    is_put
+        || commit_ts > engine.get_gc_safe_point().history_ts.max(range_safe_points.get_key_ts(key))
 }
 
 fn keep_needed(engine: &dyn Engine, key: &[u8], version: Option<Version>) -> Option<Version> {

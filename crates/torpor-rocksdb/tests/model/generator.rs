@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use torpor_engine::{Engine, WriteBatch};
 use torpor_proto::expiry::Expiry;
-use torpor_proto::placement::CollectionPoint;
+use torpor_proto::placement::GcSafePoint;
 use torpor_proto::txn::{
     CommittedWrite, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord, TxnHeader,
     slice_mutations,
@@ -48,8 +48,8 @@ pub struct Generator {
     pub key_prefix: &'static [u8],
     now: Timestamp,
     /// No write or read is below it.
-    pub point: CollectionPoint,
-    /// The highest span point. No read is below it.
+    pub point: GcSafePoint,
+    /// The highest range safe point. No read is below it.
     span_ts: Timestamp,
     used_timestamps: BTreeSet<Timestamp>,
     writes: Vec<CommittedWrite>,
@@ -63,7 +63,7 @@ impl Generator {
             max_key_bytes,
             key_prefix: &[],
             now: Timestamp::from_physical_ms(1_800_000_000_000),
-            point: CollectionPoint::default(),
+            point: GcSafePoint::default(),
             span_ts: Timestamp::ZERO,
             used_timestamps: BTreeSet::new(),
             writes: Vec::new(),
@@ -137,7 +137,7 @@ impl Generator {
     pub fn raise_point(&mut self, max_age_bits: u32) {
         let history_ts = Timestamp(self.now.0 - self.rng.random_range(0..1 << max_age_bits));
         let first_try_ms = self.now.physical_ms() - self.rng.random_range(0..30_000);
-        self.point = self.point.merge(CollectionPoint { history_ts, first_try_ms });
+        self.point = self.point.merge(GcSafePoint { history_ts, first_try_ms });
     }
 
     pub fn raise_span_ts(&mut self) -> Timestamp {

@@ -46,7 +46,7 @@ fn run_seed(seed: u64) {
                     .pop()
                     .map_or(0, |(_, count)| usize::from_be_bytes(count.try_into().unwrap()));
                 assert!(kept_count >= flushed_count, "{kept_count} of {flushed_count} were kept");
-                let kept_point = engine.get_collection_point();
+                let kept_point = engine.get_gc_safe_point();
                 assert_eq!(kept_point.merge(flushed_point), kept_point);
                 batches.truncate(kept_count);
                 model = MemoryEngine::new();
@@ -56,8 +56,8 @@ fn run_seed(seed: u64) {
             17..25 if !seed.is_multiple_of(3) => generator.raise_point(33),
             _ => {}
         }
-        engine.raise_collection_point(generator.point);
-        model.raise_collection_point(generator.point);
+        engine.raise_gc_safe_point(generator.point);
+        model.raise_gc_safe_point(generator.point);
         compare_point_reads(&mut generator, &engine, &model);
     }
     assert_eq!(

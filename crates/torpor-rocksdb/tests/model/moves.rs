@@ -14,8 +14,8 @@ use rand::Rng;
 use tempfile::TempDir;
 use torpor_engine::{Engine, MemoryEngine, WriteBatch};
 use torpor_proto::message::DataChunk;
-use torpor_proto::placement::CollectionPoint;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::placement::GcSafePoint;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::{Key, KeyRange, Timestamp};
 use torpor_rocksdb::RocksEngine;
 
@@ -43,7 +43,7 @@ struct Region {
 struct Transfer {
     cursor: Bytes,
     /// Exported with those points, and not imported yet.
-    chunk: Option<(DataChunk, CollectionPoint, SpanPoints)>,
+    chunk: Option<(DataChunk, GcSafePoint, RangeSafePoints)>,
     /// The commits since the start, which the receiver applies after the last chunk.
     later_batches: Vec<Batch>,
 }
@@ -56,8 +56,8 @@ struct Cluster {
     move_count: usize,
 }
 
-fn get_span_points(engine: &dyn Engine) -> SpanPoints {
-    engine.get_span_points_above(Timestamp::ZERO).unwrap_or_default()
+fn get_range_safe_points(engine: &dyn Engine) -> RangeSafePoints {
+    engine.get_range_safe_points_above(Timestamp::ZERO).unwrap_or_default()
 }
 
 impl Store {
@@ -110,9 +110,11 @@ impl Cluster {
         let [source, target] = self.stores.get_disjoint_mut(indexes).unwrap();
         let (transfer, range) =
             (region.transfer.get_or_insert_default(), self.generator.get_scope());
-        let Some((mut chunk, point, span_points)) = transfer.chunk.take() else {
-            source.engine.raise_collection_point(target.engine.get_collection_point());
-            source.engine.raise_span_points(&get_span_points(&target.engine).restrict_to(&range));
+        let Some((mut chunk, point, range_safe_points)) = transfer.chunk.take() else {
+            source.engine.raise_gc_safe_point(target.engine.get_gc_safe_point());
+            source.engine.raise_range_safe_points(
+                &get_range_safe_points(&target.engine).restrict_to(&range),
+            );
             // Most chunks end within a key's history.
             let max_bits = if self.generator.rng.random_ratio(1, 8) { 18 } else { 9 };
             let byte_limit = 1 << self.generator.rng.random_range(4..max_bits);
@@ -123,18 +125,18 @@ impl Cluster {
                 &transfer.cursor,
                 byte_limit,
             );
-            let span_points = get_span_points(&source.engine).restrict_to(&range);
+            let range_safe_points = get_range_safe_points(&source.engine).restrict_to(&range);
             transfer.chunk =
-                Some((chunk.unwrap(), source.engine.get_collection_point(), span_points));
+                Some((chunk.unwrap(), source.engine.get_gc_safe_point(), range_safe_points));
             return;
         };
         let next_cursor = chunk.next_cursor.take();
-        target.engine.raise_collection_point(point);
-        target.engine.raise_span_points(&span_points);
+        target.engine.raise_gc_safe_point(point);
+        target.engine.raise_range_safe_points(&range_safe_points);
         if !target.engine.write_unless_collected(
             WriteBatch::from_chunk(chunk.clone()),
             point.history_ts,
-            &span_points,
+            &range_safe_points,
         ) {
             return;
         }
@@ -159,12 +161,12 @@ impl Cluster {
         self.move_count += 1;
     }
 
-    fn raise_span_points(&mut self, store_index: usize) {
+    fn raise_range_safe_points(&mut self, store_index: usize) {
         let (held_range, span_ts) =
             (KeyRange::from_prefix(&self.generator.generate_key()), self.generator.raise_span_ts());
-        let points = SpanPoints::from_ranges(&[held_range], Timestamp::ZERO, span_ts);
-        self.stores[store_index].engine.raise_span_points(&points);
-        self.model.raise_span_points(&points);
+        let points = RangeSafePoints::from_ranges(&[held_range], Timestamp::ZERO, span_ts);
+        self.stores[store_index].engine.raise_range_safe_points(&points);
+        self.model.raise_range_safe_points(&points);
     }
 
     fn collect_garbage(&mut self, store_index: usize) {
@@ -174,7 +176,7 @@ impl Cluster {
             store.engine.flush();
         }
         store.engine.set_full_disk(self.generator.rng.random::<bool>().then_some(u64::MAX));
-        store.engine.raise_collection_point(self.generator.point);
+        store.engine.raise_gc_safe_point(self.generator.point);
         store.run_during_gets(&self.generator.list_written_keys(), RocksEngine::collect_garbage);
     }
 
@@ -187,9 +189,9 @@ impl Cluster {
     fn compare_region(&mut self, region_index: usize) {
         let (generator, model) = (&mut self.generator, &self.model);
         let engine = &self.stores[self.regions[region_index].store_index].engine;
-        engine.raise_collection_point(generator.point);
-        model.raise_collection_point(generator.point);
-        engine.raise_span_points(&get_span_points(model));
+        engine.raise_gc_safe_point(generator.point);
+        model.raise_gc_safe_point(generator.point);
+        engine.raise_range_safe_points(&get_range_safe_points(model));
         for key in generator.list_written_keys() {
             let get_value = |engine: &dyn Engine| engine.get(&key, Timestamp::MAX)?.value;
             assert_eq!(get_value(engine), get_value(model), "the newest value of {key:?}");
@@ -209,7 +211,7 @@ impl Cluster {
             0..8 => (0..rng.random_range(1..16)).for_each(|_| self.commit_txn(region_index)),
             8..80 => self.advance_move(region_index),
             80..82 => self.generator.raise_point(29),
-            82..83 => self.raise_span_points(store_index),
+            82..83 => self.raise_range_safe_points(store_index),
             83..84 => self.collect_garbage(source_index),
             84..89 => self.collect_garbage(1 - source_index),
             89..90 => self.stores[store_index].engine.flush(),

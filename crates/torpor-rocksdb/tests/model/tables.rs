@@ -51,8 +51,8 @@ fn run_seed(seed: u64) {
         let batches = Vec::from_iter((0..200).map(|_| generator.generate_commit()));
         batches.iter().for_each(|batch| batch.write_to(&model));
         generator.raise_point(33);
-        model.raise_collection_point(generator.point);
-        engine.raise_collection_point(generator.point);
+        model.raise_gc_safe_point(generator.point);
+        engine.raise_gc_safe_point(generator.point);
         let table = build_table(&model, &engine, &range, 1 << generator.rng.random_range(6..16));
         // The row cache learns that the keys are absent.
         assert!(
@@ -65,7 +65,7 @@ fn run_seed(seed: u64) {
         if round % 3 == 2 {
             drop(engine);
             engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
-            assert_eq!(engine.get_collection_point(), generator.point);
+            assert_eq!(engine.get_gc_safe_point(), generator.point);
         }
         // A replica applies entries whose versions the table already has.
         let is_retained = |batch: &&crate::generator::Batch| {

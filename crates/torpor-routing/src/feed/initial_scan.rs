@@ -105,7 +105,7 @@ impl PageRequest {
         Some(KeyRange::new(key.max(&ranges.first()?.start).clone(), ranges.last()?.end.clone()))
     }
 
-    /// Outlasts every failure of a node. Each replica refuses a snapshot below its collection point
+    /// Outlasts every failure of a node. Each replica refuses a snapshot below its GC safe point
     /// with `TooOld`, which ends the feed.
     pub async fn read_page<N: Network>(
         self,

@@ -136,7 +136,7 @@ impl<H: Host> Gateway<H> {
 }
 
 /// How an attempt ended.
-enum Verdict {
+enum AttemptResult {
     Committed(Timestamp),
     /// An earlier attempt recorded this outcome.
     Finished(Outcome),
@@ -252,41 +252,41 @@ impl<'a, H: Host> Coordinator<'a, H> {
             .left_future(),
             false => locking.right_future(),
         };
-        let verdict = match join(locking, self.check_read_ts(begin_ts)).await {
-            (None | Some(Verdict::Refused(_)), Err(error)) => Verdict::Abandoned(error),
-            (Some(verdict), _) => verdict,
+        let attempt_result = match join(locking, self.check_read_ts(begin_ts)).await {
+            (None | Some(AttemptResult::Refused(_)), Err(error)) => AttemptResult::Abandoned(error),
+            (Some(attempt_result), _) => attempt_result,
             (None, Ok(())) => self.decide_commit(attempt).await,
         };
-        if let Verdict::Stalled(region, _) = verdict {
+        if let AttemptResult::Stalled(region, _) = attempt_result {
             self.stalled_region = Some(region);
             self.gateway.record_stall(region);
         }
         let resolve = |commit_ts| self.resolve_parts(attempt, commit_ts, &parts, permit);
         let record = |outcome| self.record_outcome(outcome).map(|it| self.publish_result(it));
-        match verdict {
-            Verdict::Committed(commit_ts) => {
+        match attempt_result {
+            AttemptResult::Committed(commit_ts) => {
                 self.publish_result(Ok(Outcome::Committed(commit_ts)));
                 if resolve(Some(commit_ts)).await {
                     host.finalize(attempt);
                 }
             }
-            Verdict::Finished(outcome) => {
+            AttemptResult::Finished(outcome) => {
                 self.publish_result(Ok(outcome));
                 resolve(None).await;
             }
             // The anchor's leader holds the record back until the release has arrived there.
-            Verdict::Refused(outcome) => _ = join(resolve(None), record(Some(outcome))).await,
-            Verdict::Expired => _ = join(resolve(None), record(None)).await,
-            Verdict::Abandoned(error) | Verdict::Stalled(_, error) => {
+            AttemptResult::Refused(outcome) => _ = join(resolve(None), record(Some(outcome))).await,
+            AttemptResult::Expired => _ = join(resolve(None), record(None)).await,
+            AttemptResult::Abandoned(error) | AttemptResult::Stalled(_, error) => {
                 resolve(None).await;
                 return Err(error);
             }
-            Verdict::Orphaned => {
+            AttemptResult::Orphaned => {
                 let message = "the coordinator of a large transaction lost contact with its caller";
                 resolve(None).await;
                 self.publish_result(Err(Error::Unavailable(message.into())));
             }
-            Verdict::Undecided => {
+            AttemptResult::Undecided => {
                 let message = "the timestamp service did not answer the request to commit";
                 self.publish_result(Err(Error::Unavailable(message.into())));
             }
@@ -317,13 +317,13 @@ impl<'a, H: Host> Coordinator<'a, H> {
     ///
     /// The attempt waits at the contended region for a reservation, which needs no log entry. So that
     /// region's keys are held for one round of replication before the decision, and not for two.
-    async fn lock_parts(&self, attempt: AttemptId, parts: &mut Vec<Part>) -> Option<Verdict> {
+    async fn lock_parts(&self, attempt: AttemptId, parts: &mut Vec<Part>) -> Option<AttemptResult> {
         let is_contended = |part: &Part| Some(part.route.region) == self.contended_region;
         if let Some(index) = parts.iter().position(is_contended) {
             parts.swap(0, index);
             let other_parts = parts.split_off(1);
-            if let Some(verdict) = self.lock_in_parallel(attempt, parts, false).await {
-                return Some(verdict);
+            if let Some(attempt_result) = self.lock_in_parallel(attempt, parts, false).await {
+                return Some(attempt_result);
             }
             parts.extend(other_parts);
         }
@@ -333,25 +333,27 @@ impl<'a, H: Host> Coordinator<'a, H> {
         let read_parts =
             parts.iter().filter(|it| needs_recheck && !it.txn.read_set.spans.is_empty());
         let mut read_parts = Vec::from_iter(read_parts.cloned());
-        let verdict = self.lock_in_parallel(attempt, parts, true).await;
+        let attempt_result = self.lock_in_parallel(attempt, parts, true).await;
         if !matches!(
-            verdict,
-            Some(Verdict::Refused(Outcome::ConditionFailed { .. } | Outcome::AddFailed { .. }))
+            attempt_result,
+            Some(AttemptResult::Refused(
+                Outcome::ConditionFailed { .. } | Outcome::AddFailed { .. }
+            ))
         ) {
-            return verdict;
+            return attempt_result;
         }
         // A condition counts as failed only if the read set was unchanged at that moment. A part that was
         // validated earlier may have held no lock then, so the read set is validated again afterwards.
-        let second_verdict = self.lock_in_parallel(attempt, &mut read_parts, true).await;
+        let second_attempt_result = self.lock_in_parallel(attempt, &mut read_parts, true).await;
         let locked_regions = BTreeSet::from_iter(parts.iter().map(|part| part.route.region));
         parts
             .extend(read_parts.into_iter().filter(|it| !locked_regions.contains(&it.route.region)));
-        match second_verdict {
+        match second_attempt_result {
             None
-            | Some(Verdict::Refused(Outcome::ConditionFailed { .. } | Outcome::AddFailed { .. })) => {
-                verdict
-            }
-            second_verdict => second_verdict,
+            | Some(AttemptResult::Refused(
+                Outcome::ConditionFailed { .. } | Outcome::AddFailed { .. },
+            )) => attempt_result,
+            second_attempt_result => second_attempt_result,
         }
     }
 
@@ -362,16 +364,16 @@ impl<'a, H: Host> Coordinator<'a, H> {
         attempt: AttemptId,
         parts: &mut Vec<Part>,
         holds_other_keys: bool,
-    ) -> Option<Verdict> {
+    ) -> Option<AttemptResult> {
         let mut results = stream::iter(0..parts.len())
             .map(|i| {
                 self.lock_part(attempt, &parts[i], parts.len(), holds_other_keys)
                     .map(move |result| (i, result))
             })
             .buffer_unordered(MAX_PARALLEL_PARTS);
-        let (mut verdict, mut refusals) = (None, Vec::new());
+        let (mut attempt_result, mut refusals) = (None, Vec::new());
         let (mut unlocked_indexes, mut answer_count) = (BTreeSet::new(), 0);
-        while verdict.is_none()
+        while attempt_result.is_none()
             && let Some((index, result)) = results.next().await
         {
             answer_count += 1;
@@ -384,22 +386,24 @@ impl<'a, H: Host> Coordinator<'a, H> {
                 }
                 Ok(LockResponse::Finished(outcome)) => {
                     unlocked_indexes.insert(index);
-                    verdict = Some(Verdict::Finished(outcome));
+                    attempt_result = Some(AttemptResult::Finished(outcome));
                 }
-                Err(Error::LateTry(_) | Error::Expired(_)) => verdict = Some(Verdict::Expired),
+                Err(Error::LateTry(_) | Error::Expired(_)) => {
+                    attempt_result = Some(AttemptResult::Expired)
+                }
                 Err(error @ Error::Unavailable(_)) => {
-                    verdict = Some(Verdict::Stalled(parts[index].route.region, error));
+                    attempt_result = Some(AttemptResult::Stalled(parts[index].route.region, error));
                 }
                 Err(error) => {
                     unlocked_indexes.extend(
                         matches!(error, Error::Busy(_) | Error::Contended(_)).then_some(index),
                     );
-                    verdict = Some(Verdict::Abandoned(error));
+                    attempt_result = Some(AttemptResult::Abandoned(error));
                 }
             }
             let has_unsent_parts = answer_count + MAX_PARALLEL_PARTS <= parts.len();
             if has_unsent_parts && self.gateway.is_caller_silent(self.key.id) {
-                verdict.get_or_insert(Verdict::Orphaned);
+                attempt_result.get_or_insert(AttemptResult::Orphaned);
             }
         }
         drop(results);
@@ -419,10 +423,10 @@ impl<'a, H: Host> Coordinator<'a, H> {
             Outcome::AddFailed { key, .. } => Some((u32::MAX, Some(key.clone()))),
             Outcome::Conflict | Outcome::Committed(_) => None,
         });
-        match (verdict, refusal) {
-            (verdict @ Some(Verdict::Finished(_)), _) => verdict,
-            (_, Some(Outcome::Conflict)) => Some(Verdict::Refused(Outcome::Conflict)),
-            (verdict, refusal) => verdict.or(refusal.map(Verdict::Refused)),
+        match (attempt_result, refusal) {
+            (attempt_result @ Some(AttemptResult::Finished(_)), _) => attempt_result,
+            (_, Some(Outcome::Conflict)) => Some(AttemptResult::Refused(Outcome::Conflict)),
+            (attempt_result, refusal) => attempt_result.or(refusal.map(AttemptResult::Refused)),
         }
     }
 
@@ -466,7 +470,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
         }
     }
 
-    async fn decide_commit(&mut self, attempt: AttemptId) -> Verdict {
+    async fn decide_commit(&mut self, attempt: AttemptId) -> AttemptResult {
         let host = self.gateway.get_host();
         let mut retry = Retry::new(host.now() + COMPLETION_TIMEOUT);
         let intent = DecisionIntent::Commit { first_try_ms: self.key.first_try_ms };
@@ -476,7 +480,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
                     if !retry.may_have_effect {
                         self.gateway.set_recent_timestamp(commit_ts);
                     }
-                    return Verdict::Committed(commit_ts);
+                    return AttemptResult::Committed(commit_ts);
                 }
                 Some(Decision::Aborted) => "the attempt held a lock for too long",
                 Some(Decision::Expired) => {
@@ -489,11 +493,11 @@ impl<'a, H: Host> Coordinator<'a, H> {
                     retry.may_have_effect = true;
                     match self.gateway.get_router().back_off(&mut retry).await {
                         Ok(()) => continue,
-                        Err(_) => return Verdict::Undecided,
+                        Err(_) => return AttemptResult::Undecided,
                     }
                 }
             };
-            return Verdict::Abandoned(Error::Unavailable(reason.into()));
+            return AttemptResult::Abandoned(Error::Unavailable(reason.into()));
         }
     }
 

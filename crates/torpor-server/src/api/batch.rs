@@ -54,7 +54,7 @@ impl Admission {
     async fn admit_operation(&mut self, operation: &v1::Operation) -> Result<Admitted, Error> {
         self.operation_count += 1;
         if self.operation_count.is_multiple_of(OPERATIONS_PER_TURN) {
-            self.client.limits.call_turns.wait_for_turn().await;
+            self.client.limits.call_turns.acquire_permit().await;
         }
         let permit = match &operation.request {
             // It can wait for a commit that comes later in this stream.

@@ -105,7 +105,7 @@ impl<N: Network> FeedSource<N> {
         }
         if lag_ms > MAX_LIVE_LAG_MS || feed.is_scanning() {
             lag_marker.get_or_insert_with(|| limits.lagging_feeds.clone());
-            feed.finish_calls_during(limits.catch_up_turns.wait_for_turn()).await;
+            feed.finish_calls_during(limits.catch_up_turns.acquire_permit()).await;
             // The count includes the original, so a single feed gets a quarter.
             buffer_bytes /= 2 * Arc::strong_count(&limits.lagging_feeds);
         } else {

@@ -90,7 +90,7 @@ pub async fn start_confirmed_node(
     if stale_reason.is_none() && !awaits_rollback {
         let node = Node::start(process, log, config, peer_listener)?;
         confirm_membership(process, endpoints, &node).await?;
-        process.data_directory.advance_seals(membership)?;
+        process.data_directory.advance_generations(membership)?;
         return Ok(node);
     }
     drop(peer_listener);

@@ -62,7 +62,7 @@ impl TurnQueue {
         self.turns.available_permits() == 0 || self.is_run_queue_long()
     }
 
-    pub async fn wait_for_turn(&self) {
+    pub async fn acquire_permit(&self) {
         let _turn = self.turns.acquire().await;
         for _ in 0..MAX_YIELDS_PER_TURN {
             tokio::task::yield_now().await;
@@ -181,7 +181,7 @@ async fn wait_for_quota(client: Arc<ClientConnection>) -> u64 {
         let _turn = LOOP_TURN.with(Arc::clone).acquire_owned().await;
         tokio::task::yield_now().await;
     } else if turns.is_congested() {
-        turns.wait_for_turn().await;
+        turns.acquire_permit().await;
     }
     quota_bytes
 }
@@ -218,7 +218,7 @@ mod tests {
             let turns = TurnQueue::new(1);
             (0..2000).for_each(|_| drop(tokio::spawn(async {})));
             assert!(turns.is_congested());
-            turns.wait_for_turn().await;
+            turns.acquire_permit().await;
             assert!(!turns.is_congested());
         };
         tokio::spawn(check_turn).await.unwrap();

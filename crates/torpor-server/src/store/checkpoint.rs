@@ -113,9 +113,9 @@ impl Store {
         self.workers.iter().zip(inputs).for_each(|(worker, input)| worker.push_input(input));
     }
 
-    pub fn advance_seals(&self) {
-        let _seal_guard = self.seal_lock.lock();
-        let result = self.process.data_directory.advance_seals(self.node.membership);
+    pub fn advance_generations(&self) {
+        let _generation_guard = self.generation_lock.lock();
+        let result = self.process.data_directory.advance_generations(self.node.membership);
         result.unwrap_or_else(|error| fatal::stop_with_error(error));
     }
 
@@ -135,9 +135,9 @@ impl Store {
             self.node.start_log_segment();
             self.checkpointer.wait_for_phase(CheckpointPhase::FlushingEngine);
             // Two steps, so that the engine refuses a log from before the flush, and the reverse.
-            self.advance_seals();
+            self.advance_generations();
             self.engine.flush();
-            self.advance_seals();
+            self.advance_generations();
             state.lock().progress.handle_engine_flushed();
             self.node.delete_old_log_segments();
             self.checkpointer.wait_for_phase(CheckpointPhase::NotifyingWorkers);

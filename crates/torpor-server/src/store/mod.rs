@@ -58,8 +58,8 @@ struct Store {
     workers: Vec<WorkerHandle>,
     control: ControlDriver,
     checkpointer: Checkpointer,
-    /// Checkpoints and range deletions advance the seals from different threads.
-    seal_lock: Mutex<()>,
+    /// Checkpoints and range deletions advance the generations from different threads.
+    generation_lock: Mutex<()>,
     /// Runs the requests of the gateway that can take long, and client reads on its blocking pool.
     client_runtime: Handle,
     feed_runtime: Handle,

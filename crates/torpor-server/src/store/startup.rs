@@ -139,7 +139,7 @@ async fn start_store(
         workers: process.event_loops.iter().cloned().map(WorkerHandle::new).collect(),
         control: ControlDriver::new(control, node.create_outbox()),
         checkpointer: Checkpointer::new(checkpoint_bytes, workers.len()),
-        seal_lock: Default::default(),
+        generation_lock: Default::default(),
         client_runtime: process.client_runtime.clone(),
         feed_runtime: process.feed_runtime.clone(),
         task_pools: TaskPools::new(workers.len())?,

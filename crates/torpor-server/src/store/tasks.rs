@@ -114,7 +114,7 @@ impl Store {
             let start_time = clock::get_time();
             let output = task.run(&*self.engine, start_time);
             if bypasses_log {
-                self.advance_seals();
+                self.advance_generations();
             }
             match output {
                 TaskOutput::Reply { token, reply } => {

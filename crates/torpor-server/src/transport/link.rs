@@ -34,7 +34,7 @@ use crate::metrics::Metric;
 const MAX_QUEUE_BYTES: usize = 64 << 20;
 /// The most writes that one caller of [`Link::flush`] makes before it leaves the rest to a task.
 const MAX_DIRECT_WRITES: usize = 2;
-const SWEEPS_PER_PROBE: u32 = 4 * super::SWEEPS_PER_SILENCE_TIMEOUT;
+const CHECKS_PER_PROBE: u32 = 4 * super::CHECKS_PER_SILENCE_TIMEOUT;
 /// The time for which a replaced connection still delivers the frames that are in flight.
 const REPLACED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -84,22 +84,22 @@ struct LinkState {
     is_dialing: bool,
     /// The latest dial failed, so frames are refused until the next one starts.
     is_unreachable: bool,
-    /// The sweeps since a message was first queued with nothing received afterwards.
-    unanswered_sweeps: Option<u32>,
-    /// The sweeps since a message was first received with nothing queued afterwards.
-    unacknowledged_sweeps: Option<u32>,
-    /// The sweeps that found no connection, since the last probe.
-    disconnected_sweeps: u32,
+    /// The checks since a message was first queued with nothing received afterwards.
+    unanswered_check_count: Option<u32>,
+    /// The checks since a message was first received with nothing queued afterwards.
+    unacknowledged_check_count: Option<u32>,
+    /// The checks that found no connection, since the last probe.
+    disconnected_check_count: u32,
     announcement_count: u64,
-    /// Its value at the greeting of `connection`.
-    greeted_announcement_count: u64,
+    /// Its value at the handshake of `connection`.
+    handshake_announcement_count: u64,
 }
 
 impl LinkState {
-    /// Runs when frames are dropped. No later frame may overtake a dropped announcement, and the greeting
+    /// Runs when frames are dropped. No later frame may overtake a dropped announcement, and the handshake
     /// of the next connection repeats it.
     fn close_outdated_connection(&mut self) {
-        if self.greeted_announcement_count < self.announcement_count
+        if self.handshake_announcement_count < self.announcement_count
             && let Some(connection) = &mut self.connection
         {
             connection.writer = None;
@@ -182,9 +182,9 @@ impl Link {
         state.queue.append_queue(remainder);
         metrics.add(Metric::PeerFramesSent, 1);
         metrics.add(Metric::PeerBytesSent, (state.queue.count_bytes() - start) as u64);
-        state.unacknowledged_sweeps = None;
+        state.unacknowledged_check_count = None;
         if frame_bytes > 0 {
-            state.unanswered_sweeps.get_or_insert(0);
+            state.unanswered_check_count.get_or_insert(0);
         }
         if state.connection.is_none() {
             self.start_dialing(&mut state);
@@ -255,7 +255,7 @@ impl Link {
         self.take_writer(&mut state)
     }
 
-    /// Precedes the frame of an announcement, which updates the connection's greeting.
+    /// Precedes the frame of an announcement, which updates the connection's handshake.
     pub fn record_announcement(&self) {
         self.state.lock().announcement_count += 1;
     }
@@ -289,25 +289,26 @@ impl Link {
             closed: closed.clone(),
             incomplete_label,
         });
-        // An announcement after the greeting's creation would go to the replaced connection.
-        let (mut state, greeting) = loop {
+        // An announcement after the handshake's creation would go to the replaced connection.
+        let (mut state, handshake) = loop {
             let announcement_count = self.state.lock().announcement_count;
-            let greeting = codec::encode(&self.transport.get_handler().create_greeting(self.peer));
+            let handshake =
+                codec::encode(&self.transport.get_handler().create_handshake(self.peer));
             let state = self.state.lock();
             if state.announcement_count == announcement_count {
-                break (state, greeting);
+                break (state, handshake);
             }
         };
-        let mut greeting_frame = Vec::new();
-        frame::append_frame(&mut greeting_frame, &self.transport.get_stamp(), &greeting);
+        let mut handshake_frame = Vec::new();
+        frame::append_frame(&mut handshake_frame, &self.transport.get_stamp(), &handshake);
         state.generation = state.generation.max(rank.generation);
         if state.connection.as_ref().is_none_or(|current| current.rank < rank) {
             mem::swap(&mut state.connection, &mut other);
-            state.queue.prepend_segment(greeting_frame.into());
-            state.greeted_announcement_count = state.announcement_count;
+            state.queue.prepend_segment(handshake_frame.into());
+            state.handshake_announcement_count = state.announcement_count;
         }
         state.is_unreachable = false;
-        state.unanswered_sweeps = state.unanswered_sweeps.map(|_| 0);
+        state.unanswered_check_count = state.unanswered_check_count.map(|_| 0);
         drop(state);
 
         let runtime = &self.transport.runtime;
@@ -355,8 +356,8 @@ impl Link {
     fn drop_queue(&self, state: &mut LinkState) {
         state.queue = SendQueue::default();
         if state.connection.is_none() {
-            state.unanswered_sweeps = None;
-            state.unacknowledged_sweeps = None;
+            state.unanswered_check_count = None;
+            state.unacknowledged_check_count = None;
         }
         self.transport.calls.fail_calls(self.peer, self.lane);
     }
@@ -376,33 +377,34 @@ impl Link {
     /// Records that bytes arrived. `has_messages` is false if they were only empty frames.
     pub fn record_receipt(&self, has_messages: bool) {
         let mut state = self.state.lock();
-        state.unanswered_sweeps = None;
+        state.unanswered_check_count = None;
         if has_messages {
-            state.unacknowledged_sweeps.get_or_insert(0);
+            state.unacknowledged_check_count.get_or_insert(0);
         }
     }
 
     /// Acknowledges one-way traffic with an empty frame, and redials a silent connection.
     ///
-    /// Time is counted in sweeps, so that a pause of this process is not taken for silence.
-    pub fn sweep(self: &Arc<Self>, period: Duration) {
+    /// Time is counted in checks, so that a pause of this process is not taken for silence.
+    pub fn check_connection(self: &Arc<Self>, period: Duration) {
         // A blocked loop reads nothing. Either end would redial without end, and to no effect.
         if self.event_loop.as_ref().is_some_and(|it| it.is_blocked_for(period)) {
             self.record_receipt(true);
         }
         let mut state = self.state.lock();
-        state.unanswered_sweeps = state.unanswered_sweeps.map(|count| count.saturating_add(1));
-        state.unacknowledged_sweeps = state.unacknowledged_sweeps.map(|count| count + 1);
+        state.unanswered_check_count =
+            state.unanswered_check_count.map(|count| count.saturating_add(1));
+        state.unacknowledged_check_count = state.unacknowledged_check_count.map(|count| count + 1);
         if let Some(connection) = &mut state.connection {
             connection.incomplete_label.take_if(|label| self.update_label(label));
         }
         if self.is_silent(&state) {
             self.start_dialing(&mut state);
         }
-        let needs_acknowledgement = state.unacknowledged_sweeps.take_if(|count| *count > 1);
-        state.disconnected_sweeps += u32::from(state.connection.is_none());
-        let is_probe_due = state.disconnected_sweeps == SWEEPS_PER_PROBE;
-        state.disconnected_sweeps %= SWEEPS_PER_PROBE;
+        let needs_acknowledgement = state.unacknowledged_check_count.take_if(|count| *count > 1);
+        state.disconnected_check_count += u32::from(state.connection.is_none());
+        let is_probe_due = state.disconnected_check_count == CHECKS_PER_PROBE;
+        state.disconnected_check_count %= CHECKS_PER_PROBE;
         drop(state);
         if (needs_acknowledgement.is_some() || (is_probe_due && self.should_probe()))
             && self.enqueue(&[])
@@ -419,7 +421,7 @@ impl Link {
     }
 
     fn is_silent(&self, state: &LinkState) -> bool {
-        state.unanswered_sweeps.is_some_and(|count| count >= super::SWEEPS_PER_SILENCE_TIMEOUT)
+        state.unanswered_check_count.is_some_and(|count| count >= super::CHECKS_PER_SILENCE_TIMEOUT)
     }
 
     fn start_dialing(self: &Arc<Self>, state: &mut LinkState) {

@@ -46,7 +46,7 @@ use crate::event_loop::EventLoop;
 use crate::metrics::{Metric, Metrics};
 use crate::topology::TopologyCache;
 
-const SWEEPS_PER_SILENCE_TIMEOUT: u32 = 6;
+const CHECKS_PER_SILENCE_TIMEOUT: u32 = 6;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// A node that waits for a peer dials it again within this time.
@@ -54,7 +54,7 @@ const MISMATCH_EXPIRY: Duration = Duration::from_secs(5);
 
 pub trait FrameHandler: Send + Sync {
     /// Returns the first message of a new connection to `peer`.
-    fn create_greeting(&self, peer: NodeId) -> NodeMessage;
+    fn create_handshake(&self, peer: NodeId) -> NodeMessage;
 
     /// Runs on a thread that reads other connections too, so it must not block.
     fn handle_frames(&self, from: NodeId, lane: Lane, frames: Vec<Frame>);
@@ -134,7 +134,7 @@ impl Transport {
         assert!(self.handler.set(handler).is_ok(), "the transport is started twice");
         let _runtime_guard = self.runtime.enter();
         self.runtime.spawn(self.clone().accept_connections(TcpListener::from_std(listener)?));
-        self.runtime.spawn(self.clone().sweep_links(silence_timeout / SWEEPS_PER_SILENCE_TIMEOUT));
+        self.runtime.spawn(self.clone().check_links(silence_timeout / CHECKS_PER_SILENCE_TIMEOUT));
         Ok(())
     }
 
@@ -328,12 +328,12 @@ impl Transport {
         (time.elapsed() < MISMATCH_EXPIRY).then_some(description)
     }
 
-    async fn sweep_links(self: Arc<Self>, period: Duration) {
+    async fn check_links(self: Arc<Self>, period: Duration) {
         let mut ticks = tokio::time::interval(period);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            self.links.read().values().flatten().for_each(|link| link.sweep(period));
+            self.links.read().values().flatten().for_each(|link| link.check_connection(period));
         }
     }
 }

@@ -21,7 +21,7 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 struct Recorder(mpsc::UnboundedSender<Bytes>);
 
 impl FrameHandler for Recorder {
-    fn create_greeting(&self, _peer: NodeId) -> NodeMessage {
+    fn create_handshake(&self, _peer: NodeId) -> NodeMessage {
         NodeMessage::Witness(Bytes::new())
     }
 
@@ -257,7 +257,7 @@ async fn queue_of_a_stuck_peer_drops_frames_and_spares_the_other_lane() {
 }
 
 #[tokio::test]
-async fn frame_after_a_dropped_announcement_follows_a_new_greeting() {
+async fn frame_after_a_dropped_announcement_follows_a_new_handshake() {
     let (first, mut second) = start_pair(TEST_TIMEOUT).await;
     assert!(first.send_payload(2, "before"));
     assert_eq!(second.receive_payload().await, "before");

@@ -19,8 +19,8 @@ pub(crate) fn check_restarted_replicas(
 ) {
     let versions = applied_versions.lock();
     // A replayed chunk repeats a deletion. Once that has expired, no read can tell it from no version.
-    let history_ts = engine.get_collection_point().history_ts;
-    let span_points = engine.get_span_points_above(history_ts).unwrap_or_default();
+    let history_ts = engine.get_gc_safe_point().history_ts;
+    let range_safe_points = engine.get_range_safe_points_above(history_ts).unwrap_or_default();
     // A disaster recovery gives up writes.
     let replicas = worker.list_complete_replicas().filter(|it| it.0.epoch.0 < RECOVERY_EPOCH_STEP);
     for (descriptor, complete_ts) in replicas {
@@ -30,7 +30,7 @@ pub(crate) fn check_restarted_replicas(
             let Some((&applied_ts, _)) = history.range(..=complete_ts).next_back() else {
                 continue;
             };
-            let point_ts = history_ts.max(span_points.get_key_ts(key));
+            let point_ts = history_ts.max(range_safe_points.get_key_ts(key));
             let is_visible =
                 |version: &Version| version.value.is_some() || version.commit_ts > point_ts;
             match engine.get(key, Timestamp::MAX).filter(is_visible) {

@@ -68,8 +68,8 @@ impl Cluster {
         for from in NodeSet::ALL.iter() {
             let receivers = links.get_receivers(from);
             receivers.iter().for_each(|to| self.environment.send_payload(from, to, Payload::Reset));
-            let greeted_peers = &mut self.environment.greeted_peers[from.0 as usize];
-            *greeted_peers = *greeted_peers - receivers;
+            let handshake_peers = &mut self.environment.handshake_peers[from.0 as usize];
+            *handshake_peers = *handshake_peers - receivers;
         }
     }
 

@@ -8,7 +8,7 @@ use torpor_proto::cluster_clock::ClusterClock;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::routed::RoutedPayload;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
-use torpor_witness::Witness;
+use torpor_witness::RollbackDetector;
 
 use super::load_monitor::LoadMonitor;
 use super::log_writer::LogWriter;
@@ -42,15 +42,15 @@ pub(super) struct ServerState {
 }
 
 impl ServerState {
-    pub fn get_witness(&mut self) -> &mut Witness {
-        self.admission.get_witness_mut()
+    pub fn get_rollback_detector(&mut self) -> &mut RollbackDetector {
+        self.admission.get_rollback_detector_mut()
     }
 
     /// Returns whether `members` differ from the known ones.
     pub fn set_members(&mut self, members: Members) -> bool {
         let is_changed = std::mem::replace(&mut self.members, members) != members;
         if is_changed {
-            self.get_witness().set_placement_members(members.list_zones());
+            self.get_rollback_detector().set_placement_members(members.list_zones());
         }
         is_changed
     }
@@ -107,17 +107,18 @@ impl Context<'_> {
             history.old_disk_messages.push((self.environment.now, from));
         }
         let server = self.machine.server.as_ref().filter(|_| !is_client(to));
-        let stamp = server.map(|server| server.admission.get_witness().get_stamp());
-        let greeted_peers = &mut self.environment.greeted_peers[from.0 as usize];
-        if let Some(server) = server.filter(|_| !greeted_peers.contains(to)) {
-            *greeted_peers = *greeted_peers | to;
-            let greeting = NodeMessage::Witness(server.admission.get_witness().create_greeting(to));
+        let stamp = server.map(|server| server.admission.get_rollback_detector().get_stamp());
+        let handshake_peers = &mut self.environment.handshake_peers[from.0 as usize];
+        if let Some(server) = server.filter(|_| !handshake_peers.contains(to)) {
+            *handshake_peers = *handshake_peers | to;
+            let handshake =
+                NodeMessage::Witness(server.admission.get_rollback_detector().create_handshake(to));
             self.environment.send_payload(
                 from,
                 to,
-                Payload::Message { stamp, message: greeting, cluster_ms: None },
+                Payload::Message { stamp, message: handshake, cluster_ms: None },
             );
-            if !self.environment.greeted_peers[from.0 as usize].contains(to) {
+            if !self.environment.handshake_peers[from.0 as usize].contains(to) {
                 return self.environment.observe_message(from, to, &message);
             }
         }
@@ -136,7 +137,8 @@ impl Context<'_> {
     pub fn start_log_batch(&mut self) -> bool {
         let server = self.machine.server.as_mut().filter(|it| it.log_writer.is_batch_ready());
         let Some(ServerState { log_writer, admission, .. }) = server else { return false };
-        log_writer.start_batch(admission.get_witness_mut(), self.environment.digest.as_mut());
+        log_writer
+            .start_batch(admission.get_rollback_detector_mut(), self.environment.digest.as_mut());
         true
     }
 

@@ -13,8 +13,8 @@ use torpor_engine::{
 };
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
-use torpor_proto::placement::CollectionPoint;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::placement::GcSafePoint;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::txn::{RecordedOutcome, RetryKey};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 
@@ -63,10 +63,10 @@ impl Engine for RecordingEngine {
         &self,
         batch: WriteBatch,
         history_ts: Timestamp,
-        span_points: &SpanPoints,
+        range_safe_points: &RangeSafePoints,
     ) -> bool {
         self.record_writes(&batch);
-        self.inner.write_unless_collected(batch, history_ts, span_points)
+        self.inner.write_unless_collected(batch, history_ts, range_safe_points)
     }
 
     fn get_flush_backlog(&self) -> FlushBacklog {
@@ -143,8 +143,8 @@ impl Engine for RecordingEngine {
         byte_limit: usize,
     ) -> ChangePage {
         let mut page = self.inner.read_changes(range, shard, from, to, byte_limit);
-        // `inner` keeps each key's newest change below its span point, and RocksDB need not.
-        if let Some(points) = self.inner.get_span_points_above(from) {
+        // `inner` keeps each key's newest change below its range safe point, and RocksDB need not.
+        if let Some(points) = self.inner.get_range_safe_points_above(from) {
             page.writes.retain_mut(|write| {
                 let commit_ts = write.commit_ts;
                 let mutations = &mut Arc::make_mut(write).mutations;
@@ -174,20 +174,20 @@ impl Engine for RecordingEngine {
         self.inner.export_chunk(range, since, until, cursor, byte_limit)
     }
 
-    fn get_collection_point(&self) -> CollectionPoint {
-        self.inner.get_collection_point()
+    fn get_gc_safe_point(&self) -> GcSafePoint {
+        self.inner.get_gc_safe_point()
     }
 
-    fn raise_collection_point(&self, point: CollectionPoint) {
-        self.inner.raise_collection_point(point);
+    fn raise_gc_safe_point(&self, point: GcSafePoint) {
+        self.inner.raise_gc_safe_point(point);
     }
 
-    fn get_span_points_above(&self, timestamp: Timestamp) -> Option<SpanPoints> {
-        self.inner.get_span_points_above(timestamp)
+    fn get_range_safe_points_above(&self, timestamp: Timestamp) -> Option<RangeSafePoints> {
+        self.inner.get_range_safe_points_above(timestamp)
     }
 
-    fn raise_span_points(&self, points: &SpanPoints) {
-        self.inner.raise_span_points(points);
+    fn raise_range_safe_points(&self, points: &RangeSafePoints) {
+        self.inner.raise_range_safe_points(points);
     }
 
     fn has_data(&self, range: &KeyRange) -> bool {

@@ -2,7 +2,7 @@
 
 use torpor_log::{Log, MemoryDisk};
 use torpor_node::{GroupCommit, LogCommand, LogEvent};
-use torpor_witness::Witness;
+use torpor_witness::RollbackDetector;
 
 use crate::digest::Digest;
 
@@ -37,7 +37,7 @@ impl LogWriter {
     }
 
     /// The records of all of the witness's actions must be queued, since the snapshot replaces them.
-    pub fn queue_requested_segment(&mut self, witness: &Witness) {
+    pub fn queue_requested_segment(&mut self, witness: &RollbackDetector) {
         if std::mem::take(&mut self.is_segment_requested) {
             let witness_snapshot = witness.create_snapshot();
             self.push_command(LogCommand::StartSegment { witness_snapshot });
@@ -45,7 +45,7 @@ impl LogWriter {
     }
 
     /// Requires [`Self::is_batch_ready`].
-    pub fn start_batch(&mut self, witness: &mut Witness, digest: Option<&mut Digest>) {
+    pub fn start_batch(&mut self, witness: &mut RollbackDetector, digest: Option<&mut Digest>) {
         if let Some(digest) = digest {
             self.commands.iter().for_each(|command| digest.add_log_record(command.get_record()));
         }

@@ -32,7 +32,7 @@ impl MemberDriver {
             cluster,
             members: founders.try_into().expect("the service has three founders"),
             id: context.machine.node,
-            incarnation: context.get_server().get_witness().get_incarnation().counter,
+            incarnation: context.get_server().get_rollback_detector().get_incarnation().counter,
             seed: context.environment.random.draw_u64(),
             version: Default::default(),
             tuning: context.environment.config.member_tuning.clone(),
@@ -138,7 +138,7 @@ impl MemberDriver {
                     context.schedule_at(now, LocalEvent::CertifyMemberLog { leader, position });
                 }
                 Action::StoreRegistered { store, incarnation, result } => {
-                    context.get_server().get_witness().handle_registered_store(
+                    context.get_server().get_rollback_detector().handle_registered_store(
                         store,
                         incarnation,
                         result,
@@ -146,7 +146,7 @@ impl MemberDriver {
                     context.schedule_at(now, LocalEvent::DriveWitness);
                 }
                 Action::PublishWitnesses(sets) => {
-                    context.get_server().get_witness().adopt_sets(sets);
+                    context.get_server().get_rollback_detector().adopt_sets(sets);
                     context.schedule_at(now, LocalEvent::DriveWitness);
                 }
                 Action::RequestCheckpoint => {

@@ -262,10 +262,10 @@ impl Node {
     fn reset_connections(&self, environment: &mut Environment) {
         for peer in (NodeSet::ALL - self.id).iter() {
             environment.send_payload(self.id, peer, Payload::Reset);
-            let greeted_peers = &mut environment.greeted_peers[peer.0 as usize];
-            *greeted_peers = *greeted_peers - self.id;
+            let handshake_peers = &mut environment.handshake_peers[peer.0 as usize];
+            *handshake_peers = *handshake_peers - self.id;
         }
-        environment.greeted_peers[self.id.0 as usize] = NodeSet::EMPTY;
+        environment.handshake_peers[self.id.0 as usize] = NodeSet::EMPTY;
     }
 
     pub fn handle_event(&mut self, environment: &mut Environment, event: Event) {

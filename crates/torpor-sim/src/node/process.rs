@@ -10,7 +10,7 @@ use torpor_proto::message::NodeMessage;
 use torpor_proto::{Error, MonotonicTime, NodeId, Term};
 use torpor_routing::{CallError, GatewayNetwork, Router};
 
-use torpor_witness::{Action, StaleReason, Stamp, Status, WitnessConfig, ZoneId};
+use torpor_witness::{Action, RollbackDetectorConfig, StaleReason, Stamp, Status, ZoneId};
 
 use super::context::{Context, Machine, ServerState};
 use super::engine::RecordingEngine;
@@ -174,16 +174,19 @@ impl Process {
                         context.get_server().set_members(members);
                         for node in context.environment.stale_nodes.iter() {
                             let zone = get_zone(context.environment, node);
-                            context.get_server().get_witness().record_old_disk(now, node, zone);
+                            context
+                                .get_server()
+                                .get_rollback_detector()
+                                .record_old_disk(now, node, zone);
                         }
                     }
-                    context.get_server().get_witness().flush(now);
+                    context.get_server().get_rollback_detector().flush(now);
                     self.drive_witness(environment);
                 }
             }
             (LocalEvent::WitnessPositions { worker_index, sequence, stores }, _) => {
                 let now = context.get_now();
-                context.get_server().get_witness().request_certification(
+                context.get_server().get_rollback_detector().request_certification(
                     now,
                     worker_index,
                     sequence,
@@ -193,13 +196,16 @@ impl Process {
             }
             (LocalEvent::CertifyMemberLog { leader, position }, _) => {
                 let now = context.get_now();
-                context.get_server().get_witness().certify_member_log(now, leader, position);
+                context
+                    .get_server()
+                    .get_rollback_detector()
+                    .certify_member_log(now, leader, position);
                 self.drive_witness(environment);
             }
             (LocalEvent::DriveWitness, _) => self.drive_witness(environment),
             (LocalEvent::AttestDisk, _) => {
                 let now = context.get_now();
-                context.get_server().get_witness().attest_disk(now);
+                context.get_server().get_rollback_detector().attest_disk(now);
                 self.drive_witness(environment);
             }
             (LocalEvent::SyncLog, _) => self.run_log_batch(environment),
@@ -268,7 +274,7 @@ impl Process {
         let admission = &mut context.get_server().admission;
         let result = admission.admit_frame(now, from, stamp, [&mut *message], &mut self.role);
         let is_consumed = PeerAdmission::consumes_message(message);
-        if is_consumed || admission.get_witness().has_actions() {
+        if is_consumed || admission.get_rollback_detector().has_actions() {
             self.drive_witness(environment);
         }
         match result {
@@ -291,7 +297,7 @@ impl Process {
                 }
                 (Some(LogEvent::Synced(sync)), _) => {
                     let positions =
-                        sync.advance_stamp(context.get_server().get_witness()).positions;
+                        sync.advance_stamp(context.get_server().get_rollback_detector()).positions;
                     self.drive_witness(environment);
                     let context = &mut Context { environment, machine: &mut self.machine };
                     match &mut self.role {
@@ -340,18 +346,18 @@ impl Process {
     /// Carries out the witness's actions, and starts or stops the role as its status demands.
     fn drive_witness(&mut self, environment: &mut Environment) {
         let Some(server) = &mut self.machine.server else { return };
-        let actions: Vec<_> = server.get_witness().drain_actions().collect();
-        let timeout = server.get_witness().poll_timeout();
-        let is_serving = matches!(server.get_witness().get_status(), Status::Serving);
-        let status = server.get_witness().get_status();
-        let is_stale = matches!(server.get_witness().get_status(), Status::Stale(_));
+        let actions: Vec<_> = server.get_rollback_detector().drain_actions().collect();
+        let timeout = server.get_rollback_detector().poll_timeout();
+        let is_serving = matches!(server.get_rollback_detector().get_status(), Status::Serving);
+        let status = server.get_rollback_detector().get_status();
+        let is_stale = matches!(server.get_rollback_detector().get_status(), Status::Stale(_));
         let context = &mut Context { environment, machine: &mut self.machine };
         for action in actions {
             match action {
                 Action::Send { to, message } => context.send_message(to, message),
                 Action::Announce { to, payload } => {
                     let node_index = context.machine.node.0 as usize;
-                    if context.environment.greeted_peers[node_index].contains(to) {
+                    if context.environment.handshake_peers[node_index].contains(to) {
                         context.send_message(to, NodeMessage::Witness(payload))
                     }
                 }
@@ -452,12 +458,12 @@ impl Process {
         }
         while let Some(server) = &self.machine.server {
             // A server performs the witness's actions before it unlocks the witness.
-            if server.admission.get_witness().has_actions() {
+            if server.admission.get_rollback_detector().has_actions() {
                 self.drive_witness(environment);
             }
             let context = &mut Context { environment, machine: &mut self.machine };
             let ServerState { log_writer, admission, .. } = context.get_server();
-            log_writer.queue_requested_segment(admission.get_witness());
+            log_writer.queue_requested_segment(admission.get_rollback_detector());
             if !context.start_log_batch() {
                 return;
             }
@@ -507,7 +513,7 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
     let zone = get_zone(environment, node.id);
     environment.stale_nodes = environment.stale_nodes - node.id;
     let own_member = node.is_member.then_some((node.id, zone));
-    let config = WitnessConfig {
+    let config = RollbackDetectorConfig {
         zone,
         node: node.id,
         // A replaced member keeps its role until it learns of its removal.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, LocalBoxFuture};
 use parking_lot::Mutex;
-use torpor_proto::disaster::Survivor;
+use torpor_proto::disaster::SurvivingReplica;
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::inspection::{Inspection, KeySearch};
 use torpor_proto::message::NodeMessage;
@@ -69,7 +69,7 @@ pub(super) enum StoreCommand {
     CallWorker { worker_index: usize, request: RegionRequest, sender: oneshot::Sender<Reply> },
     PollWorker { worker_index: usize, poll: Box<FeedPoll>, sender: oneshot::Sender<Reply> },
     LocateKeys(KeySearch, oneshot::Sender<Vec<RegionDescriptor>>),
-    ListSurvivors(Key, oneshot::Sender<Vec<Survivor>>),
+    ListSurvivors(Key, oneshot::Sender<Vec<SurvivingReplica>>),
     GetTimestamp(oneshot::Sender<Option<Timestamp>>),
     Decide(DecisionRequest, oneshot::Sender<Option<Decision>>),
     Finalize(AttemptId),

@@ -82,7 +82,7 @@ impl StoreDriver {
         context.get_server().set_members(members);
         let config = StoreConfig {
             store,
-            incarnation: context.get_server().get_witness().get_incarnation().counter,
+            incarnation: context.get_server().get_rollback_detector().get_incarnation().counter,
             placement_members: list_nearest_members(context),
             worker_count: context.environment.config.get_worker_count(store),
             seed: context.environment.random.draw_u64(),
@@ -375,7 +375,7 @@ impl StoreDriver {
                 ControlAction::StampsCertified { member, request, result } => {
                     context
                         .get_server()
-                        .get_witness()
+                        .get_rollback_detector()
                         .handle_certified_stamps(now, member, request, &result);
                     context.schedule_at(now, LocalEvent::DriveWitness);
                 }

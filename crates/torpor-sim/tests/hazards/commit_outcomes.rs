@@ -211,7 +211,7 @@ fn attempt_that_is_locked_within_the_retry_window_does_not_commit_after_it() {
 }
 
 #[test]
-fn try_below_the_collection_point_expires_only_if_it_is_the_first() {
+fn try_below_the_gc_safe_point_expires_only_if_it_is_the_first() {
     run_expiry_script(|script, keys| {
         let draft = create_dated_draft(script, keys);
         script.advance(10 * SECOND);
@@ -280,7 +280,7 @@ fn failed_condition_returns_a_large_value_on_a_full_disk() {
 }
 
 #[test]
-fn unchanged_key_gives_no_conflict_at_a_snapshot_below_the_collection_point() {
+fn unchanged_key_gives_no_conflict_at_a_snapshot_below_the_gc_safe_point() {
     run_script_with_config(create_collection_config(), |script| {
         let read_key = script.key.clone();
         let draft = create_claim(script, &read_key, &[get_key(REGION, 1)]);

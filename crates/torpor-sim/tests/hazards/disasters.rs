@@ -92,7 +92,7 @@ fn assert_in_gap(report: &RecoveryReport, key: &Key, commit_ts: Timestamp) {
 }
 
 /// Loses the stores that `start_change` returns, each time one `step` later. Returns all plans.
-fn sweep_losses(
+fn run_loss_cases(
     step: Duration,
     start_change: impl Fn(&mut Script) -> [NodeId; 2],
 ) -> Vec<LostRegion> {
@@ -121,7 +121,7 @@ fn get_survivor_descriptor(region: &LostRegion) -> &RegionDescriptor {
 #[test]
 fn both_halves_are_recovered_at_each_moment_of_a_split() {
     for is_leader_lost in [false, true] {
-        let plans = sweep_losses(MILLISECOND / 2, |script| {
+        let plans = run_loss_cases(MILLISECOND / 2, |script| {
             script.start_split();
             choose_lost_stores(script, is_leader_lost)
         });
@@ -132,7 +132,7 @@ fn both_halves_are_recovered_at_each_moment_of_a_split() {
 #[test]
 fn both_regions_are_recovered_at_each_moment_of_a_merge() {
     for is_leader_lost in [false, true] {
-        let plans = sweep_losses(MILLISECOND, |script| {
+        let plans = run_loss_cases(MILLISECOND, |script| {
             script.start_merge();
             choose_lost_stores(script, is_leader_lost)
         });
@@ -149,7 +149,7 @@ fn region_is_recovered_at_each_moment_of_a_move() {
     probe.wait_until(MAX_LAG, |it| it.get_descriptor(REGION).is_joint());
     let learning_duration = probe.get_time() - start_time;
     for lost_indexes in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3]] {
-        let plans = sweep_losses(step, |script| {
+        let plans = run_loss_cases(step, |script| {
             let (leader, [follower, from]) = script.get_roles();
             let to = script.start_move(REGION, from);
             script.advance(learning_duration.saturating_sub(step * STEP_COUNT / 4));

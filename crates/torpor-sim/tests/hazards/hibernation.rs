@@ -173,11 +173,11 @@ fn failed_store_causes_bounded_batches_of_elections_and_no_timestamp_requests() 
 fn follower_that_was_current_at_the_last_hibernation_catches_up_unprompted() {
     run_script(|script| {
         let (leader, [follower, _]) = script.get_roles();
-        // The new session's verdict reaches a hibernated leader.
+        // The new session's claim response reaches a hibernated leader.
         script.restart_node(follower);
         script.advance(MAX_LAG);
         script.hold_messages(leader, follower, filters::APPENDS);
-        // Unlike a cut, a pause ends no session, so no later verdict follows.
+        // Unlike a cut, a pause ends no session, so no later claim response follows.
         let pause = script.inject(Fault::PauseProcess(follower));
         script.put_value("missed");
         script.advance(MAX_LAG);

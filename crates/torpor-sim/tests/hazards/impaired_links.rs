@@ -56,7 +56,7 @@ fn leader_whose_appends_are_held_is_not_elected_again_for_its_longer_log() {
     });
 }
 
-/// Neither store has timestamps, so both are unfit, and the fitness does not show the leader's probation.
+/// Neither store has timestamps, so both are unfit, and the eligibility does not show the leader's probation.
 #[test]
 fn stalled_leader_yields_its_turn_to_an_equally_unfit_candidate() {
     let mut config = create_config(3, 1);

@@ -65,7 +65,7 @@ fn late_certification_acknowledges_a_write_that_the_restarted_follower_has() {
 }
 
 /// If `follower` served before its registration was synced, it would supersede `leader`, and then stop at
-/// the objection of `leader`.
+/// the rejection of `leader`.
 #[test]
 fn power_loss_after_the_registration_of_an_old_disk_leaves_a_majority() {
     (0..8).for_each(cut_power_after_registration);

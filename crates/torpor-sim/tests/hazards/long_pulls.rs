@@ -96,7 +96,7 @@ fn gap_covers_a_write_whose_locked_deletion_was_collected() {
 }
 
 #[test]
-fn gap_covers_a_write_that_was_collected_by_a_span_point() {
+fn gap_covers_a_write_that_was_collected_by_a_range_safe_point() {
     let mut pull = LongPull::new();
     let (client, mut options) = (pull.script.consumer, CreateFeedOptions::default());
     options.definition.ranges = vec![KeyRange::from_key(&get_key(NEXT_REGION, 0))];

@@ -134,7 +134,7 @@ fn stores_whose_disks_are_all_slow_keep_their_work() {
 }
 
 #[test]
-fn leadership_returns_after_a_verdict_that_outlasts_the_return_delay() {
+fn leadership_returns_after_a_claim_response_that_outlasts_the_return_delay() {
     let mut config = create_config(3, 2);
     config.store_tuning.leader_return_delay = SECOND;
     run_script_with_config(config, |script| {

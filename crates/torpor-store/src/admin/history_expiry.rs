@@ -21,7 +21,7 @@ impl Replica {
     pub(crate) fn schedule_size_report(&self, context: &mut Context) {
         let end_ts = self.state.summary.measured.get_history_end_ts();
         let is_recent = || {
-            let history_ts = context.env.engine.get_collection_point().history_ts;
+            let history_ts = context.env.engine.get_gc_safe_point().history_ts;
             end_ts.physical_ms() + REPEATED_REPORT_MS > history_ts.physical_ms()
         };
         if end_ts > Timestamp::ZERO && self.is_leader() && is_recent() {
@@ -34,7 +34,7 @@ impl Worker {
     /// Once a round.
     pub(crate) fn report_expired_history(&mut self) {
         let context = &mut self.context;
-        let history_ts = context.env.engine.get_collection_point().history_ts;
+        let history_ts = context.env.engine.get_gc_safe_point().history_ts;
         let expired = (context.regions.history_ends.0)
             .extract_if(..=(history_ts, RegionId(u64::MAX)), |_| true);
         for (end_ts, region) in Vec::from_iter(expired.take(MAX_REPORTS_PER_ROUND)) {

@@ -68,7 +68,7 @@ struct SizeCounter {
 }
 
 impl SizeCounter {
-    /// `history_ts` is the collection point of the version's key.
+    /// `history_ts` is the GC safe point of the version's key.
     fn add_version(&mut self, mutation: &Mutation, commit_ts: Timestamp, history_ts: Timestamp) {
         let (key, value) = (mutation.key(), mutation.value());
         let mut end_ts = value.is_none().then_some(commit_ts);
@@ -115,7 +115,7 @@ impl MeasureJob {
         let DataSummary { measured, newest_commit_ts, .. } = self.summary;
         let live_bytes = measured.get_live_bytes();
         let history_bytes =
-            measured.get_history_bytes(engine.get_collection_point().history_ts) + rows.byte_count;
+            measured.get_history_bytes(engine.get_gc_safe_point().history_ts) + rows.byte_count;
         (rows.byte_count > ASSUMED_ROW_BYTES * rows.key_count).then(|| Measurement {
             measured: MeasuredSize::new(
                 live_bytes.saturating_sub(rows.byte_count),
@@ -129,8 +129,8 @@ impl MeasureJob {
 
     /// Counts what a move would transfer. Also returns a key at which the region can split.
     fn scan_versions(&self, engine: &dyn Engine) -> (Option<Measurement>, Option<Key>) {
-        let history_ts = engine.get_collection_point().history_ts;
-        let span_points = engine.get_span_points_above(history_ts).unwrap_or_default();
+        let history_ts = engine.get_gc_safe_point().history_ts;
+        let range_safe_points = engine.get_range_safe_points_above(history_ts).unwrap_or_default();
         let mut counter = SizeCounter { sample_bytes: self.sample_bytes, ..SizeCounter::default() };
         let mut position = Some(Bytes::new());
         while let Some(cursor) = position {
@@ -139,7 +139,7 @@ impl MeasureJob {
                 .expect("the engine accepts its own cursor");
             for write in &chunk.writes {
                 for mutation in &write.mutations {
-                    let point_ts = history_ts.max(span_points.get_key_ts(mutation.key()));
+                    let point_ts = history_ts.max(range_safe_points.get_key_ts(mutation.key()));
                     counter.add_version(mutation, write.commit_ts, point_ts);
                 }
             }
@@ -159,7 +159,7 @@ impl MeasureJob {
 mod tests {
     use std::sync::Arc;
 
-    use torpor_proto::placement::CollectionPoint;
+    use torpor_proto::placement::GcSafePoint;
     use torpor_proto::txn::CommittedWrite;
 
     use super::*;
@@ -206,7 +206,7 @@ mod tests {
             [(0, 4000, "j"), (19, 400, "h"), (21, 0, "f")]
         {
             let history_ts = get_ts(point_second);
-            engine.raise_collection_point(CollectionPoint { history_ts, first_try_ms: 0 });
+            engine.raise_gc_safe_point(GcSafePoint { history_ts, first_try_ms: 0 });
             let (region, epoch, range, summary) = Default::default();
             let job = MeasureJob {
                 region,
@@ -251,8 +251,7 @@ mod tests {
             job.run(&engine).measurement.map(|measurement| measurement.measured.get_live_bytes())
         };
         assert_eq!([2, 3].map(measure_from), [Some(4 * ROW_BYTES - 10), None]);
-        engine
-            .raise_collection_point(CollectionPoint { history_ts: Timestamp(2), first_try_ms: 0 });
+        engine.raise_gc_safe_point(GcSafePoint { history_ts: Timestamp(2), first_try_ms: 0 });
         assert_eq!(measure_from(2), Some(ROW_BYTES));
     }
 }

@@ -77,7 +77,7 @@ impl Replica {
         self.query_merge_source(context);
         match self.state.merge.as_deref() {
             Some(&MergeState::Frozen { target }) => {
-                context.doubts.add(self.get_region_id(), context.env.now);
+                context.membership_checks.add(self.get_region_id(), context.env.now);
                 context.output.send_local_after_sync(target, LocalMessage::SourceFrozen);
             }
             Some(MergeState::Prepared(_)) => {

@@ -78,7 +78,7 @@ impl Replica {
     }
 
     fn get_retained_bytes(&self, context: &Context) -> u64 {
-        self.state.get_estimated_bytes(context.env.engine.get_collection_point().history_ts)
+        self.state.get_estimated_bytes(context.env.engine.get_gc_safe_point().history_ts)
     }
 
     /// A region that goes idle may have become small enough to merge.

@@ -24,10 +24,10 @@ use torpor_proto::elapsed_time::{ElapsedTime, OutageObserver};
 use torpor_proto::election::{ElectionList, ElectionStep};
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::NodeMessage;
-use torpor_proto::placement::{CollectionPoint, FromPlacement, StoreReport, ToPlacement};
+use torpor_proto::placement::{FromPlacement, GcSafePoint, StoreReport, ToPlacement};
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::slowness::Slowness;
-use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use self::failure_detector::FailureDetector;
@@ -39,7 +39,7 @@ use self::slowness::SpeedComparison;
 pub(crate) use self::slowness::SpeedSample;
 use crate::internal::{ControlEvent, RoundInput, RoundReport, ToControl, ToWorker, WorkerEvent};
 use crate::io::{ControlAction, ControlInput};
-use crate::lifecycle::VacancyRequest;
+use crate::lifecycle::RangeReleaseRequest;
 use crate::liveness::Liveness;
 use crate::read::PlacementContact;
 use crate::{Counter, Counters, StoreConfig};
@@ -101,13 +101,13 @@ pub struct Control {
     placement: PlacementClient,
     placement_contact: PlacementContact,
     reporter: Reporter,
-    new_collection_point: Option<CollectionPoint>,
+    new_gc_safe_point: Option<GcSafePoint>,
     outage_observer: OutageObserver,
     /// It can have 100 KB, so only a store with deadlines requests it.
     elapsed_time: Option<Arc<ElapsedTime>>,
     has_seen_deadlines: bool,
-    new_span_points: Option<SpanPoints>,
-    vacancy_request: VacancyRequest,
+    new_range_safe_points: Option<RangeSafePoints>,
+    range_release_request: RangeReleaseRequest,
     /// The members that get an audit from the next round.
     audit_requesters: BTreeSet<NodeId>,
     engine_synced_ts: Timestamp,
@@ -128,7 +128,7 @@ pub struct Control {
     unreliable_until: MonotonicTime,
     /// The next round asks the neighbors for an extra round.
     is_next_round_urgent: bool,
-    /// The verdicts on its claims are used at once too.
+    /// The claim responses on its claims are used at once too.
     last_urgent_round: u64,
     is_round_timestamp_requested: bool,
     newest_neighbor_ts: Timestamp,
@@ -161,12 +161,12 @@ impl Control {
             first_nonce,
             closed_sessions: Vec::new(),
             reporter: Reporter::default(),
-            new_collection_point: None,
+            new_gc_safe_point: None,
             outage_observer: OutageObserver::default(),
             elapsed_time: None,
             has_seen_deadlines: false,
-            new_span_points: None,
-            vacancy_request: VacancyRequest::default(),
+            new_range_safe_points: None,
+            range_release_request: RangeReleaseRequest::default(),
             audit_requesters: BTreeSet::new(),
             engine_synced_ts: Timestamp::MAX,
             liveness: Arc::new(detector.get_liveness(|_| false)),
@@ -341,7 +341,7 @@ impl Control {
             self.open_session(from);
         }
         let Some(session) = self.sessions.get_mut(&from) else { return };
-        let has_verdicts = !message.verdicts.is_empty();
+        let has_claim_responses = !message.claim_responses.is_empty();
         let receipt = session.handle_message(&mut message);
         if receipt.has_gap {
             self.unreliable_until = now + self.config.tuning.get_response_timeout();
@@ -352,8 +352,8 @@ impl Control {
             self.request_urgent_round();
         }
         if receipt.is_accepted {
-            self.needs_extra_round |=
-                message.is_urgent || (has_verdicts && self.round <= self.last_urgent_round + 2);
+            self.needs_extra_round |= message.is_urgent
+                || (has_claim_responses && self.round <= self.last_urgent_round + 2);
             if self.detector.handle_message(from, message)
                 || (self.liveness.may_be_isolated && !self.detector.may_be_isolated())
             {
@@ -428,7 +428,7 @@ impl Control {
                         .send_to_worker(worker_index, WorkerEvent::Command(Box::new(command)));
                 }
             }
-            FromPlacement::CollectionPoint(point) => self.new_collection_point = Some(point),
+            FromPlacement::GcSafePoint(point) => self.new_gc_safe_point = Some(point),
             FromPlacement::ClusterVersion(version) => {
                 self.output.actions.push(ControlAction::StoreVersion(version))
             }
@@ -436,7 +436,7 @@ impl Control {
             FromPlacement::AuditRequest => _ = self.audit_requesters.insert(from),
             FromPlacement::HoldingFeed(name) => self.detector.holding_feed = name,
             FromPlacement::ElapsedTime(elapsed_time) => self.elapsed_time = Some(elapsed_time),
-            FromPlacement::SpanPoints(points) => self.new_span_points = Some(points),
+            FromPlacement::RangeSafePoints(points) => self.new_range_safe_points = Some(points),
             FromPlacement::Timestamps { id, first, retry_window } => {
                 let served = self.placement.handle_timestamps(
                     now,
@@ -483,8 +483,8 @@ impl Control {
                 self.placement.request_timestamp(TimestampWaiter::Worker { worker_index, count });
             }
             ControlEvent::RequestDecisions(requests) => {
-                for (asker, request) in requests {
-                    let waiter = DecisionWaiter::Worker { worker_index, asker };
+                for (requester, request) in requests {
+                    let waiter = DecisionWaiter::Worker { worker_index, requester };
                     self.placement.request_decision(waiter, request, &mut self.output);
                 }
             }
@@ -518,7 +518,7 @@ impl Control {
         let running_time = self.round_time.1 + elapsed;
         self.round_time = (now, running_time);
         let closed_sessions = mem::take(&mut self.closed_sessions);
-        let vacancy_request = mem::take(&mut self.vacancy_request);
+        let range_release_request = mem::take(&mut self.range_release_request);
         let is_audit_requested = !self.audit_requesters.is_empty();
         let mut needs_disk_probe = !self.detector.disk_state.is_full()
             && (self.sessions.iter()).any(|(id, session)| {
@@ -530,10 +530,10 @@ impl Control {
                 round_ts,
                 running_time,
                 placement_contact: self.placement_contact,
-                collection_point: self.new_collection_point.take(),
-                span_points: self.new_span_points.take(),
+                gc_safe_point: self.new_gc_safe_point.take(),
+                range_safe_points: self.new_range_safe_points.take(),
                 elapsed_time: self.elapsed_time.clone(),
-                vacancy_request: vacancy_request.clone(),
+                range_release_request: range_release_request.clone(),
                 is_audit_requested,
                 needs_disk_probe: mem::take(&mut needs_disk_probe),
                 closed_sessions: closed_sessions.clone(),
@@ -607,7 +607,7 @@ impl Control {
                 session.handle_report(session_report);
             }
         }
-        self.vacancy_request.merge(report.vacancy_request);
+        self.range_release_request.merge(report.range_release_request);
         if report.has_stalled_leader {
             self.detector.start_probation(Probation::AfterStall);
         }

@@ -24,7 +24,7 @@ use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 use self::batch::Batch;
 use self::member_choice::MemberChoice;
 use super::Output;
-use crate::internal::{Asker, DecisionAnswer, WorkerEvent};
+use crate::internal::{DecisionAnswer, DecisionRequester, WorkerEvent};
 use crate::io::{ControlAction, Token};
 use crate::{Counter, StoreConfig};
 
@@ -67,7 +67,7 @@ impl TimestampWaiter {
 
 #[derive(Clone, Copy)]
 pub(super) enum DecisionWaiter {
-    Worker { worker_index: usize, asker: Asker },
+    Worker { worker_index: usize, requester: DecisionRequester },
     Driver(Token),
 }
 
@@ -443,9 +443,9 @@ fn answer_decisions(
             DecisionWaiter::Driver(token) => {
                 output.actions.push(ControlAction::Decision { token, decision });
             }
-            DecisionWaiter::Worker { worker_index, asker } => {
+            DecisionWaiter::Worker { worker_index, requester } => {
                 worker_answers.resize(worker_answers.len().max(worker_index + 1), Vec::new());
-                let answer = DecisionAnswer { asker, attempt: request.attempt, decision };
+                let answer = DecisionAnswer { requester, attempt: request.attempt, decision };
                 worker_answers[worker_index].push(answer);
             }
         }

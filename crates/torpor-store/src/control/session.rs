@@ -1,4 +1,4 @@
-//! One check session: the ordered exchange of claims and verdicts with one neighbor.
+//! One check session: the ordered exchange of claims and claim responses with one neighbor.
 //!
 //! Messages carry only changes, so both ends must have seen exactly the same ones. A session is
 //! named by the nonces of its two ends, and its messages are numbered. After a gap or a restart one
@@ -107,7 +107,7 @@ impl Session {
         self.stream.is_remote_synchronized
     }
 
-    /// Takes the claims and verdicts out of `message`, if it continues the session.
+    /// Takes the claims and claim responses out of `message`, if it continues the session.
     pub fn handle_message(&mut self, message: &mut CheckMessage) -> Receipt {
         let mut receipt = Receipt::default();
         if message.sender_nonce < self.remote_nonce {
@@ -135,7 +135,7 @@ impl Session {
         stream.next_received_sequence += 1;
         stream.received_deltas.append(Deltas {
             claims: mem::take(&mut message.claims),
-            verdicts: mem::take(&mut message.verdicts),
+            claim_responses: mem::take(&mut message.claim_responses),
             replica_queries: mem::take(&mut message.replica_queries),
         });
         stream.received_round =
@@ -172,8 +172,11 @@ impl Session {
         for update in deltas.claims {
             inputs[config.get_worker_index(update.region)].deltas.claims.push(update);
         }
-        for verdict in deltas.verdicts {
-            inputs[config.get_worker_index(verdict.region)].deltas.verdicts.push(verdict);
+        for claim_response in deltas.claim_responses {
+            inputs[config.get_worker_index(claim_response.region)]
+                .deltas
+                .claim_responses
+                .push(claim_response);
         }
         for query in deltas.replica_queries {
             inputs[config.get_worker_index(query.region)].deltas.replica_queries.push(query);
@@ -213,7 +216,7 @@ impl Session {
             claims: deltas.claims,
             is_synchronized: stream.finished.is_synchronized,
             acknowledged: stream.finished.acknowledged,
-            verdicts: deltas.verdicts,
+            claim_responses: deltas.claim_responses,
             replica_queries: deltas.replica_queries,
             is_urgent: summary.is_urgent,
             is_needed: self.is_needed_locally,

@@ -26,8 +26,8 @@ const PUBLISHED_PERCENTILE: usize = 85;
 /// Covers the age of the neighbors' figures, and work that reaches them later.
 const CONFIRMATION_DURATION: Duration = Duration::from_millis(500);
 const MIN_SAMPLE_COUNT: usize = 5;
-/// The evidence can leave with the load, so a verdict outlasts it. This doubles with each relapse.
-const MIN_VERDICT_DURATION: Duration = Duration::from_secs(4);
+/// The evidence can leave with the load, so a finding outlasts it. This doubles with each relapse.
+const MIN_FINDING_DURATION: Duration = Duration::from_secs(4);
 const MAX_DOUBLINGS: u32 = 4;
 
 /// What the workers have measured in one round.
@@ -49,15 +49,15 @@ impl SpeedSample {
     }
 }
 
-struct Verdict {
+struct SlownessFinding {
     cause: Slowness,
     confirmed_at: MonotonicTime,
     relapse_count: u32,
 }
 
-impl Verdict {
+impl SlownessFinding {
     fn get_duration(&self) -> Duration {
-        MIN_VERDICT_DURATION * (1 << self.relapse_count.min(MAX_DOUBLINGS))
+        MIN_FINDING_DURATION * (1 << self.relapse_count.min(MAX_DOUBLINGS))
     }
 
     fn is_current(&self, now: MonotonicTime) -> bool {
@@ -76,7 +76,7 @@ pub(super) struct SpeedComparison {
     /// Since when every round has found this store slower.
     slower_since: Option<MonotonicTime>,
     /// It is kept after its end for as long as another would count as a relapse.
-    verdict: Option<Verdict>,
+    finding: Option<SlownessFinding>,
 }
 
 impl SpeedComparison {
@@ -116,7 +116,7 @@ impl SpeedComparison {
         neighbors: &[Option<StoreSpeed>],
         has_uncounted_work: bool,
     ) -> Option<Slowness> {
-        self.verdict.take_if(|it| now > it.confirmed_at + 5 * it.get_duration());
+        self.finding.take_if(|it| now > it.confirmed_at + 5 * it.get_duration());
         // While a zone is missing, the remaining one could not take this store's work too.
         if 2 * neighbors.iter().flatten().count() <= neighbors.len() {
             return None;
@@ -128,12 +128,12 @@ impl SpeedComparison {
             && now - since >= CONFIRMATION_DURATION
         {
             let relapse_count = self
-                .verdict
+                .finding
                 .as_ref()
                 .map_or(0, |it| it.relapse_count + u32::from(!it.is_current(now)));
-            self.verdict = Some(Verdict { cause, confirmed_at: now, relapse_count });
+            self.finding = Some(SlownessFinding { cause, confirmed_at: now, relapse_count });
         }
-        self.verdict.as_ref().filter(|it| it.is_current(now)).map(|it| it.cause)
+        self.finding.as_ref().filter(|it| it.is_current(now)).map(|it| it.cause)
     }
 
     fn is_slower(&self, cause: Slowness, neighbors: &[Option<StoreSpeed>]) -> bool {
@@ -207,9 +207,9 @@ mod tests {
         ] {
             for cause in Slowness::LOCAL {
                 let mut store = TestStore::default();
-                let verdicts =
+                let findings =
                     Vec::from_iter((0..30).map(|_| store.run_round(cause, own_speed, neighbors)));
-                assert_eq!(verdicts[29], is_slow.then_some(cause), "{name}");
+                assert_eq!(findings[29], is_slow.then_some(cause), "{name}");
             }
         }
     }
@@ -222,16 +222,16 @@ mod tests {
             for round in 0..120 {
                 let published = neighbor.comparison.speed.delays_ms[Slowness::Syncs as usize];
                 let neighbors = [published.map(|delay_ms| (delay_ms, 0)); 2];
-                let verdict =
+                let finding =
                     store.run_round(Slowness::Syncs, (get_delay_ms(round), 0), &neighbors);
-                assert_eq!(verdict, None, "round {round}, offset {offset}");
+                assert_eq!(finding, None, "round {round}, offset {offset}");
                 neighbor.run_round(Slowness::Syncs, (get_delay_ms(round + offset), 0), &[]);
             }
         }
     }
 
     #[test]
-    fn verdict_ignores_a_short_delay_and_lasts_longer_after_each_relapse() {
+    fn finding_ignores_a_short_delay_and_lasts_longer_after_each_relapse() {
         let mut store = TestStore::default();
         let mut run_round =
             |delay_ms| store.run_round(Slowness::Cpu, (delay_ms, 0), &[Some((2, 0)); 2]);

@@ -12,7 +12,7 @@ use torpor_raft::HardState;
 
 use super::ListPhase;
 use super::timers::TimerKind;
-use super::view::{Fitness, Step, Trigger, View};
+use super::view::{LeaderEligibility, Step, Trigger, View};
 use crate::Counter;
 use crate::replica::{Activity, Replica};
 use crate::worker::Context;
@@ -38,7 +38,7 @@ impl Replica {
             && trigger != Trigger::Required
             && liveness.status.health == Health::NoTimestamps
             && self.get_claimant().is_some_and(|leader| {
-                self.get_view(context).get_fitness(leader) == Some(Fitness::Unfit)
+                self.get_view(context).get_eligibility(leader) == Some(LeaderEligibility::Unfit)
                     && liveness.can_replicate_to(leader)
             })
         {
@@ -74,8 +74,8 @@ impl Replica {
         {
             return;
         }
-        if self.is_in_doubt(context) {
-            context.doubts.add(region, context.env.now);
+        if self.needs_membership_check(context) {
+            context.membership_checks.add(region, context.env.now);
         }
         if !self.is_leader()
             && (!context.elections.timers.contains(region) || self.has_become_first(context))
@@ -110,7 +110,7 @@ impl Replica {
             TimerKind::Waiting,
             Trigger::Timeout,
         );
-        context.doubts.add(self.get_region_id(), context.env.now);
+        context.membership_checks.add(self.get_region_id(), context.env.now);
     }
 
     /// A turn includes a pre-vote and a vote with the nearest voter.
@@ -179,7 +179,7 @@ impl Replica {
         if !must_wait {
             context.output.counters.increment(Counter::Campaigns);
             context.elections.timers.budget.started_count += 1;
-            self.wake(context).objecting_voters.clear();
+            self.wake(context).rejecting_voters.clear();
             self.adopt_joint_exit(context);
             self.update_group(context, |group| group.campaign());
         }
@@ -195,18 +195,18 @@ impl Replica {
         if !awake.group.is_pre_candidate() {
             return;
         }
-        awake.objecting_voters.push(from);
+        awake.rejecting_voters.push(from);
         let mut others = descriptor
             .list_peers()
-            .filter(|it| descriptor.can_lead(it.replica) && !awake.objecting_voters.contains(it));
+            .filter(|it| descriptor.can_lead(it.replica) && !awake.rejecting_voters.contains(it));
         if !others.any(|peer| context.env.liveness.can_replicate_to(peer.store)) {
             context.elections.timers.cancel(self.get_region_id());
-            context.doubts.expedite(context.env.now);
+            context.membership_checks.advance_check_time(context.env.now);
         }
     }
 
     /// Two pre-candidates that grant each other would split the vote, so one abandons its pre-vote.
-    /// Only the store IDs decide which: pre-votes mostly cross because the views of fitness differ.
+    /// Only the store IDs decide which: pre-votes mostly cross because the views of eligibility differ.
     pub(super) fn yield_to_candidate(&mut self, candidate: Peer, context: &mut Context) {
         let region = self.get_region_id();
         let is_pre_candidate = match self.get_awake() {
@@ -240,7 +240,7 @@ impl Replica {
     pub(super) fn has_trusted_leader(&self, last: LogPosition, context: &Context) -> bool {
         let leader =
             if self.is_leader() { Some(context.env.config.store) } else { self.get_claimant() };
-        // A leader whose peers have all been replaced gets no verdict that would depose it.
+        // A leader whose peers have all been replaced gets no claim response that would depose it.
         let is_superseded = last.term > self.get_term();
         !is_superseded && leader.is_some_and(|store| self.get_view(context).is_trusted(store))
     }
@@ -284,8 +284,8 @@ impl Replica {
             }
             // A fitter candidate keeps its turn, since it may still get the third vote.
             let view = self.get_view(context);
-            let is_fitter =
-                view.get_fitness(candidate.store) < view.get_fitness(context.env.config.store);
+            let is_fitter = view.get_eligibility(candidate.store)
+                < view.get_eligibility(context.env.config.store);
             let mut delay = self.get_rank_delay((!is_fitter).then_some(candidate.store), context);
             // An unfit winner would be replaced in turn, and its entry would outdate the candidate's
             // log again. So a candidate that the leader can catch up gets the time for its retry.
@@ -293,11 +293,13 @@ impl Replica {
             let can_catch_up = self
                 .get_claimant()
                 .is_some_and(|leader| liveness.find_link(leader, candidate.store).is_some());
-            if is_fitter && can_catch_up && view.get_fitness(liveness.store) == Some(Fitness::Unfit)
+            if is_fitter
+                && can_catch_up
+                && view.get_eligibility(liveness.store) == Some(LeaderEligibility::Unfit)
             {
                 delay = delay.max(2 * self.get_turn_duration(context));
             }
-            // `Fitness::Unfit` hides the probation of a store whose leader could not commit.
+            // `LeaderEligibility::Unfit` hides the probation of a store whose leader could not commit.
             let has_stalled =
                 |store| context.env.liveness.find_probation(store) == Some(Probation::AfterStall);
             if has_stalled(context.env.config.store) && !has_stalled(candidate.store) {

@@ -26,7 +26,7 @@ pub(crate) use self::lists::ListPhase;
 use self::lists::Lists;
 pub(crate) use self::stall::UncommittedRounds;
 use self::timers::Timers;
-pub(crate) use self::view::Fitness;
+pub(crate) use self::view::LeaderEligibility;
 pub use self::vote_floors::{LogSurvey, VoteFloors};
 use self::voter_sets::VoterSets;
 use crate::worker::{Context, Worker};

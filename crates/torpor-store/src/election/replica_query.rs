@@ -35,19 +35,19 @@ impl Replica {
 }
 
 impl Worker {
-    pub(crate) fn handle_replica_query(&mut self, asker: NodeId, query: ReplicaQuery) {
+    pub(crate) fn handle_replica_query(&mut self, requester: NodeId, query: ReplicaQuery) {
         let ReplicaQuery { region, epoch, from, to } = query;
         let is_missing = match self.replicas.get(&region) {
             Some(replica) => {
                 replica.id <= to
                     && replica.state.descriptor.epoch < epoch
-                    && replica.is_in_doubt(&self.context)
+                    && replica.needs_membership_check(&self.context)
             }
             None => !self.tombstones.get(&region).is_some_and(|it| it.has_removed(to)),
         };
         if is_missing {
             let body = RegionBody::ReplicaMissing;
-            self.context.output.send(asker, RegionMessage::new(region, to, from, body));
+            self.context.output.send(requester, RegionMessage::new(region, to, from, body));
         }
     }
 }

@@ -6,7 +6,7 @@ use thin_vec::ThinVec;
 use torpor_proto::LogIndex;
 use torpor_proto::check::{Congestion, LinkState, Probation};
 
-use super::{Fitness, ListPhase};
+use super::{LeaderEligibility, ListPhase};
 use crate::Counter;
 use crate::replica::{Activity, Replica};
 use crate::worker::Context;
@@ -46,7 +46,8 @@ impl Context {
         let liveness = &self.env.liveness;
         self.elections.has_stalled_leader |= !liveness.is_suspected(liveness.store)
             && liveness.status.links.iter().any(|(_, link)| *link == LinkState::Slow)
-            && self.elections.voter_sets.get_fitness(liveness.store) == Fitness::Unfit;
+            && self.elections.voter_sets.get_eligibility(liveness.store)
+                == LeaderEligibility::Unfit;
     }
 }
 
@@ -124,7 +125,8 @@ impl Replica {
         });
         followers.clone().any(|successor| {
             let is_fast = |voter| liveness.find_link(voter, successor) == Some(LinkState::Good);
-            view.get_fitness(successor) < Some(Fitness::OnProbation(Probation::AfterStall))
+            view.get_eligibility(successor)
+                < Some(LeaderEligibility::OnProbation(Probation::AfterStall))
                 && followers.clone().any(is_fast)
         })
     }

@@ -78,7 +78,7 @@ impl Timers {
     }
 
     /// Moves a region whose turn has come ahead of those that no request waits for.
-    pub fn expedite_turn(&mut self, region: RegionId, now: MonotonicTime) {
+    pub fn advance_turn_time(&mut self, region: RegionId, now: MonotonicTime) {
         if let Some(&(deadline, kind, trigger)) = self.timers.get(&region)
             && deadline <= now
             && deadline != MonotonicTime::default()
@@ -163,7 +163,7 @@ mod tests {
         }
         timers.schedule(requested, turn, TimerKind::Yielding, Trigger::Timeout);
         for (now, expected) in [(start, first), (turn, requested)] {
-            timers.expedite_turn(requested, now);
+            timers.advance_turn_time(requested, now);
             assert_eq!(timers.take_due(now, 1), [(expected, Trigger::Timeout)]);
         }
     }

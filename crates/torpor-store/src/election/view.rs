@@ -33,7 +33,7 @@ impl VoterSet {
 
     /// Only the other voters' statements about `store` count. So an isolated store finds itself down,
     /// and a single broken link deposes nobody.
-    fn judge_store(&self, store: NodeId, liveness: &Liveness) -> Fitness {
+    fn judge_store(&self, store: NodeId, liveness: &Liveness) -> LeaderEligibility {
         let observers = || self.voters.iter().copied().filter(|voter| *voter != store);
         let links = || observers().map(|observer| liveness.find_link(observer, store));
         let is_cut_off = 2 * links().filter(Option::is_none).count() > self.voters.len();
@@ -42,19 +42,23 @@ impl VoterSet {
         let is_slow = links().filter(|link| *link == Some(LinkState::Slow)).count() >= 2
             && observers().all(|from| observers().all(|to| is_fast(from, to)));
         match liveness.find_status(store) {
-            _ if is_cut_off => Fitness::Down,
-            Some(status) if !status.health.can_follow() => Fitness::Down,
-            Some(status) if status.health != Health::Healthy || is_slow => Fitness::Unfit,
-            Some(status) => status.probation.map_or(Fitness::Fit, Fitness::OnProbation),
-            None if links().any(|link| link == Some(LinkState::Unhealthy)) => Fitness::Unfit,
-            None => Fitness::Fit,
+            _ if is_cut_off => LeaderEligibility::Down,
+            Some(status) if !status.health.can_follow() => LeaderEligibility::Down,
+            Some(status) if status.health != Health::Healthy || is_slow => LeaderEligibility::Unfit,
+            Some(status) => {
+                status.probation.map_or(LeaderEligibility::Fit, LeaderEligibility::OnProbation)
+            }
+            None if links().any(|link| link == Some(LinkState::Unhealthy)) => {
+                LeaderEligibility::Unfit
+            }
+            None => LeaderEligibility::Fit,
         }
     }
 }
 
 /// How well a store can lead, the best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Fitness {
+pub(crate) enum LeaderEligibility {
     Fit,
     /// It keeps its leaderships, but is handed none back.
     OnProbation(Probation),
@@ -67,7 +71,7 @@ pub(crate) enum Fitness {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct PeerView {
     store: NodeId,
-    fitness: Fitness,
+    eligibility: LeaderEligibility,
     /// This store would be a better leader.
     is_replaceable: bool,
     /// This store's own link to it.
@@ -102,7 +106,7 @@ pub(super) enum Step {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct View {
     store: NodeId,
-    fitness: Fitness,
+    eligibility: LeaderEligibility,
     /// The other voters, and then the moving store.
     peers: SmallVec<[PeerView; 3]>,
     other_voter_count: usize,
@@ -111,7 +115,7 @@ pub(crate) struct View {
 impl View {
     pub(super) fn judge_voters(set: &VoterSet, liveness: &Liveness) -> Self {
         let judge_peer = |store| {
-            let (fitness, neighbor) =
+            let (eligibility, neighbor) =
                 (set.judge_store(store, liveness), liveness.find_answering(store));
             // An outage of the timestamp service makes every store unfit, at slightly different times.
             let waiting_status =
@@ -125,9 +129,10 @@ impl View {
                 |it| liveness.status.find_link(it) == Some(LinkState::Unhealthy) && is_settled(it);
             PeerView {
                 store,
-                fitness,
-                is_replaceable: (fitness == Fitness::Down && !liveness.may_be_isolated)
-                    || (fitness == Fitness::Unfit && is_better),
+                eligibility,
+                is_replaceable: (eligibility == LeaderEligibility::Down
+                    && !liveness.may_be_isolated)
+                    || (eligibility == LeaderEligibility::Unfit && is_better),
                 link: liveness.status.find_link(store),
                 is_synchronized: neighbor.is_some_and(|neighbor| neighbor.is_synchronized),
                 is_cut_from_unhealthy_voter: !liveness.is_suspected(store)
@@ -142,7 +147,7 @@ impl View {
         let stores = set.voters.iter().copied().chain(set.moving_store);
         Self {
             store,
-            fitness: set.judge_store(store, liveness),
+            eligibility: set.judge_store(store, liveness),
             peers: stores.filter(|peer| *peer != store).map(judge_peer).collect(),
             other_voter_count: set.voters.iter().filter(|voter| **voter != store).count(),
         }
@@ -153,7 +158,8 @@ impl View {
         let get_inputs = |peer: &PeerView| {
             (peer.is_replaceable, peer.link, peer.is_synchronized, peer.is_cut_from_unhealthy_voter)
         };
-        (self.fitness == Fitness::Down) == (other.fitness == Fitness::Down)
+        (self.eligibility == LeaderEligibility::Down)
+            == (other.eligibility == LeaderEligibility::Down)
             && self.peers.iter().map(get_inputs).eq(other.peers.iter().map(get_inputs))
     }
 
@@ -165,8 +171,12 @@ impl View {
         self.peers[..self.other_voter_count].iter()
     }
 
-    pub fn get_fitness(&self, store: NodeId) -> Option<Fitness> {
-        if store == self.store { Some(self.fitness) } else { Some(self.find_peer(store)?.fitness) }
+    pub fn get_eligibility(&self, store: NodeId) -> Option<LeaderEligibility> {
+        if store == self.store {
+            Some(self.eligibility)
+        } else {
+            Some(self.find_peer(store)?.eligibility)
+        }
     }
 
     /// Returns whether this store refuses to help replace `leader`. It needs only its own evidence to
@@ -174,7 +184,7 @@ impl View {
     pub(super) fn is_trusted(&self, leader: NodeId) -> bool {
         match self.find_peer(leader) {
             Some(peer) => peer.link == Some(LinkState::Good),
-            None => self.fitness < Fitness::Unfit,
+            None => self.eligibility < LeaderEligibility::Unfit,
         }
     }
 
@@ -187,7 +197,7 @@ impl View {
         };
         let mut voters = self.list_other_voters();
         match claimant {
-            _ if self.fitness == Fitness::Down => Step::Rest,
+            _ if self.eligibility == LeaderEligibility::Down => Step::Rest,
             Some(leader) if self.is_trusted(leader) => Step::Rest,
             _ if trigger == Trigger::Required => Step::Campaign,
             Some(leader) if self.find_peer(leader).is_none_or(|it| it.is_replaceable) => {
@@ -210,23 +220,23 @@ impl View {
     pub(super) fn choose_voter(&self, claimant: Option<NodeId>) -> Option<NodeId> {
         let voters = self.list_other_voters().filter(|voter| voter.link.is_some());
         voters
-            .min_by_key(|voter| (Some(voter.store) == claimant, voter.fitness))
+            .min_by_key(|voter| (Some(voter.store) == claimant, voter.eligibility))
             .map(|voter| voter.store)
     }
 
     /// Counts the voters, other than `excluded`, whose turn precedes this store's. Among equally fit ones
     /// the preferred leader is first. A hash breaks ties, which spreads a failed store's regions evenly.
     pub(super) fn get_rank(&self, region: &RegionDescriptor, excluded: [Option<NodeId>; 2]) -> u32 {
-        let get_order = |store: NodeId, fitness| {
+        let get_order = |store: NodeId, eligibility| {
             let seed = region.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ u64::from(store.0);
             let hash = (seed ^ (seed >> 31)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-            (fitness, store != region.voters[0].store, hash, store)
+            (eligibility, store != region.voters[0].store, hash, store)
         };
-        let own_order = get_order(self.store, self.fitness);
+        let own_order = get_order(self.store, self.eligibility);
         let is_earlier = |voter: &&PeerView| {
             voter.link.is_some()
                 && !excluded.contains(&Some(voter.store))
-                && get_order(voter.store, voter.fitness) < own_order
+                && get_order(voter.store, voter.eligibility) < own_order
         };
         self.list_other_voters().filter(is_earlier).count() as u32
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{NodeId, RegionId};
 
-use super::view::{Fitness, View, VoterSet};
+use super::view::{LeaderEligibility, View, VoterSet};
 use crate::liveness::Liveness;
 
 struct Members {
@@ -58,10 +58,11 @@ impl VoterSets {
         sets.map(|(_, members)| members.regions.len() as u64).sum()
     }
 
-    /// Returns the worst fitness of `store` in any set.
-    pub fn get_fitness(&self, store: NodeId) -> Fitness {
-        let fitnesses = self.0.values().filter_map(|members| members.view.get_fitness(store));
-        fitnesses.max().unwrap_or(Fitness::Fit)
+    /// Returns the worst eligibility of `store` in any set.
+    pub fn get_eligibility(&self, store: NodeId) -> LeaderEligibility {
+        let eligibilities =
+            self.0.values().filter_map(|members| members.view.get_eligibility(store));
+        eligibilities.max().unwrap_or(LeaderEligibility::Fit)
     }
 
     pub fn update_views(&mut self, liveness: &Liveness) {

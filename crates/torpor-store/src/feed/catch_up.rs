@@ -173,7 +173,7 @@ impl Reader<'_> {
 #[cfg(test)]
 mod tests {
     use torpor_proto::feed::FeedFilter;
-    use torpor_proto::placement::CollectionPoint;
+    use torpor_proto::placement::GcSafePoint;
     use torpor_proto::txn::Mutation;
 
     use super::*;
@@ -228,10 +228,10 @@ mod tests {
     }
 
     #[test]
-    fn old_value_at_the_collection_point_is_read_and_one_below_it_is_refused() {
+    fn old_value_at_the_gc_safe_point_is_read_and_one_below_it_is_refused() {
         let engine = create_engine();
         let history_ts = Timestamp(25);
-        engine.raise_collection_point(CollectionPoint { history_ts, first_try_ms: 0 });
+        engine.raise_gc_safe_point(GcSafePoint { history_ts, first_try_ms: 0 });
         assert_eq!(list_old_values(&read_old_values(&engine, 25, 1 << 20)), [Some(&b"20"[..])]);
         let result = read_old_values(&engine, 15, 1 << 20);
         assert!(result.batches.is_empty());

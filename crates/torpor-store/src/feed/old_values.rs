@@ -20,7 +20,7 @@ pub(super) struct WriteWithOldValues {
 }
 
 /// Adds the version that precedes each mutation. `source` is at or below the region's resolved
-/// timestamp, so no earlier version is still a lock. The caller checks the collection point
+/// timestamp, so no earlier version is still a lock. The caller checks the GC safe point
 /// afterwards, because a collected version would read as an absent key.
 pub(super) fn read_old_values(source: &CommittedWrite, engine: &dyn Engine) -> WriteWithOldValues {
     let mut get_version = engine.open_history_reader(source.commit_ts.previous());
@@ -37,7 +37,7 @@ pub(super) fn read_old_values(source: &CommittedWrite, engine: &dyn Engine) -> W
     WriteWithOldValues { write: Arc::new(write), is_complete: keys.next().is_none() }
 }
 
-/// The latest results of one worker's tasks. Collection points never fall, so a caller's check also
+/// The latest results of one worker's tasks. GC safe points never fall, so a caller's check also
 /// covers a result that was read earlier.
 #[derive(Debug)]
 pub(super) struct OldValueCache {

@@ -17,16 +17,16 @@ pub(super) struct Selection {
 
 impl Selection {
     /// Refuses to continue above `from` if the history of a subscribed key in `region_range` may be
-    /// incomplete. The collection points never fall, so a check after a read also covers the read.
+    /// incomplete. The GC safe points never fall, so a check after a read also covers the read.
     pub fn check_history(
         &self,
         region_range: &KeyRange,
         from: Timestamp,
         engine: &(impl HistoryBounds + ?Sized),
     ) -> Result<(), Error> {
-        let (collection_point, span_points) = engine.get_history_bounds(from);
-        collection_point.check_history(from)?;
-        let Some(points) = span_points else { return Ok(()) };
+        let (gc_safe_point, range_safe_points) = engine.get_history_bounds(from);
+        gc_safe_point.check_history(from)?;
+        let Some(points) = range_safe_points else { return Ok(()) };
         let ranges = self.get_overlapping_ranges(region_range).iter();
         ranges
             .filter_map(|range| range.intersect(region_range))

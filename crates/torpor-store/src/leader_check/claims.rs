@@ -1,6 +1,6 @@
 //! Making, accepting and revoking claims.
 
-use torpor_proto::check::{Claim, ClaimIndexes, Verdict};
+use torpor_proto::check::{Claim, ClaimIndexes, ClaimResponse};
 use torpor_proto::message::RegionBody;
 use torpor_proto::raft::{LogPosition, WonElection};
 use torpor_proto::region::Peer;
@@ -105,8 +105,8 @@ impl Replica {
         }
         if is_superseded {
             context.output.counters.increment(Counter::ClaimRejections);
-            let verdict = Verdict { region, term: self.get_term(), accepted_at: None };
-            return context.sessions.send_verdict(from, verdict);
+            let claim_response = ClaimResponse { region, term: self.get_term(), accepted_at: None };
+            return context.sessions.send_claim_response(from, claim_response);
         }
         let leader = Peer { replica: claim.leader, store: from };
         let election = WonElection { term: claim.term, last: claim.election_position };
@@ -116,7 +116,9 @@ impl Replica {
         let is_new = self.get_claim().is_none();
         if self.apply_claimed_empty_entries(claim, context) || is_new {
             let accepted_at = Some(self.get_applied().index);
-            context.sessions.send_verdict(from, Verdict { region, term: claim.term, accepted_at });
+            context
+                .sessions
+                .send_claim_response(from, ClaimResponse { region, term: claim.term, accepted_at });
         }
         let accepted = AcceptedClaim::new(from, claim.term, claim.indexes);
         self.set_claim(Some(accepted), context);
@@ -149,14 +151,15 @@ impl Replica {
         }
     }
 
-    /// Rejects the held claim, if any. The verdict travels with the next acknowledgement, so the
+    /// Rejects the held claim, if any. The claim response travels with the next acknowledgement, so the
     /// leader counts no round that this store examines from now on.
     pub(crate) fn revoke_claim(&mut self, superseding_term: Term, context: &mut Context) {
         if let Some(store) = self.get_claimant() {
             context.output.counters.increment(Counter::ClaimRejections);
             let region = self.get_region_id();
-            let verdict = Verdict { region, term: superseding_term, accepted_at: None };
-            context.sessions.send_verdict(store, verdict);
+            let claim_response =
+                ClaimResponse { region, term: superseding_term, accepted_at: None };
+            context.sessions.send_claim_response(store, claim_response);
             self.set_claim(None, context);
         }
     }
@@ -167,17 +170,24 @@ impl Replica {
         self.role = Role::Follower { claim };
     }
 
-    pub(super) fn handle_verdict(&mut self, from: NodeId, verdict: Verdict, context: &mut Context) {
+    pub(super) fn handle_claim_response(
+        &mut self,
+        from: NodeId,
+        claim_response: ClaimResponse,
+        context: &mut Context,
+    ) {
         let term = self.get_term();
-        if self.is_leader() && verdict.term > term {
+        if self.is_leader() && claim_response.term > term {
             match self.get_awake() {
                 // The new leader's claim can then bring this replica up to date without waking it.
-                None => self.step_down_for_term(verdict.term, context),
-                Some(_) => self.update_group(context, |group| group.observe_term(verdict.term)),
+                None => self.step_down_for_term(claim_response.term, context),
+                Some(_) => {
+                    self.update_group(context, |group| group.observe_term(claim_response.term))
+                }
             }
             return;
         }
-        let accepted_at = verdict.accepted_at.filter(|_| verdict.term == term);
+        let accepted_at = claim_response.accepted_at.filter(|_| claim_response.term == term);
         self.set_acceptance(from, accepted_at.is_some(), context);
         let (region, applied_index) = (self.get_region_id(), self.get_applied().index);
         let is_current = self.get_awake().is_none() && accepted_at == Some(applied_index);
@@ -186,7 +196,7 @@ impl Replica {
         link.is_current = is_current;
         if is_current {
             context.sessions.remove_lagging_region(from, region);
-        } else if verdict.accepted_at.is_none() || link.matched_index < applied_index {
+        } else if claim_response.accepted_at.is_none() || link.matched_index < applied_index {
             // The follower may also have been dropped, which only an awake leader finds out.
             context.sessions.add_lagging_region(from, region);
         }
@@ -202,7 +212,7 @@ impl Replica {
         }
     }
 
-    /// Discards the claims and verdicts of the session with `neighbor`.
+    /// Discards the claims and claim responses of the session with `neighbor`.
     pub(super) fn end_session(&mut self, neighbor: NodeId, context: &mut Context) {
         self.set_acceptance(neighbor, false, context);
         if self.get_claimant() == Some(neighbor) {

@@ -1,4 +1,4 @@
-//! A worker's side of the batched leader check: claims, verdicts and resolved timestamps.
+//! A worker's side of the batched leader check: claims, claim responses and resolved timestamps.
 //!
 //! A claim that stands in a round is a barrier for that round's timestamp T. A follower that accepts
 //! it was at the claim's term or lower after T was issued, and so was the leader. They are a majority,
@@ -40,9 +40,9 @@ impl Worker {
     /// Follows the input's claims. Every change detaches its replica before the new watermarks count.
     pub(crate) fn finish_session_input(&mut self, input: SessionInput) {
         let neighbor = input.neighbor;
-        for verdict in input.deltas.verdicts {
-            self.with_replica(verdict.region, |replica, context| {
-                replica.handle_verdict(neighbor, verdict, context);
+        for claim_response in input.deltas.claim_responses {
+            self.with_replica(claim_response.region, |replica, context| {
+                replica.handle_claim_response(neighbor, claim_response, context);
             });
         }
         for query in input.deltas.replica_queries {
@@ -52,7 +52,7 @@ impl Worker {
     }
 
     pub(crate) fn close_session(&mut self, neighbor: NodeId) {
-        // A session that was never open has no claims or verdicts to discard.
+        // A session that was never open has no claims or claim responses to discard.
         if !self.context.sessions.is_open(neighbor) {
             return;
         }

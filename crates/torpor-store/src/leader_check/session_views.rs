@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use torpor_proto::check::{Claim, ClaimUpdate, ReplicaQuery, Verdict};
+use torpor_proto::check::{Claim, ClaimResponse, ClaimUpdate, ReplicaQuery};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{NodeId, RegionId};
 
@@ -12,7 +12,7 @@ use super::lag_detector::LagDetector;
 use crate::internal::{Deltas, SessionReport, Watermarks};
 use crate::liveness::Liveness;
 
-/// The time for a claim and its verdict. It may show that a follower needs no awake leader to catch up.
+/// The time for a claim and its claim response. It may show that a follower needs no awake leader to catch up.
 const CATCH_UP_DELAY: Duration = Duration::from_millis(500);
 const MAX_TRUSTED_SILENCE: Duration = Duration::from_millis(150);
 /// The longest that a slow disk delays the transfer of an awake region, which an operator may have requested.
@@ -146,9 +146,9 @@ impl SessionViews {
         }
     }
 
-    pub(super) fn send_verdict(&mut self, neighbor: NodeId, verdict: Verdict) {
+    pub(super) fn send_claim_response(&mut self, neighbor: NodeId, claim_response: ClaimResponse) {
         if let Some(outgoing) = self.get_outgoing(neighbor) {
-            outgoing.verdicts.push(verdict);
+            outgoing.claim_responses.push(claim_response);
         }
     }
 

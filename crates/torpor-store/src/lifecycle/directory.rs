@@ -13,24 +13,24 @@ use crate::replica::Replica;
 use crate::worker::{Context, Worker};
 
 /// Longer than an election, so that the replicas of a failed leader's regions ask nothing.
-const DOUBT_DELAY: Duration = Duration::from_secs(3);
-const EXPEDITED_DOUBT_DELAY: Duration = Duration::from_millis(200);
+const MEMBERSHIP_CHECK_DELAY: Duration = Duration::from_secs(3);
+const URGENT_CHECK_DELAY: Duration = Duration::from_millis(200);
 /// The most replicas that one worker asks about at a time.
-const MAX_DOUBT_REPORTS: usize = 4096;
+const MAX_MEMBERSHIP_CHECKS: usize = 4096;
 
 /// The replicas that have recently been without a leader or a majority, or frozen.
 #[derive(Default)]
-pub(crate) struct Doubts {
+pub(crate) struct MembershipChecks {
     regions: BTreeSet<RegionId>,
     check_at: Option<MonotonicTime>,
     /// Where the previous check stopped.
     next_region: RegionId,
 }
 
-impl Doubts {
+impl MembershipChecks {
     pub fn add(&mut self, region: RegionId, now: MonotonicTime) {
         self.regions.insert(region);
-        self.check_at.get_or_insert(now + DOUBT_DELAY);
+        self.check_at.get_or_insert(now + MEMBERSHIP_CHECK_DELAY);
     }
 
     pub fn list_regions_from(&self, first: RegionId) -> impl Iterator<Item = RegionId> {
@@ -38,8 +38,8 @@ impl Doubts {
     }
 
     /// A removed replica may hold the range of a waiting snapshot, or send messages that nobody answers.
-    pub fn expedite(&mut self, now: MonotonicTime) {
-        self.check_at = self.check_at.map(|time| time.min(now + EXPEDITED_DOUBT_DELAY));
+    pub fn advance_check_time(&mut self, now: MonotonicTime) {
+        self.check_at = self.check_at.map(|time| time.min(now + URGENT_CHECK_DELAY));
     }
 }
 
@@ -63,7 +63,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn is_in_doubt(&self, context: &Context) -> bool {
+    pub(crate) fn needs_membership_check(&self, context: &Context) -> bool {
         let has_leader = if self.is_leader() {
             // The stores can answer although their replicas have long been replaced.
             self.get_links()
@@ -78,23 +78,27 @@ impl Replica {
 
 impl Worker {
     /// Once a round. A store without timestamps cannot reach the directory either.
-    pub(crate) fn check_doubts(&mut self) {
+    pub(crate) fn run_membership_checks(&mut self) {
         let context = &mut self.context;
         if context.env.liveness.status.health == Health::NoTimestamps
-            || context.doubts.check_at.take_if(|time| *time <= context.env.now).is_none()
+            || context.membership_checks.check_at.take_if(|time| *time <= context.env.now).is_none()
         {
             return;
         }
-        let mut regions = mem::take(&mut context.doubts.regions);
-        regions
-            .retain(|region| self.replicas.get(region).is_some_and(|it| it.is_in_doubt(context)));
-        let first = context.doubts.next_region;
-        for region in regions.range(first..).chain(regions.range(..first)).take(MAX_DOUBT_REPORTS) {
+        let mut regions = mem::take(&mut context.membership_checks.regions);
+        regions.retain(|region| {
+            self.replicas.get(region).is_some_and(|it| it.needs_membership_check(context))
+        });
+        let first = context.membership_checks.next_region;
+        for region in
+            regions.range(first..).chain(regions.range(..first)).take(MAX_MEMBERSHIP_CHECKS)
+        {
             self.replicas[region].report_descriptor(context);
-            context.doubts.next_region = *region;
+            context.membership_checks.next_region = *region;
         }
-        context.doubts.check_at = (!regions.is_empty()).then_some(context.env.now + DOUBT_DELAY);
-        context.doubts.regions = regions;
+        context.membership_checks.check_at =
+            (!regions.is_empty()).then_some(context.env.now + MEMBERSHIP_CHECK_DELAY);
+        context.membership_checks.regions = regions;
     }
 
     pub(crate) fn handle_report_answer(&mut self, answer: ReportAnswer) {

@@ -3,7 +3,7 @@
 //! The plan rests on the replica's applied descriptor. So the recovery applies no change of the region
 //! from the log, and the command alone gives the new range and voters.
 
-use torpor_proto::disaster::Survivor;
+use torpor_proto::disaster::SurvivingReplica;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::{Epoch, LogIndex, RegionId, ReplicaId, Term, Timestamp};
@@ -51,7 +51,7 @@ impl RegionRecord {
 
 impl Replica {
     /// Returns `None` for a replica without data.
-    pub(crate) fn describe_survivor(&self, context: &Context) -> Option<Survivor> {
+    pub(crate) fn describe_survivor(&self, context: &Context) -> Option<SurvivingReplica> {
         let data_ts = match self.find_held_data() {
             None => self.state.get_complete_ts(),
             Some(HeldData::Through(data_ts)) => data_ts,
@@ -67,7 +67,7 @@ impl Replica {
         };
         let log_end =
             self.get_awake().map_or(self.get_applied(), |it| it.group.get_last_position());
-        Some(Survivor {
+        Some(SurvivingReplica {
             descriptor: self.state.descriptor.clone(),
             complete_ts,
             peer: Peer { replica: self.id, store: context.env.config.store },
@@ -130,11 +130,11 @@ impl Context {
 
 impl Worker {
     /// Lists the replicas and the retained copies that have the data of `key`.
-    pub fn list_survivors(&self, key: &[u8]) -> Vec<Survivor> {
+    pub fn list_survivors(&self, key: &[u8]) -> Vec<SurvivingReplica> {
         let context = &self.context;
         let replicas = self.replicas.values().filter(|it| it.state.descriptor.range.contains(key));
         let copies = context.ownership.list_copies().filter(|it| it.get_range().contains(key));
-        let copies = copies.map(|copy| Survivor {
+        let copies = copies.map(|copy| SurvivingReplica {
             descriptor: copy.state.descriptor.clone(),
             complete_ts: copy.complete_ts,
             peer: Peer { replica: copy.replica, store: context.env.config.store },

@@ -126,7 +126,8 @@ impl Replica {
                     if awake.group.has_entry(last) { last } else { awake.group.get_applied() };
                 let entries = awake.group.list_entries_after(previous);
                 let is_stored = previous.index < awake.group.get_tail_base().index;
-                let is_needed = previous.index <= last.index && self.is_in_doubt(context);
+                let is_needed =
+                    previous.index <= last.index && self.needs_membership_check(context);
                 if is_needed && is_stored {
                     let request = ReadRequest {
                         first_index: previous.index.next(),

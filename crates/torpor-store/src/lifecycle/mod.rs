@@ -15,10 +15,10 @@ use torpor_proto::{Epoch, KeyRange, RegionId, Timestamp};
 use torpor_raft::DurableState;
 
 pub(crate) use self::checkpoint::Checkpoints;
-pub(crate) use self::directory::Doubts;
+pub(crate) use self::directory::MembershipChecks;
 pub(crate) use self::log_only::LogOnly;
 pub(crate) use self::log_only_followers::LogOnlyFollowers;
-pub(crate) use self::outdated_holders::VacancyRequest;
+pub(crate) use self::outdated_holders::RangeReleaseRequest;
 pub(crate) use self::snapshot::{
     BlockedOffer, BlockedOffers, Export, Exports, Import, ImportBounds, ImportResult,
     LockTransfers, Offer, PendingTable, Pulls, RateLimit, build_lock_chunk, build_offer,
@@ -182,8 +182,8 @@ impl Worker {
     pub(crate) fn try_remove_replica(&mut self, region: RegionId) -> bool {
         let (replica, context) = (self.replicas.get_mut(&region), &mut self.context);
         if replica.is_some_and(|it| it.commit_confirmed_splits(Epoch(u32::MAX), context)) {
-            context.doubts.add(region, context.env.now);
-            context.doubts.expedite(context.env.now);
+            context.membership_checks.add(region, context.env.now);
+            context.membership_checks.advance_check_time(context.env.now);
             return false;
         }
         self.with_replica(region, |replica, context| replica.retain_keys(None, context));
@@ -225,7 +225,7 @@ impl Worker {
     /// Drops a replica that is still a member. A later offer creates it again.
     fn discard_replica(&mut self, region: RegionId, tombstone: Tombstone) {
         self.context.output.counters.increment(Counter::ReplicasDiscarded);
-        self.vacancy_request.is_needed = true;
+        self.range_release_request.is_needed = true;
         self.replace_with_tombstone(region, tombstone);
     }
 

@@ -19,7 +19,7 @@ const MAX_URGENT_RANGES: usize = 16;
 
 /// From the workers with blocked snapshots to all workers, by way of the next round.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct VacancyRequest {
+pub(crate) struct RangeReleaseRequest {
     pub is_needed: bool,
     /// The blocked regions that no longer wait for the holder of their range.
     urgent_regions: Vec<(RegionId, Epoch, KeyRange)>,
@@ -27,7 +27,7 @@ pub(crate) struct VacancyRequest {
     offers: BTreeMap<Key, (Epoch, KeyRange)>,
 }
 
-impl VacancyRequest {
+impl RangeReleaseRequest {
     pub fn add_offer(&mut self, epoch: Epoch, range: KeyRange) {
         self.is_needed = true;
         self.offers.insert(range.start.clone(), (epoch, range));
@@ -129,7 +129,7 @@ impl Worker {
         }
     }
 
-    pub(crate) fn handle_vacancy_request(&mut self, request: &VacancyRequest) {
+    pub(crate) fn handle_range_release_request(&mut self, request: &RangeReleaseRequest) {
         if !request.is_needed {
             return;
         }
@@ -144,8 +144,8 @@ impl Worker {
             }
         }
         self.context.ownership.release_offered_keys(&request.offers, &mut self.context.output);
-        self.context.ownership.expedite_deletion(self.context.env.now);
-        self.context.doubts.expedite(self.context.env.now);
+        self.context.ownership.advance_deletion_time(self.context.env.now);
+        self.context.membership_checks.advance_check_time(self.context.env.now);
     }
 
     /// Has the holder of `key` apply the split that creates `region`, or say that it has missed that.
@@ -182,12 +182,12 @@ impl Worker {
 
     /// Lists the replicas in doubt, and those that wait for the entries of a leader whose store has stalled.
     fn list_regions_without_working_leader(&self) -> BTreeSet<RegionId> {
-        let Context { doubts, sessions, env, .. } = &self.context;
+        let Context { membership_checks, sessions, env, .. } = &self.context;
         let find_replica = |region| self.replicas.get(&region);
-        let in_doubt = doubts
+        let in_doubt = membership_checks
             .list_regions_from(RegionId::default())
             .filter_map(find_replica)
-            .filter(|it| it.is_in_doubt(&self.context));
+            .filter(|it| it.needs_membership_check(&self.context));
         let stalled_stores = env
             .liveness
             .neighbors

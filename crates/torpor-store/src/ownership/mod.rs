@@ -129,7 +129,7 @@ impl RangeOwnership {
     }
 
     /// A snapshot is waiting for a range. If this worker released it, it asks for a checkpoint now.
-    pub fn expedite_deletion(&mut self, now: MonotonicTime) {
+    pub fn advance_deletion_time(&mut self, now: MonotonicTime) {
         self.checkpoint_at = self.checkpoint_at.map(|_| now);
     }
 

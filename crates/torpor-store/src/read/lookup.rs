@@ -88,16 +88,16 @@ fn apply_overlay(stored: Option<Version>, overlay: Option<&Overlay>) -> Option<V
     }
 }
 
-/// Refuses a read of `ranges` whose history may have been collected. The collection points never fall,
+/// Refuses a read of `ranges` whose history may have been collected. The GC safe points never fall,
 /// so a check after the read also covers the read.
 pub(crate) fn check_history(
     engine: &(impl HistoryBounds + ?Sized),
     read_ts: Timestamp,
     ranges: impl IntoIterator<Item = impl Borrow<KeyRange>>,
 ) -> Result<(), Error> {
-    let (collection_point, span_points) = engine.get_history_bounds(read_ts);
-    collection_point.check_history(read_ts)?;
-    let Some(points) = span_points else { return Ok(()) };
+    let (gc_safe_point, range_safe_points) = engine.get_history_bounds(read_ts);
+    gc_safe_point.check_history(read_ts)?;
+    let Some(points) = range_safe_points else { return Ok(()) };
     ranges.into_iter().try_for_each(|range| points.check_history(range.borrow(), read_ts))
 }
 

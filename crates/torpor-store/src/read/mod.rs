@@ -28,14 +28,14 @@ pub(crate) use self::lookup::{Lookup, check_history};
 pub(crate) use self::read_index::{DeferredRead, IndexRequester, hash_key};
 pub(crate) use self::recovery_guard::PlacementContact;
 use crate::Counter;
-use crate::internal::Asker;
+use crate::internal::DecisionRequester;
 use crate::io::Token;
 use crate::leader_check::SessionViews;
 use crate::lifecycle::Pulls;
 use crate::region::Lock;
 use crate::replica::{Activity, Replica};
 use crate::task::Job;
-use crate::worker::{Environment, Output, Replicas, TicketHolder};
+use crate::worker::{Environment, Output, Replicas, TimestampRequester};
 
 /// A read that has waited this many rounds in one step is refused, so that the client tries another replica.
 const READ_TIMEOUT_ROUNDS: u32 = 4;
@@ -195,8 +195,8 @@ impl Reader<'_> {
                 let resolved_ts = replica.get_resolved_ts(self.sessions);
                 // The resolved timestamp is zero after a restart, and a stalled one can be collected.
                 let is_retained = || {
-                    resolved_ts > self.env.engine.get_collection_point().history_ts
-                        && self.env.engine.get_span_points_above(resolved_ts).is_none()
+                    resolved_ts > self.env.engine.get_gc_safe_point().history_ts
+                        && self.env.engine.get_range_safe_points_above(resolved_ts).is_none()
                 };
                 if (is_exact || is_retained()) && timestamp <= resolved_ts {
                     self.output.counters.increment(Counter::LocalPastReads);
@@ -229,7 +229,7 @@ impl Reader<'_> {
         } else if self.env.liveness.status.health == Health::NoTimestamps {
             self.refuse_read(id, "the timestamp service does not answer");
         } else {
-            self.output.tickets.request(TicketHolder::Read(id));
+            self.output.timestamp_requests.request(TimestampRequester::Read(id));
         }
     }
 
@@ -254,12 +254,16 @@ impl Reader<'_> {
             let id = self.output.take_query_id();
             (read.awaiting, read.started_at) = (Awaiting::Timestamp, self.env.now);
             self.reads.pending.insert(id, read);
-            self.output.tickets.request(TicketHolder::Read(id));
+            self.output.timestamp_requests.request(TimestampRequester::Read(id));
             return;
         }
         self.output.counters.increment(Counter::ReadLockQueries);
         for lock in &locks {
-            self.output.request_decision(Asker::Read(id), lock.attempt, DecisionIntent::Query);
+            self.output.request_decision(
+                DecisionRequester::Read(id),
+                lock.attempt,
+                DecisionIntent::Query,
+            );
         }
         (read.awaiting, read.started_at) = (Awaiting::Decisions(locks), self.env.now);
         self.reads.pending.insert(id, read);

@@ -7,7 +7,7 @@
 
 use torpor_proto::RegionId;
 use torpor_proto::message::DataChunk;
-use torpor_proto::placement::CollectionPoint;
+use torpor_proto::placement::GcSafePoint;
 
 use super::Recovery;
 use torpor_engine::WriteBatch;
@@ -17,9 +17,9 @@ impl Recovery {
         &mut self,
         region: RegionId,
         mut chunk: DataChunk,
-        point: CollectionPoint,
+        point: GcSafePoint,
     ) {
-        self.engine.raise_collection_point(point);
+        self.engine.raise_gc_safe_point(point);
         // The state of a log-only replica covers no version.
         let is_log_only = self.log_only_replicas.contains_key(&region);
         if let Some(record) = self.records.get(&region).filter(|_| !is_log_only) {
@@ -78,7 +78,7 @@ mod tests {
         });
         let chunk = Box::new(DataChunk { writes: writes.into(), ..DataChunk::default() });
         let mut items =
-            vec![LogItem::Import { region: REGION, chunk, collection_point: Default::default() }];
+            vec![LogItem::Import { region: REGION, chunk, gc_safe_point: Default::default() }];
         items.extend(next_item);
         let mut recovery = Recovery::new(engine.clone()).unwrap();
         recovery.replay_log(|visit| visit(&codec::encode(&items))).unwrap();

@@ -283,8 +283,8 @@ impl Recovery {
                         self.retained_entries.insert(region, entries);
                     }
                 }
-                LogItem::Import { region, chunk, collection_point } => {
-                    self.replay_import(region, *chunk, collection_point);
+                LogItem::Import { region, chunk, gc_safe_point } => {
+                    self.replay_import(region, *chunk, gc_safe_point);
                 }
                 LogItem::Tombstone { region, tombstone } => {
                     self.replay_tombstone(region, tombstone)
@@ -296,7 +296,7 @@ impl Recovery {
                     drop(self.retained_copies.insert(copy.get_id(), *copy))
                 }
                 LogItem::RetainedCopyRelease(id) => drop(self.retained_copies.remove(&id)),
-                LogItem::SpanPoints(points) => self.engine.raise_span_points(&points),
+                LogItem::RangeSafePoints(points) => self.engine.raise_range_safe_points(&points),
                 LogItem::ImportBound { region, max_commit_ts } => {
                     self.import_bounds
                         .insert(region, max_commit_ts.max(self.get_import_bound(region)));

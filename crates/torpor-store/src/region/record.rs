@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use torpor_proto::message::DataChunk;
-use torpor_proto::placement::CollectionPoint;
+use torpor_proto::placement::GcSafePoint;
 use torpor_proto::raft::LogPosition;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::{Epoch, Key, KeyRange, LogIndex, RegionId, ReplicaId, Term, Timestamp};
 use torpor_raft::{AppliedEntries, HardState, LogAppend};
 
@@ -167,7 +167,7 @@ pub(crate) enum LogItem {
     Import {
         region: RegionId,
         chunk: Box<DataChunk>,
-        collection_point: CollectionPoint,
+        gc_safe_point: GcSafePoint,
     },
     Tombstone {
         region: RegionId,
@@ -176,7 +176,7 @@ pub(crate) enum LogItem {
     /// Nothing needs the data in this range any more.
     Release(KeyRange),
     /// Precedes an import whose sender may have collected up to these points.
-    SpanPoints(SpanPoints),
+    RangeSafePoints(RangeSafePoints),
     /// A pull has written versions of the region up to `max_commit_ts`.
     ImportBound {
         region: RegionId,

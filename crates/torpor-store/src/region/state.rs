@@ -156,7 +156,7 @@ impl RegionState {
         Self { descriptor, range_epoch, summary, merge: None, locks: ThinVec::new() }
     }
 
-    /// Includes the history that the collection point `history_ts` retains.
+    /// Includes the history that the GC safe point `history_ts` retains.
     pub fn get_estimated_bytes(&self, history_ts: Timestamp) -> u64 {
         let DataSummary { measured, written_bytes, .. } = self.summary;
         measured.get_live_bytes()

@@ -30,7 +30,7 @@ impl Replica {
                 if entry.data.is_empty() { awake.empty_entry_count.saturating_add(1) } else { 0 };
             // Applying a change can commit or append more, which must be written first.
             if self.apply_entry(index, &entry.data, context) {
-                self.wake(context).touch(region, context);
+                self.wake(context).mark_touched(region, context);
                 break;
             }
         }

@@ -44,7 +44,7 @@ impl Replica {
         }
         for link in links.iter().filter(|link| link.matched_index < current_index) {
             awake.group.continue_catch_up(link.peer.replica);
-            awake.touch(region, context);
+            awake.mark_touched(region, context);
         }
     }
 }

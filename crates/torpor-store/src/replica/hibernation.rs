@@ -122,7 +122,7 @@ impl Replica {
             uncommitted_rounds: Default::default(),
             deferred_transfer: None,
             catch_up: None,
-            objecting_voters: ThinVec::new(),
+            rejecting_voters: ThinVec::new(),
             empty_entry_count: self.get_empty_entry_count(),
             empty_prefix,
             barriers,

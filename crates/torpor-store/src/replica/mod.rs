@@ -163,7 +163,7 @@ pub(crate) struct Awake {
     /// A `TimeoutNow` that waits until the entries committed in the same batch are applied.
     pub deferred_transfer: Option<Box<(ReplicaId, RaftMessage)>>,
     /// The voters that have called the current campaign outdated.
-    pub objecting_voters: ThinVec<Peer>,
+    pub rejecting_voters: ThinVec<Peer>,
     pub catch_up: Option<CatchUp>,
     /// As in [`Hibernated`].
     pub empty_entry_count: u8,

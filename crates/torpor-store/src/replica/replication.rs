@@ -32,7 +32,7 @@ impl Awake {
     }
 
     /// Has the worker collect the group's output at its next flush.
-    pub fn touch(&mut self, region: RegionId, context: &mut Context) {
+    pub fn mark_touched(&mut self, region: RegionId, context: &mut Context) {
         if !mem::replace(&mut self.is_touched, true) {
             context.regions.touched.push(region);
         }
@@ -65,7 +65,7 @@ impl Replica {
                 self.send_message(from, notice, &mut context.output);
             }
         } else if message.term < self.get_applied().term {
-            // A delayed message. Its sender learns of the later term from a verdict, or has been removed.
+            // A delayed message. Its sender learns of the later term from a claim response, or has been removed.
             return;
         }
         if self.find_replica(from.replica).is_none() {
@@ -78,7 +78,7 @@ impl Replica {
             let region = self.get_region_id();
             let awake = self.wake(context);
             awake.deferred_transfer = Some(Box::new((from.replica, message)));
-            return awake.touch(region, context);
+            return awake.mark_touched(region, context);
         }
         self.update_group(context, |group| group.handle_message(from.replica, message));
     }
@@ -100,7 +100,7 @@ impl Replica {
     ) -> T {
         let region = self.get_region_id();
         let awake = self.wake(context);
-        awake.touch(region, context);
+        awake.mark_touched(region, context);
         let group = &mut awake.group;
         let previous = (group.get_term(), group.get_leader());
         let result = update(group);
@@ -187,7 +187,7 @@ impl Replica {
             && !awake.group.is_leader()
         {
             awake.group.observe_commit(commit);
-            awake.touch(self.state.descriptor.id, context);
+            awake.mark_touched(self.state.descriptor.id, context);
         }
     }
 
@@ -205,7 +205,7 @@ impl Replica {
         if let Activity::Awake(awake) = &mut self.activity {
             awake.group.handle_persisted(position);
             if awake.group.is_leader() {
-                awake.touch(self.state.descriptor.id, context);
+                awake.mark_touched(self.state.descriptor.id, context);
             }
         }
         if let Some((from, message)) = context.log_only_followers.find_deferred_acceptance(self) {
@@ -241,7 +241,7 @@ impl Replica {
         if let Activity::Awake(awake) = &mut self.activity
             && awake.group.has_output()
         {
-            awake.touch(region, context);
+            awake.mark_touched(region, context);
         }
     }
 
@@ -318,7 +318,7 @@ impl Replica {
             .find(|it| !is_offer_urgent(self, *it, &context.sessions, &context.env));
         // If a merge has absorbed the region in this store's absence, no replica is left to reject the claim.
         let may_be_removed = context.env.liveness.status.probation == Some(Probation::AfterAbsence)
-            && self.is_in_doubt(context);
+            && self.needs_membership_check(context);
         let Activity::Awake(awake) = &mut self.activity else { return };
         let links = match &mut self.role {
             Role::Leader { links } => &mut links[..],
@@ -367,15 +367,15 @@ impl Replica {
                             .sessions
                             .record_stalled_voter(link.peer.store, self.state.descriptor.id);
                     }
-                    context.doubts.add(self.state.descriptor.id, context.env.now);
+                    context.membership_checks.add(self.state.descriptor.id, context.env.now);
                     if may_be_removed {
-                        context.doubts.expedite(context.env.now);
+                        context.membership_checks.advance_check_time(context.env.now);
                     }
                     link.has_pulled = false;
                     if pulling_follower != Some(follower) {
                         context.output.counters.increment(Counter::Retransmissions);
                         awake.group.retransmit_if_lost(follower);
-                        awake.touch(self.state.descriptor.id, context);
+                        awake.mark_touched(self.state.descriptor.id, context);
                     }
                 }
                 _ => {}

@@ -20,7 +20,7 @@ use super::prefetch::Prefetched;
 use super::proposer::{Admission, Proposer, make_late_try_error};
 use super::validation::Interruption;
 use crate::Counter;
-use crate::internal::{Asker, DecisionAnswer};
+use crate::internal::{DecisionAnswer, DecisionRequester};
 use crate::io::Token;
 use crate::region::{Command, Lock};
 use crate::worker::Context;
@@ -78,7 +78,7 @@ impl Pipeline {
             if age >= min_age && context.env.now - held.queried_at >= held.query_interval {
                 held.queried_at = context.env.now;
                 self.unanswered_query_count += 1;
-                context.output.request_decision(Asker::Leader(region), attempt, intent);
+                context.output.request_decision(DecisionRequester::Leader(region), attempt, intent);
             }
         }
     }

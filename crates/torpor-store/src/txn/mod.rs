@@ -43,7 +43,7 @@ use crate::internal::DecisionAnswer;
 use crate::io::Token;
 use crate::region::RegionState;
 use crate::replica::{Activity, Replica};
-use crate::worker::{Context, Ticket};
+use crate::worker::{Context, TimestampRequestId};
 
 pub(crate) enum Proposal {
     Commit(Box<Txn>),
@@ -158,7 +158,7 @@ impl Replica {
                 proposer.handle_table_answers();
             }
             let reads = proposer.reserved_reads;
-            awake.touch(self.state.descriptor.id, context);
+            awake.mark_touched(self.state.descriptor.id, context);
             reads
                 .into_iter()
                 .for_each(|(token, read)| context.borrow_reader().start_read(self, token, read));
@@ -289,11 +289,11 @@ impl Replica {
     /// A pipeline lives for one term and epoch, so a timestamp is never used in another.
     pub(crate) fn handle_commit_timestamp(
         &mut self,
-        ticket: Ticket,
+        request_id: TimestampRequestId,
         timestamp: Timestamp,
         context: &mut Context,
     ) {
-        self.with_proposer(context, |proposer| proposer.handle_timestamp(ticket, timestamp));
+        self.with_proposer(context, |proposer| proposer.handle_timestamp(request_id, timestamp));
     }
 
     pub(crate) fn handle_lock_decisions(

@@ -20,7 +20,7 @@ use crate::admin::Administration;
 use crate::io::Token;
 use crate::read::{IndexRequester, hash_key};
 use crate::region::RegionState;
-use crate::worker::Ticket;
+use crate::worker::TimestampRequestId;
 
 pub(crate) enum Waiter {
     /// `reply` is sent if the entry is applied.
@@ -32,8 +32,8 @@ pub(crate) enum Waiter {
 }
 
 pub(super) enum Queued {
-    /// Without a ticket, it only waits for its turn.
-    Proposal { submission: Submission, ticket: Option<Ticket> },
+    /// Without a request ID, it only waits for its turn.
+    Proposal { submission: Submission, request_id: Option<TimestampRequestId> },
     /// A read index that must cover every proposal ahead of it.
     Read(IndexRequester),
 }
@@ -106,7 +106,7 @@ impl Queued {
 }
 
 pub(crate) struct Pipeline {
-    /// In order of arrival. Its first element has a ticket.
+    /// In order of arrival. Its first element has a request ID.
     pub(super) queue: VecDeque<Queued>,
     /// Each request comes back with what it asked to hold.
     pub(super) table: LockTable<(Submission, Hold)>,
@@ -238,11 +238,14 @@ impl Pipeline {
         self.queue.push_back(queued);
     }
 
-    /// Removes the first element if it holds `expected_ticket`, where `None` matches no ticket.
-    pub(super) fn dequeue(&mut self, expected_ticket: Option<Ticket>) -> Option<Queued> {
+    /// Removes the first element if it holds `expected_request_id`, where `None` matches no request ID.
+    pub(super) fn dequeue(
+        &mut self,
+        expected_request_id: Option<TimestampRequestId>,
+    ) -> Option<Queued> {
         let queued = self.queue.pop_front_if(|queued| match queued {
-            Queued::Proposal { ticket, .. } => *ticket == expected_ticket,
-            Queued::Read(_) => expected_ticket.is_none(),
+            Queued::Proposal { request_id, .. } => *request_id == expected_request_id,
+            Queued::Read(_) => expected_request_id.is_none(),
         })?;
         self.keys.remove(queued.list_keys());
         Some(queued)

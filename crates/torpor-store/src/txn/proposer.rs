@@ -26,7 +26,7 @@ use crate::feed::RecentWrites;
 use crate::io::Token;
 use crate::region::{Command, Effects, RegionState};
 use crate::task::Job;
-use crate::worker::{Context, Ticket, TicketHolder};
+use crate::worker::{Context, TimestampRequestId, TimestampRequester};
 
 /// A failed condition stores no more on a full disk than the deletion of one key could.
 const MAX_FULL_DISK_VALUE_BYTES: usize = MAX_KEY_BYTES;
@@ -73,9 +73,10 @@ impl Proposer<'_> {
                 self.execute(submission, self.context.env.newest_ts);
             }
             _ => {
-                let holder = TicketHolder::Leader(self.descriptor.id);
-                let ticket = needs_timestamp.then(|| self.context.output.tickets.request(holder));
-                self.pipeline.enqueue(Queued::Proposal { submission, ticket });
+                let holder = TimestampRequester::Leader(self.descriptor.id);
+                let request_id =
+                    needs_timestamp.then(|| self.context.output.timestamp_requests.request(holder));
+                self.pipeline.enqueue(Queued::Proposal { submission, request_id });
             }
         }
     }
@@ -93,9 +94,9 @@ impl Proposer<'_> {
                     .any(|span| span.as_single_key().is_none_or(is_written)))
     }
 
-    pub fn handle_timestamp(&mut self, ticket: Ticket, timestamp: Timestamp) {
-        // The ticket is unknown if its proposal has failed, or belongs to an earlier pipeline.
-        let Some(queued) = self.pipeline.dequeue(Some(ticket)) else { return };
+    pub fn handle_timestamp(&mut self, request_id: TimestampRequestId, timestamp: Timestamp) {
+        // The request ID is unknown if its proposal has failed, or belongs to an earlier pipeline.
+        let Some(queued) = self.pipeline.dequeue(Some(request_id)) else { return };
         self.pipeline.has_term_timestamp = true;
         self.process(queued, timestamp);
         while let Some(queued) = self.pipeline.dequeue(None) {
@@ -103,7 +104,7 @@ impl Proposer<'_> {
         }
     }
 
-    /// Only a proposal with a ticket uses `timestamp`.
+    /// Only a proposal with a request ID uses `timestamp`.
     fn process(&mut self, queued: Queued, timestamp: Timestamp) {
         let submission = match queued {
             Queued::Proposal { submission, .. } => submission,
@@ -192,7 +193,7 @@ impl Proposer<'_> {
         }
         // An earlier try's record may have been collected, so its absence proves nothing.
         let is_collected =
-            key.first_try_ms < self.context.env.engine.get_collection_point().first_try_ms;
+            key.first_try_ms < self.context.env.engine.get_gc_safe_point().first_try_ms;
         if !is_collected {
             return Ok(Admission::Admitted(content_hash, Vec::new()));
         }

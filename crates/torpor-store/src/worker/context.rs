@@ -12,7 +12,7 @@ use crate::admin::HistoryEnds;
 use crate::election::Elections;
 use crate::feed::Feeds;
 use crate::leader_check::SessionViews;
-use crate::lifecycle::{Doubts, LogOnlyFollowers, Pulls, RateLimit};
+use crate::lifecycle::{LogOnlyFollowers, MembershipChecks, Pulls, RateLimit};
 use crate::liveness::Liveness;
 use crate::ownership::{RangeOwnership, SharedRangeTable};
 use crate::read::{Reader, Reads};
@@ -53,7 +53,7 @@ pub(crate) struct Context {
     pub stored_logs: StoredLogs,
     pub log_only_followers: LogOnlyFollowers,
     pub ownership: RangeOwnership,
-    pub doubts: Doubts,
+    pub membership_checks: MembershipChecks,
     /// How many leaderships may move back to their preferred stores now.
     pub leader_return_budget: f64,
 
@@ -82,7 +82,7 @@ impl Context {
             stored_logs: StoredLogs::default(),
             log_only_followers: LogOnlyFollowers::default(),
             ownership: RangeOwnership::new(range_table),
-            doubts: Doubts::default(),
+            membership_checks: MembershipChecks::default(),
             leader_return_budget: 0.0,
             regions: RegionSets::default(),
         }

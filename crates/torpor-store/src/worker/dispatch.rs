@@ -9,9 +9,9 @@ use torpor_raft::AppliedEntries;
 
 use super::admission::PendingRequest;
 use super::deferred_messages::PeerMessage;
-use super::{Context, TicketHolder, Worker};
+use super::{Context, TimestampRequester, Worker};
 
-use crate::internal::{Asker, DecisionAnswer, LocalMessage, WorkerEvent};
+use crate::internal::{DecisionAnswer, DecisionRequester, LocalMessage, WorkerEvent};
 
 use crate::lifecycle::{Offer, build_lock_chunk};
 use crate::read::{IndexRequester, check_checksum_request};
@@ -144,8 +144,8 @@ impl Worker {
                     self.handle_message(source, offer);
                 }
             }
-            RegionBody::SnapshotChunk { id, chunk, collection_point, span_points } => {
-                self.handle_snapshot_chunk(region, id, chunk, collection_point, span_points);
+            RegionBody::SnapshotChunk { id, chunk, gc_safe_point, range_safe_points } => {
+                self.handle_snapshot_chunk(region, id, chunk, gc_safe_point, range_safe_points);
             }
             RegionBody::ChunkProbe { id } if self.exports.is_running(from_store, id) => {}
             RegionBody::ChunkProbe { id } => {
@@ -247,25 +247,24 @@ impl Worker {
     fn handle_timestamps(&mut self, first: Timestamp, count: u32) {
         for timestamp in (first.0..first.0 + u64::from(count)).map(Timestamp) {
             self.context.env.newest_ts = self.context.env.newest_ts.max(timestamp);
-            match self.context.output.tickets.take_oldest() {
-                (ticket, TicketHolder::Leader(region)) => {
+            match self.context.output.timestamp_requests.take_oldest() {
+                (request_id, TimestampRequester::Leader(region)) => {
                     self.with_replica(region, |replica, context| {
-                        replica.handle_commit_timestamp(ticket, timestamp, context);
+                        replica.handle_commit_timestamp(request_id, timestamp, context);
                     });
                 }
-                (_, TicketHolder::Read(id)) => self.context.borrow_reader().handle_read_timestamp(
-                    &self.replicas,
-                    id,
-                    timestamp,
-                ),
+                (_, TimestampRequester::Read(id)) => self
+                    .context
+                    .borrow_reader()
+                    .handle_read_timestamp(&self.replicas, id, timestamp),
             }
         }
     }
 
     fn handle_decisions(&mut self, answers: Vec<DecisionAnswer>) {
-        for answers in answers.chunk_by(|left, right| left.asker == right.asker) {
-            match answers[0].asker {
-                Asker::Read(id) => {
+        for answers in answers.chunk_by(|left, right| left.requester == right.requester) {
+            match answers[0].requester {
+                DecisionRequester::Read(id) => {
                     let mut reader = self.context.borrow_reader();
                     for answer in answers {
                         reader.handle_read_decision(
@@ -276,12 +275,14 @@ impl Worker {
                         );
                     }
                 }
-                Asker::AddOrder(region) => self.with_replica(region, |replica, context| {
-                    replica.handle_add_decisions(answers, context)
-                }),
-                Asker::Leader(region) => self.with_replica(region, |replica, context| {
-                    replica.handle_lock_decisions(answers, context)
-                }),
+                DecisionRequester::AddOrder(region) => self
+                    .with_replica(region, |replica, context| {
+                        replica.handle_add_decisions(answers, context)
+                    }),
+                DecisionRequester::Leader(region) => self
+                    .with_replica(region, |replica, context| {
+                        replica.handle_lock_decisions(answers, context)
+                    }),
             }
         }
     }

@@ -10,7 +10,7 @@ use super::Worker;
 use crate::replica::Replica;
 
 /// The replicas in doubt that one round examines.
-const DOUBT_SAMPLE_SIZE: usize = 256;
+const CHECK_SAMPLE_SIZE: usize = 256;
 /// The regions that represent a session's watermark. About a third of them follow the neighbor.
 const SESSION_SAMPLE_SIZE: usize = 16;
 
@@ -41,7 +41,7 @@ impl Worker {
     /// those, and keeps the previous result, so the search converges on one that has stalled.
     pub(super) fn find_slowest_replica(&mut self) -> Option<(SlowestReplica, RegionDescriptor)> {
         let (context, search) = (&self.context, &mut self.slowest_search);
-        let mut doubts = context.doubts.list_regions_from(search.next_doubt);
+        let mut membership_checks = context.membership_checks.list_regions_from(search.next_doubt);
         let slowest = (search.slowest_awake.take().map(|(_, region)| region).into_iter())
             .chain(search.previous_region)
             .chain(
@@ -50,11 +50,11 @@ impl Worker {
                     .list_slowest_regions(&context.env.liveness)
                     .take(SESSION_SAMPLE_SIZE),
             )
-            .chain(doubts.by_ref().take(DOUBT_SAMPLE_SIZE))
+            .chain(membership_checks.by_ref().take(CHECK_SAMPLE_SIZE))
             .filter_map(|region| self.replicas.get(&region))
             .filter(|replica| replica.state.descriptor.has_voter(replica.id))
             .min_by_key(|replica| replica.get_resolved_ts(&context.sessions));
-        search.next_doubt = doubts.next().unwrap_or_default();
+        search.next_doubt = membership_checks.next().unwrap_or_default();
         search.previous_region = slowest.map(|replica| replica.get_region_id());
         slowest.map(|replica| {
             let status = replica.get_status(context);

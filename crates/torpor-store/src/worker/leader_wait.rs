@@ -63,7 +63,7 @@ impl Replica {
                 {
                     self.reconcile(context);
                 }
-                context.elections.timers.expedite_turn(self.get_region_id(), context.env.now);
+                context.elections.timers.advance_turn_time(self.get_region_id(), context.env.now);
                 context.elections.timers.contains(self.get_region_id())
             }
         };

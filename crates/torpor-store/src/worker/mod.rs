@@ -37,13 +37,13 @@ use self::held_appends::HeldAppends;
 use self::inspection::SlowestSearch;
 use self::key_index::KeyIndex;
 use self::leader_wait::{LeaderWaits, MAX_LEADER_WAIT};
-pub(crate) use self::output::{Output, Ticket, TicketHolder};
+pub(crate) use self::output::{Output, TimestampRequestId, TimestampRequester};
 pub use self::prefetch::PrefetchDepth;
 use self::region_costs::RegionCosts;
 use self::round::{MemoryUse, RunningRound};
 use crate::io::{WorkerAction, WorkerInput};
 use crate::lifecycle::{
-    BlockedOffers, Checkpoints, Exports, ImportBounds, LockTransfers, VacancyRequest,
+    BlockedOffers, Checkpoints, Exports, ImportBounds, LockTransfers, RangeReleaseRequest,
 };
 use crate::region::Tombstone;
 use crate::replica::Replica;
@@ -64,7 +64,7 @@ pub struct Worker {
     pub(crate) import_bounds: ImportBounds,
     pub(crate) lock_transfers: LockTransfers,
     /// Since the previous round.
-    pub(crate) vacancy_request: VacancyRequest,
+    pub(crate) range_release_request: RangeReleaseRequest,
     pub(crate) checkpoints: Checkpoints,
     deferred_messages: DeferredMessages,
     held_appends: HeldAppends,
@@ -86,7 +86,7 @@ impl Worker {
             blocked_offers: BlockedOffers::default(),
             import_bounds: ImportBounds::default(),
             lock_transfers: LockTransfers::default(),
-            vacancy_request: VacancyRequest::default(),
+            range_release_request: RangeReleaseRequest::default(),
             checkpoints: Checkpoints::default(),
             deferred_messages: DeferredMessages::new(),
             held_appends: HeldAppends::default(),

@@ -15,7 +15,7 @@ use super::admission::AdmissionControl;
 use super::held_replies::HeldReplies;
 use super::log_writer::LogWriter;
 use super::speed_meter::SpeedMeter;
-use crate::internal::{Asker, ControlEvent, LocalMessage, ToControl};
+use crate::internal::{ControlEvent, DecisionRequester, LocalMessage, ToControl};
 use crate::io::{Token, WorkerAction};
 use crate::read::ReadId;
 use crate::task::{Job, Task};
@@ -24,32 +24,32 @@ use torpor_engine::{CachedEngine, WriteBatch};
 
 /// Numbers a worker's timestamp requests. They are answered in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Ticket(u64);
+pub(crate) struct TimestampRequestId(u64);
 
 #[derive(Clone, Copy)]
-pub(crate) enum TicketHolder {
+pub(crate) enum TimestampRequester {
     Leader(RegionId),
     Read(ReadId),
 }
 
 #[derive(Default)]
-pub(crate) struct Tickets {
-    holders: VecDeque<TicketHolder>,
+pub(crate) struct TimestampRequests {
+    holders: VecDeque<TimestampRequester>,
     answered_count: u64,
     unsent_count: u32,
 }
 
-impl Tickets {
-    pub fn request(&mut self, holder: TicketHolder) -> Ticket {
+impl TimestampRequests {
+    pub fn request(&mut self, holder: TimestampRequester) -> TimestampRequestId {
         self.holders.push_back(holder);
         self.unsent_count += 1;
-        Ticket(self.answered_count + self.holders.len() as u64)
+        TimestampRequestId(self.answered_count + self.holders.len() as u64)
     }
 
-    pub fn take_oldest(&mut self) -> (Ticket, TicketHolder) {
+    pub fn take_oldest(&mut self) -> (TimestampRequestId, TimestampRequester) {
         self.answered_count += 1;
         let holder = self.holders.pop_front().expect("every timestamp was requested");
-        (Ticket(self.answered_count), holder)
+        (TimestampRequestId(self.answered_count), holder)
     }
 }
 
@@ -58,7 +58,7 @@ pub(crate) struct Output {
     pub speed_meter: SpeedMeter,
     pub log: LogWriter,
     pub engine_batch: WriteBatch,
-    pub tickets: Tickets,
+    pub timestamp_requests: TimestampRequests,
     pub held_replies: HeldReplies,
     pub region_reports: Vec<RegionReport>,
     pub needs_extra_round: bool,
@@ -68,7 +68,7 @@ pub(crate) struct Output {
     pub task_guard: Arc<()>,
     pub actions: Vec<WorkerAction>,
     pub worker_index: usize,
-    decision_requests: Vec<(Asker, DecisionRequest)>,
+    decision_requests: Vec<(DecisionRequester, DecisionRequest)>,
     worker_count: usize,
     last_query_id: QueryId,
 }
@@ -80,7 +80,7 @@ impl Output {
             speed_meter: SpeedMeter::default(),
             log: LogWriter::default(),
             engine_batch: WriteBatch::default(),
-            tickets: Tickets::default(),
+            timestamp_requests: TimestampRequests::default(),
             held_replies: HeldReplies::default(),
             region_reports: Vec::new(),
             needs_extra_round: false,
@@ -164,8 +164,13 @@ impl Output {
         self.log.after_sync.actions.extend(self.actions.pop());
     }
 
-    pub fn request_decision(&mut self, asker: Asker, attempt: AttemptId, intent: DecisionIntent) {
-        self.decision_requests.push((asker, DecisionRequest { attempt, intent }));
+    pub fn request_decision(
+        &mut self,
+        requester: DecisionRequester,
+        attempt: AttemptId,
+        intent: DecisionIntent,
+    ) {
+        self.decision_requests.push((requester, DecisionRequest { attempt, intent }));
     }
 
     pub fn flush_engine_batch(&mut self, engine: &CachedEngine) {
@@ -183,9 +188,9 @@ impl Output {
                 self.speed_meter.record_append(now, *sequence, record.len());
             }
         }
-        while self.tickets.unsent_count > 0 {
-            let count = self.tickets.unsent_count.min(MAX_BATCH_LENGTH);
-            self.tickets.unsent_count -= count;
+        while self.timestamp_requests.unsent_count > 0 {
+            let count = self.timestamp_requests.unsent_count.min(MAX_BATCH_LENGTH);
+            self.timestamp_requests.unsent_count -= count;
             self.send_to_control(ControlEvent::RequestTimestamps { count });
         }
         if !self.decision_requests.is_empty() {

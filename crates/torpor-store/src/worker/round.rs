@@ -10,7 +10,7 @@ use torpor_proto::{RegionId, Timestamp};
 use super::round_progress::{RoundProgress, RoundStep};
 use super::{Context, Worker};
 use crate::Counter;
-use crate::election::Fitness;
+use crate::election::LeaderEligibility;
 use crate::internal::{ControlEvent, RoundInput, RoundReport};
 use crate::liveness::Liveness;
 use crate::stored_log::trim_log;
@@ -70,7 +70,7 @@ impl Worker {
         self.context.set_liveness(liveness);
         let Context { sessions, elections, env, .. } = &mut self.context;
         sessions.advance_time(elapsed, &env.liveness, |store| {
-            elections.voter_sets.get_fitness(store) == Fitness::Fit
+            elections.voter_sets.get_eligibility(store) == LeaderEligibility::Fit
         });
         for neighbor in mem::take(&mut round.closed_sessions) {
             self.close_session(neighbor);
@@ -115,13 +115,13 @@ impl Worker {
 
     fn prepare_visits(&mut self, round: &RoundInput, elapsed: Duration) -> Visits {
         self.reconcile_regions();
-        if let Some(collection_point) = round.collection_point {
-            self.context.env.engine.raise_collection_point(collection_point);
+        if let Some(gc_safe_point) = round.gc_safe_point {
+            self.context.env.engine.raise_gc_safe_point(gc_safe_point);
         }
-        if let Some(span_points) = &round.span_points {
-            self.context.env.engine.raise_span_points(span_points);
+        if let Some(range_safe_points) = &round.range_safe_points {
+            self.context.env.engine.raise_range_safe_points(range_safe_points);
         }
-        self.handle_vacancy_request(&round.vacancy_request);
+        self.handle_range_release_request(&round.range_release_request);
         self.check_deferred_creations();
         self.wake_leaders_with_work(elapsed);
         self.advance_replicas();
@@ -138,7 +138,7 @@ impl Worker {
         self.refuse_expired_requests();
         self.check_snapshots();
         self.check_log_only_replicas(log_only_regions);
-        self.check_doubts();
+        self.run_membership_checks();
         self.report_expired_history();
         self.check_retained_copies();
         self.report_region_costs();
@@ -162,7 +162,7 @@ impl Worker {
             neighbors: self.context.sessions.list_neighbors(),
             lagging_stores: self.context.sessions.take_lagging_stores(elapsed, lag_timeout),
             log_only_stores: self.context.log_only_followers.list_stores(&self.replicas),
-            vacancy_request: mem::take(&mut self.vacancy_request),
+            range_release_request: mem::take(&mut self.range_release_request),
             has_stalled_leader: mem::take(&mut self.context.elections.has_stalled_leader),
             has_slow_disk: self.context.probe_disk(round.needs_disk_probe),
             speed_sample: self.context.output.speed_meter.take_sample(self.context.env.now),

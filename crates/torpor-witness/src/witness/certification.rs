@@ -13,7 +13,7 @@ use torpor_proto::routed::Route;
 use torpor_proto::stamp::{CertificationRequest, CertificationResult, Observation};
 use torpor_proto::{MonotonicTime, NodeId};
 
-use super::{Sender, Witness};
+use super::{RollbackDetector, Sender};
 use crate::message::Body;
 use crate::{Action, DIRECT_ANSWER_TIMEOUT, Stamp, Status};
 
@@ -92,7 +92,7 @@ impl Certification {
     }
 }
 
-impl Witness {
+impl RollbackDetector {
     /// Leads to [`Action::PositionsWitnessed`] once the present stamps of this store and of `stores` are
     /// certified. That action also answers the writer's lower sequences.
     pub fn request_certification(

@@ -4,14 +4,14 @@ use bytes::Bytes;
 use torpor_proto::stamp::{Observation, Stamp};
 use torpor_proto::{NodeId, codec};
 
-use super::{Sender, Witness};
+use super::{RollbackDetector, Sender};
 use crate::message::{Body, Message};
 use crate::{Action, StaleReason};
 
-/// Bounds a greeting to about 8 KB. The members have the other lineages.
-const MAX_GREETING_LINEAGE_COUNT: usize = 32;
+/// Bounds a handshake to about 8 KB. The members have the other lineages.
+const MAX_HANDSHAKE_LINEAGE_COUNT: usize = 32;
 
-impl Witness {
+impl RollbackDetector {
     /// Stops this node if a peer has served without log records that this node saw it sync. The two
     /// may have committed entries that the peer and a third replica have replaced since. Raft does
     /// not notice that: it never compares committed entries, and their terms can even be equal.
@@ -49,22 +49,26 @@ impl Witness {
     }
 
     /// Repeats the announcements, which an earlier connection may have lost.
-    pub(super) fn create_greeting_body(&self, to: NodeId) -> Body {
+    pub(super) fn create_handshake_body(&self, to: NodeId) -> Body {
         if !self.has_same_role(to) {
             return Body::Empty;
         }
         let lineages =
             self.peers.list_lineages().filter(|it| it.node != to && self.has_same_role(it.node));
-        Body::Observations(lineages.take(MAX_GREETING_LINEAGE_COUNT).collect())
+        Body::Observations(lineages.take(MAX_HANDSHAKE_LINEAGE_COUNT).collect())
     }
 
     /// A peer of the other role does not stop for a lost stamp, and would never verify this node again. It may
     /// forget an excluded one, since the registration covers every stamp that can be certified.
-    pub(super) fn send_exclusion(&mut self, objector: &Sender, excluded: Stamp) {
-        if !self.has_same_role(objector.node)
+    pub(super) fn send_exclusion(&mut self, rejecting_node: &Sender, excluded: Stamp) {
+        if !self.has_same_role(rejecting_node.node)
             && let Some(end) = self.history.find_end_by_counter(excluded.incarnation.counter)
         {
-            self.send_body(&objector.route, objector.node, Body::Exclusion { excluded, end });
+            self.send_body(
+                &rejecting_node.route,
+                rejecting_node.node,
+                Body::Exclusion { excluded, end },
+            );
         }
     }
 

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use torpor_proto::MonotonicTime;
 
-use super::{Sender, Witness};
+use super::{RollbackDetector, Sender};
 use crate::{RECORD_INTERVAL, Status};
 
 /// A peer that has sent nothing for this long gets no heartbeats, so a removed one costs nothing.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
 
-impl Witness {
+impl RollbackDetector {
     /// A member omits the stores whose heartbeats it has answered.
     pub(super) fn send_heartbeats(&mut self, now: MonotonicTime) {
         let recent_nodes = self.peers.get_recent_nodes(now, CONTACT_TIMEOUT);

@@ -11,9 +11,9 @@ use torpor_proto::routed::{Origin, Routed, RoutedPayload};
 use torpor_proto::stamp::WitnessEpoch;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, codec};
 
-use super::{Sender, Witness};
+use super::{RollbackDetector, Sender};
 use crate::message::{Body, MemberLogEnd, Message};
-use crate::{Action, DIRECT_ANSWER_TIMEOUT, WitnessConfig, WitnessSets};
+use crate::{Action, DIRECT_ANSWER_TIMEOUT, RollbackDetectorConfig, WitnessSets};
 
 /// Both intervals are multiplied by the number of certifying stores in a zone.
 const SEND_INTERVAL: Duration = Duration::from_millis(2);
@@ -43,7 +43,7 @@ impl LoggedEnds {
         &mut self,
         witness: NodeId,
         answer: MemberLogEnd,
-        config: &WitnessConfig,
+        config: &RollbackDetectorConfig,
         sets: &WitnessSets,
     ) -> Option<LogPosition> {
         let scope = (answer.incarnation_counter, answer.epoch);
@@ -101,7 +101,7 @@ impl MemberCertification {
     }
 }
 
-impl Witness {
+impl RollbackDetector {
     /// Leads to [`Action::MemberWitnessed`] at `leader`. This member must have synced its Raft log up to
     /// `position`. A request is repeated only once, through relays, since the log grows ten times a second.
     pub fn certify_member_log(

@@ -3,14 +3,14 @@
 use torpor_proto::stamp::{CertificationResult, Observation};
 use torpor_proto::{MonotonicTime, NodeId};
 
-use super::{Sender, Witness};
+use super::{RollbackDetector, Sender};
 use crate::message::{Body, Probe};
 use crate::startup::RequestKind;
 use crate::{Action, Incarnation, Status, StoreRegistration, ZoneId};
 
-impl Witness {
+impl RollbackDetector {
     /// Ends the wait of a starting node, because an operator states that its disk is current. That is no
-    /// registration, so the node still stops at a witness's objection.
+    /// registration, so the node still stops at a witness's rejection.
     pub fn attest_disk(&mut self, now: MonotonicTime) {
         if self.startup.take().is_some() {
             self.next_record_time = now;
@@ -46,12 +46,12 @@ impl Witness {
     }
 
     /// Syncs the registration first. Otherwise this node could supersede a peer, crash, and stop at that peer's
-    /// objection. A first incarnation supersedes no peer.
+    /// rejection. A first incarnation supersedes no peer.
     fn finish_startup(&mut self) {
         if self.is_syncing_registration() {
             return;
         }
-        self.verdict.registered_counter = self.history.current.counter;
+        self.disk_state.registered_counter = self.history.current.counter;
         if self.history.get_recent_ends().is_empty() {
             self.start_serving();
         } else {
@@ -60,7 +60,7 @@ impl Witness {
     }
 
     pub(super) fn is_syncing_registration(&self) -> bool {
-        self.startup.is_some() && self.verdict.registered_counter == self.history.current.counter
+        self.startup.is_some() && self.disk_state.registered_counter == self.history.current.counter
     }
 
     /// The first heartbeats go out at once, since a member's own zone certifies it only after hearing it serve.

@@ -4,14 +4,14 @@ use torpor_proto::codec::DecodeError;
 use torpor_proto::routed::{Routed, RoutedPayload};
 use torpor_proto::{MonotonicTime, NodeId};
 
-use super::Witness;
+use super::RollbackDetector;
 use crate::{Action, Stamp, Status};
 
-impl Witness {
+impl RollbackDetector {
     /// Handles `routed` from a frame of `from` with `stamp`, in any status. Returns whether the store or the
     /// placement member gets it. At the destination, `is_refused` takes the origin and the payload.
     ///
-    /// Witness messages verify their own origin, and a starting node depends on them. Any other payload
+    /// RollbackDetector messages verify their own origin, and a starting node depends on them. Any other payload
     /// needs a verified sender at every hop.
     pub fn handle_routed(
         &mut self,

@@ -107,7 +107,7 @@ fn leader_restarts_and_serves_if_the_registered_old_disk_has_not_served() {
         !cluster.certify_position(STORES[1]),
         "a stamp that the registered disk lacks is certified"
     );
-    assert_eq!(cluster.get_witness(STORES[1]).get_incarnation().counter, 2);
+    assert_eq!(cluster.get_rollback_detector(STORES[1]).get_incarnation().counter, 2);
     assert!(cluster.certify_position(STORES[1]));
 }
 

@@ -14,8 +14,8 @@ use torpor_proto::raft::LogPosition;
 use torpor_proto::stamp::{CertificationResult, Observation, WitnessEpoch};
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term};
 use torpor_witness::{
-    Action, Recovery, Stamp, StampRegistry, Status, StoreRegistration, Witness, WitnessConfig,
-    WitnessSets, ZoneId,
+    Action, Recovery, RollbackDetector, RollbackDetectorConfig, Stamp, StampRegistry, Status,
+    StoreRegistration, WitnessSets, ZoneId,
 };
 
 pub const MEMBERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -47,8 +47,8 @@ fn list_zones<Zones: FromIterator<(NodeId, ZoneId)>>(nodes: &[NodeId]) -> Zones 
     nodes.iter().map(|node| (*node, get_zone(*node))).collect()
 }
 
-pub fn create_config(node: NodeId, random_id: u64) -> WitnessConfig {
-    WitnessConfig {
+pub fn create_config(node: NodeId, random_id: u64) -> RollbackDetectorConfig {
+    RollbackDetectorConfig {
         node,
         zone: get_zone(node),
         placement_members: list_zones(&MEMBERS),
@@ -68,7 +68,7 @@ struct Frame {
 }
 
 struct Process {
-    witness: Witness,
+    witness: RollbackDetector,
     log: Log<MemoryDisk>,
     has_served: bool,
 }
@@ -163,10 +163,10 @@ impl Cluster {
 
     pub fn attest_disk(&mut self, member: NodeId) {
         let now = self.now;
-        self.get_witness_mut(member).attest_disk(now);
+        self.get_rollback_detector_mut(member).attest_disk(now);
     }
 
-    fn get_witness_mut(&mut self, node: NodeId) -> &mut Witness {
+    fn get_rollback_detector_mut(&mut self, node: NodeId) -> &mut RollbackDetector {
         &mut self.processes.get_mut(&node).unwrap().witness
     }
 
@@ -179,7 +179,7 @@ impl Cluster {
             Stream::Data => Ok(()),
         })
         .unwrap();
-        let config = WitnessConfig {
+        let config = RollbackDetectorConfig {
             placement_members: self.list_known_members(node),
             ..create_config(node, self.random.random())
         };
@@ -217,7 +217,7 @@ impl Cluster {
         self.unlisted_member = Some(member);
         for node in Vec::from_iter(self.processes.keys().copied()) {
             let members = self.list_known_members(node);
-            self.get_witness_mut(node).set_placement_members(members);
+            self.get_rollback_detector_mut(node).set_placement_members(members);
         }
     }
 
@@ -242,12 +242,12 @@ impl Cluster {
         }
     }
 
-    /// Sends the greeting of a new connection.
+    /// Sends the handshake of a new connection.
     pub fn connect_nodes(&mut self, from: NodeId, to: NodeId) {
         self.send_frame(
             from,
             to,
-            Some(NodeMessage::Witness(self.get_witness(from).create_greeting(to))),
+            Some(NodeMessage::Witness(self.get_rollback_detector(from).create_handshake(to))),
         );
     }
 
@@ -298,12 +298,12 @@ impl Cluster {
         log.delete_segments_before(segment).unwrap();
     }
 
-    pub fn get_witness(&self, node: NodeId) -> &Witness {
+    pub fn get_rollback_detector(&self, node: NodeId) -> &RollbackDetector {
         &self.processes[&node].witness
     }
 
     pub fn get_status(&self, node: NodeId) -> Status {
-        self.get_witness(node).get_status()
+        self.get_rollback_detector(node).get_status()
     }
 
     #[track_caller]
@@ -327,7 +327,7 @@ impl Cluster {
         }
         let delay_ms = LATENCY_MS + self.random.random_range(0..=self.max_extra_delay_ms);
         let delivery_time = self.now + Duration::from_millis(delay_ms);
-        let stamp = self.get_witness(from).get_stamp();
+        let stamp = self.get_rollback_detector(from).get_stamp();
         self.frames.push(Frame { from, to, stamp, payload, delivery_time });
     }
 
@@ -361,7 +361,7 @@ impl Cluster {
     fn run_timers(&mut self, node: NodeId) {
         if self.reaches_placement_log(node) {
             let sets = self.sets.clone();
-            self.get_witness_mut(node).adopt_sets(sets);
+            self.get_rollback_detector_mut(node).adopt_sets(sets);
         }
         let Some(Process { witness, .. }) = self.processes.get_mut(&node) else { return };
         if self.now >= witness.poll_timeout() {
@@ -392,14 +392,14 @@ impl Cluster {
                         self.members.iter().filter(|it| !self.cut_links.contains(&(node, **it)));
                     if let Some(&member) = members.find(|it| self.reaches_placement_log(**it)) {
                         let (now, result) = (self.now, self.record_stamps(&request.observations));
-                        self.get_witness_mut(node)
+                        self.get_rollback_detector_mut(node)
                             .handle_certified_stamps(now, member, request, &result);
                     }
                 }
                 Action::RegisterStore(StoreRegistration { store, incarnation, observations }) => {
                     if self.reaches_placement_log(node) {
                         let result = self.record_stamps(&observations);
-                        self.get_witness_mut(node).handle_registered_store(
+                        self.get_rollback_detector_mut(node).handle_registered_store(
                             store,
                             incarnation,
                             result,
@@ -418,7 +418,7 @@ impl Cluster {
                 }
             }
         }
-        if self.get_witness(node).has_actions() {
+        if self.get_rollback_detector(node).has_actions() {
             self.perform_actions(node);
         }
     }

@@ -21,7 +21,10 @@ fn restart_of_every_process_serves_after_a_probe_and_a_registration() {
     // The placement log registers the stores at their next request.
     cluster.run_for(2 * ROUND_TRIP_MS);
     cluster.assert_all_serving();
-    assert!(get_all_nodes().all(|node| cluster.get_witness(node).get_incarnation().counter == 2));
+    assert!(
+        get_all_nodes()
+            .all(|node| cluster.get_rollback_detector(node).get_incarnation().counter == 2)
+    );
 }
 
 #[test]
@@ -121,17 +124,17 @@ fn restart_coordinator(restart_count: usize) -> Cluster {
 }
 
 #[test]
-fn greeting_admits_the_first_frame_after_restarts() {
+fn handshake_admits_the_first_frame_after_restarts() {
     let mut cluster = restart_coordinator(5);
-    let greeting = cluster.get_witness(COORDINATOR).create_greeting(STORES[0]);
-    cluster.send_frame(COORDINATOR, STORES[0], Some(NodeMessage::Witness(greeting)));
+    let handshake = cluster.get_rollback_detector(COORDINATOR).create_handshake(STORES[0]);
+    cluster.send_frame(COORDINATOR, STORES[0], Some(NodeMessage::Witness(handshake)));
     cluster.send_frame(COORDINATOR, STORES[0], None);
     cluster.run_for(LATENCY_MS);
     assert_eq!(cluster.admitted_counts[&(COORDINATOR, STORES[0])], 1);
 }
 
 #[test]
-fn node_without_greeting_is_verified_in_one_round_trip() {
+fn node_without_handshake_is_verified_in_one_round_trip() {
     for restart_count in [1, 40] {
         let mut cluster = restart_coordinator(restart_count);
         for _ in 0..2 {

@@ -9,7 +9,7 @@ use torpor_proto::message::NodeMessage;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::stamp::WitnessEpoch;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term};
-use torpor_witness::{Action, Recovery, Witness, WitnessSets};
+use torpor_witness::{Action, Recovery, RollbackDetector, WitnessSets};
 
 use crate::cluster::{MEMBERS, create_config};
 
@@ -21,7 +21,7 @@ const STEP: Duration = Duration::from_millis(10);
 #[derive(Default)]
 struct LargeCluster {
     now: MonotonicTime,
-    witnesses: BTreeMap<NodeId, Witness>,
+    witnesses: BTreeMap<NodeId, RollbackDetector>,
     certified_index: LogIndex,
 }
 
@@ -57,7 +57,7 @@ impl LargeCluster {
         // Each store asks the member of its zone for a timestamp in every tenth step.
         let step = (self.now.0 / STEP.as_micros() as u64) as u32;
         for store in STORE_IDS.filter(|id| (id + step).is_multiple_of(10)).map(NodeId) {
-            if let Some(stamp) = self.witnesses.get(&store).map(Witness::get_stamp) {
+            if let Some(stamp) = self.witnesses.get(&store).map(RollbackDetector::get_stamp) {
                 let member = MEMBERS[(store.0 as usize - 1) % MEMBERS.len()];
                 self.witnesses.get_mut(&member).unwrap().admit(self.now, store, stamp);
             }

@@ -45,12 +45,17 @@ fn answer_of_the_uninformed_replica_is_not_enough() {
         cluster.start_node(nodes[1]);
         cluster.run_for(3000);
         assert_eq!(cluster.get_status(nodes[1]), Status::Serving);
-        // Otherwise it would relay the objection of a placement member.
+        // Otherwise it would relay the rejection of a placement member.
         cluster.cut_links(nodes[1], get_all_nodes().filter(|node| *node != nodes[2]));
         cluster.start_with_disk(nodes[2], old_disk);
         cluster.run_for(20_000);
         assert_eq!(cluster.get_status(nodes[2]), Status::Starting);
-        assert!(!cluster.get_witness(nodes[2]).get_unanswered_witnesses().any(|n| n == nodes[1]));
+        assert!(
+            !cluster
+                .get_rollback_detector(nodes[2])
+                .get_unanswered_witnesses()
+                .any(|n| n == nodes[1])
+        );
         cluster.heal_links();
         cluster.run_for(100);
         cluster.assert_stale_without_serving(nodes[2]);
@@ -109,9 +114,12 @@ fn copy_from_before_a_restart_is_detected_despite_an_equal_counter() {
     let old_disk = cluster.copy_disk(STORES[0]);
     cluster.start_node(STORES[0]);
     cluster.run_for(200);
-    let incarnation = cluster.get_witness(STORES[0]).get_incarnation();
+    let incarnation = cluster.get_rollback_detector(STORES[0]).get_incarnation();
     cluster.start_with_disk(STORES[0], old_disk);
-    assert_eq!(cluster.get_witness(STORES[0]).get_incarnation().counter, incarnation.counter);
+    assert_eq!(
+        cluster.get_rollback_detector(STORES[0]).get_incarnation().counter,
+        incarnation.counter
+    );
     cluster.start_node(STORES[0]);
     cluster.run_for(100);
     let reason = StaleReason::UnknownIncarnation { witness: MEMBERS[0], incarnation };
@@ -211,7 +219,7 @@ fn answers_of_an_isolated_zone_are_not_enough() {
     cluster.run_for(20_000);
     assert_eq!(cluster.get_status(restored), Status::Starting);
 
-    // The store still reaches only that zone, which now relays the objection.
+    // The store still reaches only that zone, which now relays the rejection.
     cluster.heal_links();
     cluster.cut_links(restored, other_nodes());
     cluster.run_for(200);

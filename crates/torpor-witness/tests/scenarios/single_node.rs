@@ -12,14 +12,14 @@ use torpor_proto::routed::{Origin, Routed, RoutedPayload};
 use torpor_proto::stamp::Observation;
 use torpor_proto::{MonotonicTime, NodeId};
 use torpor_witness::{
-    Action, Incarnation, Recovery, StaleReason, Stamp, StampRegistry, Status, Witness,
+    Action, Incarnation, Recovery, RollbackDetector, StaleReason, Stamp, StampRegistry, Status,
 };
 
 use crate::cluster::{COORDINATOR, MEMBERS, create_config};
 
 const START: MonotonicTime = MonotonicTime(0);
 
-fn start_witness(node: NodeId, records: &[&[u8]]) -> (Witness, Vec<u8>) {
+fn start_witness(node: NodeId, records: &[&[u8]]) -> (RollbackDetector, Vec<u8>) {
     let mut recovery = Recovery::default();
     records.iter().for_each(|record| recovery.replay(record).unwrap());
     let config = create_config(node, records.len() as u64);
@@ -33,7 +33,7 @@ fn create_stamp(counter: u64, position: u64) -> Stamp {
     Stamp { incarnation, position: SyncPosition(position) }
 }
 
-fn flush_record(witness: &mut Witness, second: u64) -> Option<Vec<u8>> {
+fn flush_record(witness: &mut RollbackDetector, second: u64) -> Option<Vec<u8>> {
     witness.flush(START + Duration::from_secs(second));
     witness.drain_actions().find_map(|action| match action {
         Action::AppendLog { record } => Some(record),
@@ -41,7 +41,7 @@ fn flush_record(witness: &mut Witness, second: u64) -> Option<Vec<u8>> {
     })
 }
 
-fn take_payload(witness: &mut Witness) -> Bytes {
+fn take_payload(witness: &mut RollbackDetector) -> Bytes {
     match witness.drain_actions().next() {
         Some(Action::Send { message: NodeMessage::Witness(payload), .. }) => payload,
         action => panic!("expected a message, got {action:?}"),
@@ -95,8 +95,8 @@ fn delayed_frame_of_the_previous_incarnation_revokes_verification() {
     let (mut store, _) = recovery.finish(create_config(COORDINATOR, 7), SyncPosition(5), START);
 
     assert!(member.admit(START, COORDINATOR, previous_stamp(SyncPosition(5))));
-    let greeting = store.create_greeting(MEMBERS[0]);
-    member.handle_message(START, COORDINATOR, store.get_stamp(), &greeting).unwrap();
+    let handshake = store.create_handshake(MEMBERS[0]);
+    member.handle_message(START, COORDINATOR, store.get_stamp(), &handshake).unwrap();
     member.drain_actions().for_each(drop);
     assert!(member.admit(START, COORDINATOR, store.get_stamp()));
     assert!(member.admit(START, COORDINATOR, previous_stamp(SyncPosition(6))));
@@ -191,7 +191,7 @@ fn process_that_resumes_from_a_memory_snapshot_stops_at_a_later_position() {
         COORDINATOR,
         Stamp { position: SyncPosition(2), ..store.get_stamp() }
     ));
-    let greeting = member.create_greeting(COORDINATOR);
-    store.handle_message(START, MEMBERS[0], member.get_stamp(), &greeting).unwrap();
+    let handshake = member.create_handshake(COORDINATOR);
+    store.handle_message(START, MEMBERS[0], member.get_stamp(), &handshake).unwrap();
     assert!(matches!(store.get_status(), Status::Stale(StaleReason::PositionBehind { .. })));
 }

@@ -26,23 +26,22 @@ fn replay_of_collections_visits_no_range() {
     let mut fixture = create_feeds_with_1000_ranges();
     for seconds in 0..900 {
         fixture.collect_history(seconds);
-        assert_eq!(fixture.state.span_points.count_computed_steps(), 0);
+        assert_eq!(fixture.state.range_safe_points.count_computed_steps(), 0);
     }
-    let points = &fixture.state.span_points;
+    let points = &fixture.state.range_safe_points;
     let timestamps =
         ["000069/a", "0000690", "063999/"].map(|key| points.get_key_ts(key.as_bytes()));
     assert_eq!(timestamps, [5, 899, 63].map(build_ts));
 }
 
 #[test]
-fn many_stores_get_many_span_points_in_turns() {
+fn many_stores_get_many_range_safe_points_in_turns() {
     let mut fixture = create_feeds_with_1000_ranges();
     fixture.collect_history(900);
-    let build_point =
-        |round: u64| CollectionPoint { first_try_ms: round * 3000, ..Default::default() };
+    let build_point = |round: u64| GcSafePoint { first_try_ms: round * 3000, ..Default::default() };
     let mut unserved_stores = Vec::from_iter((0..300).map(NodeId));
     for round in 0..130 {
-        let (points, sent_point) = (&fixture.state.span_points, build_point(round));
+        let (points, sent_point) = (&fixture.state.range_safe_points, build_point(round));
         let served_stores = Vec::from_iter((0..300).map(NodeId).filter(|store| {
             points.select_for_store(*store, 300, sent_point, build_point(round + 1)).is_some()
         }));
@@ -53,7 +52,7 @@ fn many_stores_get_many_span_points_in_turns() {
 }
 
 #[test]
-fn lazy_span_points_equal_the_highest_limit_that_each_key_ever_had() {
+fn lazy_range_safe_points_equal_the_highest_limit_that_each_key_ever_had() {
     const KEY_COUNT: u8 = 8;
     for seed in 0..500 {
         let mut random = SmallRng::seed_from_u64(seed);
@@ -62,7 +61,7 @@ fn lazy_span_points_equal_the_highest_limit_that_each_key_ever_had() {
             let ranges = starts.map(|start| KeyRange::new(vec![start], vec![start + 1])).collect();
             Arc::new(FeedDefinition { ranges, ..Default::default() })
         }));
-        let mut points = LazySpanPoints::default();
+        let mut points = LazyRangeSafePoints::default();
         let mut expected = [Timestamp::ZERO; KEY_COUNT as usize];
         for step in 0..random.random_range(1..20) {
             let mut holds = Vec::from_iter(definitions.iter().map(|definition| {
@@ -131,7 +130,7 @@ fn entry_of_an_earlier_format_fails_the_same_shard_in_a_replay() {
     let max_hold = Some(Duration::from_secs(30));
     fixture.create_feed(1000, FeedDefinition { max_hold, ..Default::default() }).unwrap();
     fixture.state.timestamp_bound = build_ts(8200);
-    let point = CollectionPoint { history_ts: build_ts(503), first_try_ms: 0 };
+    let point = GcSafePoint { history_ts: build_ts(503), first_try_ms: 0 };
     for (command, expected_ts) in [
         (Command::CollectHistory(point), None),
         (Command::CollectSpans(point), Some(build_ts(1063))),

@@ -5,7 +5,7 @@ mod survivors;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use torpor_proto::disaster::{Gap, GapSpan, RecoveryStep, RemovedPeers, Survivor};
+use torpor_proto::disaster::{Gap, GapSpan, RecoveryStep, RemovedPeers, SurvivingReplica};
 use torpor_proto::operator::{NodeState, OperatorRequest, OperatorResponse};
 use torpor_proto::region::Peer;
 use torpor_proto::{Error, Key, KeyRange, NodeId, RegionId, Timestamp};
@@ -26,7 +26,7 @@ pub struct LostRegion {
     pub id: RegionId,
     pub range: KeyRange,
     /// The replica to recover from, or the reason why only a restore can replace the region.
-    pub survivor: Result<Survivor, String>,
+    pub survivor: Result<SurvivingReplica, String>,
     /// The peers that the directory lists, but that their stores have removed.
     pub removed_peers: Vec<Peer>,
 }
@@ -153,7 +153,7 @@ impl<N: Network> Router<N> {
         &self,
         lost: &[NodeId],
         gap_ts: Timestamp,
-        survivors: &[(KeyRange, Survivor)],
+        survivors: &[(KeyRange, SurvivingReplica)],
         removed_peers: RemovedPeers,
         timeout: Duration,
     ) -> Result<(), Error> {
@@ -185,14 +185,14 @@ impl<N: Network> Router<N> {
     }
 }
 
-fn is_replica_replaced((range, survivor): &(KeyRange, Survivor)) -> bool {
+fn is_replica_replaced((range, survivor): &(KeyRange, SurvivingReplica)) -> bool {
     survivor.is_replaced_by(range)
 }
 
 /// `regions` are in key order.
 fn select_removed_peers(
     regions: &[LostRegion],
-    survivors: &[(KeyRange, Survivor)],
+    survivors: &[(KeyRange, SurvivingReplica)],
 ) -> RemovedPeers {
     let keys = survivors.iter().flat_map(|(range, it)| [&range.start, &it.descriptor.range.start]);
     let entries = keys.filter_map(|key| {
@@ -204,7 +204,7 @@ fn select_removed_peers(
 
 /// Returns the spans and the survivors of as many regions as one gap holds. Those that replace their
 /// survivor come last, since other regions can need its data.
-fn select_survivors(regions: &[LostRegion]) -> (Vec<GapSpan>, Vec<(KeyRange, Survivor)>) {
+fn select_survivors(regions: &[LostRegion]) -> (Vec<GapSpan>, Vec<(KeyRange, SurvivingReplica)>) {
     let mut survivors = Vec::from_iter(
         regions.iter().filter_map(|it| Some((it.range.clone(), it.survivor.clone().ok()?))),
     );

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use torpor_proto::disaster::{LostRegions, RecoveryStep, Survivor};
+use torpor_proto::disaster::{LostRegions, RecoveryStep, SurvivingReplica};
 use torpor_proto::inspection::{Inspection, KeySearch};
 use torpor_proto::operator::OperatorResponse;
 use torpor_proto::placement::{NodeRole, PlacementResponse};
@@ -25,19 +25,19 @@ struct Search {
     /// The stores of its replicas that are not lost.
     stores: Vec<NodeId>,
     removed_peers: Vec<Peer>,
-    survivor: Option<Survivor>,
+    survivor: Option<SurvivingReplica>,
 }
 
 /// What a store has of one region.
 enum ReplicaState {
-    Present(Box<Survivor>),
+    Present(Box<SurvivingReplica>),
     Removed(ReplicaId),
     /// The store has no data, but can be a member that votes.
     Unknown,
 }
 
 impl ReplicaState {
-    fn into_survivor(self) -> Option<Survivor> {
+    fn into_survivor(self) -> Option<SurvivingReplica> {
         match self {
             Self::Present(survivor) => Some(*survivor),
             Self::Removed(_) | Self::Unknown => None,
@@ -123,7 +123,7 @@ impl<N: Network> Router<N> {
             }
             replicas.extend(state.into_survivor());
         }
-        let is_unreported = replicas.iter().any(|Survivor { descriptor, .. }| {
+        let is_unreported = replicas.iter().any(|SurvivingReplica { descriptor, .. }| {
             descriptor.epoch > region.epoch && descriptor.range.overlaps(&region.range)
         });
         replicas.retain(|replica| has_all_keys(replica, &region));
@@ -183,7 +183,7 @@ impl<N: Network> Router<N> {
         key: &Key,
         store: NodeId,
         timeout: Duration,
-    ) -> Result<Vec<Survivor>, Error> {
+    ) -> Result<Vec<SurvivingReplica>, Error> {
         let request = Request::Inspect(Inspection::ListSurvivors(key.clone()));
         expect_response!(self.call_survivor(store, request, timeout).await?, Response::Survivors)
     }
@@ -232,7 +232,7 @@ impl<N: Network> Router<N> {
 
 impl Search {
     /// Takes the keys of `survivor`, which has the region's first key and ends within it.
-    fn split_first_part(&mut self, survivor: Survivor) -> Self {
+    fn split_first_part(&mut self, survivor: SurvivingReplica) -> Self {
         let mut region = self.region.clone();
         region.range.end = survivor.descriptor.range.end.clone();
         self.region.range.start = region.range.end.clone();
@@ -254,7 +254,10 @@ impl Search {
 }
 
 /// The most recent log has every committed entry of the others.
-fn choose_most_recent(region: &RegionDescriptor, copies: Vec<Survivor>) -> Option<Survivor> {
+fn choose_most_recent(
+    region: &RegionDescriptor,
+    copies: Vec<SurvivingReplica>,
+) -> Option<SurvivingReplica> {
     copies.into_iter().max_by_key(|copy| {
         let log_end = copy.log_end.map(|end| (copy.descriptor.epoch, end.term, end.index));
         // That of a replica can change, and each run must choose the same one.
@@ -263,7 +266,7 @@ fn choose_most_recent(region: &RegionDescriptor, copies: Vec<Survivor>) -> Optio
     })
 }
 
-fn has_all_keys(copy: &Survivor, region: &RegionDescriptor) -> bool {
+fn has_all_keys(copy: &SurvivingReplica, region: &RegionDescriptor) -> bool {
     let range = &copy.descriptor.range;
     range.contains_range(&region.range)
         || (range.contains(&region.range.start) && has_merged_keys(copy, region))
@@ -274,7 +277,7 @@ fn has_all_keys(copy: &Survivor, region: &RegionDescriptor) -> bool {
 ///
 /// The source keeps its start key for life, so the merge has committed if another region has that key.
 /// That took the report of every voter's store that it holds all of the source's data.
-fn has_merged_keys(replica: &Survivor, region: &RegionDescriptor) -> bool {
+fn has_merged_keys(replica: &SurvivingReplica, region: &RegionDescriptor) -> bool {
     let Some((source, merged_range)) = &replica.prepared_merge else { return false };
     *source != region.id
         && merged_range.contains_range(&region.range)
@@ -286,7 +289,7 @@ fn inherit_survivors(searches: &mut [Search]) {
     for index in 1..searches.len() {
         let [previous, search] = &mut searches[index - 1..=index] else { unreachable!() };
         let is_adjacent = previous.region.range.end == search.region.range.start;
-        let has_keys = |replica: &Survivor| {
+        let has_keys = |replica: &SurvivingReplica| {
             replica.descriptor.range.contains_range(&search.region.range)
                 || (is_adjacent && has_merged_keys(replica, &search.region))
         };

@@ -176,8 +176,9 @@ async fn create_export(process: &Process) -> Result<Vec<u8>, Error> {
         // Its data can differ from that of a replica at the same log position.
         inventory.replicas.iter_mut().for_each(|replica| replica.has_unlogged_versions = true);
     }
-    inventory.collection_point = engine.get_collection_point();
-    inventory.span_points = engine.get_span_points_above(Timestamp::ZERO).unwrap_or_default();
+    inventory.gc_safe_point = engine.get_gc_safe_point();
+    inventory.range_safe_points =
+        engine.get_range_safe_points_above(Timestamp::ZERO).unwrap_or_default();
     inventory.newest_ts = inventory.newest_ts.max(get_newest_timestamp(process));
     inventory.is_record_current = process.recovery_state.has_saved_timelines.load(Ordering::SeqCst);
     inventory.timeline_record = read_timelines(process);

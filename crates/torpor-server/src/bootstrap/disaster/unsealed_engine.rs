@@ -1,4 +1,4 @@
-//! The first start of a store whose directory has no seals, as release 0.1.0 wrote it.
+//! The first start of a store whose directory has no generations, as release 0.1.0 wrote it.
 //!
 //! Nothing in those files shows that the engine is an older copy. So the store compares its replicas with those
 //! of every other store, and keeps the resulting [`VoteFloors`] until its logs have reached them.
@@ -17,7 +17,7 @@ use crate::data_directory::{DataDirectory, Membership};
 use crate::node::Node;
 use crate::process::{Process, StartupPhase};
 
-/// Until the first seal, its presence also says that the engine needs no comparison.
+/// Until the first generation, its presence also says that the engine needs no comparison.
 const VOTE_FLOORS_FILE: &str = "engine/VOTE-FLOORS";
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -30,7 +30,7 @@ pub fn trust_engine(directory: &DataDirectory) -> Result<()> {
 /// Waits for every other store, unless the engine is sealed, trusted or compared already.
 pub async fn compare_unsealed_engine(process: &Process, node: &Node) -> Result<()> {
     let directory = &process.data_directory;
-    if directory.has_seals() || directory.get_path().join(VOTE_FLOORS_FILE).exists() {
+    if directory.has_generations() || directory.get_path().join(VOTE_FLOORS_FILE).exists() {
         return Ok(());
     }
     let own_id = node.membership.node;
@@ -77,7 +77,7 @@ async fn fetch_inventory(process: &Process, own: Membership, info: &NodeInfo) ->
     fetch_export(&endpoint, Some(own.node), send_request).await.ok()
 }
 
-/// Returns the floors that the replayed logs have not reached. The directory must have its seals.
+/// Returns the floors that the replayed logs have not reached. The directory must have its generations.
 pub fn load_vote_floors(directory: &DataDirectory, recovery: &Recovery) -> Result<VoteFloors> {
     let Some(mut floors) = directory.read_file::<VoteFloors>(VOTE_FLOORS_FILE)? else {
         return Ok(VoteFloors::default());

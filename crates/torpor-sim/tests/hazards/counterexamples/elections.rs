@@ -29,7 +29,7 @@ fn delayed_pre_vote_does_not_depose_a_leader_that_answers_again() {
     }
 }
 
-/// Only `second` knows that it has timestamps again, so each candidate ranks itself first by fitness and ID.
+/// Only `second` knows that it has timestamps again, so each candidate ranks itself first by eligibility and ID.
 #[test]
 fn crossing_pre_votes_split_no_vote_although_the_views_differ() {
     run_script(|script| {

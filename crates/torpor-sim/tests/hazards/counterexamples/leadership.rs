@@ -202,7 +202,7 @@ fn leader_that_commits_nothing_resolves_nothing() {
     });
 }
 
-/// The successor's claim is examined before the verdicts, so the leader is still attached.
+/// The successor's claim is examined before the claim responses, so the leader is still attached.
 #[test]
 fn leader_that_steps_down_without_waking_leaves_its_feed_group() {
     run_script(|script| {

@@ -214,7 +214,7 @@ fn pull_that_the_log_has_overtaken_brings_back_no_deleted_key() {
 }
 
 #[test]
-fn feed_that_starts_below_the_collection_point_fails() {
+fn feed_that_starts_below_the_gc_safe_point_fails() {
     run_script_with_config(create_collection_config(), |script| {
         let progress = FeedProgress::starting_after(script.fetch_timestamp());
         script.put_value("collected");
@@ -252,7 +252,7 @@ fn rebuilt_replica_keeps_the_term_of_its_vote() {
 fn replica_refuses_the_history_that_its_snapshot_lacks() {
     run_script_with_config(create_collection_config(), |script| {
         let follower = script.followers[0];
-        // Only the snapshot can then raise the follower's collection point.
+        // Only the snapshot can then raise the follower's GC safe point.
         script.cut_links(follower, NodeSet::MEMBERS);
         let cut = script.cut_links(follower, script.get_stores());
         let collected_ts = script.put_value("collected");

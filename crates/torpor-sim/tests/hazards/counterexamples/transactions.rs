@@ -89,7 +89,7 @@ fn read_does_not_take_an_expired_attempt_for_an_aborted_one() {
 }
 
 #[test]
-fn snapshot_below_the_collection_point_conflicts_with_a_collected_deletion() {
+fn snapshot_below_the_gc_safe_point_conflicts_with_a_collected_deletion() {
     run_script_with_config(create_collection_config(), |script| {
         let read_ts = script.fetch_timestamp();
         assert_eq!(script.read_value(script.leader, At(read_ts)).unwrap(), "old");
@@ -170,13 +170,13 @@ fn identity_that_is_reused_with_other_contents_is_refused() {
 }
 
 #[test]
-fn scan_below_a_span_point_conflicts_with_a_collected_change() {
+fn scan_below_a_range_safe_point_conflicts_with_a_collected_change() {
     assert_collected_change_conflicts(1);
 }
 
 /// The validation reads the change index instead of so many rows.
 #[test]
-fn long_scan_below_a_span_point_conflicts_with_a_collected_change() {
+fn long_scan_below_a_range_safe_point_conflicts_with_a_collected_change() {
     assert_collected_change_conflicts(5000);
 }
 

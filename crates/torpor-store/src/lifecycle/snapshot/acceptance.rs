@@ -183,7 +183,7 @@ impl Worker {
         let Some(replica) = self.replicas.get_mut(&region) else { return };
         if replica.is_log_only() {
             self.context.output.counters.increment(Counter::ReplicasDiscarded);
-            self.vacancy_request.is_needed = true;
+            self.range_release_request.is_needed = true;
             replica.retain_keys(Some(offer.get_range()), &mut self.context);
             return replica.set_held_data(HeldData::Nothing, &mut self.context);
         }

@@ -16,9 +16,9 @@ use crate::worker::Worker;
 /// The most offers that one worker keeps until their ranges are vacant.
 const MAX_BLOCKED_OFFERS: usize = 256;
 /// After this many rounds, an offer that a majority needs displaces an outdated holder of its range.
-const URGENT_VACANCY_ROUNDS: u32 = 3;
+const URGENT_RANGE_RELEASE_ROUNDS: u32 = 3;
 /// The same for any other offer to a voter, whose leader repeats it meanwhile.
-const VACANCY_ROUNDS: u32 = 20;
+const RANGE_RELEASE_ROUNDS: u32 = 20;
 /// No source repeats its offer to a log-only replica, until that asks again after this time.
 const LOG_ONLY_OFFER_LIFETIME: Duration = Duration::from_secs(5);
 
@@ -135,14 +135,15 @@ impl Worker {
         }
         let context = &mut self.context;
         context.output.counters.increment(Counter::SnapshotsBlocked);
-        self.vacancy_request.add_offer(descriptor.epoch, descriptor.range.clone());
+        self.range_release_request.add_offer(descriptor.epoch, descriptor.range.clone());
         // The holder's own leader gets some time to update it, which keeps its data.
-        let round_count = if is_urgent { URGENT_VACANCY_ROUNDS } else { VACANCY_ROUNDS };
+        let round_count =
+            if is_urgent { URGENT_RANGE_RELEASE_ROUNDS } else { RANGE_RELEASE_ROUNDS };
         if offer.is_for_voter()
             && context.env.now - blocked_at >= context.env.get_rounds(round_count)
         {
             let (epoch, range) = (descriptor.epoch, descriptor.range.clone());
-            self.vacancy_request.add_urgent_region(descriptor.id, epoch, range);
+            self.range_release_request.add_urgent_region(descriptor.id, epoch, range);
         }
         if self.blocked_offers.offers.len() < MAX_BLOCKED_OFFERS {
             let blocked = BlockedOffer { offer, blocked_at, received_at };

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use torpor_proto::message::{QueryId, RegionBody, RegionMessage, SnapshotPull};
-use torpor_proto::placement::CollectionPoint;
+use torpor_proto::placement::GcSafePoint;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::region::Peer;
-use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{KeyRange, NodeId, RegionId, ReplicaId, Timestamp};
 
 use super::{FIRST_CHUNK_DIVISOR, MAX_LEARNER_CHUNK_BYTES, MAX_VOTER_CHUNK_BYTES};
@@ -32,34 +32,34 @@ pub(crate) struct Export {
 }
 
 pub(crate) fn build_refusal(pull: &SnapshotPull) -> RegionBody {
-    let SnapshotPull { id, collection_point, .. } = *pull;
-    RegionBody::SnapshotChunk { id, chunk: None, collection_point, span_points: None }
+    let SnapshotPull { id, gc_safe_point, .. } = *pull;
+    RegionBody::SnapshotChunk { id, chunk: None, gc_safe_point, range_safe_points: None }
 }
 
-/// Returns the collection point, and the span points of `range` if any key's is higher.
+/// Returns the GC safe point, and the range safe points of `range` if any key's is higher.
 pub(super) fn get_range_points(
     engine: &(impl HistoryBounds + ?Sized),
     range: &KeyRange,
-) -> (CollectionPoint, Option<SpanPoints>) {
+) -> (GcSafePoint, Option<RangeSafePoints>) {
     let (earlier_point, _) = engine.get_history_bounds(Timestamp::MAX);
-    let (point, span_points) = engine.get_history_bounds(earlier_point.history_ts);
-    (point, span_points.map(|points| points.restrict_to(range)))
+    let (point, range_safe_points) = engine.get_history_bounds(earlier_point.history_ts);
+    (point, range_safe_points.map(|points| points.restrict_to(range)))
 }
 
 /// Takes the result of [`get_range_points`]. No deletion above the returned timestamp is collected.
 pub(super) fn get_collected_ts(
-    point: CollectionPoint,
-    span_points: &Option<SpanPoints>,
+    point: GcSafePoint,
+    range_safe_points: &Option<RangeSafePoints>,
 ) -> Timestamp {
-    span_points.iter().map(SpanPoints::get_max_ts).fold(point.history_ts, Timestamp::max)
+    range_safe_points.iter().map(RangeSafePoints::get_max_ts).fold(point.history_ts, Timestamp::max)
 }
 
 /// A collected deletion takes the key's earlier versions with it. If it follows the offer, the receiver
 /// cannot detect it, and would install the offer's state over a stale version.
 fn may_hide_later_deletion(source: &Replica, pull: &SnapshotPull, env: &Environment) -> bool {
-    let (own_point, own_span_points) = get_range_points(&env.engine, &pull.range);
-    let history_ts = get_collected_ts(own_point, &own_span_points)
-        .max(get_collected_ts(pull.collection_point, &pull.span_points));
+    let (own_point, own_range_safe_points) = get_range_points(&env.engine, &pull.range);
+    let history_ts = get_collected_ts(own_point, &own_range_safe_points)
+        .max(get_collected_ts(pull.gc_safe_point, &pull.range_safe_points));
     pull.since > Timestamp::ZERO
         && pull.until < history_ts.min(source.state.summary.newest_delete_ts)
 }
@@ -111,9 +111,9 @@ impl Exports {
 
 impl Export {
     pub fn run(self, engine: &dyn Engine) -> TaskOutput {
-        let SnapshotPull { id, range, since, until, cursor, collection_point, .. } = self.pull;
-        engine.raise_collection_point(collection_point);
-        self.pull.span_points.inspect(|points| engine.raise_span_points(points));
+        let SnapshotPull { id, range, since, until, cursor, gc_safe_point, .. } = self.pull;
+        engine.raise_gc_safe_point(gc_safe_point);
+        self.pull.range_safe_points.inspect(|points| engine.raise_range_safe_points(points));
         let get_points = || get_range_points(engine, &range);
         // The receiver takes on the returned points, so the chunk must have been filtered by them.
         let body = loop {
@@ -123,8 +123,8 @@ impl Export {
             let chunk =
                 engine.export_chunk(&range, since, until, &cursor, self.byte_limit).map(Box::new);
             if get_points() == points {
-                let (collection_point, span_points) = points;
-                break RegionBody::SnapshotChunk { id, chunk, collection_point, span_points };
+                let (gc_safe_point, range_safe_points) = points;
+                break RegionBody::SnapshotChunk { id, chunk, gc_safe_point, range_safe_points };
             }
         };
         let message = RegionMessage::new(self.region, self.from, self.to.replica, body);

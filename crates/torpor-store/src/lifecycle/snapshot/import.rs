@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use torpor_proto::message::{DataChunk, QueryId};
-use torpor_proto::placement::CollectionPoint;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::placement::GcSafePoint;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::{RegionId, Timestamp, codec};
 
 use super::PendingTable;
@@ -32,9 +32,9 @@ pub(crate) struct Import {
     pub id: QueryId,
     pub chunk: Box<DataChunk>,
     /// The point by which the sender filtered the chunk. It is at least the request's.
-    pub collection_point: CollectionPoint,
+    pub gc_safe_point: GcSafePoint,
     /// The chunk can also lack what is collected at or below these.
-    pub span_points: Option<SpanPoints>,
+    pub range_safe_points: Option<RangeSafePoints>,
     /// Up to this timestamp, each deletion in the engine that hides a version of the chunk is in the chunk.
     pub complete_ts: Timestamp,
     pub permit: ImportPermit,
@@ -52,7 +52,7 @@ pub(crate) struct ImportResult {
 
 #[derive(Debug)]
 pub(crate) struct ImportedChunk {
-    /// An encoded [`LogItem::Import`], after the encoded span points, if there are any. A table has none.
+    /// An encoded [`LogItem::Import`], after the encoded range safe points, if there are any. A table has none.
     pub log_items: Vec<Vec<u8>>,
     pub byte_count: usize,
     pub next_cursor: Option<Bytes>,
@@ -67,8 +67,8 @@ impl Import {
         let (region, id, next_cursor) = (self.region, self.id, self.chunk.next_cursor.take());
         let byte_count = codec::count_encoded_bytes(&self.chunk);
         engine.wait_for_capacity();
-        engine.raise_collection_point(self.collection_point);
-        self.span_points.iter().for_each(|points| engine.raise_span_points(points));
+        engine.raise_gc_safe_point(self.gc_safe_point);
+        self.range_safe_points.iter().for_each(|points| engine.raise_range_safe_points(points));
         // A table needs no permit. Its pull holds the range, or has released it to a deletion that waits for
         // this task. And no deletion in it can be collected before the older versions have arrived.
         let log_items = match self.table.take() {
@@ -84,13 +84,14 @@ impl Import {
 
     /// Returns the log items, if the engine has taken the chunk.
     fn write_chunk(self, engine: &dyn Engine) -> Option<Vec<Vec<u8>>> {
-        let Self { region, chunk, collection_point, span_points, complete_ts, permit, .. } = self;
-        let item = LogItem::Import { region, chunk, collection_point };
+        let Self { region, chunk, gc_safe_point, range_safe_points, complete_ts, permit, .. } =
+            self;
+        let item = LogItem::Import { region, chunk, gc_safe_point };
         let log_item = codec::encode(&item);
         let LogItem::Import { chunk, .. } = item else { unreachable!("the item was just built") };
         let mut log_items = Vec::new();
-        if let Some(points) = span_points.clone() {
-            log_items.push(codec::encode(&LogItem::SpanPoints(points)));
+        if let Some(points) = range_safe_points.clone() {
+            log_items.push(codec::encode(&LogItem::RangeSafePoints(points)));
         }
         log_items.push(log_item);
         let is_revoked = permit.is_revoked.lock();
@@ -98,8 +99,8 @@ impl Import {
         let is_written = !*is_revoked
             && engine.write_unless_collected(
                 WriteBatch::from_chunk(*chunk),
-                collection_point.history_ts.max(complete_ts),
-                &span_points.unwrap_or_default(),
+                gc_safe_point.history_ts.max(complete_ts),
+                &range_safe_points.unwrap_or_default(),
             );
         is_written.then_some(log_items)
     }
@@ -114,8 +115,7 @@ mod tests {
     use crate::Recovery;
     use torpor_engine::MemoryEngine;
 
-    const PAST_DELETION: CollectionPoint =
-        CollectionPoint { history_ts: Timestamp(2), first_try_ms: 0 };
+    const PAST_DELETION: GcSafePoint = GcSafePoint { history_ts: Timestamp(2), first_try_ms: 0 };
 
     /// Returns the two chunks of a key that was written at timestamp 1, and deleted at timestamp 2.
     fn export_deleted_key() -> [Import; 2] {
@@ -133,14 +133,14 @@ mod tests {
                 source.export_chunk(&range, Timestamp::ZERO, Timestamp::MAX, &position, 1).unwrap(),
             );
             cursor.clone_from(&chunk.next_cursor);
-            let (region, collection_point) = Default::default();
+            let (region, gc_safe_point) = Default::default();
             let id = QueryId { incarnation: 0, sequence: 0 };
             Import {
                 region,
                 id,
                 chunk,
-                collection_point,
-                span_points: None,
+                gc_safe_point,
+                range_safe_points: None,
                 complete_ts: Timestamp::ZERO,
                 permit: ImportPermit::default(),
                 table: None,
@@ -149,21 +149,21 @@ mod tests {
     }
 
     #[test]
-    fn chunk_that_the_collection_point_has_passed_is_not_written() {
+    fn chunk_that_the_gc_safe_point_has_passed_is_not_written() {
         let (engine, [first, second]) = (MemoryEngine::new(), export_deleted_key());
         assert!(first.run(&engine).imported.is_some());
-        engine.raise_collection_point(PAST_DELETION);
+        engine.raise_gc_safe_point(PAST_DELETION);
         assert!(second.run(&engine).imported.is_none());
         assert!(!engine.has_data(&KeyRange::default()));
     }
 
     #[test]
-    fn chunk_that_the_span_point_of_its_key_has_passed_is_not_written() {
+    fn chunk_that_the_range_safe_point_of_its_key_has_passed_is_not_written() {
         for (held_key, is_expected) in [(b"a", true), (b"b", false)] {
             let (engine, [first, second]) = (MemoryEngine::new(), export_deleted_key());
             assert!(first.run(&engine).imported.is_some());
             let held_ranges = [KeyRange::from_key(held_key)];
-            engine.raise_span_points(&SpanPoints::from_ranges(
+            engine.raise_range_safe_points(&RangeSafePoints::from_ranges(
                 &held_ranges,
                 Timestamp::ZERO,
                 Timestamp(2),
@@ -174,10 +174,10 @@ mod tests {
     }
 
     #[test]
-    fn chunk_that_is_complete_at_the_collection_point_is_written_with_its_deletion() {
+    fn chunk_that_is_complete_at_the_gc_safe_point_is_written_with_its_deletion() {
         let (engine, [first, second]) = (MemoryEngine::new(), export_deleted_key());
         first.run(&engine);
-        engine.raise_collection_point(PAST_DELETION);
+        engine.raise_gc_safe_point(PAST_DELETION);
         assert!(Import { complete_ts: Timestamp(2), ..second }.run(&engine).imported.is_some());
         assert_eq!(engine.get(b"a", Timestamp::MAX).and_then(|version| version.value), None);
     }
@@ -198,7 +198,7 @@ mod tests {
         let log_items = second.run(&*engine).imported.unwrap().log_items;
         let items =
             Vec::from_iter(log_items.iter().map(|it| codec::decode::<LogItem>(it).unwrap()));
-        engine.raise_collection_point(PAST_DELETION);
+        engine.raise_gc_safe_point(PAST_DELETION);
         let mut recovery = Recovery::new(engine.clone()).unwrap();
         recovery.replay_log(|visit| visit(&codec::encode(&items))).unwrap();
         assert_eq!(engine.get(b"a", Timestamp::MAX).and_then(|version| version.value), None);

@@ -4,8 +4,8 @@ use std::mem;
 use std::sync::Arc;
 
 use torpor_proto::message::{DataChunk, QueryId, RegionBody};
-use torpor_proto::placement::CollectionPoint;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::placement::GcSafePoint;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::{LogIndex, RegionId, Timestamp};
 use torpor_raft::{AppliedEntries, RaftGroup, ReadRequest};
 
@@ -25,27 +25,35 @@ impl Worker {
         region: RegionId,
         id: QueryId,
         chunk: Option<Box<DataChunk>>,
-        collection_point: CollectionPoint,
-        span_points: Option<SpanPoints>,
+        gc_safe_point: GcSafePoint,
+        range_safe_points: Option<RangeSafePoints>,
     ) {
         let Context { pulls, env, output, .. } = &mut self.context;
         let Some(Pull { offer, since, .. }) = pulls.finish_request(region, id) else { return };
         let chunk = chunk.filter(|chunk| chunk.is_valid_for(offer.get_range()));
         let Some(chunk) = chunk else { return self.context.abandon_pull(region) };
-        let collected_ts = super::export::get_collected_ts(collection_point, &span_points);
+        let collected_ts = super::export::get_collected_ts(gc_safe_point, &range_safe_points);
         // The sender may have collected a deletion, and this replica may hold the deleted version.
         if since.is_some_and(|since| offer.may_lack_deletion(since, collected_ts)) {
             let pull = pulls.remove_pull(region).expect("the pull was just found");
             return self.discard_outdated_replica(&pull.offer);
         }
         let mut complete_ts = offer.state.get_complete_ts();
-        // The collection point has passed an idle region's last commit, and rises during a slow transfer.
+        // The GC safe point has passed an idle region's last commit, and rises during a slow transfer.
         if self.import_bounds.raise_bound(region, &chunk, output) <= complete_ts {
             complete_ts = Timestamp::MAX;
         }
         let (permit, table) = (pulls.start_import(region, id), pulls.select_table(region, env));
-        let import =
-            Import { region, id, chunk, collection_point, span_points, complete_ts, permit, table };
+        let import = Import {
+            region,
+            id,
+            chunk,
+            gc_safe_point,
+            range_safe_points,
+            complete_ts,
+            permit,
+            table,
+        };
         if import.is_ingestion() {
             output.counters.increment(Counter::TableIngestions);
         }
@@ -77,8 +85,8 @@ impl Worker {
             region,
             id,
             chunk,
-            collection_point: CollectionPoint::default(),
-            span_points: None,
+            gc_safe_point: GcSafePoint::default(),
+            range_safe_points: None,
             // The log has every later deletion.
             complete_ts: Timestamp::MAX,
             permit: pulls.start_import(region, id),

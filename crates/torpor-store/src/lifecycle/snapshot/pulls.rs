@@ -166,7 +166,7 @@ impl Pulls {
             pull.last_request_at = env.now;
             pull.chunk_size.factor = pull.chunk_size.factor.min(max_factor);
             pull.request = Some(ChunkRequest { id, sent_at: env.now, probe_at, is_counted: true });
-            let (collection_point, span_points) =
+            let (gc_safe_point, range_safe_points) =
                 super::export::get_range_points(&env.engine, offer.get_range());
             let body = RegionBody::SnapshotPull(Box::new(SnapshotPull {
                 id,
@@ -177,8 +177,8 @@ impl Pulls {
                 until: offer.state.summary.newest_commit_ts,
                 cursor: pull.cursor.clone(),
                 size_factor: pull.chunk_size.factor,
-                collection_point,
-                span_points,
+                gc_safe_point,
+                range_safe_points,
             }));
             output.send_after_sync(offer.source.store, offer.address_reply(body));
         }
@@ -195,7 +195,7 @@ impl Pulls {
             .get_mut(&region)
             .filter(|pull| pull.since.is_none() && !pull.has_table_failed)?;
         let is_large =
-            pull.offer.state.get_estimated_bytes(env.engine.get_collection_point().history_ts)
+            pull.offer.state.get_estimated_bytes(env.engine.get_gc_safe_point().history_ts)
                 >= env.config.tuning.min_table_bytes;
         is_large.then(|| pull.table.get_or_insert_default().clone())
     }

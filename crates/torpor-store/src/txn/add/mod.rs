@@ -21,7 +21,7 @@ use super::prefetch::Prefetched;
 use super::proposer::Proposer;
 use super::validation::Interruption;
 use crate::Counter;
-use crate::internal::{Asker, DecisionAnswer};
+use crate::internal::{DecisionAnswer, DecisionRequester};
 use crate::replica::Replica;
 use crate::task::Job;
 use crate::worker::Context;
@@ -161,7 +161,7 @@ impl Proposer<'_> {
                         let output = &mut self.context.output;
                         output.counters.increment(Counter::AddOrderQueries);
                         output.request_decision(
-                            Asker::AddOrder(region),
+                            DecisionRequester::AddOrder(region),
                             attempt,
                             DecisionIntent::Query,
                         );

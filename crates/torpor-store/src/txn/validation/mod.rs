@@ -74,7 +74,7 @@ pub(super) fn is_condition_met(condition: &Condition, version: Option<&Version>)
     }
 }
 
-/// `newest` is that of the only key of `span`. A deletion below the key's collection point may be gone, so
+/// `newest` is that of the only key of `span`. A deletion below the key's GC safe point may be gone, so
 /// an absent key then counts as changed. The newest version of a present key is never collected.
 pub(super) fn is_key_changed(
     span: &KeyRange,

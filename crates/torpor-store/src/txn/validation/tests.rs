@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use torpor_engine::{Engine, MemoryEngine, WriteBatch};
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::request::ClientId;
-use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{LogIndex, NodeId, RegionId, ReplicaId};
 
 use super::*;
@@ -163,10 +163,14 @@ fn prefetch_is_repeated_after_another_try_has_recorded_an_outcome() {
 }
 
 #[test]
-fn absent_key_counts_as_changed_only_below_its_span_point() {
+fn absent_key_counts_as_changed_only_below_its_range_safe_point() {
     let engine: &dyn Engine = &MemoryEngine::new();
     let spans = [b"a", b"b"].map(|key| KeyRange::from_key(key));
-    engine.raise_span_points(&SpanPoints::from_ranges(&spans[..1], Timestamp::ZERO, Timestamp(5)));
+    engine.raise_range_safe_points(&RangeSafePoints::from_ranges(
+        &spans[..1],
+        Timestamp::ZERO,
+        Timestamp(5),
+    ));
     for (read_ts, expected) in [(4, [false, true]), (5, [false, false])] {
         let is_changed = |span| is_key_changed(span, None, Timestamp(read_ts), engine);
         assert_eq!(spans.each_ref().map(is_changed), expected);

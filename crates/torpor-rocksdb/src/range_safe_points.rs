@@ -1,23 +1,23 @@
-//! The engine's copies of the [`SpanPoints`].
+//! The engine's copies of the [`RangeSafePoints`].
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::RwLock;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::{KeyRange, Timestamp};
 
 use crate::format::{Bounds, EngineKey, VERSION_SPACE};
 
 #[derive(Default)]
-pub struct SharedSpanPoints {
-    points: RwLock<SpanPoints>,
+pub struct SharedRangeSafePoints {
+    points: RwLock<RangeSafePoints>,
     /// Of any key. It spares every recent read the lock.
     max_ts: AtomicU64,
 }
 
-impl SharedSpanPoints {
-    pub fn get_points(&self) -> SpanPoints {
+impl SharedRangeSafePoints {
+    pub fn get_points(&self) -> RangeSafePoints {
         self.points.read().clone()
     }
 
@@ -25,7 +25,7 @@ impl SharedSpanPoints {
         Timestamp(self.max_ts.load(SeqCst))
     }
 
-    pub fn raise_to(&self, points: &SpanPoints) {
+    pub fn raise_to(&self, points: &RangeSafePoints) {
         // This comes first, so that it covers whatever `get_points` has returned.
         self.max_ts.fetch_max(points.get_max_ts().0, SeqCst);
         let mut current = self.points.write();
@@ -33,7 +33,7 @@ impl SharedSpanPoints {
     }
 }
 
-/// The collection point of each version key, which a compaction finds without decoding the key.
+/// The GC safe point of each version key, which a compaction finds without decoding the key.
 #[derive(Clone, Default)]
 pub struct VersionPoints {
     pub history_ts: Timestamp,
@@ -43,7 +43,7 @@ pub struct VersionPoints {
 }
 
 impl VersionPoints {
-    pub fn new(history_ts: Timestamp, points: &SpanPoints) -> Self {
+    pub fn new(history_ts: Timestamp, points: &RangeSafePoints) -> Self {
         let steps = points.list_steps().iter().map(|(key, timestamp)| {
             let bounds = Bounds::from_range(VERSION_SPACE, &KeyRange::new(key.clone(), ""));
             (bounds.start, history_ts.max(*timestamp))

@@ -4,22 +4,22 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::placement::CollectionPoint;
+use crate::placement::GcSafePoint;
 use crate::{Error, Key, KeyRange, Timestamp};
 
 /// A timestamp for each key, which never decreases. Reads and feeds of the key below it are refused.
 /// Of the key's versions at or below it, only the newest is needed, and not even that if it is a deletion.
 ///
-/// It matters only where it is above [`CollectionPoint::history_ts`], which is the lowest timestamp
+/// It matters only where it is above [`GcSafePoint::history_ts`], which is the lowest timestamp
 /// that any named feed holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SpanPoints {
+pub struct RangeSafePoints {
     /// Ascending by key. Each timestamp applies from its key up to the next one, and differs from the
     /// previous one. Earlier keys have timestamp zero.
     steps: Arc<[(Key, Timestamp)]>,
 }
 
-impl SpanPoints {
+impl RangeSafePoints {
     /// Gives `inside_ts` to the keys of the sorted and disjoint `ranges`, and `outside_ts` to others.
     pub fn from_ranges(ranges: &[KeyRange], inside_ts: Timestamp, outside_ts: Timestamp) -> Self {
         Self::from_steps(build_range_steps(ranges, inside_ts, outside_ts))
@@ -81,7 +81,7 @@ impl SpanPoints {
     /// Refuses a read of `range`, or the start of its feed, if a key's history may be incomplete.
     pub fn check_history(&self, range: &KeyRange, timestamp: Timestamp) -> Result<(), Error> {
         let history_ts = self.get_range_ts(range);
-        CollectionPoint { history_ts, first_try_ms: 0 }.check_history(timestamp)
+        GcSafePoint { history_ts, first_try_ms: 0 }.check_history(timestamp)
     }
 }
 
@@ -147,17 +147,17 @@ fn combine_steps<'a>(
 mod tests {
     use super::*;
 
-    fn list_timestamps(points: &SpanPoints) -> [u64; 6] {
+    fn list_timestamps(points: &RangeSafePoints) -> [u64; 6] {
         ["a", "b", "bz", "c", "d", "e"].map(|key| points.get_key_ts(key.as_bytes()).0)
     }
 
     /// One feed holds `[b, d)` at 20, and another holds the keys from `c` on at 50.
-    fn build_points() -> SpanPoints {
+    fn build_points() -> RangeSafePoints {
         let holds = [
             (vec![KeyRange::new("b", "d")], Timestamp(20)),
             (vec![KeyRange::new("c", "")], Timestamp(50)),
         ];
-        SpanPoints::default().raise_to_holds(&holds, Timestamp(90))
+        RangeSafePoints::default().raise_to_holds(&holds, Timestamp(90))
     }
 
     #[test]
@@ -170,7 +170,7 @@ mod tests {
     #[test]
     fn merge_never_lowers_a_key_and_joins_equal_steps() {
         let merge_with = |ts| {
-            build_points().merge(&SpanPoints::from_ranges(&[], Timestamp::ZERO, Timestamp(ts)))
+            build_points().merge(&RangeSafePoints::from_ranges(&[], Timestamp::ZERO, Timestamp(ts)))
         };
         assert_eq!(list_timestamps(&merge_with(30)), [90, 30, 30, 30, 50, 50]);
         assert_eq!(merge_with(100).list_steps(), [(Key::new(), Timestamp(100))]);

@@ -1,4 +1,4 @@
-//! The span points of the replicated state, which are computed only when they are read.
+//! The range safe points of the replicated state, which are computed only when they are read.
 //!
 //! The feeds can have 64,000 ranges. A member that replays its log applies thousands of collections
 //! at once, so applying one must not visit those ranges.
@@ -7,8 +7,8 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use torpor_proto::named_feed::FeedDefinition;
-use torpor_proto::placement::CollectionPoint;
-use torpor_proto::span_points::SpanPoints;
+use torpor_proto::placement::GcSafePoint;
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::{NodeId, Timestamp};
 
 use super::list_held_ranges;
@@ -37,24 +37,24 @@ impl SpanCollection {
 
 /// Dereferences to the same points, whenever and however often it has been read before.
 #[derive(Clone, Default)]
-pub(crate) struct LazySpanPoints {
-    base: SpanPoints,
+pub(crate) struct LazyRangeSafePoints {
+    base: RangeSafePoints,
     collection: Arc<SpanCollection>,
     /// `base` after `collection`.
-    result: Arc<OnceLock<SpanPoints>>,
+    result: Arc<OnceLock<RangeSafePoints>>,
 }
 
-impl LazySpanPoints {
+impl LazyRangeSafePoints {
     pub fn apply_collection(&mut self, collection: SpanCollection) {
         if !collection.includes_collection(&self.collection) {
-            self.base = SpanPoints::clone(self);
+            self.base = RangeSafePoints::clone(self);
         }
         (self.collection, self.result) = (collection.into(), Arc::default());
     }
 
     /// Returns the higher timestamp of each key.
-    pub fn merge(&self, other: &SpanPoints) -> Self {
-        SpanPoints::merge(self, other).into()
+    pub fn merge(&self, other: &RangeSafePoints) -> Self {
+        RangeSafePoints::merge(self, other).into()
     }
 
     /// Returns the points to send with the step of `store` from `sent_point` to `point`. Many points
@@ -63,16 +63,16 @@ impl LazySpanPoints {
         &self,
         store: NodeId,
         node_count: usize,
-        sent_point: CollectionPoint,
-        point: CollectionPoint,
-    ) -> Option<SpanPoints> {
+        sent_point: GcSafePoint,
+        point: GcSafePoint,
+    ) -> Option<RangeSafePoints> {
         let slot_ms = self.list_steps().len() as u64 / SENT_STEPS_PER_MS;
-        let get_period = |point: CollectionPoint| {
+        let get_period = |point: GcSafePoint| {
             (point.first_try_ms + u64::from(store.0) * slot_ms)
                 .checked_div(node_count as u64 * slot_ms)
         };
         let is_due = get_period(point).is_none() || get_period(point) != get_period(sent_point);
-        (is_due && self.get_max_ts() > point.history_ts).then(|| SpanPoints::clone(self))
+        (is_due && self.get_max_ts() > point.history_ts).then(|| RangeSafePoints::clone(self))
     }
 
     #[cfg(test)]
@@ -81,16 +81,16 @@ impl LazySpanPoints {
     }
 }
 
-impl From<SpanPoints> for LazySpanPoints {
-    fn from(base: SpanPoints) -> Self {
+impl From<RangeSafePoints> for LazyRangeSafePoints {
+    fn from(base: RangeSafePoints) -> Self {
         Self { base, ..Self::default() }
     }
 }
 
-impl Deref for LazySpanPoints {
-    type Target = SpanPoints;
+impl Deref for LazyRangeSafePoints {
+    type Target = RangeSafePoints;
 
-    fn deref(&self) -> &SpanPoints {
+    fn deref(&self) -> &RangeSafePoints {
         self.result.get_or_init(|| {
             let SpanCollection { history_ts, holds } = &*self.collection;
             let holds = holds.iter().filter(|(_, held_ts)| held_ts < history_ts);
