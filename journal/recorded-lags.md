@@ -51,3 +51,9 @@ The methods are `torpor bench scenario` unless stated. `overload` had `--regions
 | A failover with 2,000,000 replicas | `failover --fault pause --regions 2000000 --rate 5000` | **6.7 s**, and 8.2 s for 26897c9. Two runs on a busier machine had 17.6 s and, at twice the rate, 9.6 s. Both lagged before the fault |
 
 In that failover, only 78,000 elections were won, of 667,000 regions, so the store's return ended the stall. On these cores the elections are the limit, and no change to the consumer reaches 3 s.
+
+## The audit before 0.3.0
+
+Each is one run on seven shared cores that were 93 to 100% busy. None had another violation than lag. At 4eb81b77, eight of ten scenarios passed.
+`many-regions` lagged by 5.5 s under rotating isolation, and `overlapping-faults` by 4.4 s. Neither was diagnosed. At ff7dd3ce, six scenarios ran and passed,
+`overlapping-faults` among them, which shows no fix. `many-regions` was not run again.

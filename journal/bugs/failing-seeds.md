@@ -133,17 +133,20 @@ These remain open.
 | Seeds | Cause |
 | --- | --- |
 | 31002361, 31005656, 51002164 | A store returns, and within 0.4 s the only witness of its zone fails, and another zone too. See [the witness sets](../registration-and-witness-sets.md#a-running-store-that-is-no-witness) |
-| 31002899, 31005995 | After a zone's restore, one of its stores serves and supersedes a store of another zone, while another of its stores is refused. A region of those two [loses its majority](../registration-and-witness-sets.md#what-remains) |
+| 31002899, 31005995, 54000867 | After a zone's restore, one of its stores serves and supersedes a store of another zone, while another of its stores is refused. A region of those two [loses its majority](../registration-and-witness-sets.md#what-remains) |
 | 41004585 | 3.04 s of lag: a new leader inherits a joint configuration, over links of 170 ms |
 | 51000914 | 3.15 s of lag: two elections of the placement leader over a link of up to 200 ms, and then a region's |
 | 52002489 | 3.15 s of lag with a limit of two campaigns. The only voter that could win campaigned 2.5 s after it had refused the other. We infer that it waited for that limit |
 | 8800014, 53000558 | A leader was still rated slow 5 s after a stall, and was replaced once its followers were fit. A budget for that passed the second seed, but made the checker accept 21% of its made-up elections instead of 18%, so it was not kept |
-| 52002432, 53000862, 53000657 | A put across regions is up to 65 ms too slow after an overload, or too few requests succeed during one. Not traced |
+| 52002432, 53000862, 53000657, 54000140 | A put across regions is up to 70 ms too slow after an overload, or too few requests succeed during one. Not traced |
 | 53000652, 53000797 | An election without a budget, while partial cuts keep timestamps from some voters. Not traced further |
 | 53001411 | 3.15 s of lag. Not traced |
+| 54000651 | After the refusal of a restored zone, a new store's join times out. Not traced |
+| 54001117 | An election without a budget. Not traced |
 | 31008681 | Late answers to a read's repeated query, as in 3052 |
 | 41003739 | An election without a budget after a partial cut. Not traced further |
 
 A later build with these fixes failed 8 of 4,000 seeds from 42000000. None is traced: 42000867, 42002652 and 42003525 (recovery), 42003019 (lag), and 42000970, 42001437, 42002092 and 42002475 (elections without a budget).
 
 Of 2,500 seeds from 51000000, 4 failed at 6d6ff110. Of 2,500 from 52000000, 2 failed with the changes to the witness sets.
+Of 2,500 from 53000000, 6 failed at ff7dd3ce, and of 1,600 from 54000000, 4 failed at 99087ba9. No failure of these 9,100 seeds was a loss or a wrong answer.
