@@ -20,7 +20,6 @@ mod feed_sizes;
 mod grpc;
 mod harness;
 mod history_holds;
-mod kafka_sink;
 mod key_value_commands;
 mod late_requests;
 mod minio;

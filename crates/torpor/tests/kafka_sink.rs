@@ -1,4 +1,11 @@
 //! `torpor feed sink` against librdkafka's mock cluster, checked by a consumer that shares no code with it.
+//!
+//! A mock broker that goes down binds its port again, and aborts the process if that fails. It fails while another
+//! thread's child is between `fork` and `exec`, so these tests have their own process and run one at a time.
+
+#[expect(dead_code, reason = "the end-to-end tests use the rest")]
+#[path = "end_to_end/harness.rs"]
+mod harness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
@@ -13,6 +20,7 @@ use rdkafka::producer::DefaultProducerContext;
 use rdkafka::types::{RDKafkaApiKey, RDKafkaRespErr};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use serde_json::{Value, json};
+use tokio::sync::Mutex;
 use torpor_client::{Client, Mutation};
 
 use crate::harness::{TestCluster, parse_timestamp, wait_until};
@@ -20,6 +28,8 @@ use crate::harness::{TestCluster, parse_timestamp, wait_until};
 const TOPIC: &str = "changes";
 const PARTITION_COUNT: usize = 4;
 const BROKER_IDS: [i32; 2] = [1, 2];
+
+static TEST_LOCK: Mutex<()> = Mutex::const_new(());
 
 /// Keyed by commit timestamp and key.
 type Changes = BTreeMap<(u64, String), Value>;
@@ -147,6 +157,7 @@ fn check_partition(partition: usize, records: &[Record], changes: &Changes) {
 
 #[tokio::test]
 async fn nothing_is_missing_below_a_resolved_timestamp_after_kills_under_load() {
+    let _guard = TEST_LOCK.lock().await;
     let (mut cluster, mut kafka) = (TestCluster::start().await, Kafka::start());
     cluster.run("feed create all --shards 3 --shard-by key").await.assert_success();
     let (client, url) = (cluster.connect().await, kafka.url.clone());
@@ -208,6 +219,7 @@ async fn nothing_is_missing_below_a_resolved_timestamp_after_kills_under_load() 
 
 #[tokio::test]
 async fn refused_record_stops_the_sink_and_both_formats_deliver_it_later() {
+    let _guard = TEST_LOCK.lock().await;
     let (cluster, mut kafka) = (TestCluster::start().await, Kafka::start());
     let (client, url) = (cluster.connect().await, kafka.url.clone());
     let row_ts = cluster.put("invoice", "1").await;
