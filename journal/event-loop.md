@@ -44,6 +44,9 @@ Between 30 two-core machines that rule was worse: the median tick fell from 2.9 
 - A loop with a backlog skipped its pause, and so wrote after every batch. It now runs batches for a whole tick, and then writes.
 - The time outside the process counted once, although a starved tunnel doubled the round trip. It now counts three times.
 
+On 21 machines those two changes lengthened the tick from 2.3 to 3.1 ms, but saved no packets: half of the writes to other stores were on
+links too cold for any tick to merge.
+
 With 550,000 offered, the pacers served 291,000 at 81 µs each, and the loops 283,000 to 322,000 at 69 to 79 µs. **So the loop gains
 nothing at saturation**, and the goals of 550,000 at 35 µs, and of 1 ms at 100,000, were missed. The workers alone took 33 to 39 µs.
 
@@ -61,6 +64,8 @@ So a loop now polls for as long as its last iteration took, at most 200 µs, whi
 | None | 19% | 4.7 | 15% | 137 |
 | The present rule | 13% | 2.9 | 33% | 153 |
 | Always 1 ms | 11% | 2.8 | 49% | 165 |
+
+[A later pair of undisturbed runs](performance-of-0.3.0.md#polling-and-workers) showed no gain from polling.
 
 At saturation no stage is single-threaded. With the load generator at 37 µs the machine was full. With one at 28 µs, five loops per
 store ran 11 ms batches while 16% of the machine was idle, and seven served 309,000 instead of 287,000. `cluster up` now starts seven.
