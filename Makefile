@@ -11,7 +11,7 @@ PYTHON_PACKAGE_ROOT := clients/python/src
 
 .PHONY: build dist demo test fault-test mutation-test fuzz upgrade-fixture schemas lint prerequisites clean
 .PHONY: python-environment python-stubs python-lint python-test python-installation-test process-test monitoring-test
-.PHONY: audit-test audit-self-test power-loss-test upgrade-test
+.PHONY: audit-test audit-self-test feature-audit-test power-loss-test upgrade-test
 
 # Leaves the optimized binary at target/release/torpor. The Python client's extension module is part of the
 # same command, because by itself it would compile the shared dependencies again with other features.
@@ -105,6 +105,13 @@ audit-self-test:
 	$(MAKE) audit-test ARGUMENTS="--output-directory target/audit-self-test --scenario partitions \
 		--faults isolate_from_stores --duration 8 --bench-rate 0 --recorder-rate 500"
 	$(PYTHON_BIN)/python tests/audit/run.py --self-test target/audit-self-test/*
+
+# The audit of adds, expiry, watches, the Kafka sink and backups, for about 20 minutes.
+feature-audit-test: build python-environment
+	@scripts/install-prerequisites.sh --process-test
+	@scripts/install-prerequisites.sh --minio
+	$(PYTHON_BIN)/pip install --quiet --disable-pip-version-check confluent-kafka==2.16.1
+	PATH="$$PATH:$(CURDIR)/target/minio/bin" $(RUN_WITH_BINARY) tests/audit/run_features.py $(ARGUMENTS)
 
 # Power losses and disk errors under load, for about 2 minutes. See tests/power_loss/README.md.
 power-loss-test: build python-environment

@@ -18,12 +18,14 @@ The first version wrote chunks in key order. A split leaves both halves on the s
 to three, and the balancer moved two thirds of it. Now the command first places one empty range on each triple of stores, and writes all
 ranges at once. A backup reads such ranges at once too, or that layout would have serialized it.
 
-## Why a restore commits transactions
+## Why a restore first committed transactions
+
+[Tables in the log](tables-in-the-log.md) have since replaced this.
 
 Ingesting a table costs a store about a fifth of the CPU of committing its rows. But a table enters a replica outside its log. Its rows would
 appear below published resolved timestamps, a follower's incremental snapshot would skip them, and a late ingestion could bring back a
 key whose deletion has been collected. Each needs a rule in the replication protocol, and 0.2.0 promises that feeds see restored rows.
-That was not built, so **a restore misses its target of 100 MB/s for each store**; see [the figures](../docs/performance.md#backups-and-repair).
+That was not built, so a restore missed its target of 100 MB/s for each store.
 
 | One run each, 2 GB on three stores, `--memory 256MB` | Before (8052d491, a directory) | After (cccb1a6f, a bucket) |
 | --- | --- | --- |

@@ -133,7 +133,9 @@ shared the machine, and the earlier build also lacked some unrelated changes.
 | Before | 45%, 68%, 40% | 10.0, 4.2, 7.8 | 30,187, 1, 39,616 |
 | 32 connections at a time | 63%, 96%, 90% | 1.0, 0.8, 0.8 | Not recorded, 0, 0 |
 
-**Open: 3,000 clients have not run with this change.** Without it, six runs served 97.3 to 99.99%, with a lag of 0.7 to 3.2 s. Only two
+With this change and [the closed loops](hot-region-tries.md), one run of `scripts/measure-performance.sh cold-clients` served 99.999% of 38,500 operations
+a second, with a worst lag of 0.75 s. The median read took about 1 s for five seconds, and 70 to 190 ms from the eighth on. **The full rate was still missed:** no five
+seconds in a row met the report's rule for it. Before, six runs of 3,000 clients served 97.3 to 99.99%, with a lag of 0.7 to 3.2 s. Only two
 reached a steady full rate within 10 s, since the stores spend about 300 µs on each unbatched operation.
 
 ## Redials

@@ -19,6 +19,10 @@ Partitions cost CPU time, which [other changes](state-engine.md#tuning-after-par
 The cost still rises from the size at which all filters fit. It is bounded by one filter partition for each level, one index
 partition and one block.
 
+**The last level has no filters.** That reduced a cold get at 1 GB from 12.9 to 9.3 KB. The price is that an absent key costs as much as a present one:
+7 KB at 0.6 GB, where the filters had fit into the cache and it cost 0.2 to 1 KB. A workload of conditional inserts that exceeds
+the cache would prefer the filters. The option is `optimize_filters_for_hits`.
+
 **A wrong guess.** The first version kept level 0 pinned, as before. The old code then read only 2.5 KB per get at 4.9 GB, and the
 new code did not finish 20,000 gets in minutes. A load in key order moves files down without rewriting them, and their readers
 stay pinned. So the old code held every filter in memory, outside its budget, until a restart. Nothing is pinned by level now,
@@ -44,3 +48,8 @@ deletions. A replayed put in the buffer can be older than a skipped deletion, so
 The same scan now takes less than 0.05 s, in one run.
 
 A scan still visits the deletions in the write buffer, runs below 128 rows, and a range whose newest deletion is after its timestamp.
+
+## The engine alone, with filters in the last level
+
+With the engine's share of `--memory 256MB` and an empty page cache, a uniform get reads 7 KB from the disk at 0.5 GB of
+table files, and 11 KB at 4.8 GB. The command is `cargo run --release -p torpor-rocksdb --example cold_gets -- --row-count 30000000`.

@@ -37,3 +37,25 @@ out of order. The sink's acknowledgements resumed within 1.3 s of each restart.
 The kill test first took 75 s, and the sink's reconnection was the suspect. Its checkpoints were current: the test's own consumer needed 60 s after the
 mock's outage. Each phase now uses a new consumer. kcat 1.7.1 cannot parse Tansu's `ApiVersions` response, and Tansu accepts `--cert` without using
 it, so TLS was tested through `socat`.
+
+## Tested brokers
+
+| Broker | Test |
+| --- | --- |
+| librdkafka 2.16's mock cluster | In `make test`: kills of the sinks, the brokers and a store under load, refused records, both formats |
+| Tansu 0.6.0 on SQLite | Once: the same kills, read back with kafka-python; SCRAM-SHA-512, also with TLS through a proxy |
+
+Apache Kafka, PLAIN, client certificates and Debezium's own consumers have not been tried.
+
+## Performance
+
+One sink delivered a backlog of 376,000 transactions of the Remora mix, with 1.9 changes each, to mock brokers. Its four cores were shared
+with other work (load average 150 on 32 cores). The goal of 150,000 transactions a second has not been demonstrated.
+
+| Format | Transactions/s, three runs | CPU time of the sink for each |
+| --- | --- | --- |
+| `json` | 65,000 to 70,000 | 16 to 17 µs |
+| `debezium` | 43,000 to 48,000 | 24 µs |
+
+Beside a live load of 14,000 transactions a second, the acknowledged checkpoint lagged by 0.49 s at the median and 0.94 s at p99, while the
+feed's own lag was 0.67 s at p99.

@@ -20,4 +20,8 @@ from 7 to 4%, and the tree of pages now costs as much.
 Wake-ups decide the cost at a lower rate for each thread. `bench scenario`, which has no huge pages, took 26 µs with four threads and
 30 µs with six, at 140,000 a second. Four threads left up to 38,000 operations unsent, and six up to 7,000, so the default is now one thread for 25,000.
 
+A later profile, at 33,000 operations a second on one thread, puts 38% in the messages, which hold three operations each. Starting the arrivals every 1 ms
+instead of every 0.4 ms saved 27% of the socket writes, but no measurable CPU time: 19.7, 20.1 and 17.3 µs against 19.1, 20.0 and 20.4, on a busy machine.
+It was not kept, since it adds to the measured latency.
+
 Not tried: batches of operations without a task each, whose misses could overlap, and link-time optimization.

@@ -24,9 +24,7 @@ paused `Batch` streams, a store with `--memory 512MB` ends some of them, and pea
   `Feed` calls of 32 MB of ranges at a time, after the other largest calls, a store of 512 MB peaked at 398 to 632 MiB. At 256 MB, an idle store
   has 37 MiB, and one, two and six such calls in sequence take it to 101, 134 and 281 MiB. Each needs its request twice while it is
   decoded, and its subscription stays for 10 s. The documented 100 MiB of ranges, the 80 MiB for requests and one such copy exceed the
-  limit by themselves, so a fix needs one budget for workers and connections. That was not built.
-
-`tests/processes/open_bugs.toml` names its test.
+  limit by themselves, so a fix needs one budget for workers and connections. [That followed later](memory-hierarchy.md).
 
 `DeletePrefix` and the operator's streams still run inside their responses, so they pause with their readers. `paused_progress_streams.py` shows that three of them delay
 no other call meanwhile, and finish afterwards.

@@ -53,7 +53,7 @@ caches. The medians of three runs of `scripts/measure-performance.sh many-region
 | 300,000 | 297,376 | 48 | 358 | 77 | 522 | 762 | 65 |
 | 550,000 | 348,998 | 226 | 803 | 375 | 1,417 | 1,012 | 57 |
 
-![Latency against load](../docs/latency-load.png)
+![Latency against load](latency-load.png)
 
 **One machine does not serve the full mix of 550,000 operations/s.** The three runs saturated at 308,000 to 385,000. No request failed up to
 200,000, and some did in every run at 300,000.

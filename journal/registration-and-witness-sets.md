@@ -110,7 +110,7 @@ shared batches with other stores' commits. With batches of their own, the median
 
 ## What remains
 
-These cases stop nodes, and lose nothing.
+These cases stop nodes, and lose nothing. For stores, a [repair](repairing-superseded-stores.md) now ends the first two.
 
 - If both other replicas saw the lost stamp and were silent during the start, both stop. Repairing single replicas instead of whole nodes
   would need a durable mark on every term that is not yet safe.

@@ -1,7 +1,7 @@
 # The rehearsal on 30 stores
 
 Hot spots and client connections shrink with a cluster, which hides the failures of a large one. The rehearsal keeps both: 3 members
-of 4 cores, 30 stores of 2 and 12 load machines of 4, with the commands of [the manual](../docs/benchmark.md#separate-machines).
+of 4 cores, 30 stores of 2 and 12 load machines of 4, with the commands of [deploy/machines](../deploy/machines).
 The load machines are in no zone's partition. Version 0.2.0 served 99.2%, with a lag of 2.0 s while a zone was cut off.
 
 **Question for separate machines:** with the event loop, homes and cached route pages, do 360 cold clients get 99.5% of their
@@ -81,3 +81,30 @@ A store wrote 2,000 times a second to clients and 1,700 times to stores, with a 
 
 Fix the collapse first, and require the rehearsal to pass in three clusters. The [run with 75 stores](placement-relays.md#75-stores-commit-1e052d7e-with-the-changes-above)
 had milder hot spots than 300 will have. A load machine sent 11,000 packets a second for 5,700 operations, so 550,000 need about 90 of them.
+
+## With the collapse fixed
+
+**Question for separate machines:** with [relief for saturated machines](saturated-machines.md) and the client's budget of tries, does the whole rehearsal serve 99% with
+a lag under 3 s, and does a history pass its check through a power loss? That is the condition for the run with 300 stores.
+
+Not yet (commit 2f8f1702). Nothing collapsed, but it served 98.97%, and the lag reached 4.5 s at the start and 5.5 s at the zone's loss. The round trip was 3.9 to 4.7 ms, and 30 to 200 ms at p99.
+
+| Finding | Change |
+| --- | --- |
+| Two machines were 85% busy with almost no requests. They had been found slow, and led nothing. With the zone cut off, no store counted as slow, so each won over 7,000 elections, at 1,400 a second. The others won their 3,300 in one second | A slow store ranks last while a zone is missing |
+| The hottest regions began on those machines, and relief waited 13 s | It no longer waits for a region to have been hot for 8 s |
+| A new placement leader knew no shed loads, and could refill those machines | No planner moves load to a busy machine |
+| The clients spaced their requests to stores that only waited for locks, which lengthened the turns at contended keys | They space them only above 150 ms of delay, and never within a transaction |
+| The history failed its check: a key had outlasted its deadline | The check gave a deadline to a *delete* in a commit with a TTL, which only a long history can show. That history had not been kept, but each of the next three had two or three such deletes, and no overdue put. `run.sh` now keeps one that fails |
+
+**Question for the next run:** does the rehearsal pass with these changes?
+
+No (commit 0576e892 with d2b264c1). The lag stayed under 2.0 s, and the history passed, but it served 98.80%. Hosts stole up to 55% of a store's CPU time, and the round trip was 3.4 to 5.9 ms, and 64 to 123 ms at p99.
+Nearly all failures were at contended keys, half of them on one store. It had been the least busy, received the hottest accounts and nine other regions within 20 s, and was then 91% busy.
+A cooldown kept those regions there for a minute. Now a saturated store passes a region on after 7 s, the prediction uses the square root instead of the 0.4th power, and
+no move to a home starts toward a busy machine.
+
+**Question for the next run:** does that bring the rehearsal over 99%?
+
+Yes (commit 2bb1dbde): **99.67% were served, the worst lag was 1.1 s**, and the history passed its check through a power loss. Read p50 and p99 were 38 and 289 ms, and those of
+transactions 48 and 1,794 ms. But these machines were faster too, with a round trip of 1.9 to 2.2 ms, and 13 to 24 ms at p99. So the run does not show what the last change gains by itself.

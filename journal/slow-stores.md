@@ -33,3 +33,18 @@ and no leadership 3 to 4 s after each of five faults.
 
 **Not detected:** a store that is several times slower but stays under the least delays, and the two stores with the highest load
 among their neighbors, unless that load is light. A stall still counts there.
+
+## A verdict that outlasts its evidence
+
+Late verdicts were the commonest cause of elections without a budget in the random seeds (61002690, 71001333, and earlier 8800014
+and 53000558). A leader was replaced seconds after its disk had recovered, once the other two voters were fit again. And on 21 machines,
+a slow store whose verdict had just ended won 7,000 to 9,000 elections when a zone was cut off, which took 5.5 s.
+
+| Age of the evidence | Effect on leaderships |
+| --- | --- |
+| Under 2 s | The store loses them |
+| Until the verdict ends, or while a zone is missing | It is handed none, and ranks like a store on probation |
+| Until a further verdict would no longer be a relapse | It ranks last among equally fit candidates |
+
+Only a round that is itself slow renews a verdict, and one for syncs does not double, since a follower measures syncs too.
+Publishing the old verdict only once the zone was missing came too late: the elections had been ranked a round earlier.

@@ -45,6 +45,21 @@ Each store had a million replicas, one worker and about one core, and the data w
 | `bench scenario failover`; twice | A request timed out, or the run made no progress. In the run with logs, stores reported `worker_stalled` and kept suspecting each other, at full CPU |
 | The same, with a grace period that covers the first exchange of claims | The same, only it began after the first resolved timestamps. Not merged |
 
-**Open: such a cluster can collapse right after its start,** so the lag of a store's failure was not measured. Once one store is suspected, its 333,000 elections
-probably stall its neighbors in turn. The first trigger is unknown. The guess that it is the first round was wrong, or incomplete. The scenario's feed
-subscribes to every replica at that time, and should be examined next.
+### The collapse
+
+Such a cluster collapsed as soon as its cores were short, and did not recover in two minutes, although it held almost no elections.
+Two guesses were wrong: the first exchange of claims, and the scenario's feed. Fewer stores with as many replicas each did not collapse
+on one core each. 15 stores on six cores did, and there `perf` showed 85% of a worker in `reconcile_regions`.
+
+Every change of a neighbor's status made the worker reconcile up to 65,536 regions at once. With 14 neighbors, those changes arrived
+faster than that, and the round waited behind their queue. The store then reported `worker_stalled`, which changed the status at 14 neighbors.
+
+Now a change only marks the regions. The worker reconciles 4,096 in each batch, however many changes are queued, and the awake ones first.
+
+| `bench scenario failover --workers 1 --rate 2000`, on cores that other work shared | Before | After |
+| --- | --- | --- |
+| 15 stores, 4 million regions, six cores | Collapsed before the load | Served everything. The killed store lagged by 4.0 s |
+| 30 stores, 10 million regions, data in memory | The same, on 20 cores | On 32 nearly free cores: resolved after 31 s, served everything, and the killed store lagged by 2.6 s |
+
+Each cell is one run. Three stores with 2 million replicas and four workers each, on 16 shared cores, still lagged by 4.5 s, with the workers
+40% busy. A larger limit on the campaigns in progress was not tried. An election in a list costs about 19 µs of the workers' time, with the feed's move to the new leader.

@@ -13,6 +13,7 @@
 #   corners        corner, then interface=operations per second/p50 in ms; names are abbreviated
 #   pause-in-turn  One store and each placement member, paused one after another
 #   frozen-store   One of six stores paused, at 140,000 operations/s
+#   cold-clients   3,000 new clients on 21 stores and 2,000,000 regions; needs 32 cores
 #   transfers      Transfers in three regions at saturation, and at one hot account
 #   counters       Atomic adds to one key; needs `cargo build --release -p torpor-client --examples`
 #   expiry         A million keys with one deadline; needs the same
@@ -88,6 +89,32 @@ measure_new_cluster() {
 measure_pause() {
     run_step 90 "$TORPOR" bench scenario failover --fault pause --temp-dir "$directory" "${@:3}"
     print_result "$1" "format_summary + $2"
+}
+
+# The nodes get the first 17 cores, and each of 15 load processes one of the others.
+measure_cold_clients() {
+    local index load_pids=() node_core_count=${NODE_CORE_COUNT:-17} process_count=${PROCESS_COUNT:-15}
+    local first_core=${FIRST_CORE:-0} options
+    ulimit -n "$(ulimit -Hn)"
+    run_step 120 taskset -c "$first_core-$((first_core + node_core_count - 1))" "$TORPOR" cluster up \
+        --stores "${STORE_COUNT:-21}" --regions "${REGION_COUNT:-2000000}" --workers 1 --memory 1GB \
+        --data-dir "$directory/cluster" --base-port "${BASE_PORT:-24790}" --detach || return
+    endpoints=$(jq -r '.endpoints | join(",")' "$directory/cluster/cluster.json")
+    options=(--endpoints "$endpoints" --json --cold-start --partition-feed --run-id cold --duration 15s
+        --threads 1 --clients 200 --processes "$process_count" --rate "${COLD_RATE:-38500}")
+    sleep 6
+    for ((index = 1; index < process_count; index++)); do
+        timeout 120 taskset -c $((first_core + node_core_count + index)) \
+            "$TORPOR" bench "${options[@]}" --process-index $index >/dev/null 2>&1 &
+        load_pids+=($!)
+    done
+    run_step 120 taskset -c $((first_core + node_core_count)) "$TORPOR" bench "${options[@]}" --process-index 0
+    # shellcheck disable=SC2016
+    print_result cold-clients 'format_summary + " served=\(.served_fraction) full_rate_s=\(.time_to_full_rate_s)"
+        + " read50_by_s=\([.timeline[].read_p50_ms | ceil] | format_list)"
+        + " lag_by_s=\([.timeline[].resolved_lag_max_ms | ceil] | format_list)"'
+    wait "${load_pids[@]}"
+    stop_cluster
 }
 
 measure_capacity() {
@@ -172,6 +199,7 @@ for part in "$@"; do
     frozen-store)
         measure_pause frozen-store '" \(.errors_by_code)"' --stores 6 --regions 40000 --rate 140000 --threads 8
         ;;
+    cold-clients) measure_cold_clients ;;
     transfers) measure_transfers ;;
     counters)
         run_example 1 measure_counter 1024

@@ -92,7 +92,7 @@ class Cluster:
         for store in self.list_stores()[:2]:
             command = self.build_command("node", "ok-to-stop", store["id"])
             while subprocess.run(command, capture_output=True).returncode:
-                time.sleep(0.05)
+                time.sleep(0.25)
 
     def run_load(self, operation: Callable[[], object]) -> str:
         """Repeats `operation` during the Remora mix."""
@@ -199,7 +199,18 @@ def measure_refill(cluster: Cluster, row_count: int) -> str:
     result = measure_transfer(cluster, row_count * ROW_BYTES, cluster.wait_until_replicated)
     cluster.wait_until_idle()
     ratio = cluster.sum_io("write_bytes", slice(2, 3)) / cluster.measure_tables("store-3")
-    return f"{result}, {ratio:.2f} written; load {cluster.run_load(refill_store)}"
+    result += f", {ratio:.2f} written; load with restarts {cluster.run_load(refill_store)}"
+    cluster.wait_until_idle()
+    empty_store()
+    start_time, end_times = time.time(), []
+
+    def wait_for_refill() -> None:
+        cluster.wait_until_replicated()
+        end_times.append(time.time())
+        time.sleep(0.1)
+
+    load = cluster.run_load(wait_for_refill)
+    return f"{result}; load {load} beside one refill of {end_times[0] - start_time:.1f} s"
 
 
 def measure_log(cluster: Cluster, location: str) -> str:
@@ -245,18 +256,20 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name, start_minio(Path(name) / "minio"):
         bucket = Path(name) / "minio/data/backups"
         root = str(Path(name) / "backups") if options.directory_backup else "s3://backups"
-        location = f"{root}/first"
+        location, durations = f"{root}/first", []
 
         def repeat_backup() -> None:
-            unique_name = f"repeated-{time.time_ns()}"
+            unique_name, start_time = f"repeated-{time.time_ns()}", time.time()
             cluster.run_command("backup", f"{root}/{unique_name}")
+            durations.append(time.time() - start_time)
             shutil.rmtree((Path(root) if options.directory_backup else bucket) / unique_name)
 
         def measure_backup() -> str:
             result = measure_transfer(
                 cluster, byte_count, lambda: cluster.run_command("backup", location)
             )
-            return f"{result}; load {cluster.run_load(repeat_backup)}"
+            load = cluster.run_load(repeat_backup)
+            return f"{result}; load {load} beside one backup of {durations[0]:.1f} s"
 
         with start_cluster(Path(name) / "source", options) as cluster:
             cluster.import_rows(row_count)
@@ -279,7 +292,8 @@ def main() -> None:
                 result = measure_transfer(
                     cluster, byte_count, lambda: cluster.run_command("restore", location)
                 )
-                print(f"restore: {result}", flush=True)
+                ratio = cluster.sum_io("write_bytes") / byte_count / 3
+                print(f"restore: {result}, {ratio:.2f} written by each replica", flush=True)
 
 
 if __name__ == "__main__":

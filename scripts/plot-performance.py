@@ -1,4 +1,4 @@
-"""Draws the plots of the performance pages from their tables. Needs matplotlib."""
+"""Draws the plots of the journal from their tables. Needs matplotlib."""
 
 from pathlib import Path
 
@@ -44,5 +44,5 @@ if __name__ == "__main__":
     scale_page = ROOT_DIRECTORY / "journal/performance-of-0.1.0.md"
     draw_plots(scale_page, "region-count.png", "Regions", scale_columns, "linear")
     load_columns = ["Read p99, ms", "Transaction p99, ms", "Lag p99, ms"]
-    load_page = ROOT_DIRECTORY / "docs/performance.md"
+    load_page = ROOT_DIRECTORY / "journal/performance-of-0.2.0.md"
     draw_plots(load_page, "latency-load.png", "Offered operations/s", load_columns, "log")

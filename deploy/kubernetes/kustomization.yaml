@@ -1,4 +1,4 @@
-# Three zones, each with a placement member and a store. See docs/packaging.md.
+# Three zones, each with a placement member and a store. See README.md.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: torpor

@@ -6,14 +6,14 @@
 #   start [FLAG...]                start this machine's sampler and node in the background
 #   init [FLAG...]                 create the cluster; only the first load machine acts
 #   bench RUN_ID [FLAG...]         run this load machine's share of `torpor bench`
-#   record [FLAG...]               record a history and check it; only the last load machine acts
+#   record [FLAG...]               record a history and check it; only the recorder acts
 #   client COMMAND [ARGUMENT...]   run a client command of `torpor` against the cluster
 #   pause SECONDS                  stop this machine's node with SIGSTOP, then resume it
 #   kill-leader SECONDS [FLAG...]  kill this machine's node if it is the placement leader, then restart it
 #   mark NAME                      record an event, such as a partition, that starts a period of the summary
 #   stop                           kill the node and the sampler, and compress their output
 #
-#   MACHINES_FILE      one line per machine: ROLE ZONE ADDRESS, where ROLE is placement, store or load
+#   MACHINES_FILE      one line per machine: ROLE ZONE ADDRESS, where ROLE is placement, store, load or recorder
 #   ADDRESS            this machine's address in that file
 #   DATA_DIRECTORY     the node's data
 #   OUTPUT_DIRECTORY   logs, samples and reports. Give summarize.py those of all machines
@@ -73,7 +73,7 @@ ulimit -n "$(ulimit -H -n)"
 
 case $action in
 start)
-    [[ $role == load ]] || start_node "$@"
+    [[ $role == load || $role == recorder ]] || start_node "$@"
     "$script_directory/sample.py" "$ADDRESS" "$(choose_remote_store)" "$OUTPUT_DIRECTORY/node.pid" \
         >>"$OUTPUT_DIRECTORY/$role.jsonl" 2>>"$OUTPUT_DIRECTORY/sampler.log" &
     echo $! >"$OUTPUT_DIRECTORY/sampler.pid"
@@ -92,12 +92,16 @@ bench)
         >"$OUTPUT_DIRECTORY/$1.$extension" 2>"$OUTPUT_DIRECTORY/$1.log"
     ;;
 record)
-    [[ $ADDRESS == "$(list_addresses load | tail -n 1)" ]] || exit 0
+    [[ $role == recorder ]] || exit 0
     recorder=${TORPOR_FAULTS:-$(dirname "$torpor")/torpor-faults}
     mkdir -p "$DATA_DIRECTORY"
     exec >"$OUTPUT_DIRECTORY/history.txt" 2>&1
     "$recorder" record --endpoints "$(list_endpoints store)" --output "$DATA_DIRECTORY/history" "$@"
-    exec "$recorder" check "$DATA_DIRECTORY/history"
+    if ! "$recorder" check "$DATA_DIRECTORY/history"; then
+        gzip --fast <"$DATA_DIRECTORY/history" >"$OUTPUT_DIRECTORY/history.gz"
+        echo "the history is in history.gz"
+        exit 1
+    fi
     ;;
 client)
     TORPOR_ENDPOINTS=$(list_endpoints store) exec "$torpor" "$@"

@@ -48,6 +48,7 @@ def read_machine_counters(interface: str) -> dict[str, float]:
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
     # Waiting for a disk is not busy.
     values = {"busy_ticks_total": sum(ticks) - ticks[3] - ticks[4], "all_ticks_total": sum(ticks)}
+    values["stolen_ticks_total"] = ticks[7]
     for name in TRAFFIC_COUNTERS:
         path = Path("/sys/class/net", interface, "statistics", name)
         values[f"{name}_total"] = int(path.read_text())

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
-ROLES = ("store", "placement", "load")
+ROLES = ("store", "placement", "load", "recorder")
 MAIN_FIGURES = r"machine_cpu|process_cpu|[rt]x_packets|^socket_writes/|^tick_seconds"
 LATENCIES = ("read_p50_ms", "read_p99_ms", "txn_p50_ms", "txn_p99_ms")
 # The clients connect and load their routes in this first period.

@@ -139,6 +139,8 @@ These remain open.
 | 52002489 | 3.15 s of lag with a limit of two campaigns. The only voter that could win campaigned 2.5 s after it had refused the other. We infer that it waited for that limit |
 | 8800014, 53000558 | A leader was still rated slow 5 s after a stall, and was replaced once its followers were fit. A budget for that passed the second seed, but made the checker accept 21% of its made-up elections instead of 18%, so it was not kept |
 | 52002432, 53000862, 53000657, 54000140 | A put across regions is up to 70 ms too slow after an overload, or too few requests succeed during one. Not traced |
+| 71000425, 71003488, 71001306, 71001362, 71003731 | The same, at 69b4a36e. Each overload had puts of 32 keys that contend with each other. In 71001362, requests were still queued at those keys 3 s later, since the limit of a lock wait equals the time for the recovery. 72200029 is a later seed with that symptom |
+| 71002072 | At the same commit, a store still refuses most locks 3 s after the last fault. Its feed has frames of 500 bytes and reads the engine, so we infer the rate limit for feeds |
 | 53000652, 53000797 | An election without a budget, while partial cuts keep timestamps from some voters. Not traced further |
 | 53001411 | 3.15 s of lag. Not traced |
 | 54000651 | After the refusal of a restored zone, a new store's join times out. Not traced |
@@ -150,3 +152,54 @@ A later build with these fixes failed 8 of 4,000 seeds from 42000000. None is tr
 
 Of 2,500 seeds from 51000000, 4 failed at 6d6ff110. Of 2,500 from 52000000, 2 failed with the changes to the witness sets.
 Of 2,500 from 53000000, 6 failed at ff7dd3ce, and of 1,600 from 54000000, 4 failed at 99087ba9. No failure of these 9,100 seeds was a loss or a wrong answer.
+
+## Seeds from 61000000 and 71000000
+
+At 69b4a36e, 5 of 6,000 and 12 of 4,000 seeds failed. Six of those 12 were the checks of recovery from overload. Each fix in the product has a script that fails without it.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 61002690, 71001333 | A verdict of slowness outlasted its delay, and replaced a leader seconds later | [Only recent evidence starts an election](../slow-stores.md#a-verdict-that-outlasts-its-evidence) |
+| 61002800, 61004066 | The placement majority needed a member whose snapshot had 15 tiny messages, on a link that reordered them | Small parts share a message. A large snapshot still stops timestamps while the majority needs it |
+| 71003217 | The late appends of a winner that had stepped down postponed its followers' campaigns by 750 ms | They remember that it has withdrawn its claim |
+| 75000138, 76002198 | A campaign started between two slices of a round, before the claims of a reset session were examined. The new rank of a formerly slow leader exposed this | Timers wait for those claims |
+| 76000302 | A pull named a replica whose store had a later one, and got no answer for ever. The IDs are inferred from the trace | It is refused |
+| 31002899, 31005995, 54000867 | See above | [A repair](../repairing-superseded-stores.md) |
+
+These were errors of the simulator. The first five seeds pass with only its change.
+
+| Seeds | Error |
+| --- | --- |
+| 61004367, 71001602, 71003789 | A slow disk counted as healthy from its repair on, although a delayed sync lasted up to 2.3 s longer |
+| 71001122 | A follower had timestamps through the relay of its zone, so its election was justified |
+| 61001955 | A restored leader had forgotten its term, and the checker still took it for the leader |
+| 71003219, 77001539 | The operator's router knew only nodes that had all been replaced. This is read from the traces |
+
+These remain open.
+
+| Seeds | Cause |
+| --- | --- |
+| 75000192, 77001326, 77002425, 77003920 | A request is too slow just after an overload |
+| 77001436, 77003571, 77004679 | With a retention of 1 or 5 s, a feed ends with `too_old`, and the message names a restart. In the two that were traced, the service recorded none after its creation. In the first, the feed had started 4 s earlier, so we suspect its first check of the history |
+| 77004002 | 3.1 s of lag after the power loss of five nodes. Not traced |
+| 7101027, 7103021, 73000691, 77004493 | A region's last messages follow their budget. Not traced further |
+
+With the product's fixes above, 9 of 5,000 seeds from 77000000 failed, and none was a loss or a wrong answer. One of them, 77001539, preceded its fix of the simulator.
+
+`feed_stays_fresh_if_the_nodes_of_its_own_distant_zone_fail` has little margin. In 640 runs on two builds, its median lag was 2.64 s, and one run reached 3.01 s.
+The consumer has one poll in flight for each store, which adds up to a round trip. `certifications_end_once_the_slow_follower_has_recovered` passed at 200 other seeds.
+
+`make mutation-test` with `--quick` detected 377 of 378 mutations. The survivor was a new rule, whose test was then replaced. The 13 redundant
+mutations, which run every script, did not finish.
+
+## 20,000 seeds on commit 55c66f8a
+
+Of the seeds from 81000000, 11 failed, and none with a loss or a wrong answer. None is traced.
+
+| Seeds | Failure |
+| --- | --- |
+| 81001866, 81011268, 81017093 | A lag of 3.6 to 3.9 s |
+| 81006576, 81010124, 81011961, 81018628 | A request is refused or too slow after the faults |
+| 81013732, 81017967 | After the faults, a read at one store times out, because that store has no replica with the key |
+| 81016240 | A feed ends with `too_old`, and the message names a restart |
+| 81007640 | An election without a cause |

@@ -49,7 +49,10 @@ No running node has seen the entry, so L cannot tell this from a plain restart d
 ## Cost
 
 - While a member is down, another does not start if stores of two zones are down too, as with a failed zone and one failed store
-  elsewhere, unless that store's zone has eight or more. Before, one running store in each of two zones was enough. `operations/member_restart_beside_failed_zone_and_store` expects that failure.
+  elsewhere, unless that store's zone has eight or more. Before, one running store in each of two zones was enough. That is a true conflict. Two members and two stores of a region
+  must commit while the other nodes are cut off. If three of them then fail and the fourth, a member, is restored, the running nodes see exactly what they see
+  after a plain restart of that member. `member_waits_for_an_attestation_if_the_silent_nodes_can_have_certified_it` runs both cases, and
+  `operations/member_restart_beside_failed_zone_and_store` asserts the wait and its two ends.
 - Two members issue no timestamp and change nothing while only one zone has running stores. No region has a majority then.
 - With a member down, a decision also waits for a store's sync, and up to twelve stores, or 60 in a large cluster, sync for each renewal of the bound.
 - The loss of a zone with round trips of 196 ms, in 400 seeds of the simulator: a median lag of 2.55 s with and without the rule. One

@@ -46,6 +46,9 @@ be repeated on a cluster that holds other data. A cluster off loopback needs `--
 | `resolved_lag_p50_ms`, `resolved_lag_p99_ms`, `resolved_lag_max_ms` | Wall time minus the minimum resolved timestamp, sampled at the consumer every 10 ms. Across machines it includes their clock offset |
 | `local_read_fraction` | The share of reads served in the client's zone. An empty scan names no replica, and is left out |
 | `feed_events` | Changed keys that the feed delivered during the load |
+| `client_pings_per_s`, `client_dials_per_s` | The pings and connection attempts of the Rust clients |
+| `server_socket_writes_per_s`, `max_node_socket_writes_per_s`, `client_socket_writes_per_s` | The socket writes of all nodes, the busiest node and the benchmark. A small write is one packet |
+| `time_to_full_rate_s` | When the offered rate was first sustained for five seconds, or null. With `--cold-start`, the clients connect only as the load starts |
 | `errors`, `errors_by_code`, `served_fraction` | Operations that were not served. `not_sent` means that a load thread was saturated, or already had 65,536 in flight |
 | `conflicts` | Transaction attempts that were repeated |
 | `violations`, `violation_counts`, `violation_examples`, `incomplete_checks` | The results of the [checks](#what-is-checked) |

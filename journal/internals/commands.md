@@ -60,3 +60,50 @@ under a 32nd of the file system. Each separate mount has its own.
 A store is full once its free space, with the reserve, is less than the log plus the data up to `--memory`, or 1.5 reserves if that
 is more. A store that catches up pauses its snapshots when only the space for one compaction is left. If a store has had no space
 at all for 10 s, deletes continue without it.
+
+## JSON output
+
+`status`:
+
+```json
+{"cluster_id":"…","health":"healthy","problems":[],"confirmed":true,"blocking_region":null,
+ "stores":[{"id":4,"zone":"zone-a","address":"…","http_address":"…","state":"up","up":true,"replicas":4,"leaders":2,
+            "condition":"up","resolved_lag_ms":210}],
+ "placement":[{"id":1,"zone":"zone-a","address":"…","http_address":"…","state":"up","up":true,"leader":true}],
+ "regions":{"total":4,"hibernated":3,"active":1,"leaderless":0,"under_replicated":0,"without_majority":0},
+ "contended_keys":[],"contended_keys_incomplete":false}
+```
+
+These are the JSON results of `node list`, of `ok-to-stop`, and of `drain` or `remove`. `bytes` is an estimate before compression.
+
+```json
+{"id":4,"role":"store","zone":"zone-a","address":"…","http_address":"…","state":"up","up":true,"down_ms":null,
+ "membership":"active","disk_stalled":false,"disk_full":false,"replicas":4,"leaders":2,"bytes":1200,"writes_per_s":0,
+ "neighbors":2,"incoming_moves":0,"outgoing_moves":0}
+{"ok":false,"reasons":["…"]}
+{"id":4,"complete":true,"remaining_replicas":0,"blocker":null}
+```
+
+`split`, `merge`, `move` and `transfer-leader`:
+
+```json
+{"region":7,"epoch":3,"start":"a","end":"b","stores":[4,5,6]}
+```
+
+`recover --placement` and `--restored`: each line has one of these values of `type`:
+
+- `lost_majority` has a region's `start`, `end` and `region`, and `lost_store` has a store's `id`.
+- `placement` has `survivor_ts`, `regions` and `history_ts`.
+- `feed` has `name`, `shard` and `acknowledged_ts`.
+- `txn` has `id`, `spans` and `commit_ts`, which is null after a rollback.
+- `gap` and `earlier_gap` have `from_ts` and `to_ts`.
+- `members` has the new `ids`, and names the feed to drop in `hold`.
+- `rollback`, only with `--restored`, counts the dropped replicas in `outdated_replicas`.
+
+`verify`:
+
+```text
+{"type":"divergence","region":2,"start":"b","end":"c","store_ids":[5],"keys":1,"first_keys":[{"key":"b1","read_ts":"…","versions":[{"store_id":4,"commit_ts":"…","value_hash":"…"}]}]}
+{"type":"unchecked","region":3,"start":"c","end":"d","store_id":7,"reason":"the store does not answer"}
+{"type":"summary","verified":false,"read_ts":"…","regions":4,"rows":2,"bytes":14,"divergent_regions":1,"unchecked_replicas":1}
+```

@@ -8,21 +8,24 @@ I/O, so the simulator runs them too.
 
 A request has a [cost](../../crates/torpor-flow/src/cost.rs): 20, plus 5 for each key, 1 for each 100 bytes, and 80 for each
 region of a transaction across regions. A request above 1,000 is *bulk* work. A read also costs the moving average of its
-client's responses: 1 for each 400 bytes, and 1 for each 4 deleted keys that a scan passes.
+client's responses: 1 for each 400 bytes, and 1 for each key that a scan visits.
 
 Each worker has one [window](../../crates/torpor-flow/src/window.rs) for each class below, which bounds the cost in
 progress to that of 1,024 gets. A store's coordinators have two more windows. Work starts only when earlier work ends, so
-a window follows the slowest step on the path of the fastest majority.
+a window follows the slowest step on the path of the fastest majority. While a worker's messages and rounds wait over 20 ms, its windows
+for reads and writes [shrink](../../crates/torpor-flow/src/window_scale.rs), to half at most.
 
 | Class | Requests | Longest wait | Also closed while |
 | --- | --- | --- | --- |
 | Read | Gets | 500 ms | |
-| Bulk read | Scans, large gets, checksums | 1.5 s | |
+| Bulk read | Scans up to 512 keys and 128 KiB, large gets, checksums | 1.5 s | |
+| Long scan (twice the window) | Scans that have exceeded that | 1.5 s | |
 | Write | Commits, reservations | 500 ms | The engine's write buffer is nearly full. From two thirds on they are *throttled*, to the cost of about 2,000 small writes a second |
 | Lock | Parts of an admitted transaction | 500 ms | The same |
 | Bulk write (twice the window) | Large commits and parts | 1.5 s | This store or a neighbor is [congested](#congestion) |
+| Background read, background write (twice the window) | Requests of that priority | 3 s | They have used [their share](../priorities.md#background-work) of the time |
 
-- Waiting clients share a window evenly, by cost. A client whose queue would take half the limit to drain gets its
+- Identities share a window evenly, by cost, and the connections of each divide its share. A client whose queue would take half the limit to drain gets its
   next requests refused at once. A short scan waits only 500 ms.
 - Requests of 100 KB, and those of a Rust client with 512 unanswered, reach the windows through a separate queue.
 - A request that waits for a key or a leader leaves its window. Resolutions and releases need no admission.
@@ -63,11 +66,15 @@ in up to a quarter of that budget.
 | A store refuses | The client retries within its [budget](../../crates/torpor-flow/src/shedding.rs): 20 a second and one for ten successes, in bursts of 64. Each 500 KB counts as another retry. Otherwise, or once refused tries have taken 900 ms, the caller gets `overloaded` |
 | A store has just refused | For 100 ms the client itself refuses four more requests of that class for each refusal. For 2 s, its bulk requests in flight grow by only 16 MB a second |
 | A Rust client has 32 MiB unsent for a store | It refuses further requests itself |
+| A replica refuses as unavailable, or is not the leader | It gets [ten tries a second](../../crates/torpor-flow/src/try_budget.rs) of that kind from each client, and 1.5 for each answer. Other operations wait in the client |
+| A client has just seen a node fail | For 5 s its operations [wait after an overload or a full key queue](../../crates/torpor-routing/src/router/failover_period.rs), within those tries, instead of failing |
+| A get of the same key is in flight | Later gets [share the next request](../../crates/torpor-routing/src/router/joined_gets.rs) |
+| Requests queue at a store that is short of CPU time | A client [spaces its messages](../../crates/torpor-client/src/network/queueing_delay.rs) by up to 100 ms |
 | Every replica is unavailable, and the budget is spent | A write backs off for up to 128 ms, and a read for up to 1 s |
 
 ## Plain gRPC
 
-Each connection counts as one client. These rules are in [the server](../../crates/torpor-server/src/grpc), outside the simulator.
+These rules are in [the server](../../crates/torpor-server/src/grpc), outside the simulator.
 
 | Situation | What happens |
 | --- | --- |
@@ -78,21 +85,21 @@ Each connection counts as one client. These rules are in [the server](../../crat
 
 ## Memory
 
-Plain gRPC calls and the Rust clients' unsent replies share [one budget](../../crates/torpor-flow/src/memory.rs): an eighth of
-`--memory`, and at least 80 MiB. A connection has separate shares for its unary calls, its acknowledgements and its `Batch`
-operations. Each may hold as much as is still free, and always 128 KiB. Beyond that, a request or a read's
-response gets `overloaded`, and a `Batch` stream waits. For one stream, the others of its connection count only half. A request counts at its decoded size, and a response with every
-repetition of a row.
+All buffers are in [one hierarchy](../memory-hierarchy.md), whose [table](../../crates/torpor-flow/src/memory/class.rs) gives each class a
+guarantee and a maximum. Within `calls`, a connection has separate accounts for its unary calls, its acknowledgements and its `Batch`
+operations. Each may hold as much as is still free, and always 128 KiB. For one stream, the others of its connection count only half.
+A request counts at its decoded size, and a response with every repetition of a row.
 
-Running `Feed` calls and waiting `Batch` messages exceed that eighth, which is a [known issue](../../docs/known-issues.md). They have these limits:
+| Class | Beyond its limit |
+| --- | --- |
+| `calls` | A request or a read's response gets `overloaded`, and a `Batch` stream waits |
+| `feed_events` | Initial scans, and feeds that are over 3 s behind, read 32 KiB at a time. Their reads shrink from a third of it on. Only replays of transactions with over 256 KiB of keys and small values wait |
+| `feed_ranges` | A `Feed` call that needs over 128 KiB gets `overloaded` |
+| `stream_messages` | A `Batch` stream waits |
+| `stream_windows` | The streams of that connection get smaller windows, down to 4 KiB |
 
-| Memory | Limit | Beyond it |
-| --- | --- | --- |
-| Events that `Feed` calls have not sent | A quarter of `--memory`, and at least 80 MiB | Initial scans, and feeds that are over 3 s behind, read 32 KiB at a time. Their reads shrink from a third of it on. Only replays of transactions with over 256 KiB of keys and small values wait |
-| Large values while they are sent | Two fifths of that | A call whose client is slow drops them after 50 ms, and reads them again |
-| The order buffers of `Feed` calls that are over 1 s behind | Half of the first budget | They read a shorter interval at a time |
-| The key ranges of `Feed` calls, and `Batch` messages whose operations have not all started | As much as that budget | A `Feed` call that needs over 128 KiB gets `overloaded`, and a `Batch` stream waits |
-| Unread bytes of `Batch` streams | Half of that budget | They fill their connection's window. If nothing then moves for 10 s, some of them end |
+The order buffers of `Feed` calls that are over 1 s behind share half of the maximum of `calls`, and large values that are being sent two
+fifths of it. A call whose client is slow drops those after 50 ms, and reads them again.
 
 A `Feed` call keeps only [placeholders](../../crates/torpor-routing/src/feed/placeholders.rs) for large old values, and for the values of a row or
 transaction that exceeds its reads. It reads them as it sends them, so a response of 63 MiB takes a few MiB.

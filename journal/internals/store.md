@@ -128,7 +128,7 @@ Transactions are strictly serializable. The client reads at a snapshot and sends
 read set, conditions and mutations.
 
 **In one region**, the leader takes a timestamp, validates against the state at the end of its log
-([`txn/validation.rs`](../../crates/torpor-store/src/txn/validation.rs)), and appends one entry. Writes to
+([`txn/validation`](../../crates/torpor-store/src/txn/validation)), and appends one entry. Writes to
 one key therefore pipeline. Every answer waits for its entry, a refusal too.
 
 **Across regions**, a [coordinator](routing.md) locks every part, and the *timestamp service* records

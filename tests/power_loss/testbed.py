@@ -108,6 +108,7 @@ class Node:
             "LD_PRELOAD": str(self.testbed.directory / "sync_faults.so"),
             "SYNC_FAULT_FILE": str(self.fault_path),
             "RUST_BACKTRACE": "1",
+            **self.testbed.environment,
         }
         with open(self.log_path, "a") as log:
             self.process = subprocess.Popen(
@@ -150,7 +151,9 @@ class Testbed:
         member_options=(),
         disk_megabytes=512,
         log_directory=None,
+        environment=None,
     ):
+        self.environment = environment or {}
         self.arguments = store_count, split_keys, store_options, member_options
         self.disk_megabytes, self.log_directory, self.nodes = disk_megabytes, log_directory, []
 
@@ -244,7 +247,7 @@ class Testbed:
         try:
             result = subprocess.run(
                 [BINARY, *map(str, arguments), "--json"],
-                env={"TORPOR_ENDPOINTS": self.endpoints},
+                env={"TORPOR_ENDPOINTS": self.endpoints, **self.environment},
                 input=stdin,
                 capture_output=True,
                 text=True,

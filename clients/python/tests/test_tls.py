@@ -60,10 +60,15 @@ def test_foreign_certificate_fails_until_it_is_replaced(tls_cluster, tmp_path):
     tls_directory = tmp_path / "client"
     run_torpor("cert", "ca", tmp_path / "ca")
     run_torpor("cert", "client", tls_directory, "--ca", tmp_path / "ca", "--role=admin")
-    for directory in (None, tls_directory):
-        client = tls_cluster.create_client(directory, timeout=1)
-        with client, pytest.raises((torpor.PermissionDeniedError, torpor.UnavailableError)):
-            client.get("absent")
+    with tls_cluster.create_client(timeout=1) as client, pytest.raises(torpor.UnavailableError):
+        client.get("absent")
+    client = tls_cluster.create_client(tls_directory, timeout=1)
+    with client, pytest.raises(torpor.PermissionDeniedError):
+        # On a loaded machine the timeout can precede the end of every handshake.
+        for _ in range(int(TIMEOUT_S)):
+            with contextlib.suppress(torpor.UnavailableError):
+                client.get("absent")
+                break
     with tls_cluster.create_client(tls_directory) as client, ThreadPoolExecutor() as pool:
         read = pool.submit(client.get, "absent")
         time.sleep(0.2)

@@ -12,12 +12,13 @@ use torpor_client::{Client, Error, Key, KeyRange, Mutation};
 use torpor_proto::keys::get_successor;
 use torpor_proto::operator::{OperatorRequest, OperatorResponse};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::txn::slice_mutations;
 
 use crate::writer::Writer;
 
 const MAX_LANES: usize = 6;
 /// A window with fewer bytes in its first region does not split that region.
-const MIN_SPLIT_BYTES: usize = 8 << 20;
+pub(crate) const MIN_SPLIT_BYTES: usize = 8 << 20;
 const SPLIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SPLIT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -91,7 +92,7 @@ impl<F: Fn() -> Writer> Loader<F> {
         let (client, mut writer) = (self.client.clone(), (self.create_writer)());
         let task = tokio::spawn(async move {
             if let Some(first_window) = receiver.recv().await {
-                split_before(&client, &first_window).await;
+                split_before_window(&client, &first_window).await;
                 writer.write_sorted(first_window).await?;
             }
             loop {
@@ -118,14 +119,25 @@ impl<F: Fn() -> Writer> Loader<F> {
     }
 }
 
-/// Starts a region at the first of `mutations`, which are ascending by key, if they would add much
-/// data to its region. A failure costs only time: the region then splits by size.
-pub(crate) async fn split_before(client: &Client, mutations: &[Mutation]) {
+/// `mutations` is ascending by key.
+pub(crate) async fn split_before_window(client: &Client, mutations: &[Mutation]) {
     let Some(key) = mutations.first().map(Mutation::key) else { return };
+    let count_bytes = |range: &KeyRange| {
+        slice_mutations(mutations, range).iter().map(Mutation::count_bytes).sum()
+    };
+    split_before(client, key, count_bytes).await;
+}
+
+/// Starts a region at `key`, if `count_bytes` says that its present region would get much data.
+/// A failure costs only time: the region then splits by size.
+pub(crate) async fn split_before(
+    client: &Client,
+    key: &Key,
+    count_bytes: impl FnOnce(&KeyRange) -> usize,
+) {
     let split_region = async {
         let range = client.get_router().get_region_range(key, SPLIT_TIMEOUT).await?;
-        let region_part = mutations.iter().take_while(|mutation| range.ends_after(mutation.key()));
-        if region_part.map(Mutation::count_bytes).sum::<usize>() < MIN_SPLIT_BYTES {
+        if count_bytes(&range) < MIN_SPLIT_BYTES {
             return Ok(());
         }
         // `Split` of an existing boundary would exempt it from automatic merges.

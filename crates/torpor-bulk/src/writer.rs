@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
+use bytes::Bytes;
 use tokio::task::JoinSet;
 use torpor_client::{Client, CommitRequest, Error, Key, KeyRange, Mutation, Outcome, Timestamp};
 use torpor_proto::keys::get_successor;
 
 use crate::Progress;
+use crate::backup::restore::tables::Table;
 use crate::backup::run::{FixedRun, RestoreRun};
 use crate::import::run::ImportRun;
 use crate::pacer::ReplicaPacer;
@@ -169,6 +171,19 @@ impl Committer {
     /// Committers that share `pacer` wait for a failed store only once.
     pub fn with_pacer(client: &Client, run: Run, pacer: Arc<ReplicaPacer>) -> Arc<Self> {
         Arc::new(Self { client: client.clone(), run, pacer })
+    }
+
+    /// Returns `false` if the rows need ordinary transactions. They may have been committed nonetheless.
+    pub async fn commit_table(&self, table: &Table, frame: &Bytes) -> Result<bool, Error> {
+        let run = match &self.run {
+            Run::Import(_) => return Ok(false),
+            Run::Restore(run) => run.fix_read_ts(),
+            Run::Fixed(run) => *run,
+        };
+        let is_committed = run.commit_table(&self.client, table, frame.clone()).await?;
+        // A read of one of the table's keys would also wait for the engine's flush.
+        self.pacer.wait_for_replicas(&self.client, &table.range.end).await;
+        Ok(is_committed)
     }
 
     /// Returns the number of mutations that were committed.

@@ -12,8 +12,8 @@ use torpor_routing::{DeletePrefixOptions, DeletionCounts, Router};
 use crate::{
     AddOutcome, Checkpoint, ClientConfig, ClusterStatus, CommitRequest, Condition, DirectNetwork,
     Error, Expiry, Feed, FeedOptions, Freshness, GetResult, Increment, Key, KeyRange,
-    MultiGetResult, Mutation, Outcome, ReadOptions, RegionInfo, Row, Scan, ScanPage, Timestamp,
-    Topology, Txn, Value, unsent_txns,
+    MultiGetResult, Mutation, Outcome, Priority, ReadOptions, RegionInfo, Row, Scan, ScanPage,
+    Timestamp, Topology, Txn, Value, unsent_txns,
 };
 
 /// Reads at one snapshot, and buffers its writes until it commits.
@@ -43,7 +43,8 @@ impl Client {
     pub async fn connect(config: ClientConfig) -> Result<Self, Error> {
         let (network, topology) = DirectNetwork::connect(&config).await?;
         Ok(Self {
-            router: Router::new(network, config.zone.clone(), topology),
+            router: Router::new(network, config.zone.clone(), topology)
+                .with_priority(config.priority),
             timeout: config.timeout,
             config: config.into(),
             origin: Bytes::new(),
@@ -61,10 +62,19 @@ impl Client {
         Self { origin: origin.into(), ..self.clone() }
     }
 
+    /// Returns a clone whose reads and writes have this priority.
+    pub fn with_priority(&self, priority: Priority) -> Self {
+        Self { router: self.router.with_priority(priority), ..self.clone() }
+    }
+
     /// Returns a clone for bulk work, whose reads and commits wait while a store is overloaded
     /// instead of failing. Each refusal restarts the call's timeout.
     pub fn with_overload_wait(&self) -> Self {
         Self { router: self.router.with_overload_wait(self.timeout), ..self.clone() }
+    }
+
+    pub fn get_priority(&self) -> Priority {
+        self.router.get_requester().priority
     }
 
     /// Returns the limit of each call, all retries included.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torpor_proto::ClusterId;
+use torpor_proto::requester::Priority;
 use torpor_tls::Credentials;
 
 #[derive(Clone, Debug)]
@@ -17,6 +18,8 @@ pub struct ClientConfig {
     pub credentials: Option<Credentials>,
     /// The zone that this client runs in. Reads and feeds prefer its replicas.
     pub zone: Option<String>,
+    /// That of every read and write. A certificate can lower it.
+    pub priority: Priority,
     /// The limit of each call, all retries included.
     pub timeout: Duration,
     /// Connecting fails after this time, before `timeout`, if every endpoint refuses the
@@ -31,6 +34,7 @@ impl ClientConfig {
             cluster_id: None,
             credentials: None,
             zone: None,
+            priority: Priority::Foreground,
             timeout: Duration::from_secs(10),
             refusal_timeout: Duration::from_secs(2),
         }

@@ -23,8 +23,12 @@ use crate::{Client, Error, ErrorCode, Key, NodeRole};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
 /// An idle call costs its store one ping in this time.
-const PING_INTERVAL: Duration = Duration::from_secs(5);
-const PING_TIMEOUT: Duration = Duration::from_secs(2);
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+const PING_TIMEOUT: Duration = Duration::from_millis(1800);
+const _: () = assert!(
+    PING_INTERVAL.as_millis() + PING_TIMEOUT.as_millis() < 3000,
+    "a watch must report `stalled` within 3 s of its store's failure"
+);
 /// Before a failed snapshot is read again, and on average between two calls.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const PREFIXES_PER_REQUEST: usize = 1000;

@@ -6,6 +6,7 @@
 
 mod cached;
 mod memory;
+pub mod rows;
 mod table;
 
 use std::collections::BTreeSet;
@@ -14,10 +15,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_proto::expiry::Expiry;
-use torpor_proto::feed::Shard;
+use torpor_proto::feed::{FeedFilter, Shard};
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::GcSafePoint;
 use torpor_proto::range_safe_points::RangeSafePoints;
+use torpor_proto::table::CommittedTable;
 use torpor_proto::txn::{CommittedWrite, Mutation, RecordedOutcome, RetryKey, RetryRecord};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, Value};
 
@@ -45,6 +47,8 @@ impl Version {
 #[derive(Debug, Default)]
 pub struct WriteBatch {
     pub writes: Vec<Arc<CommittedWrite>>,
+    /// A read of a table's keys can wait for a flush, and a cached read can miss until then.
+    pub tables: Vec<Arc<CommittedTable>>,
     pub retry_records: Vec<RetryRecord>,
     /// Each replaces the region's previous record.
     pub region_records: Vec<(RegionId, Vec<u8>)>,
@@ -69,8 +73,16 @@ impl WriteBatch {
         keys.any(|key| points.get_key_ts(key) > history_ts.max(limits.get_key_ts(key)))
     }
 
+    /// Replaces `tables` with their transactions.
+    pub fn unpack_tables(mut self) -> Self {
+        let writes = self.tables.drain(..).flat_map(|table| rows::unpack_table(&table));
+        self.writes.extend(writes.map(Arc::new));
+        self
+    }
+
     pub fn is_empty(&self) -> bool {
         self.writes.is_empty()
+            && self.tables.is_empty()
             && self.retry_records.is_empty()
             && self.region_records.is_empty()
             && self.log_pages.is_empty()
@@ -95,7 +107,7 @@ pub const MAX_CHANGE_PAGE_STEPS: usize = 500_000;
 pub struct CacheMiss;
 
 /// How much has been written behind a running flush.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FlushBacklog {
     #[default]
     Small,
@@ -177,6 +189,16 @@ pub trait Engine: Send + Sync {
         visit: &mut dyn FnMut(Key, Version) -> bool,
     );
 
+    /// Is a forward [`Self::scan`] of rows that will not be read again soon, so it adds nothing to a cache.
+    fn scan_uncached(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    ) {
+        self.scan(range, read_ts, false, visit);
+    }
+
     /// Is [`Self::scan`], but can omit any deletion. It skips long runs of deleted keys without visiting them.
     fn scan_live_rows(
         &self,
@@ -213,6 +235,18 @@ pub trait Engine: Send + Sync {
         to: Timestamp,
         byte_limit: usize,
     ) -> ChangePage;
+
+    /// Is [`Self::read_changes`] for the shard of `filter`, but can omit any change of a skipped writer.
+    fn read_filtered_changes(
+        &self,
+        range: &KeyRange,
+        filter: &FeedFilter,
+        from: Timestamp,
+        to: Timestamp,
+        byte_limit: usize,
+    ) -> ChangePage {
+        self.read_changes(range, filter.shard, from, to, byte_limit)
+    }
 
     fn get_outcome(&self, key: &RetryKey) -> Option<RecordedOutcome>;
 

@@ -305,7 +305,7 @@ fn find_version(history: &BTreeMap<Timestamp, Mutation>, read_ts: Timestamp) -> 
 
 impl Engine for MemoryEngine {
     fn write(&self, batch: WriteBatch) {
-        self.state.write().add_update(Update::Write(batch));
+        self.state.write().add_update(Update::Write(batch.unpack_tables()));
     }
 
     fn write_unless_collected(

@@ -2,6 +2,7 @@
 //!
 //! A new or renamed entry is durable only once its parent directory has been synced.
 
+mod priority;
 mod space;
 
 use std::fs::{self, DirBuilder, File, Permissions};
@@ -10,6 +11,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Component, Path};
 
+pub use priority::lower_thread_priority;
 pub use space::{
     RESERVE_FILE, SPACE_RETRY_INTERVAL, Volume, is_space_error, release_reserve, resize_reserve,
     retry_until_space,

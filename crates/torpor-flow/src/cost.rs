@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use torpor_proto::read::ReadTarget;
-use torpor_proto::request::RegionOperation;
+use torpor_proto::read::{ReadRequest, ReadTarget};
+use torpor_proto::request::{RegionOperation, RegionRequest};
 use torpor_proto::txn::Txn;
 
 /// Microseconds of CPU time on a fast core. Only the ratios between costs matter.
@@ -29,6 +29,11 @@ impl Cost {
         Self(bytes as u64 / BYTES_PER_COST)
     }
 
+    /// Returns an upper bound of the size of requests that cost this much.
+    pub const fn estimate_bytes(self) -> usize {
+        (self.0 * BYTES_PER_COST) as usize
+    }
+
     /// For one replica to log, apply and store entries. A typical one has 700 bytes.
     pub const fn of_log_bytes(bytes: usize) -> Self {
         Self::of_bytes(4 * bytes)
@@ -43,9 +48,9 @@ impl Cost {
         Self::of_bytes(bytes / 4)
     }
 
-    /// For the deleted keys that a scan passes. They cost little, since read threads run in parallel.
-    pub const fn of_skipped_keys(count: usize) -> Self {
-        Self(count as u64 / 4)
+    /// For the keys that a scan visits, whether it returns them or not.
+    pub const fn of_visited_keys(count: usize) -> Self {
+        Self(count as u64)
     }
 
     pub const fn of_gets(count: u64) -> Self {
@@ -58,21 +63,39 @@ impl Cost {
 pub enum WorkClass {
     Read,
     BulkRead,
+    BackgroundRead,
     Write,
     /// A coordinator has admitted the transaction, and it may hold keys elsewhere.
     Lock,
     BulkWrite,
+    BackgroundWrite,
 }
 
 impl WorkClass {
-    pub const ALL: [Self; 5] =
-        [Self::Read, Self::BulkRead, Self::Write, Self::Lock, Self::BulkWrite];
+    pub const ALL: [Self; 7] = [
+        Self::Read,
+        Self::BulkRead,
+        Self::BackgroundRead,
+        Self::Write,
+        Self::Lock,
+        Self::BulkWrite,
+        Self::BackgroundWrite,
+    ];
+
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Read | Self::BulkRead | Self::BackgroundRead)
+    }
+
+    pub fn is_background(self) -> bool {
+        matches!(self, Self::BackgroundRead | Self::BackgroundWrite)
+    }
 
     /// Returns how long a request may wait for admission. Bulk work is dear to send again.
     pub fn get_max_wait(self) -> Duration {
         match self {
             Self::Read | Self::Write | Self::Lock => Duration::from_millis(500),
             Self::BulkRead | Self::BulkWrite => Duration::from_millis(1500),
+            Self::BackgroundRead | Self::BackgroundWrite => Duration::from_secs(3),
         }
     }
 }
@@ -106,7 +129,12 @@ pub fn classify_operation(operation: &RegionOperation) -> Option<(WorkClass, Cos
             (WorkClass::Write, estimate_get_cost(request.keys.len()))
         }
         RegionOperation::Commit(txn) => (WorkClass::Write, estimate_txn_cost(txn)),
+        // A worker only copies the frame.
+        RegionOperation::CommitTable(table) => {
+            (WorkClass::BulkWrite, REQUEST_COST + Cost::of_response_bytes(table.frame.len()).0)
+        }
         RegionOperation::Lock(lock) => (WorkClass::Lock, estimate_txn_cost(&lock.part)),
+        RegionOperation::AdmitCoordination { cost } => (WorkClass::Write, *cost),
         RegionOperation::Resolve { .. }
         | RegionOperation::RecordOutcome(_)
         | RegionOperation::FindOutcome { .. }
@@ -114,8 +142,24 @@ pub fn classify_operation(operation: &RegionOperation) -> Option<(WorkClass, Cos
     };
     let class = match class {
         _ if !Cost(cost).is_bulk() => class,
-        WorkClass::Read | WorkClass::BulkRead => WorkClass::BulkRead,
-        WorkClass::Write | WorkClass::Lock | WorkClass::BulkWrite => WorkClass::BulkWrite,
+        _ if class.is_read() => WorkClass::BulkRead,
+        _ => WorkClass::BulkWrite,
     };
     Some((class, Cost(cost)))
+}
+
+/// Is [`classify_operation`] at the priority of `request`.
+pub fn classify_request(request: &RegionRequest) -> Option<(WorkClass, Cost)> {
+    let (class, cost) = classify_operation(&request.operation)?;
+    Some(match &request.operation {
+        _ if !request.requester.is_background() => (class, cost),
+        // Its coordinator has waited for admission, and foreground work may wait for its other locks.
+        RegionOperation::Lock(_) => (class, cost),
+        // The keys that it visits count as the cost of its response.
+        RegionOperation::Read(ReadRequest { target: ReadTarget::Scan { .. }, .. }) => {
+            (WorkClass::BackgroundRead, Cost::of_gets(4))
+        }
+        _ if class.is_read() => (WorkClass::BackgroundRead, cost),
+        _ => (WorkClass::BackgroundWrite, cost),
+    })
 }

@@ -106,9 +106,16 @@ pub struct RetryBudget {
 
 impl RetryBudget {
     pub fn record_success(&self, now: MonotonicTime) {
-        let restore = |time: u64| {
-            (time > now.0).then(|| time.saturating_sub(RETRY_COST_US / SUCCESSES_PER_RETRY))
-        };
+        self.restore_budget(RETRY_COST_US / SUCCESSES_PER_RETRY, now);
+    }
+
+    /// Lets a retry that has succeeded pay for two more, so that a backlog drains as fast as it is served.
+    pub fn refund_retry(&self, now: MonotonicTime) {
+        self.restore_budget(2 * RETRY_COST_US, now);
+    }
+
+    fn restore_budget(&self, amount_us: u64, now: MonotonicTime) {
+        let restore = |time: u64| (time > now.0).then(|| time.saturating_sub(amount_us));
         _ = self.refill_time.fetch_update(Relaxed, Relaxed, restore);
     }
 

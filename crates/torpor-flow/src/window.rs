@@ -3,7 +3,7 @@
 //! New work starts only when earlier work ends. So the window follows whatever is slowest on the
 //! work's path, on this node or another, without measuring it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::MonotonicTime;
-use torpor_proto::request::ClientId;
+use torpor_proto::requester::Requester;
 
+use crate::fair_schedule::{FairSchedule, Turn};
 use crate::{Cost, WorkClass};
 
 /// Counts against its window until it is dropped.
@@ -80,29 +81,31 @@ pub struct Window<T> {
     max_wait: Duration,
     admitted_cost: Arc<AtomicU64>,
     queued_cost: u64,
-    queues: FxHashMap<ClientId, ClientQueue<T>>,
-    /// Fair queueing: each client, by the virtual time at which its first waiter would finish.
-    schedule: BTreeSet<(u64, ClientId)>,
-    virtual_time: u64,
+    queues: FxHashMap<Requester, ClientQueue<T>>,
+    schedule: FairSchedule,
 }
 
 impl<T> Window<T> {
     pub fn new(size: Cost, max_queued_cost: Cost, max_wait: Duration) -> Self {
         let (admitted_cost, queues, schedule) = Default::default();
-        Self {
-            size,
-            max_queued_cost,
-            max_wait,
-            admitted_cost,
-            queued_cost: 0,
-            queues,
-            schedule,
-            virtual_time: 0,
-        }
+        Self { size, max_queued_cost, max_wait, admitted_cost, queued_cost: 0, queues, schedule }
     }
 
     pub fn has_waiters(&self) -> bool {
-        !self.schedule.is_empty()
+        !self.queues.is_empty()
+    }
+
+    pub fn get_queued_cost(&self) -> Cost {
+        Cost(self.queued_cost)
+    }
+
+    pub fn count_permits(&self) -> usize {
+        Arc::strong_count(&self.admitted_cost) - 1
+    }
+
+    /// Admitted work keeps its permits.
+    pub fn set_size(&mut self, size: Cost) {
+        self.size = size;
     }
 
     /// The last request may exceed the size, so one of any cost is admitted in its turn.
@@ -133,32 +136,32 @@ impl<T> Window<T> {
         (self.has_room() && !self.has_waiters()).then(|| self.create_permit(cost))
     }
 
-    /// Makes `item` wait until `deadline` at the latest. Returns it if `client` already has more than
+    /// Makes `item` wait until `deadline` at the latest. Returns it if `requester` already has more than
     /// its share waiting.
     pub fn enqueue(
         &mut self,
         item: T,
-        client: ClientId,
+        requester: impl Into<Requester>,
         cost: Cost,
         deadline: MonotonicTime,
         now: MonotonicTime,
     ) -> Result<(), T> {
-        self.enqueue_with_response(item, client, cost, Cost(0), deadline, now)
+        self.enqueue_with_response(item, requester, cost, Cost(0), deadline, now)
     }
 
     /// `response_cost` counts against the window and the client's turn, but takes no space in the queue.
     pub fn enqueue_with_response(
         &mut self,
         item: T,
-        client: ClientId,
+        requester: impl Into<Requester>,
         cost: Cost,
         response_cost: Cost,
         deadline: MonotonicTime,
         now: MonotonicTime,
     ) -> Result<(), T> {
-        let total_cost = Cost(cost.0 + response_cost.0);
+        let (client, total_cost) = (requester.into(), Cost(cost.0 + response_cost.0));
         // A short scan shares the window of the long ones, but not their wait limit.
-        let max_wait = match total_cost.is_bulk() {
+        let max_wait = match total_cost.is_bulk() || client.is_background() {
             true => self.max_wait,
             false => self.max_wait.min(WorkClass::Read.get_max_wait()),
         };
@@ -172,7 +175,7 @@ impl<T> Window<T> {
             return Err(item);
         }
         let queue = self.queues.entry(client).or_insert_with(|| {
-            self.schedule.insert((self.virtual_time + total_cost.0, client));
+            self.schedule.add_requester(client, total_cost.0);
             ClientQueue {
                 waiters: VecDeque::new(),
                 queued_cost: 0,
@@ -180,7 +183,9 @@ impl<T> Window<T> {
                 departure_counts: [0, 0, usize::MAX],
             }
         });
-        let expiry = deadline.min(now + max_wait);
+        // A background caller often waits in vain, and must get that answer before its own timeout.
+        let timeout = (deadline - now) / if client.is_background() { 2 } else { 1 };
+        let expiry = now + max_wait.min(timeout);
         queue.waiters.push_back(Waiter { item, cost: total_cost, request_cost: cost, expiry });
         queue.queued_cost += cost.0;
         self.queued_cost += cost.0;
@@ -189,48 +194,50 @@ impl<T> Window<T> {
 
     /// Returns the next waiter if the window has room for it.
     pub fn poll_waiter(&mut self, now: MonotonicTime) -> Option<Admission<T>> {
-        let &(finish_time, client) = self.schedule.first().filter(|_| self.has_room())?;
-        let waiter = self.pop_waiter(finish_time, client, now);
-        if waiter.expiry <= now {
-            return Some(Admission::Expired(waiter.item));
-        }
-        self.virtual_time = self.virtual_time.max(finish_time);
-        Some(Admission::Granted(waiter.item, self.create_permit(waiter.cost)))
+        let turn = self.schedule.find_next_turn().filter(|_| self.has_room())?;
+        let (waiter, _) = self.pop_waiter(turn, now);
+        Some(match waiter.expiry <= now {
+            true => Admission::Expired(waiter.item),
+            false => Admission::Granted(waiter.item, self.create_permit(waiter.cost)),
+        })
     }
 
     /// Removes the expired waiters at the head of each client's queue, whether there is room or not.
     pub fn take_expired(&mut self, now: MonotonicTime) -> Vec<T> {
         let mut items = Vec::new();
-        for (mut finish_time, client) in Vec::from_iter(self.schedule.iter().copied()) {
-            while self.queues.get(&client).is_some_and(|queue| queue.waiters[0].expiry <= now) {
-                let waiter = self.pop_waiter(finish_time, client, now);
-                let next_cost = self.queues.get(&client).map_or(0, |queue| queue.waiters[0].cost.0);
-                finish_time = finish_time - waiter.cost.0 + next_cost;
+        for mut next_turn in self.schedule.list_turns().into_iter().map(Some) {
+            while let Some(turn) = next_turn
+                && self.queues[&turn.requester].waiters[0].expiry <= now
+            {
+                let waiter;
+                (waiter, next_turn) = self.pop_waiter(turn, now);
                 items.push(waiter.item);
             }
         }
         items
     }
 
-    /// An expired waiter does not use up its client's turn.
-    fn pop_waiter(&mut self, finish_time: u64, client: ClientId, now: MonotonicTime) -> Waiter<T> {
-        self.schedule.remove(&(finish_time, client));
-        let queue = self.queues.get_mut(&client).expect("a scheduled client has a queue");
+    /// Also returns the next turn of the same requester.
+    fn pop_waiter(&mut self, turn: Turn, now: MonotonicTime) -> (Waiter<T>, Option<Turn>) {
+        let queue = self.queues.get_mut(&turn.requester).expect("a scheduled client has a queue");
         let waiter = queue.waiters.pop_front().expect("a queue is not empty");
-        queue.departure_counts[0] += usize::from(waiter.expiry > now);
+        let is_served = waiter.expiry > now;
+        queue.departure_counts[0] += usize::from(is_served);
         queue.queued_cost -= waiter.request_cost.0;
         self.queued_cost -= waiter.request_cost.0;
-        let start_time = finish_time - if waiter.expiry <= now { waiter.cost.0 } else { 0 };
-        match queue.waiters.front() {
-            Some(next) => _ = self.schedule.insert((start_time + next.cost.0, client)),
-            None => _ = self.queues.remove(&client),
+        let next_cost = queue.waiters.front().map(|next| next.cost.0);
+        if next_cost.is_none() {
+            self.queues.remove(&turn.requester);
         }
-        waiter
+        (waiter, self.schedule.finish_turn(turn, is_served, next_cost))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use torpor_proto::request::ClientId;
+    use torpor_proto::requester::{ClientIdentity, Priority};
+
     use super::*;
 
     const MAX_WAIT: Duration = Duration::from_millis(500);
@@ -274,6 +281,34 @@ mod tests {
     fn modest_client_is_served_in_full_and_greedy_ones_share_the_rest_by_cost() {
         assert_eq!(measure_shares([(4, 50), (100, 25), (1, 2000)]), [200, 400, 400]);
         assert_eq!(measure_shares([(400, 25)]), [1000]);
+    }
+
+    #[test]
+    fn identity_gains_nothing_from_more_connections() {
+        let (mut window, now) = (Window::new(Cost(1), Cost(1000), MAX_WAIT), MonotonicTime(0));
+        let enqueue = |window: &mut Window<u64>, connection: u64| {
+            let identity = ClientIdentity((connection > 0).into());
+            let requester = Requester { identity, ..ClientId(connection).into() };
+            window.enqueue(connection, requester, Cost(1), NO_DEADLINE, now).unwrap();
+        };
+        (0..=48).for_each(|connection| enqueue(&mut window, connection));
+        let mut served_counts = [0; 49];
+        for _ in 0..10 * 96 {
+            let Some(Admission::Granted(connection, _)) = window.poll_waiter(now) else {
+                panic!("the window has waiters and room");
+            };
+            served_counts[connection as usize] += 1;
+            enqueue(&mut window, connection);
+        }
+        assert_eq!((served_counts[0], &served_counts[1..]), (480, &[10; 48][..]));
+    }
+
+    #[test]
+    fn background_waiter_expires_at_half_of_its_timeout() {
+        let mut window = Window::new(Cost(1), Cost(100), MAX_WAIT);
+        let requester = Requester { priority: Priority::Background, ..Default::default() };
+        window.enqueue((), requester, Cost(1), MonotonicTime(100), MonotonicTime(0)).unwrap();
+        assert_eq!([49, 50].map(|time| window.take_expired(MonotonicTime(time)).len()), [0, 1]);
     }
 
     #[test]

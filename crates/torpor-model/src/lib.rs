@@ -6,6 +6,7 @@
 pub mod election;
 mod lineage;
 pub mod member_starts;
+pub mod repairs;
 mod rules;
 pub mod store_starts;
 pub mod witness_sets;

@@ -6,6 +6,7 @@ use std::hash::Hash;
 use stateright::{Checker, Expectation, Model};
 use strum::IntoEnumIterator;
 use torpor_model::member_starts::MemberStarts;
+use torpor_model::repairs::Repairs;
 use torpor_model::store_starts::StoreStarts;
 use torpor_model::witness_sets::WitnessSets;
 use torpor_model::{Rules, explore_states};
@@ -65,5 +66,20 @@ fn changes_of_the_witness_set_need_each_rule() {
         max_entry_count: 3,
         max_restart_count: 1,
         max_term: 1,
+    });
+}
+
+#[test]
+fn repairs_replace_no_applied_entry() {
+    let rules = Rules { omitted: None };
+    explore_states(Repairs { rules, max_term: 3, max_entry_count: 3 }).assert_properties();
+}
+
+#[test]
+fn repairs_need_each_rule() {
+    assert_each_omission_has_counterexample(|rules| Repairs {
+        rules,
+        max_term: 3,
+        max_entry_count: 3,
     });
 }

@@ -125,6 +125,7 @@ impl QueueLimits {
 pub fn estimate_request_bytes(operation: &RegionOperation) -> usize {
     match operation {
         RegionOperation::Commit(txn) => txn.count_bytes(),
+        RegionOperation::CommitTable(table) => table.txn.count_bytes() + table.frame.len(),
         RegionOperation::Lock(lock) => lock.part.count_bytes(),
         _ => 0,
     }
@@ -140,6 +141,12 @@ impl<T: QueueItem> WorkerQueue<T> {
     /// Appends the next batch to `batch`.
     pub fn take_batch(&mut self, limits: &QueueLimits, batch: &mut Vec<T>) {
         self.take_items(batch, limits.batch_sizes);
+    }
+
+    /// Returns the value of [`WorkerInput::RecordQueueDelay`] for the next batch.
+    pub fn get_internal_delay(&self, now: MonotonicTime) -> Duration {
+        let get_delay = |kind: QueueKind| self.get_delay(now, kind.get_queue_index());
+        get_delay(QueueKind::Message).max(get_delay(QueueKind::Control))
     }
 
     /// Returns the value of [`WorkerInput::SetBacklog`] for the batch that was just taken.

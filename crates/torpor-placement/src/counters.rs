@@ -50,6 +50,8 @@ pub enum Counter {
     MovesOrdered,
     /// Changes of the preferred leader that this member ordered as the leader.
     LeaderChangesOrdered,
+    /// Moves and leader changes that this member ordered for a machine that was short of CPU time.
+    SaturationRelocations,
     /// Moves that were canceled for a timeout or an unusable learner.
     MovesCanceled,
     /// Operations that the region's leader did not start in time.

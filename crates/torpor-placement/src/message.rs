@@ -197,6 +197,7 @@ pub(crate) struct SnapshotChunk {
     pub transfer: LeaderSequence,
     pub applied: LogPosition,
     pub index: u64,
-    /// An encoded [`Chunk`](crate::state::Chunk). `None` ends the snapshot.
-    pub data: Option<Bytes>,
+    /// Each is an encoded [`Chunk`](crate::state::Chunk).
+    pub parts: Vec<Bytes>,
+    pub is_last: bool,
 }

@@ -370,6 +370,18 @@ impl Image {
         Some(codec::encode(&self.0.pop_front()?).into())
     }
 
+    /// Takes chunks until they have `min_bytes`, and returns whether none remains.
+    pub fn encode_next_chunks(&mut self, min_bytes: usize) -> (Vec<Bytes>, bool) {
+        let (mut chunks, mut byte_count) = (Vec::new(), 0);
+        while byte_count < min_bytes
+            && let Some(chunk) = self.encode_next_chunk()
+        {
+            byte_count += chunk.len();
+            chunks.push(chunk);
+        }
+        (chunks, self.0.is_empty())
+    }
+
     pub fn encode_chunks(mut self) -> impl Iterator<Item = Bytes> {
         std::iter::from_fn(move || self.encode_next_chunk())
     }

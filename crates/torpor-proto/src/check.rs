@@ -74,6 +74,8 @@ impl DiskState {
 pub enum Congestion {
     #[default]
     None,
+    /// Nothing, but it serves foreground requests, so it and its neighbors limit background work.
+    Foreground,
     /// Nothing yet, but it has so many live feeds that its leaders let the write rate rise only gradually.
     ManyFeeds,
     /// Store them. Its leaders hold back bulk writes, and throttle all but the small ones.
@@ -89,8 +91,9 @@ pub struct StoreStatus {
     pub probation: Option<Probation>,
     /// Many of its leaders commit late, so its neighbors count their links to it as slow.
     pub has_late_commits: bool,
-    /// One of [`Slowness::LOCAL`]. It has the same effect.
+    /// One of [`Slowness::LOCAL`].
     pub slowness: Option<Slowness>,
+    pub slowness_evidence: Option<crate::slowness::SlownessEvidence>,
     /// Its log disk has recently become slow, so it is handed no leadership by a faster neighbor.
     pub has_slow_disk: bool,
     /// A placement member that was paused is about to serve it, so a lack of timestamps will not last.

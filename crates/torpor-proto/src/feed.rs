@@ -41,9 +41,13 @@ pub struct FeedFilter {
 impl FeedFilter {
     /// Depends only on the header, so all parts of a transaction get the same answer.
     pub fn is_selected(&self, header: &TxnHeader) -> bool {
-        self.shard.may_contain_txn(header.partition_hash)
-            && !self.skipped_origins.contains(&header.origin)
-            && self.skipped_id_prefix.is_none_or(|prefix| !header.id.0.starts_with(&prefix))
+        self.shard.may_contain_txn(header.partition_hash) && !self.is_writer_skipped(header)
+    }
+
+    /// Gives the same answer for all transactions of a [table](crate::table).
+    pub fn is_writer_skipped(&self, header: &TxnHeader) -> bool {
+        self.skipped_origins.contains(&header.origin)
+            || self.skipped_id_prefix.is_some_and(|prefix| header.id.0.starts_with(&prefix))
     }
 }
 

@@ -28,6 +28,10 @@ impl MeasuredSize {
         Self { live_bytes, history_bytes, history_end_s }
     }
 
+    pub fn add_live_bytes(&mut self, byte_count: u32) {
+        self.live_bytes = self.live_bytes.saturating_add(byte_count);
+    }
+
     pub fn get_live_bytes(self) -> u64 {
         self.live_bytes.into()
     }

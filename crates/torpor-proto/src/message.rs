@@ -190,7 +190,7 @@ pub struct SnapshotPull {
     pub since: Timestamp,
     pub until: Timestamp,
     pub cursor: Bytes,
-    /// The chunk may have this many times the usual size, within the sender's limit.
+    /// The chunk may have this many times the usual size, within the sender's limit. 0 asks for a learner's size.
     pub size_factor: u8,
     /// The follower's. The sender raises its own to it.
     pub gc_safe_point: GcSafePoint,

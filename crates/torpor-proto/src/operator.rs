@@ -50,6 +50,8 @@ pub enum OperatorRequest {
     ChooseMergeBoundary(Key),
     /// Activates the highest version that every node supports. Gives `Progress`.
     FinalizeUpgrade,
+    /// Gives `RepairGranted`, or else `StopCheck` or `Pending`.
+    CheckRepair(Box<crate::stamp::RepairRequest>),
 }
 
 /// A command that a client carries out with ordinary reads and commits. It tells a node first, for the
@@ -86,6 +88,10 @@ pub enum OperatorResponse {
     /// The request had no effect, since its [`RequestTime`] has expired or precedes this leader.
     Expired,
     Boundary(Key),
+    /// The store keeps the replicas of these sets from its request, and discards those of the others.
+    RepairGranted {
+        kept_sets: Vec<Vec<NodeId>>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -246,6 +246,8 @@ pub struct StoreReport {
     pub slowness: Option<Slowness>,
     /// As [`StoreSpeed::cost_rate`](crate::slowness::StoreSpeed::cost_rate).
     pub cost_rate: u32,
+    /// How busy the cores of the store's machine have been in the last seconds.
+    pub cpu_percent: Option<u8>,
     pub is_disk_full: bool,
     /// `None` until the store has measured it.
     pub disk_space: Option<DiskSpace>,

@@ -11,9 +11,11 @@ use crate::disaster::SurvivingReplica;
 use crate::feed::{FeedFrame, FeedPoll};
 use crate::inspection::{ContendedKey, Inspection, SlowestReplica, StoreActivity};
 use crate::placement::{PlacementRequest, PlacementResponse, StoreReport};
-use crate::read::{ReadRequest, ReadResponse, ReserveRequest};
+use crate::read::{Consistency, ReadRequest, ReadResponse, ReadTarget, ReserveRequest};
 use crate::region::{RegionDescriptor, ReplicaStatus};
+use crate::requester::Requester;
 use crate::route_request::RouteRequest;
+use crate::table::TableRequest;
 use crate::traffic::TrafficEntry;
 use crate::txn::{
     AttemptId, ContentHash, CoordinateRequest, LockRequest, LockResponse, Outcome, OutcomeRequest,
@@ -59,24 +61,33 @@ impl Request {
         match self {
             Self::Region(RegionRequest { operation, .. }) => match operation {
                 RegionOperation::Commit(txn) => !txn.read_set.spans.is_empty(),
+                // A transaction's later read, during which it can hold a reservation.
+                RegionOperation::Read(read) => {
+                    matches!(
+                        (&read.target, read.consistency),
+                        (ReadTarget::Keys(_), Consistency::At(_))
+                    )
+                }
                 _ => matches!(operation, RegionOperation::Reserve(_) | RegionOperation::Release(_)),
             },
             _ => matches!(self, Self::Coordinate(_) | Self::PollFeed(_) | Self::Ping),
         }
     }
 
-    pub fn get_client(&self) -> ClientId {
+    pub fn get_requester(&self) -> Requester {
         match self {
-            Self::Region(request) => request.client,
-            Self::Coordinate(request) => request.client,
-            _ => ClientId::default(),
+            Self::Region(request) => request.requester,
+            Self::Coordinate(request) => request.requester,
+            Self::Forward { request, .. } => request.get_requester(),
+            _ => Requester::default(),
         }
     }
 
-    pub fn set_client(&mut self, client: ClientId) {
+    pub fn set_requester(&mut self, requester: Requester) {
         match self {
-            Self::Region(request) => request.client = client,
-            Self::Coordinate(request) => request.client = client,
+            Self::Region(request) => request.requester = requester,
+            Self::Coordinate(request) => request.requester = requester,
+            Self::Forward { request, .. } => request.set_requester(requester),
             _ => {}
         }
     }
@@ -111,7 +122,7 @@ pub struct RegionRequest {
     pub operation: RegionOperation,
     /// How much longer the caller waits.
     pub timeout_ms: u32,
-    pub client: ClientId,
+    pub requester: Requester,
     /// A `Commit` gives `Error::Conflict` unless its transaction still has this reservation. It then
     /// follows only the writes that the leader received before it granted that.
     pub required_grant: Option<GrantId>,
@@ -123,7 +134,7 @@ pub struct RegionRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GrantId(pub u64);
 
-/// The connection that a request arrived on, at its first store. Stores share their capacity by it.
+/// The connection that a request arrived on, at its first store.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -152,7 +163,7 @@ impl RegionRequest {
             region,
             operation,
             timeout_ms: u32::MAX,
-            client: ClientId::default(),
+            requester: Requester::default(),
             required_grant: None,
             has_alternative: false,
         }
@@ -192,12 +203,23 @@ pub enum RegionOperation {
     /// while a try of it is in progress there, and otherwise `Response::Done`. It executes nothing.
     /// `Done` costs a log entry if `confirms_absence` is set, and can otherwise be out of date.
     FindOutcome { query: Box<(RetryKey, ContentHash)>, confirms_absence: bool },
+    /// From a coordinator to a worker of its own store, whatever the region, before a background transaction
+    /// takes locks. Gives `Response::Done` once work of this cost may start.
+    AdmitCoordination { cost: u64 },
+    /// At the leader. Gives `Response::Outcome`, with the timestamp of the table's last transaction.
+    CommitTable(Box<TableRequest>),
 }
 
 impl RegionOperation {
     /// Returns whether only a store may send this operation. A client connection must refuse it.
     pub fn is_internal(&self) -> bool {
-        matches!(self, Self::Lock(_) | Self::Resolve { .. } | Self::RecordOutcome { .. })
+        matches!(
+            self,
+            Self::Lock(_)
+                | Self::Resolve { .. }
+                | Self::RecordOutcome { .. }
+                | Self::AdmitCoordination { .. }
+        )
     }
 
     /// Such an operation must not overtake the timestamps that wait for its worker. Its own is newer, so

@@ -21,6 +21,17 @@ impl Slowness {
     pub const LOCAL: [Self; 3] = [Self::Cpu, Self::Syncs, Self::DiskReads];
 }
 
+/// Decides what the neighbors do with the leaderships of a slow store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SlownessEvidence {
+    /// Among equally fit candidates, the store is the last.
+    Expired,
+    /// It is also handed none.
+    Earlier,
+    /// They also count their links to it as slow, and so replace its leaders.
+    Recent,
+}
+
 /// For each of [`Slowness::LOCAL`], how long work has waited. `None` if there was no such work.
 pub type DelaysMs = [Option<u16>; Slowness::LOCAL.len()];
 

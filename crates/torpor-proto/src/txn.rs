@@ -12,7 +12,7 @@ use crate::limits::{
     MAX_ORIGIN_BYTES, MAX_TXN_BYTES, MAX_TXN_KEYS, MAX_VALUE_BYTES, check_key, check_limit,
     check_range,
 };
-use crate::request::ClientId;
+use crate::requester::Requester;
 pub use crate::retry_record::{
     Anchor, ContentHash, RecordedOutcome, RetryKey, RetryRecord, TryKind, is_after_retry_window,
 };
@@ -380,12 +380,12 @@ pub struct CoordinateRequest {
     pub txn: Txn,
     /// How much longer the caller waits.
     pub timeout_ms: u32,
-    pub client: ClientId,
+    pub requester: Requester,
 }
 
 impl From<Txn> for Box<CoordinateRequest> {
     fn from(txn: Txn) -> Self {
-        Box::new(CoordinateRequest { txn, timeout_ms: u32::MAX, client: ClientId::default() })
+        Box::new(CoordinateRequest { txn, timeout_ms: u32::MAX, requester: Requester::default() })
     }
 }
 

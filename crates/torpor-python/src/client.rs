@@ -87,10 +87,17 @@ impl Client {
         cluster_id: Option<u64>,
         tls_directory: Option<PathBuf>,
         timeout: f64,
+        priority: &str,
     ) -> PyResult<Self> {
+        let priority = priority.parse().map_err(|_| {
+            PyValueError::new_err(format!(
+                "priority is {priority:?}; expected \"foreground\" or \"background\""
+            ))
+        })?;
         let timeout = parse_duration("timeout", timeout)?;
         let config = ClientConfig {
             zone,
+            priority,
             cluster_id: cluster_id.map(ClusterId),
             timeout,
             // A program can start before its cluster does.

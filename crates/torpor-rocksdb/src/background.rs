@@ -4,16 +4,6 @@ use std::io;
 use std::sync::mpsc::{self, SyncSender, TrySendError};
 use std::thread::{self, JoinHandle};
 
-/// A thread then gets a third of the usual share of a busy core.
-const BACKGROUND_NICENESS: i32 = 5;
-
-/// Lowers the priority of the calling thread, and of the threads that it starts. On a small machine,
-/// a flush at full speed would take half the CPU time from the workers for seconds.
-pub fn lower_thread_priority() {
-    // A failure costs only latency.
-    let _ = rustix::process::nice(BACKGROUND_NICENESS);
-}
-
 /// Dropping it waits for the run in progress.
 pub struct BackgroundThread {
     /// `None` only during the drop.

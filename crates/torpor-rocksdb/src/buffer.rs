@@ -16,6 +16,7 @@ use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_proto::{KeyRange, RegionId, Timestamp, codec, cpu_cache};
 
 use crate::boundaries::Boundaries;
+use crate::buffered_tables::BufferedTables;
 use crate::database::Summary;
 use crate::format::{
     Bounds, EngineKey, RETRY_SPACE, VERSION_SPACE, encode_retry_key, encode_retry_value,
@@ -30,12 +31,14 @@ const REGION_ENTRY_BYTES: usize = size_of::<(RegionId, Vec<u8>)>() * 2;
 
 pub struct WriteBuffer {
     /// The number of the flush that will take this buffer.
-    flush_number: u64,
+    pub flush_number: u64,
     /// The first row prefix of each partition but the first, without the space byte.
     boundaries: Boundaries,
     partitions: Vec<RwLock<Partition>>,
     region_records: Mutex<BTreeMap<RegionId, Vec<u8>>>,
     pub log_pages: BufferedLogPages,
+    /// They do not count in `memory_bytes`.
+    pub tables: BufferedTables,
     hasher: RandomState,
     memory_bytes: AtomicUsize,
     min_commit_ts: AtomicU64,
@@ -52,6 +55,7 @@ impl WriteBuffer {
             boundaries,
             region_records: Mutex::default(),
             log_pages: BufferedLogPages::default(),
+            tables: BufferedTables::default(),
             hasher: RandomState::default(),
             memory_bytes: AtomicUsize::new(0),
             min_commit_ts: AtomicU64::new(u64::MAX),
@@ -142,6 +146,10 @@ impl WriteBuffer {
         for (region, record) in batch.region_records.drain(..) {
             added_bytes += REGION_ENTRY_BYTES + record.capacity();
             self.region_records.lock().insert(region, record);
+        }
+        for table in batch.tables.drain(..) {
+            self.max_commit_ts.fetch_max(table.get_last_ts().0, Relaxed);
+            self.tables.insert_table(table);
         }
         added_bytes += self.log_pages.insert_pages(batch.log_pages.drain(..));
         self.memory_bytes.fetch_add(added_bytes, Relaxed);

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use torpor_engine::{ChangePage, MAX_CHANGE_PAGE_STEPS};
-use torpor_proto::feed::Shard;
+use torpor_proto::feed::{FeedFilter, Shard};
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{KeyRange, Timestamp};
 
@@ -23,6 +23,8 @@ const ASSUMED_VERSION_BYTES: usize = 256;
 const VERSIONS_PER_LOOKUP: usize = 32;
 /// The seeks in one group take as long as visiting this many entries.
 const STEPS_PER_GROUP: usize = 100;
+/// A transaction with this many adjacent index entries is worth a lookup of its writer.
+const MIN_SKIPPED_RUN_LENGTH: usize = 32;
 
 /// Selects the earliest versions in `(from, to]` from sources in key order. A source can have a
 /// hundred times as many as one page, so adding a version allocates nothing.
@@ -57,6 +59,13 @@ impl EarliestVersions {
             if self.versions.len() >= self.max_length {
                 self.discard_latest();
             }
+        }
+    }
+
+    /// Removes the versions at `commit_ts` that were added last.
+    fn remove_last_run(&mut self, commit_ts: Timestamp) {
+        while let Some((_, position)) = self.versions.pop_if(|version| version.0 == commit_ts) {
+            self.key_bytes.truncate(position.start);
         }
     }
 
@@ -95,7 +104,7 @@ impl View<'_> {
     pub fn read_changes(
         &self,
         range: &KeyRange,
-        shard: Shard,
+        filter: &FeedFilter,
         from: Timestamp,
         to: Timestamp,
         byte_limit: usize,
@@ -103,7 +112,7 @@ impl View<'_> {
         let capacity = byte_limit / ASSUMED_VERSION_BYTES + 1;
         let mut versions = EarliestVersions::new(from, to, capacity);
         let step_count =
-            self.find_changes(&Bounds::from_range(VERSION_SPACE, range), shard, &mut versions);
+            self.find_changes(&Bounds::from_range(VERSION_SPACE, range), filter, &mut versions);
         let version_keys = versions.list_keys();
         let lookups = version_keys.chunks(VERSIONS_PER_LOOKUP);
         let mut parts = lookups.flat_map(|keys| self.read_parts(keys)).peekable();
@@ -127,7 +136,7 @@ impl View<'_> {
     fn find_changes(
         &self,
         bounds: &Bounds,
-        shard: Shard,
+        filter: &FeedFilter,
         versions: &mut EarliestVersions,
     ) -> usize {
         let directory = self.database.get_directory();
@@ -135,7 +144,10 @@ impl View<'_> {
         let to_bucket = |timestamp: Timestamp| get_bucket(timestamp.physical_ms());
         let buckets = to_bucket(versions.from)..=to_bucket(versions.to);
         let mut reader = PackReader::new(self.database, Family::Changes, buckets);
-        let mut step_count = 0;
+        let (shard, mut step_count) = (filter.shard, 0);
+        let has_skipped_writers =
+            filter.skipped_id_prefix.is_some() || !filter.skipped_origins.is_empty();
+        let (mut run_ts, mut run_length, mut is_run_skipped) = (Timestamp::ZERO, 0, false);
         while let Some((bucket, _)) = reader.get_group()
             && bucket <= to_bucket(versions.to)
         {
@@ -147,6 +159,23 @@ impl View<'_> {
             step_count += STEPS_PER_GROUP;
             reader.read_group(bounds, |key, value| {
                 step_count += 1;
+                if has_skipped_writers && versions.is_in_interval(key) {
+                    if get_commit_ts(key) != run_ts {
+                        (run_ts, run_length, is_run_skipped) = (get_commit_ts(key), 0, false);
+                    }
+                    run_length += 1;
+                    if run_length == MIN_SKIPPED_RUN_LENGTH
+                        && self
+                            .find_write(key)
+                            .is_some_and(|it| filter.is_writer_skipped(&it.header))
+                    {
+                        is_run_skipped = true;
+                        versions.remove_last_run(run_ts);
+                    }
+                    if is_run_skipped {
+                        return;
+                    }
+                }
                 let hash = value.try_into().map_err(|_| FormatError("change index entry"));
                 let get_hash = || u32::from_be_bytes(hash.or_abort(directory));
                 if shard.contains_change(|| get_user_key(key), get_hash) {

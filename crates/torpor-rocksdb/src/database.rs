@@ -77,6 +77,7 @@ pub struct Summary {
 pub struct Database {
     db: DB,
     pub budget: MemoryBudget,
+    pub block_cache: Cache,
     pub deleted_spans: DeletedSpans,
     pub filter_state: Arc<FilterState>,
     /// The last flush that is durable as a whole.
@@ -138,6 +139,7 @@ impl Database {
         let database = Self {
             db,
             budget,
+            block_cache: cache.clone(),
             deleted_spans: DeletedSpans::new(budget.buffer_bytes),
             filter_state,
             complete_flush_number: expected_number.into(),

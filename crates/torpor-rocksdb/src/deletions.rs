@@ -4,11 +4,14 @@
 use std::sync::{Arc, Weak};
 
 use torpor_proto::Timestamp;
+use torpor_proto::table::CommittedTable;
 
 use crate::buffer::WriteBuffer;
 use crate::database::{Family, Updater};
 use crate::error::OrAbort;
-use crate::format::{Bounds, decode_user_key, get_commit_ts, get_deleted_version_key};
+use crate::format::{
+    Bounds, VERSION_SPACE, decode_user_key, get_commit_ts, get_deleted_version_key,
+};
 use crate::garbage::{KeyedSample, Sampler};
 use crate::range_safe_points::VersionPoints;
 use crate::storage::Storage;
@@ -123,7 +126,15 @@ impl Batch<'_> {
     /// Removes the deletion at the start of `bounds` together with its row's older versions, and
     /// returns their number. Returns `None` if that must wait, because a buffer holds one of them.
     fn remove_history(&mut self, bounds: &Bounds) -> Option<u64> {
-        if self.buffers.iter().any(|buffer| buffer.find_first_key(bounds).is_some()) {
+        let may_have_version = |buffer: &Arc<WriteBuffer>| {
+            let is_older = |table: &CommittedTable| {
+                table.first_ts < get_commit_ts(&bounds.start)
+                    && Bounds::from_range(VERSION_SPACE, &table.range).overlaps(bounds)
+            };
+            buffer.find_first_key(bounds).is_some()
+                || buffer.tables.list_tables().iter().any(|buffered| is_older(&buffered.table))
+        };
+        if self.buffers.iter().any(may_have_version) {
             return None;
         }
         let mut cursor =

@@ -1,4 +1,5 @@
-//! Fills an empty key range from a table file, which bypasses the write buffer and the upper levels.
+//! Builds and ingests table files, which bypass the memtables and the upper levels: for the snapshot of a new
+//! replica, and for the [tables of a restore](crate::buffered_tables).
 //!
 //! The summary becomes durable first, then the versions, and then the indexes. So after a crash the summary
 //! covers all data, and no index entry lacks its version.
@@ -9,19 +10,21 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use std::{fs, io, thread};
 
+use parking_lot::MutexGuard;
 use rocksdb::{Cache, Options, SstFileWriter};
 use tempfile::TempPath;
+use torpor_engine::rows::TableTxn;
 use torpor_engine::{Engine, TableWriter};
 use torpor_proto::message::DataChunk;
-use torpor_proto::txn::{CommittedWrite, Mutation};
-use torpor_proto::{Timestamp, codec};
+use torpor_proto::txn::{Mutation, TxnHeader};
+use torpor_proto::{Key, Timestamp, Value, codec};
 
 use crate::database::{Family, Summary};
 use crate::error::{OrAbort, is_out_of_space};
 use crate::format::{
     Bounds, EngineKey, encode_deletion_key, encode_retry_key, encode_retry_value,
     encode_version_key, encode_version_start, get_commit_ts, get_first_try_ms, get_row_end,
-    get_row_prefix,
+    get_row_prefix, is_deletion,
 };
 use crate::garbage::{KeyedSample, Sampler};
 use crate::options::{MemoryBudget, build_family_options};
@@ -39,8 +42,15 @@ static TABLE_OPTIONS: LazyLock<Options> = LazyLock::new(|| {
     build_family_options(Family::Versions, MemoryBudget::new(0), &Cache::new_lru_cache(0))
 });
 
+/// Takes the chunks of a snapshot.
 pub struct RocksTableWriter {
     storage: Arc<Storage>,
+    /// `None` after a failure.
+    builder: Option<TableBuilder>,
+}
+
+/// Each method returns `None` if the disk is full or the order is wrong.
+pub struct TableBuilder {
     /// Its flush number is above those of the range's removed versions, and at most those of later ones.
     summary: Summary,
     /// `None` until the first version.
@@ -49,7 +59,14 @@ pub struct RocksTableWriter {
     indexes: Indexes,
     row_hashes: Vec<RowHash>,
     sampler: Sampler,
-    has_failed: bool,
+}
+
+pub struct BuiltTable {
+    summary: Summary,
+    /// `None` if the table has no version.
+    file: Option<(TempPath, Bounds)>,
+    indexes: Indexes,
+    row_hashes: Vec<RowHash>,
 }
 
 struct TableFile {
@@ -95,9 +112,8 @@ impl TableFile {
     }
 }
 
-impl RocksTableWriter {
-    pub fn new(storage: Arc<Storage>) -> Self {
-        let flush_number = storage.open_view().layers.summary.flush_number + 1;
+impl TableBuilder {
+    pub fn new(storage: &Storage, flush_number: u64) -> Self {
         Self {
             summary: Summary { flush_number, ..Summary::default() },
             file: None,
@@ -105,44 +121,86 @@ impl RocksTableWriter {
             indexes: Indexes::default(),
             row_hashes: Vec::new(),
             sampler: Sampler::for_versions(&storage.database),
-            has_failed: false,
-            storage,
         }
     }
 
-    fn add_writes(&mut self, writes: &[CommittedWrite]) -> Option<()> {
+    fn add_chunk(&mut self, storage: &Storage, chunk: &DataChunk) -> Option<()> {
+        for record in &chunk.retry_records {
+            let mut value = Vec::new();
+            encode_retry_value(record, &mut value);
+            self.indexes.retry_records.insert(encode_retry_key(&record.key), value);
+            self.summary.max_first_try_ms =
+                self.summary.max_first_try_ms.max(record.key.first_try_ms);
+        }
         let (mut header, mut version) = (Vec::new(), Vec::new());
-        let history_ts = self.storage.gc_safe_point.get_point().history_ts;
-        for write in writes {
+        for write in &chunk.writes {
             for mutation in &write.mutations {
-                header.clear();
-                codec::encode_into(&write.header, &mut header);
-                header
-                    .extend(mutation.get_expiry().into_iter().flat_map(|expiry| expiry.to_bytes()));
-                version.clear();
-                version.extend(encode_version_start(self.summary.flush_number, &header, mutation));
-                version.extend_from_slice(&header);
+                self.encode_prefix(&write.header, mutation, &mut header, &mut version);
                 version.extend_from_slice(mutation.value().map_or(&[], |value| value));
-                self.add_version(write, mutation, &version, history_ts)?;
+                self.add_version(
+                    storage,
+                    mutation.key(),
+                    write.commit_ts,
+                    &write.header,
+                    &version,
+                )?;
             }
         }
         Some(())
     }
 
+    pub fn add_txn(&mut self, storage: &Storage, txn: &TableTxn) -> Option<()> {
+        let (mut header, mut version) = (Vec::new(), Vec::new());
+        // The deadline for which `version` starts with a prefix of this length.
+        let mut prefix = None;
+        for row in txn.rows {
+            let is_current =
+                |(deadline_ms, _): &(Option<u64>, usize)| *deadline_ms == row.deadline_ms;
+            let (_, prefix_bytes) =
+                *prefix.insert(prefix.filter(is_current).unwrap_or_else(|| {
+                    let expiry = row.get_expiry().map(|expiry| expiry.start_at(txn.commit_ts));
+                    let put = Mutation::create_put(Key::new(), Value::new(), expiry);
+                    self.encode_prefix(&txn.header, &put, &mut header, &mut version);
+                    (row.deadline_ms, version.len())
+                }));
+            version.truncate(prefix_bytes);
+            version.extend_from_slice(row.value.unwrap_or_default());
+            self.add_version(storage, row.key, txn.commit_ts, &txn.header, &version)?;
+        }
+        Some(())
+    }
+
+    /// Replaces `version` with what precedes the user value. `scratch` is only a buffer.
+    fn encode_prefix(
+        &self,
+        header: &TxnHeader,
+        mutation: &Mutation,
+        scratch: &mut Vec<u8>,
+        version: &mut Vec<u8>,
+    ) {
+        scratch.clear();
+        codec::encode_into(header, scratch);
+        scratch.extend(mutation.get_expiry().into_iter().flat_map(|expiry| expiry.to_bytes()));
+        version.clear();
+        version.extend(encode_version_start(self.summary.flush_number, scratch, mutation));
+        version.extend_from_slice(scratch);
+    }
+
     fn add_version(
         &mut self,
-        write: &CommittedWrite,
-        mutation: &Mutation,
+        storage: &Storage,
+        user_key: &[u8],
+        commit_ts: Timestamp,
+        header: &TxnHeader,
         version: &[u8],
-        history_ts: Timestamp,
     ) -> Option<()> {
-        let key = encode_version_key(mutation.key(), write.commit_ts);
+        let key = encode_version_key(user_key, commit_ts);
         let is_same_row = self.last_key.starts_with(get_row_prefix(&key));
         if key <= self.last_key {
             // A chunk that continues a row repeats its last deletion.
-            return (is_same_row && mutation.value().is_none()).then_some(());
+            return (is_same_row && is_deletion(version)).then_some(());
         }
-        let directory = self.storage.database.get_directory();
+        let directory = storage.database.get_directory();
         let file = match &mut self.file {
             Some(file) => file,
             file => file.insert(TableFile::create(directory, get_row_prefix(&key))?),
@@ -153,31 +211,69 @@ impl RocksTableWriter {
             let replaced_ts = Some(get_commit_ts(&self.last_key));
             indexes.samples.extend(self.sampler.select_version(&key, version_bytes, replaced_ts));
         } else {
-            self.row_hashes.push(self.storage.row_cache.hash_key(mutation.key()));
+            self.row_hashes.push(storage.row_cache.hash_key(user_key));
         }
-        if mutation.value().is_none() {
+        if is_deletion(version) {
             indexes.deletions.append_entry(&key, &[]);
         }
-        if write.commit_ts > history_ts {
-            let fields = [write.header.partition_hash, version_bytes as u32];
+        if commit_ts > storage.gc_safe_point.get_point().history_ts {
+            let fields = [header.partition_hash, version_bytes as u32];
             indexes.changes.append_entry(&key, fields.map(u32::to_be_bytes).as_flattened());
         }
-        self.summary.max_commit_ts = self.summary.max_commit_ts.max(write.commit_ts);
+        self.summary.max_commit_ts = self.summary.max_commit_ts.max(commit_ts);
         self.last_key = key;
         Some(())
     }
 
-    fn ingest_table(self) -> Option<()> {
-        let Self { storage, summary, file, last_key, indexes, row_hashes, .. } = self;
-        let (database, directory) = (&storage.database, storage.database.get_directory());
-        let mut table = None;
+    pub fn finish_table(self, storage: &Storage) -> Option<BuiltTable> {
+        let Self { summary, file, last_key, indexes, row_hashes, .. } = self;
+        let mut table = BuiltTable { summary, file: None, indexes, row_hashes };
         if let Some(TableFile { mut writer, path, first_row }) = file {
-            check_space(writer.finish(), directory)?;
-            table = Some((
-                path,
-                Bounds { start: first_row, end: get_row_end(get_row_prefix(&last_key)) },
-            ));
+            check_space(writer.finish(), storage.database.get_directory())?;
+            let end = get_row_end(get_row_prefix(&last_key));
+            table.file = Some((path, Bounds { start: first_row, end }));
         }
+        Some(table)
+    }
+}
+
+/// Makes the versions of `tables` visible and durable, and leaves their indexes in the memtables.
+pub fn ingest_tables(
+    storage: &Storage,
+    tables: Vec<BuiltTable>,
+    state: &mut MutexGuard<FlushState>,
+) -> Option<()> {
+    let database = &storage.database;
+    let mut summary = Summary::default();
+    for table in &tables {
+        summary.max_commit_ts = summary.max_commit_ts.max(table.summary.max_commit_ts);
+        summary.max_first_try_ms = summary.max_first_try_ms.max(table.summary.max_first_try_ms);
+    }
+    // A table lacks the history and the changes below the current points.
+    storage.store_raised_points(state);
+    storage.raise_summary(summary, state);
+    let files = Vec::from_iter(tables.iter().filter_map(|table| table.file.as_ref()));
+    if !files.is_empty() {
+        files.iter().for_each(|(_, bounds)| database.deleted_spans.remove_range(bounds));
+        let paths = files.iter().map(|(path, _)| &**path).collect();
+        check_space(database.ingest_versions(paths), database.get_directory())?;
+    }
+    for BuiltTable { summary, indexes, row_hashes, .. } in tables {
+        storage.row_cache.record_ingestion(&row_hashes, summary.max_commit_ts);
+        indexes.store_entries(storage, state);
+    }
+    Some(())
+}
+
+impl RocksTableWriter {
+    pub fn new(storage: Arc<Storage>) -> Self {
+        let flush_number = storage.open_view().layers.summary.flush_number + 1;
+        Self { builder: Some(TableBuilder::new(&storage, flush_number)), storage }
+    }
+
+    fn ingest_table(self) -> Option<()> {
+        let (storage, database) = (&self.storage, &self.storage.database);
+        let table = self.builder?.finish_table(storage)?;
         let error_count = database.count_background_errors();
         while database.count_files_by_level()[0] >= MAX_FIRST_LEVEL_FILES {
             if database.count_background_errors() > error_count
@@ -188,26 +284,25 @@ impl RocksTableWriter {
             thread::sleep(COMPACTION_POLL_INTERVAL);
         }
         let mut state = Some(storage.pause_flushes()).filter(|state| !state.is_closing)?;
-        // The table lacks the history and the changes below the current points.
-        storage.store_raised_points(&state);
-        storage.raise_summary(summary, &state);
-        if let Some((path, bounds)) = table {
-            database.deleted_spans.remove_range(&bounds);
-            check_space(database.ingest_versions(&path), directory)?;
-            storage.row_cache.record_ingestion(&row_hashes, summary.max_commit_ts);
+        let has_indexes = !table.indexes.is_empty();
+        ingest_tables(storage, vec![table], &mut state)?;
+        if has_indexes {
+            database.flush_memtables();
         }
-        indexes.store_entries(&storage, &mut state);
         Some(())
     }
 }
 
 impl Indexes {
-    fn store_entries(self, storage: &Storage, state: &mut FlushState) {
-        if self.changes.is_empty()
+    fn is_empty(&self) -> bool {
+        self.changes.is_empty()
             && self.retry_records.is_empty()
             && self.deletions.is_empty()
             && self.samples.is_empty()
-        {
+    }
+
+    fn store_entries(self, storage: &Storage, state: &mut FlushState) {
+        if self.is_empty() {
             return;
         }
         let (database, directory) = (&storage.database, storage.database.get_directory());
@@ -232,7 +327,6 @@ impl Indexes {
         });
         storage.garbage.add_samples(&mut updater, self.samples);
         updater.apply_batch();
-        database.flush_memtables();
         state.has_ingested_indexes = true;
     }
 }
@@ -240,21 +334,12 @@ impl Indexes {
 impl TableWriter for RocksTableWriter {
     fn add_chunk(&mut self, chunk: DataChunk) -> bool {
         // No log holds a second copy.
-        if self.has_failed || !self.storage.admit_import(codec::count_encoded_bytes(&chunk) / 2) {
-            return false;
-        }
-        for record in &chunk.retry_records {
-            let mut value = Vec::new();
-            encode_retry_value(record, &mut value);
-            self.indexes.retry_records.insert(encode_retry_key(&record.key), value);
-            self.summary.max_first_try_ms =
-                self.summary.max_first_try_ms.max(record.key.first_try_ms);
-        }
-        self.has_failed = self.add_writes(&chunk.writes).is_none();
-        !self.has_failed
+        let is_admitted = self.storage.admit_import(codec::count_encoded_bytes(&chunk) / 2);
+        self.builder.take_if(|it| !is_admitted || it.add_chunk(&self.storage, &chunk).is_none());
+        self.builder.is_some()
     }
 
     fn ingest(self: Box<Self>, _: &dyn Engine) -> bool {
-        !self.has_failed && self.ingest_table().is_some()
+        self.ingest_table().is_some()
     }
 }

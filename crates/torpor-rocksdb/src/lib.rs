@@ -6,6 +6,7 @@
 mod background;
 mod boundaries;
 mod buffer;
+mod buffered_tables;
 mod changes;
 mod collector;
 mod cursor;
@@ -53,16 +54,16 @@ use torpor_engine::{
     CacheMiss, ChangePage, Engine, FlushBacklog, HistoryReader, LogPageId, TableWriter, Version,
     WriteBatch,
 };
-use torpor_files::Volume;
-use torpor_proto::feed::Shard;
+use torpor_files::{Volume, lower_thread_priority};
+use torpor_proto::feed::{FeedFilter, Shard};
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::GcSafePoint;
 use torpor_proto::range_safe_points::RangeSafePoints;
+use torpor_proto::table::CommittedTable;
 use torpor_proto::txn::{RecordedOutcome, RetryKey};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, codec};
 
 use crate::background::BackgroundThread;
-pub use crate::background::lower_thread_priority;
 use crate::collector::{Collector, is_pass_due};
 pub use crate::error::OpenError;
 use crate::format::{Bounds, VERSION_SPACE, encode_retry_key, encode_version_key};
@@ -147,6 +148,7 @@ impl RocksEngine {
     /// Returns whether [`Engine::write`] is about to block, and the workers to hold back appends.
     pub fn is_buffer_exhausted(&self) -> bool {
         self.storage.get_active_bytes() >= self.get_blocking_bytes() / 10 * 9
+            || self.storage.get_table_backlog() == FlushBacklog::Exhausted
     }
 
     /// With this much behind a flush, the store admits no write.
@@ -170,6 +172,14 @@ impl RocksEngine {
         self.storage.import_budget.lock().available_bytes = available_bytes;
     }
 
+    fn insert_batch(&self, batch: WriteBatch) {
+        let has_tables = !batch.tables.is_empty();
+        self.storage.insert_batch(batch);
+        if has_tables {
+            self.flusher.request_run();
+        }
+    }
+
     /// Starts the flush of a full buffer, and blocks while the buffer has `limit_bytes`.
     fn limit_buffer(&self, limit_bytes: usize) {
         while let active_bytes = self.storage.get_active_bytes()
@@ -191,6 +201,11 @@ impl RocksEngine {
         mode: ScanMode,
         visit: &mut dyn FnMut(Key, Version) -> bool,
     ) -> Result<(), CacheMiss> {
+        let is_needed = |it: &CommittedTable| it.first_ts <= read_ts && it.range.overlaps(range);
+        match mode {
+            ScanMode::Cached => self.storage.check_tables(is_needed)?,
+            _ => self.storage.wait_for_tables(is_needed),
+        }
         let read = (mode != ScanMode::Cached).then(|| self.reads.start_read());
         let scan = Scan::new(self.storage.open_view(), read_ts, is_reverse, mode);
         scan.visit_rows(Bounds::from_range(VERSION_SPACE, range), read, visit)
@@ -202,6 +217,11 @@ impl RocksEngine {
         read_ts: Timestamp,
         tier: ReadTier,
     ) -> Result<Option<Version>, CacheMiss> {
+        let is_needed = |table: &CommittedTable| table.range.contains(key);
+        match tier {
+            ReadTier::All => self.storage.wait_for_tables(is_needed),
+            _ => self.storage.check_tables(is_needed)?,
+        }
         let read_at = |timestamp| {
             let _read = (tier == ReadTier::All).then(|| self.reads.start_read());
             self.storage.open_view().find_version(
@@ -235,12 +255,15 @@ impl Drop for RocksEngine {
 
 impl Engine for RocksEngine {
     fn write(&self, batch: WriteBatch) {
-        self.storage.insert_batch(batch);
+        self.insert_batch(batch);
         self.limit_buffer(self.get_blocking_bytes());
+        while self.storage.get_table_backlog() == FlushBacklog::Exhausted {
+            thread::sleep(Duration::from_millis(1));
+        }
     }
 
     fn write_without_waiting(&self, batch: WriteBatch) {
-        self.storage.insert_batch(batch);
+        self.insert_batch(batch);
         self.limit_buffer(usize::MAX);
     }
 
@@ -268,7 +291,7 @@ impl Engine for RocksEngine {
         const INBOUND_BYTES: usize = 80 << 20;
         let MemoryBudget { buffer_bytes, max_buffer_bytes, .. } = self.budget;
         let moderate_bytes = max_buffer_bytes.saturating_sub(INBOUND_BYTES).max(buffer_bytes / 8);
-        match self.storage.get_bytes_behind_flush() {
+        let buffer_backlog = match self.storage.get_bytes_behind_flush() {
             _ if self.storage.get_active_bytes() >= self.get_blocking_bytes() => {
                 FlushBacklog::Exhausted
             }
@@ -276,7 +299,8 @@ impl Engine for RocksEngine {
             bytes if bytes >= buffer_bytes / 3 * 2 => FlushBacklog::Large,
             bytes if bytes >= moderate_bytes => FlushBacklog::Moderate,
             _ => FlushBacklog::Small,
-        }
+        };
+        buffer_backlog.max(self.storage.get_table_backlog())
     }
 
     fn wait_for_capacity(&self) {
@@ -307,6 +331,7 @@ impl Engine for RocksEngine {
     }
 
     fn open_history_reader(&self, read_ts: Timestamp) -> HistoryReader<'_> {
+        self.storage.wait_for_tables(|table| table.first_ts <= read_ts);
         self.storage.open_view().into_history_reader(read_ts)
     }
 
@@ -322,6 +347,16 @@ impl Engine for RocksEngine {
         visit: &mut dyn FnMut(Key, Version) -> bool,
     ) {
         self.scan_rows(range, read_ts, is_reverse, ScanMode::AllRows, visit)
+            .expect("only a cached read can miss");
+    }
+
+    fn scan_uncached(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    ) {
+        self.scan_rows(range, read_ts, false, ScanMode::Uncached, visit)
             .expect("only a cached read can miss");
     }
 
@@ -347,6 +382,7 @@ impl Engine for RocksEngine {
     }
 
     fn get_partition_hash(&self, key: &[u8], commit_ts: Timestamp) -> Option<u32> {
+        self.storage.wait_for_tables(|table| table.range.contains(key));
         self.storage.open_view().find_partition_hash(&encode_version_key(key, commit_ts))
     }
 
@@ -362,7 +398,24 @@ impl Engine for RocksEngine {
         to: Timestamp,
         byte_limit: usize,
     ) -> ChangePage {
-        self.storage.open_view().read_changes(range, shard, from, to, byte_limit)
+        let filter = FeedFilter { shard, ..FeedFilter::default() };
+        self.read_filtered_changes(range, &filter, from, to, byte_limit)
+    }
+
+    fn read_filtered_changes(
+        &self,
+        range: &KeyRange,
+        filter: &FeedFilter,
+        from: Timestamp,
+        to: Timestamp,
+        byte_limit: usize,
+    ) -> ChangePage {
+        self.storage.wait_for_tables(|table| {
+            (from < table.get_last_ts() && table.first_ts <= to)
+                && table.range.overlaps(range)
+                && !filter.is_writer_skipped(&table.header)
+        });
+        self.storage.open_view().read_changes(range, filter, from, to, byte_limit)
     }
 
     fn get_outcome(&self, key: &RetryKey) -> Option<RecordedOutcome> {
@@ -382,6 +435,7 @@ impl Engine for RocksEngine {
         cursor: &Bytes,
         byte_limit: usize,
     ) -> Option<DataChunk> {
+        self.storage.wait_for_tables(|table| table.range.overlaps(range));
         self.storage.open_view().export_chunk(range, since, until, cursor, byte_limit)
     }
 
@@ -412,6 +466,7 @@ impl Engine for RocksEngine {
     }
 
     fn has_data(&self, range: &KeyRange) -> bool {
+        self.storage.wait_for_tables(|table| table.range.overlaps(range));
         let view = self.storage.open_view();
         view.has_buffered_data(range) || view.has_flushed_data(range)
     }

@@ -132,6 +132,9 @@ pub fn build_family_options(family: Family, budget: MemoryBudget, cache: &Cache)
         options.set_memtable_prefix_bloom_ratio(0.006);
         table_options.set_bloom_filter(10.0, false);
         table_options.set_whole_key_filtering(false);
+        // The last level has 90% of the rows, so a large store could not cache its filters, and would read
+        // one for each get.
+        options.set_optimize_filters_for_hits(true);
     }
     options.set_block_based_table_factory(&table_options);
     options

@@ -32,6 +32,8 @@ type LayerRow = (EngineKey, Option<Version>);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ScanMode {
     AllRows,
+    /// Is `AllRows`, and adds nothing to the block cache.
+    Uncached,
     /// Can omit deletions.
     LiveRows,
     /// Is `LiveRows` without disk I/O, and with bounded work.
@@ -74,7 +76,11 @@ impl<'a> Scan<'a> {
         mut read: Option<TrackedRead>,
         visit: &mut dyn FnMut(Key, Version) -> bool,
     ) -> Result<(), CacheMiss> {
-        let cache_use = if self.mode == ScanMode::Cached { CacheUse::Only } else { CacheUse::Fill };
+        let cache_use = match self.mode {
+            ScanMode::Cached => CacheUse::Only,
+            ScanMode::Uncached => CacheUse::Bypass,
+            ScanMode::AllRows | ScanMode::LiveRows => CacheUse::Fill,
+        };
         let mut layers: Vec<Box<dyn Iterator<Item = LayerRow>>> = vec![Box::new(FlushedRows {
             scan: self,
             remaining: bounds.clone(),
@@ -160,7 +166,7 @@ impl<'a> FlushedRows<'a> {
             if bounds.start >= bounds.end {
                 return None;
             }
-            if *mode != ScanMode::AllRows {
+            if matches!(mode, ScanMode::LiveRows | ScanMode::Cached) {
                 self.next_span = view.database.deleted_spans.find_span(&bounds, *is_reverse);
             }
             if let Some(span) = &mut self.next_span {

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
+use crate::buffer::WriteBuffer;
 use crate::database::Family;
 use crate::storage::Storage;
 
@@ -25,10 +26,13 @@ pub struct SpaceUse {
 impl Storage {
     pub fn get_space_use(&self) -> SpaceUse {
         let (database, layers) = (&self.database, self.open_view().layers);
+        let count_bytes = |buffer: &WriteBuffer| {
+            buffer.get_memory_bytes() + buffer.tables.sum_bytes(|it| it.summary.byte_count as usize)
+        };
         SpaceUse {
             table_bytes: database.sum_table_bytes(),
             deletion_bytes: database.get_table_bytes(Family::Deletions),
-            buffered_bytes: layers.buffers.iter().map(|it| it.get_memory_bytes() as u64).sum(),
+            buffered_bytes: layers.buffers.iter().map(|it| count_bytes(it) as u64).sum(),
             compaction_bytes: database.budget.get_compaction_space_bytes(),
             is_waiting_for_space: database.is_waiting_for_space(),
             is_writing: layers.buffers.len() > 1

@@ -23,6 +23,15 @@ pub struct Counters {
 pub type Statistic = (&'static str, &'static str, u64);
 
 impl RocksEngine {
+    /// Returns the memory of the caches and the write buffers. It takes no lock of RocksDB, so a buffer
+    /// that is being flushed counts twice, for its copy in the memtables.
+    pub fn count_memory_bytes(&self) -> usize {
+        let (database, layers) = (&self.storage.database, self.storage.open_view().layers);
+        let buffers = layers.buffers.iter().chain(layers.buffers.get(1));
+        let buffer_bytes: usize = buffers.map(|buffer| buffer.get_memory_bytes()).sum();
+        buffer_bytes + database.budget.row_cache_bytes + database.block_cache.get_usage()
+    }
+
     /// Returns the figures that only rise.
     pub fn collect_counters(&self) -> Vec<Statistic> {
         let counters = &self.storage.database.filter_state.counters;

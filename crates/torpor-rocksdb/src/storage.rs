@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::path::Path;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{iter, thread};
@@ -54,6 +54,8 @@ pub struct Storage {
     deletion_lock: Mutex<()>,
     /// The log pages whose deletion was flushed after the latest compaction of their family.
     pub deleted_page_count: AtomicU64,
+    /// At least the number of tables in the buffers, so that reads usually need not look for one.
+    pub buffered_table_count: AtomicUsize,
 }
 
 pub struct Layers {
@@ -107,6 +109,7 @@ impl Storage {
             flush_state: Mutex::default(),
             deletion_lock: Mutex::default(),
             deleted_page_count: AtomicU64::new(0),
+            buffered_table_count: AtomicUsize::new(0),
         })
     }
 
@@ -129,6 +132,9 @@ impl Storage {
     }
 
     pub fn insert_batch(&self, mut batch: WriteBatch) {
+        if !batch.tables.is_empty() {
+            self.buffered_table_count.fetch_add(batch.tables.len(), SeqCst);
+        }
         // The lock is held throughout, so a flush takes all of the batch or none of it.
         let layers = self.layers.read();
         layers.buffers[0].insert_batch(&mut batch);
@@ -258,14 +264,14 @@ impl Storage {
         }
     }
 
-    /// Waits for a flush in progress, and then flushes the active buffer if it has `min_bytes`.
+    /// Waits for a flush in progress, and then flushes the active buffer if it has `min_bytes` or a table.
     pub fn flush_buffer(&self, min_bytes: usize) {
         let mut state = self.pause_flushes();
         let (frozen, summary) = {
             let layers = self.layers.read();
             (layers.buffers[0].clone(), layers.summary)
         };
-        if state.is_closing || frozen.get_memory_bytes() < min_bytes {
+        if state.is_closing || (frozen.get_memory_bytes() < min_bytes && frozen.tables.is_empty()) {
             return;
         }
         let active = Arc::new(frozen.create_successor());
@@ -273,9 +279,11 @@ impl Storage {
         *self.layers.write() = Arc::new(Layers { buffers, summary });
         let summary = frozen.extend_summary(summary);
         self.wait_for_reserve();
+        self.store_tables(&frozen, &mut state);
         self.database.store_buffer(&frozen, summary);
         self.deleted_page_count.fetch_add(frozen.log_pages.count_deletions(), SeqCst);
         *self.layers.write() = Arc::new(Layers { buffers: vec![active], summary });
+        self.buffered_table_count.fetch_sub(frozen.tables.list_tables().len(), SeqCst);
         self.store_marker(&state);
         state.record_deletion(frozen.get_min_deletion_ts());
         state.retired_buffers.retain(|buffer| buffer.strong_count() > 0);
@@ -327,6 +335,7 @@ impl Storage {
 
     /// Costs a step for each version in `range`, and two seeks for each group of the indexes.
     pub fn delete_range(&self, range: &KeyRange) {
+        self.wait_for_tables(|table| table.range.overlaps(range));
         let _deletion_guard = self.deletion_lock.lock();
         if self.open_view().has_buffered_data(range) {
             self.flush_buffer(0);

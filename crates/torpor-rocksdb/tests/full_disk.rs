@@ -10,9 +10,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rocksdb::Env;
+use torpor_engine::rows::{RowRef, compress_rows, inspect_table};
 use torpor_engine::{Engine, WriteBatch};
-use torpor_proto::Timestamp;
+use torpor_proto::table::CommittedTable;
 use torpor_proto::txn::{CommittedWrite, Mutation};
+use torpor_proto::{KeyRange, Timestamp};
 use torpor_rocksdb::{RocksEngine, read_flush_number};
 
 const MEMORY_BYTES: usize = 8 << 20;
@@ -124,6 +126,39 @@ fn flush_behind_compactions_without_space_is_reported_as_waiting_for_space() {
     engine.write(create_batch(0..2, FILE_COUNT + 1));
     let flush = start_flush(&engine);
     check_recovery(engine, directory.path(), flush, 2);
+}
+
+#[test]
+fn table_is_readable_while_its_flush_waits_for_space_and_durable_afterwards() {
+    let _guard = THREAD_POOL_LOCK.lock();
+    let directory = tempfile::tempdir().unwrap();
+    let engine = Arc::new(RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap());
+    let (range, mut rows) = (KeyRange::default(), Vec::new());
+    RowRef { key: b"key", value: Some(b"1"), deadline_ms: None }.encode_into(&mut rows);
+    let (frame, first_ts, header) = (compress_rows(&rows), Timestamp(1), Default::default());
+    let summary = inspect_table(&frame, &range).unwrap();
+    let tables =
+        vec![CommittedTable { first_ts, header, range, summary, is_measured: false, frame }.into()];
+    assert_eq!(engine.get(b"key", Timestamp::MAX), None);
+    set_thread_counts(0, 0);
+    engine.write(WriteBatch { tables, ..WriteBatch::default() });
+    assert!(engine.get_cached(b"key", Timestamp::MAX).is_err());
+    fail_new_table_files(directory.path());
+    set_thread_counts(1, 1);
+    let is_flushed = || read_flush_number(directory.path()).unwrap() > Some(0);
+    wait_until(|| engine.get_space_use().is_waiting_for_space || is_flushed());
+
+    // No flush can end during the get.
+    set_thread_counts(0, 0);
+    let reader = engine.clone();
+    let get = thread::spawn(move || reader.get(b"key", Timestamp::MAX));
+    wait_until(|| get.is_finished());
+    assert!(get.join().unwrap().is_some());
+    set_thread_counts(1, 1);
+    engine.flush();
+    drop(engine);
+    let engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+    assert!(engine.get(b"key", Timestamp::MAX).is_some());
 }
 
 #[test]

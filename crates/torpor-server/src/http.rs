@@ -41,10 +41,12 @@ async fn get_metrics(State(process): State<Arc<Process>>) -> Response {
     gauges.push(Gauge("client_connections", "Open gRPC connections.", count as f64));
     gauges.push(Gauge("client_connection_limit", "The most gRPC connections.", limit as f64));
     gauges.extend(crate::version::collect_gauges(&process.version));
+    let mut families = core.map(|core| core.collect_families()).unwrap_or_default();
+    families.extend(crate::metrics::collect_memory_families(&process.memory));
     match process.metrics.encode_samples(
         samples,
         gauges,
-        core.map(|core| core.collect_families()).unwrap_or_default(),
+        families,
         core.is_some(),
         process.credentials.as_ref(),
     ) {

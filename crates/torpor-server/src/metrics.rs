@@ -3,10 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
-use prometheus::{Counter, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder};
+use prometheus::{
+    Counter, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TextEncoder,
+};
 use rustix::time::{ClockId, clock_gettime};
 use strum::{EnumCount, EnumMessage, IntoEnumIterator};
+use torpor_flow::{MemoryClass, MemoryHierarchy};
 use torpor_proto::version::Release;
 use torpor_tls::Credentials;
 
@@ -163,6 +167,28 @@ impl Metrics {
     }
 }
 
+pub fn collect_memory_families(memory: &MemoryHierarchy) -> Vec<MetricFamily> {
+    let collect_gauges = |name, help, get_bytes: fn(&MemoryHierarchy, MemoryClass) -> usize| {
+        let gauges =
+            IntGaugeVec::new(Opts::new(name, help), &["class"]).expect("the names are valid");
+        for class in MemoryClass::iter() {
+            gauges.with_label_values(&[<&str>::from(class)]).set(get_bytes(memory, class) as i64);
+        }
+        gauges.collect()
+    };
+    let used_help = "Memory that one class of buffers holds.";
+    let limit_help = "Memory that the class may hold at the moment.";
+    [
+        collect_gauges("torpor_memory_used_bytes", used_help, MemoryHierarchy::get_used_bytes),
+        collect_gauges(
+            "torpor_memory_limit_bytes",
+            limit_help,
+            MemoryHierarchy::compute_limit_bytes,
+        ),
+    ]
+    .concat()
+}
+
 fn register_socket_writes(registry: &Registry) -> prometheus::Result<()> {
     let create_counters = |name, help| {
         IntCounterVec::new(Opts::new(name, help), &["kind", "destination_role", "destination"])
@@ -183,7 +209,6 @@ fn register_socket_writes(registry: &Registry) -> prometheus::Result<()> {
 /// Leaves out the library's CPU time, which is truncated to whole seconds.
 #[cfg(target_os = "linux")]
 fn collect_process_metrics() -> Vec<MetricFamily> {
-    use prometheus::core::Collector;
     let mut families = prometheus::process_collector::ProcessCollector::for_self().collect();
     families.retain(|family| family.name() != CPU_METRIC);
     families

@@ -24,8 +24,8 @@ use torpor_proto::request::Request;
 use torpor_proto::stamp::{CertificationRequest, CertificationResult, Incarnation, WitnessEpoch};
 use torpor_proto::{Error, NodeId, Timestamp};
 use torpor_witness::{
-    Action, RESET_RECORD, RollbackDetector, RollbackDetectorConfig, StaleReason, Status,
-    StoreRegistration, WitnessSets, ZoneId,
+    Action, RollbackDetector, RollbackDetectorConfig, StaleReason, Status, StoreRegistration,
+    WitnessSets, ZoneId,
 };
 
 use crate::bootstrap::disaster::CoreExport;
@@ -149,10 +149,15 @@ impl RecoveredLog {
         self.witness.get_stale_reason()
     }
 
-    /// One batch holds `record` and ends the stale verdict, so a crash keeps both or neither.
-    pub fn commit_rollback(&mut self, record: &[u8]) -> Result<()> {
+    pub fn find_supersession(&self) -> Option<torpor_proto::stamp::Supersession> {
+        self.witness.find_supersession()
+    }
+
+    /// One batch holds `record` and the `witness_record` that ends the stale verdict, so a crash keeps both
+    /// or neither.
+    pub fn end_stale_verdict(&mut self, record: &[u8], witness_record: &[u8]) -> Result<()> {
         self.log.append(Stream::Data, record);
-        self.log.append(Stream::Witness, RESET_RECORD);
+        self.log.append(Stream::Witness, witness_record);
         self.log.sync()?;
         Ok(())
     }

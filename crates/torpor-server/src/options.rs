@@ -4,14 +4,13 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
+use torpor_flow::MemoryClass;
 use torpor_node::QueueLimits;
 use torpor_proto::{ClusterId, NodeId};
 use torpor_store::{Cost, Tuning};
 use torpor_tls::Credentials;
 
 const MIB: usize = 1 << 20;
-/// The code, the stacks, the allocator's own memory, and the requests in progress on a busy store.
-const PROCESS_OVERHEAD_BYTES: usize = 112 * MIB;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -69,9 +68,8 @@ impl NodeOptions {
         (core_count / 2).min(self.memory_bytes / (256 * MIB)).clamp(1, 8)
     }
 
-    /// Returns the budget of the clients' requests and responses. It holds the largest message.
-    pub fn get_client_bytes(&self) -> usize {
-        (self.memory_bytes / 8).max(torpor_api::MAX_MESSAGE_BYTES / 4 * 5)
+    pub fn get_max_bytes(&self, class: MemoryClass) -> usize {
+        class.compute_share(self.memory_bytes).max_bytes
     }
 }
 
@@ -80,20 +78,9 @@ impl StoreOptions {
         self.worker_count.unwrap_or_else(|| self.node.get_thread_count())
     }
 
-    /// Returns what the engine and the recent writes share. A quarter of the memory is left for the
-    /// replicas, the queues and fragmentation. A budget too small for the process keeps some caches.
-    fn get_cache_bytes(&self) -> usize {
-        let memory_bytes = self.node.memory_bytes;
-        (memory_bytes / 4 * 3).saturating_sub(PROCESS_OVERHEAD_BYTES).max(memory_bytes / 4)
-    }
-
-    pub fn get_engine_bytes(&self) -> usize {
-        self.get_cache_bytes() / 6 * 5
-    }
-
     /// Returns the budget of each worker's inbox and of the log's. It holds two of the largest writes.
     pub fn get_queue_bytes(&self) -> usize {
-        (self.node.memory_bytes / 8 / (self.get_worker_count() + 1))
+        (self.node.get_max_bytes(MemoryClass::Queues) / (self.get_worker_count() + 1))
             .max(QueueLimits::MIN_QUEUE_BYTES)
     }
 
@@ -105,16 +92,17 @@ impl StoreOptions {
     pub fn get_sized_tuning(&self, engine_volume_bytes: u64) -> Tuning {
         let disk_bytes =
             engine_volume_bytes.min(self.disk_limit.capacity_bytes.unwrap_or(u64::MAX));
-        let memory_bytes = self.node.memory_bytes;
+        let get_max_bytes = |class| self.node.get_max_bytes(class);
         Tuning {
-            recent_write_bytes: self.get_cache_bytes() / 6 / self.get_worker_count(),
+            recent_write_bytes: get_max_bytes(MemoryClass::RecentWrites) / self.get_worker_count(),
             unsent_write_bytes: self.get_queue_bytes(),
             max_log_tail_bytes: self
                 .tuning
                 .max_log_tail_bytes
-                .min(memory_bytes / 16 / self.get_worker_count().max(2)),
+                .min(get_max_bytes(MemoryClass::RaftLogs) / self.get_worker_count().max(2)),
             max_stored_log_bytes: (self.tuning.max_stored_log_bytes)
                 .min(disk_bytes as usize / 100 / self.get_worker_count()),
+            max_feed_range_bytes: get_max_bytes(MemoryClass::Subscriptions),
             max_queued_cost: Cost::of_bytes(self.get_queue_bytes()),
             ..self.tuning.clone()
         }

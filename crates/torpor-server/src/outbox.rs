@@ -10,7 +10,8 @@ use torpor_flow::{MemoryAccount, MemoryCharge, measure_response};
 use torpor_proto::limits::check_limit;
 use torpor_proto::message::{Lane, NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::raft::{RaftBody, RaftMessage};
-use torpor_proto::request::{ClientId, Reply, Response};
+use torpor_proto::request::{Reply, Response};
+use torpor_proto::requester::Requester;
 use torpor_proto::{Error, NodeId, codec};
 
 use crate::grpc::ReplyQueue;
@@ -49,12 +50,14 @@ pub enum ReplyTarget {
 }
 
 impl ReplyTarget {
-    /// `sender_client` is the request's own field: at a peer, the connection that it serves.
-    pub fn get_client(&self, sender_client: ClientId) -> ClientId {
+    /// `stated` is the request's own field. Of a client's, only the priority counts.
+    pub fn get_requester(&self, stated: Requester) -> Requester {
         match self {
-            Self::Client { queue, .. } => queue.client,
-            Self::Peer { node, .. } => sender_client.add_store(*node),
-            Self::Local(_) | Self::Gateway { .. } => ClientId::default(),
+            Self::Client { queue, .. } => queue.requester.lower_priority(stated.priority),
+            Self::Peer { node, .. } => {
+                Requester { client: stated.client.add_store(*node), ..stated }
+            }
+            Self::Local(_) | Self::Gateway { .. } => Requester::default(),
         }
     }
 }
@@ -224,8 +227,8 @@ fn list_large_entries(message: &NodeMessage) -> Vec<&Bytes> {
 fn charge_reply(reply: Reply, memory: &Arc<MemoryAccount>) -> (Reply, Option<MemoryCharge>) {
     let Ok(Response::Read(response)) = &reply else { return (reply, None) };
     let Some(bytes) = measure_response(response) else { return (reply, None) };
-    match memory.check_capacity(bytes) {
-        Ok(()) => (reply, Some(memory.create_charge(bytes))),
+    match memory.try_create_charge(bytes) {
+        Ok(charge) => (reply, Some(charge)),
         Err(error) => (Err(error), None),
     }
 }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, watch};
+use torpor_flow::MemoryHierarchy;
 use torpor_proto::ClusterId;
 use torpor_proto::placement::{NodeAddresses, NodeRole};
 use torpor_proto::version::{ClusterVersion, LocalVersion, VersionRange};
@@ -82,12 +83,14 @@ pub enum StartupPhase {
 
 pub struct Process {
     pub metrics: Arc<Metrics>,
+    pub memory: Arc<MemoryHierarchy>,
     pub peer_runtime: Handle,
     pub client_runtime: Handle,
     /// Runs feed polls, `Feed` calls and their connections.
     pub feed_runtime: Handle,
     /// One for each worker of a store. A placement member has none.
     pub event_loops: Vec<Arc<EventLoop>>,
+    pub load_monitor: Arc<LoadMonitor>,
     pub data_directory: DataDirectory,
     pub addresses: NodeAddresses,
     pub credentials: Option<Credentials>,
@@ -200,11 +203,14 @@ impl Process {
             (0..loop_count).map(|index| EventLoop::start(index, load_monitor.clone()));
         let event_loops = event_loops.collect::<Result<_, _>>()?;
         if loop_count > 0 {
-            peer_runtime.spawn(load_monitor.follow_load(metrics.clone(), loop_count));
+            peer_runtime.spawn(load_monitor.clone().follow_load(metrics.clone(), loop_count));
+            peer_runtime.spawn(load_monitor.clone().follow_cpu_percent());
         }
         let process = Arc::new(Self {
             metrics,
+            memory: MemoryHierarchy::new(options.memory_bytes),
             event_loops,
+            load_monitor,
             peer_runtime: peer_runtime.clone(),
             client_runtime: Handle::current(),
             feed_runtime: feed_runtime.clone(),
@@ -230,7 +236,7 @@ impl Process {
             node: OnceLock::new(),
         });
         tokio::spawn(process.clone().store_requested_versions());
-        let limits = grpc::SharedLimits::new(options, &process);
+        let limits = grpc::SharedLimits::new(&process);
         let client_listener = TcpListener::from_std(listeners.client)?;
         spawn_server(grpc::serve_grpc(client_listener, process.clone(), limits));
         spawn_server(http::serve_http(TcpListener::from_std(listeners.http)?, process.clone()));

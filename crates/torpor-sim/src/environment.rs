@@ -68,6 +68,8 @@ pub(crate) struct Environment {
     pub restores: RestoreRecord,
     /// The nodes that have found their disks old, and tell a waiting member so.
     pub stale_nodes: NodeSet,
+    /// When the last operation that a slow disk has delayed completes, for each node.
+    pub slow_operation_ends: BTreeMap<NodeId, VirtualTime>,
     /// Multiplies the CPU time of every store.
     pub cpu_slowdown: u32,
     /// By store and worker index, how late a worker begins its part of the next checkpoint.
@@ -97,6 +99,7 @@ impl Environment {
             old_disk_nodes: NodeSet::EMPTY,
             restores: RestoreRecord::default(),
             stale_nodes: NodeSet::EMPTY,
+            slow_operation_ends: BTreeMap::new(),
             cpu_slowdown: 1,
             checkpoint_skews: BTreeMap::new(),
             awaited_filter: None,

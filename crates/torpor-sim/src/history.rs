@@ -65,6 +65,9 @@ pub(crate) struct History {
     /// When connections between stores were broken. The timeline shows only faults with a duration.
     pub session_breaks: Vec<VirtualTime>,
     pub overloads: Vec<OverloadRecord>,
+    /// When each recent copy of a disk was restored.
+    pub restores: Vec<(VirtualTime, NodeId)>,
+    pub zone_stores: [crate::NodeSet; 3],
 }
 
 #[derive(Debug)]

@@ -71,6 +71,8 @@ pub struct Tuning {
     pub recent_write_bytes: usize,
     /// The further bytes that it keeps while a live feed has not received them.
     pub unsent_write_bytes: usize,
+    /// The bytes of the key ranges of all feeds together, apart from the first 128 KiB of each.
+    pub max_feed_range_bytes: usize,
     pub snapshot_chunk_bytes: usize,
     /// A new replica of at least this size is written as a table file.
     pub min_table_bytes: u64,
@@ -127,6 +129,7 @@ impl Default for Tuning {
             max_stored_log_bytes: 256 << 20,
             recent_write_bytes: 64 << 20,
             unsent_write_bytes: 32 << 20,
+            max_feed_range_bytes: 100 << 20,
             snapshot_chunk_bytes: 1 << 20,
             min_table_bytes: 1 << 20,
             feed_frame_bytes: 2 << 20,

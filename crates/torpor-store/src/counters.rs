@@ -110,12 +110,20 @@ pub enum Counter {
     Conflicts,
     /// Retries answered from their retry record.
     RetriesDeduplicated,
-    /// Requests refused as overloaded.
+    /// Foreground requests refused as overloaded.
     Overloads,
+    /// Scans that were too long for their first attempt, and waited for the threads of long scans.
+    LongScans,
+    /// Requests started at the background priority.
+    BackgroundRequests,
+    /// Requests of the background priority that were refused after their wait. Their clients resend them.
+    BackgroundRefusals,
     /// Chunks received of the locks that a snapshot offer has omitted.
     LockChunks,
     /// New replicas whose data was ingested as a table file.
     TableIngestions,
+    /// Tables of a restore that leaders appended, each as one entry.
+    TableCommits,
     /// Splits that gave their rows to a child that was already log-only.
     LateSplits,
     /// Key ranges kept as retained copies, because their replica had missed a change of its region.

@@ -131,6 +131,8 @@ pub(crate) struct RoundInput {
     pub elapsed_time: Option<Arc<ElapsedTime>>,
     pub range_release_request: RangeReleaseRequest,
     pub is_audit_requested: bool,
+    /// Of all workers, in the previous round.
+    pub store_congestion: Congestion,
     /// For one worker, since all share the log.
     pub needs_disk_probe: bool,
     /// The sessions that have ended.

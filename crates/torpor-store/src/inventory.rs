@@ -76,6 +76,7 @@ pub(crate) fn add_replica(
             Command::Write { write, .. }
             | Command::Expire { write, .. }
             | Command::UnhashedWrite { write, .. } => newest_ts = newest_ts.max(write.commit_ts),
+            Command::Table { table, .. } => newest_ts = newest_ts.max(table.get_last_ts()),
             Command::Record(record) => newest_ts = newest_ts.max(record.recorded_ts),
             Command::Push(pushes) => {
                 newest_ts = pushes.iter().map(|push| push.1).fold(newest_ts, Timestamp::max)

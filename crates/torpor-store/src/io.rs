@@ -3,6 +3,8 @@
 //! A store is one [`Control`](crate::Control) and a few [`Worker`](crate::Worker)s. The driver must
 //! deliver what one of them sends to another in order and without loss.
 
+use std::time::Duration;
+
 use torpor_proto::check::{CheckMessage, DiskState, Health};
 use torpor_proto::election::ElectionList;
 use torpor_proto::feed::FeedPoll;
@@ -48,8 +50,12 @@ pub enum WorkerInput {
     FromControl(ToWorker),
     /// Whether the driver's queues hold much data or old messages for this worker, or much data for the log.
     SetBacklog(bool),
+    /// The longest time that an input of this batch has waited, other than a client's request.
+    RecordQueueDelay(Duration),
     /// Whether a thread that encodes and sends feed frames is busy for most of its time.
     SetFeedThreadSaturation(bool),
+    /// The part of their time in which the cores of this process are busy.
+    SetMachineUtilization(f32),
     /// Every [`WorkerAction::AppendLog`] of this worker up to `sequence` is durable.
     LogSynced {
         sequence: u64,
@@ -152,6 +158,8 @@ pub enum ControlInput {
     SetDiskState(DiskState),
     /// For the scheduler, which gives a small disk fewer replicas.
     SetDiskSpace(DiskSpace),
+    /// For the scheduler, which takes hot regions off a saturated machine.
+    SetCpuPercent(Option<u8>),
     /// Healthy, [`Health::EngineStalled`], or [`Health::DiskStalled`] once the engine takes no more writes.
     SetEngineHealth(Health),
     /// The engine has a disk of its own, which has synced a write from after this timestamp was issued.

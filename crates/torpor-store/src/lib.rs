@@ -40,4 +40,4 @@ pub use ownership::{UnownedDataFinder, list_foreign_parts};
 pub use recovery::{RecordVisitor, Recovery, RecoveryError, create_replicas};
 pub use task::{Task, TaskOutput, TaskResult};
 pub use torpor_flow::Cost;
-pub use worker::{PrefetchDepth, Worker};
+pub use worker::{LONG_SCAN_THREADS_PER_WORKER, MemoryUse, PrefetchDepth, Worker};

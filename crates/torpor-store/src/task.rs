@@ -14,10 +14,10 @@ use crate::admin::{MeasureJob, MeasureResult};
 use crate::feed::{CatchUp, CatchUpResult, count_history_bytes};
 use crate::io::Token;
 use crate::lifecycle::{BlockedOffer, Export, Import, ImportResult, PendingTable};
-use crate::read::{Lookup, compute_checksum};
+use crate::read::{Lookup, ScanLimit, compute_checksum};
 use crate::stored_log::{LogRead, LogReadResult};
 use crate::txn::{CounterRead, CounterValue, DeadlineScan, Prefetch, ScannedDeadlines};
-use crate::worker::AdmittedWork;
+use crate::worker::{AdmittedWork, LongScan};
 use torpor_engine::Engine;
 
 /// A read that has waited this long for a thread is refused. Its cost may be far above the estimate.
@@ -73,6 +73,7 @@ pub(crate) enum JobResult {
     Measure(MeasureResult),
     LogRead(LogReadResult),
     TableDiscarded,
+    LongScan(LongScan),
     Prefetched(Prefetch, Result<(), Error>),
     RangeInspected { offer: Box<BlockedOffer>, has_data: bool },
     CounterRead(CounterRead, CounterValue),
@@ -125,12 +126,18 @@ impl Task {
 
         let result = match self.job {
             Job::Read { token, lookup } => {
-                let (result, skipped_count) = lookup.run(engine);
-                let reply = result.map(Response::Read);
+                let result = lookup.run(engine);
+                let reply = result.response.map(Response::Read);
                 if let Some(work) = &self.work {
-                    work.record_reply(&reply, skipped_count);
+                    work.record_reply(&reply, result.visited_count);
                 }
-                return TaskOutput::Reply { token, reply };
+                match self.work.filter(|_| result.is_incomplete) {
+                    Some(AdmittedWork { requester, deadline, .. }) => {
+                        let guard = self._guard;
+                        JobResult::LongScan(LongScan { token, lookup, requester, deadline, guard })
+                    }
+                    None => return TaskOutput::Reply { token, reply },
+                }
             }
             Job::MeasureHistory { token, timestamps } => {
                 let response = Response::HistoryBytes(count_history_bytes(engine, &timestamps));
@@ -189,6 +196,16 @@ impl Task {
         )
     }
 
+    /// Returns whether the task answers a request of the background priority.
+    pub fn is_background(&self) -> bool {
+        self.work.as_ref().is_some_and(|work| work.requester.is_background())
+    }
+
+    /// Returns whether the task is a scan that can take many milliseconds.
+    pub fn is_long_scan(&self) -> bool {
+        matches!(&self.job, Job::Read { lookup, .. } if lookup.is_scan() && lookup.scan_limit == ScanLimit::Long)
+    }
+
     /// Returns whether the task reads keys that the worker could not take from the engine's caches.
     pub fn is_cache_miss(&self) -> bool {
         match &self.job {
@@ -221,10 +238,18 @@ impl Task {
         matches!(self.job, Job::Import(_))
     }
 
+    pub fn is_export(&self) -> bool {
+        matches!(self.job, Job::Export(_))
+    }
+
+    /// Returns whether the task deletes ranges, and then waits for an engine flush.
+    pub fn is_deletion(&self) -> bool {
+        matches!(self.job, Job::Delete(_))
+    }
+
     /// Returns whether the task deletes ranges or ingests a table. Replaying the log does not repeat that,
     /// so the records that follow the task's result are invalid for an earlier copy of the engine.
     pub fn bypasses_log(&self) -> bool {
-        matches!(self.job, Job::Delete(_))
-            || matches!(&self.job, Job::Import(import) if import.is_ingestion())
+        self.is_deletion() || matches!(&self.job, Job::Import(import) if import.is_ingestion())
     }
 }

@@ -33,7 +33,7 @@ pub struct Authority {
 }
 
 pub struct CertificateRequest {
-    /// The common name. It only helps people to tell certificates apart.
+    /// The common name. Stores share their capacity evenly among names.
     pub name: String,
     pub principal: Principal,
     /// The DNS names and IP addresses at which a node is dialed.

@@ -11,6 +11,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_e
 use torpor_proto::keys::merge_ranges;
 use torpor_proto::limits::{check_key, check_limit};
 use torpor_proto::named_feed::check_feed_name;
+use torpor_proto::requester::Priority;
 use torpor_proto::{Key, KeyRange};
 use x509_parser::prelude::{GeneralName, X509Certificate};
 
@@ -48,6 +49,7 @@ pub struct Principal {
     /// The keys with `prefixes`: sorted, and with a gap between any two ranges.
     ranges: Vec<KeyRange>,
     feed_names: Vec<String>,
+    priority: Priority,
 }
 
 impl Principal {
@@ -65,7 +67,7 @@ impl Principal {
         feed_names.iter().try_for_each(|name| check_feed_name(name))?;
         prefixes.iter().try_for_each(|prefix| check_key(prefix)).context("invalid key prefix")?;
         let ranges = merge_ranges(prefixes.iter().map(|key| KeyRange::from_prefix(key)).collect());
-        let principal = Self { role, prefixes, ranges, feed_names };
+        let principal = Self { role, prefixes, ranges, feed_names, priority: Priority::Foreground };
         let uri_bytes = principal.to_string().len();
         check_limit(
             "encoded size in bytes of the prefixes and feed names",
@@ -73,6 +75,15 @@ impl Principal {
             MAX_URI_BYTES,
         )?;
         Ok(principal)
+    }
+
+    /// Sets the highest priority that the principal's requests can have.
+    pub fn with_priority(self, priority: Priority) -> Self {
+        Self { priority, ..self }
+    }
+
+    pub fn get_priority(&self) -> Priority {
+        self.priority
     }
 
     pub fn get_role(&self) -> Role {
@@ -110,7 +121,13 @@ impl Principal {
 
 impl From<Role> for Principal {
     fn from(role: Role) -> Self {
-        Self { role, prefixes: Vec::new(), ranges: Vec::new(), feed_names: Vec::new() }
+        Self {
+            role,
+            prefixes: Vec::new(),
+            ranges: Vec::new(),
+            feed_names: Vec::new(),
+            priority: Priority::Foreground,
+        }
     }
 }
 
@@ -118,19 +135,25 @@ impl FromStr for Principal {
     type Err = anyhow::Error;
 
     fn from_str(uri: &str) -> Result<Self> {
-        let describe_error =
-            || format!("{uri:?} is not of the form torpor:ROLE?prefix=P&feed=NAME");
+        let describe_error = || {
+            format!("{uri:?} is not of the form torpor:ROLE?prefix=P&feed=NAME&priority=background")
+        };
         let text = uri.strip_prefix(URI_SCHEME).with_context(describe_error)?;
         let (role, query) = text.split_once('?').map_or((text, None), |(l, r)| (l, Some(r)));
         let (mut prefixes, mut feed_names) = (Vec::new(), Vec::new());
+        let mut priority = Priority::Foreground;
         for parameter in query.iter().flat_map(|query| query.split('&')) {
             match parameter.split_once('=') {
                 Some(("prefix", prefix)) => prefixes.push(percent_decode_str(prefix).collect()),
                 Some(("feed", name)) => feed_names.push(name.into()),
+                Some(("priority", name)) => {
+                    priority = name.parse().ok().with_context(describe_error)?
+                }
                 _ => bail!(describe_error()),
             }
         }
-        Self::new(role.parse().ok().with_context(describe_error)?, prefixes, feed_names)
+        let role = role.parse().ok().with_context(describe_error)?;
+        Ok(Self::new(role, prefixes, feed_names)?.with_priority(priority))
     }
 }
 
@@ -141,7 +164,9 @@ impl fmt::Display for Principal {
             |prefix: &Key| format!("prefix={}", percent_encode(prefix, ESCAPED_BYTES));
         // A valid feed name needs no escaping.
         let feeds = self.feed_names.iter().map(|name| format!("feed={name}"));
-        let parameters = self.prefixes.iter().map(format_prefix).chain(feeds);
+        let priority =
+            (self.priority != Priority::Foreground).then(|| format!("priority={}", self.priority));
+        let parameters = self.prefixes.iter().map(format_prefix).chain(feeds).chain(priority);
         parameters.enumerate().try_for_each(|(index, parameter)| {
             write!(formatter, "{}{parameter}", if index == 0 { '?' } else { '&' })
         })
@@ -174,6 +199,7 @@ mod tests {
             "backup?feed=a",
             "read-only?feed=",
             "read-only?feed=*",
+            "read-only?priority=low",
         ] {
             assert!(format!("torpor:{suffix}").parse::<Principal>().is_err(), "{suffix}");
         }

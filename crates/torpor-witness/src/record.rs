@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use torpor_proto::codec::{self, DecodeError};
-use torpor_proto::stamp::{Observation, Stamp, SyncPosition};
+use torpor_proto::stamp::{Observation, Stamp, Supersession, SyncPosition};
 use torpor_proto::{MonotonicTime, NodeId};
 
 use crate::history::History;
@@ -14,17 +14,38 @@ use crate::{RollbackDetector, RollbackDetectorConfig, StaleReason, WitnessSets};
 /// Makes the node forget its stale disk state and its peers' stamps, once an operator has abandoned the
 /// history that they refer to. No [`Record`] starts with this byte.
 pub const RESET_RECORD: &[u8] = &[0xff];
+/// Ends a supersession. It shares its batch with the removal of every replica that may have diverged.
+pub const REPAIR_RECORD: &[u8] = &[0xfc];
 const RECORD_TAG: u8 = 0xfd;
 /// In format 3, precedes a [`Format1Record`] that is followed by the lineages of peers.
 const LINEAGE_TAG: u8 = 0xfe;
 
 /// The conclusions that outlast an incarnation.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "StoredDiskState", into = "StoredDiskState")]
 pub(crate) struct DiskState {
     /// That of the latest incarnation that was registered.
     pub registered_counter: u64,
     /// Otherwise a restart while the rejecting witness is down would serve.
     pub stale_reason: Option<StaleReason>,
+    /// That of [`StaleReason::Superseded`], and the stamp that replaces the lost one after a repair.
+    pub supersession: Option<(Supersession, Stamp)>,
+}
+
+/// Every record has one, so a node that is not stale spends one byte on both options.
+type StoredDiskState = (u64, Option<(StaleReason, Option<(Supersession, Stamp)>)>);
+
+impl From<DiskState> for StoredDiskState {
+    fn from(state: DiskState) -> Self {
+        (state.registered_counter, state.stale_reason.map(|reason| (reason, state.supersession)))
+    }
+}
+
+impl From<StoredDiskState> for DiskState {
+    fn from((registered_counter, verdict): StoredDiskState) -> Self {
+        let (stale_reason, supersession) = verdict.unzip();
+        Self { registered_counter, stale_reason, supersession: supersession.flatten() }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -53,7 +74,7 @@ impl Record {
             [LINEAGE_TAG, record @ ..] => codec::decode(record)?,
             _ => (codec::decode(bytes)?, Vec::new()),
         };
-        let disk_state = DiskState { registered_counter: 0, stale_reason };
+        let disk_state = DiskState { stale_reason, ..DiskState::default() };
         Ok(Self { history, disk_state, peers, lineages, registrations: Vec::new(), sets: None })
     }
 }
@@ -73,6 +94,14 @@ impl Recovery {
     pub fn replay(&mut self, record: &[u8]) -> Result<(), DecodeError> {
         if record == RESET_RECORD {
             (self.disk_state.stale_reason, self.peers, self.sets) = Default::default();
+            self.disk_state.supersession = None;
+            return Ok(());
+        }
+        if record == REPAIR_RECORD {
+            if let Some((Supersession { peer, .. }, stamp)) = self.disk_state.supersession.take() {
+                self.disk_state.stale_reason = None;
+                self.peers.reset_peer(peer, stamp);
+            }
             return Ok(());
         }
         let Record { history, disk_state, peers, lineages, registrations, sets } =
@@ -84,6 +113,7 @@ impl Recovery {
                 .registered_counter
                 .max(disk_state.registered_counter),
             stale_reason: self.disk_state.stale_reason.or(disk_state.stale_reason),
+            supersession: self.disk_state.supersession.or(disk_state.supersession),
         };
         self.peers.replay_changes(peers);
         self.peers.replay_lineages(lineages);
@@ -100,6 +130,11 @@ impl Recovery {
     /// Returns why an earlier incarnation was found stale, if one was.
     pub fn get_stale_reason(&self) -> Option<StaleReason> {
         self.disk_state.stale_reason
+    }
+
+    /// Returns what a [`REPAIR_RECORD`] would end.
+    pub fn find_supersession(&self) -> Option<Supersession> {
+        self.disk_state.supersession.map(|(supersession, _)| supersession)
     }
 
     /// Starts a new incarnation. `log_position` is the synced position of the log as recovered.

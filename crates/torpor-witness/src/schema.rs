@@ -9,5 +9,6 @@ fn schema_is_frozen() {
         .add_type::<Message>("message")
         .add_type::<Record>("log record")
         .add_bytes("reset record", crate::RESET_RECORD)
+        .add_bytes("repair record", crate::REPAIR_RECORD)
         .assert_snapshot("witness");
 }

@@ -201,7 +201,7 @@ impl RollbackDetector {
             self.handle_rejection(&sender, remembered, reason);
             return Ok(());
         }
-        self.resolve_exclusion(node, message.remembered, &message.body);
+        self.resolve_exclusion(&sender, message.remembered, &message.body);
         let can_supersede = self.can_be_superseded_by(&message);
         if can_supersede && stamp.is_serving() {
             self.check_divergence(&Observation { node, stamp, ends: message.ends.clone() });
@@ -319,7 +319,7 @@ impl RollbackDetector {
     fn handle_rejection(&mut self, sender: &Sender, remembered: Stamp, reason: StaleReason) {
         let is_excluded = self.is_stamp_excluded(remembered);
         if is_excluded && self.is_syncing_registration() {
-            self.peers.get_or_insert(sender.node).is_superseded = true;
+            self.supersede_peer(sender);
             return;
         }
         if is_excluded || self.get_status() == Status::Serving {
@@ -328,7 +328,7 @@ impl RollbackDetector {
             self.send_body(&sender.route, sender.node, Body::Observations(vec![observation]));
         }
         if is_excluded {
-            self.peers.get_or_insert(sender.node).is_superseded = true;
+            self.supersede_peer(sender);
             self.send_exclusion(sender, remembered);
         } else {
             self.become_stale(reason);

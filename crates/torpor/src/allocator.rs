@@ -35,10 +35,17 @@ pub fn restart_with_huge_pages() {
 /// Replaces this process with one whose allocator holds little unused memory, unless it is that one.
 ///
 /// By default freed pages stay resident for 10 s, and each thread has its own arena. On a busy store
-/// that is over 100 MB, which a small memory budget cannot spare. The largest buffers stay as long as
-/// others, since returning each at once costs a large write more in page faults than in copies.
-pub fn restart_with_small_footprint() {
-    restart_with_configuration("dirty_decay_ms:500,narenas:2,tcache_max:4096,oversize_threshold:0");
+/// that is over 100 MB, which a small memory budget cannot spare. The buffers of the largest writes stay as
+/// long as others, since returning each at once costs more in page faults than in copies. Only those above
+/// 20 MiB are returned at once: a few freed ones would exceed the budget.
+///
+/// Below 400 MB even the pages that a few of the largest calls free would exceed it. They then stay for only
+/// 100 ms, which costs a commit of 4 MB 15% more CPU time (`journal/memory-hierarchy.md`).
+pub fn restart_with_small_footprint(memory_bytes: usize) {
+    let decay_ms = if memory_bytes < 400_000_000 { 100 } else { 500 };
+    restart_with_configuration(&format!(
+        "dirty_decay_ms:{decay_ms},narenas:2,tcache_max:4096,oversize_threshold:20971520"
+    ));
 }
 
 /// jemalloc reads its configuration before `main`, from the environment.

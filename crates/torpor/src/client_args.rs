@@ -6,14 +6,14 @@ use std::time::Duration;
 use torpor_client::BulkCommand;
 use torpor_client::{
     Client, ClientConfig, ClusterId, CommitRequest, Error, Freshness, Key, Mutation, NodeId,
-    Outcome, ReadOptions, Timestamp,
+    Outcome, Priority, ReadOptions, Timestamp,
 };
 use torpor_local::{
     DEFAULT_BASE_PORT, DEFAULT_DATA_DIRECTORY, LocalCluster, PORTS_PER_NODE, ZONES,
 };
 
 use crate::output::print_notice;
-use crate::parse::{create_bytes_parser, parse_duration, parse_timestamp};
+use crate::parse::{create_bytes_parser, create_priority_parser, parse_duration, parse_timestamp};
 use crate::signals::wait_for_termination;
 use crate::tls_args::TlsArgs;
 
@@ -32,6 +32,9 @@ pub struct ClientArgs {
     /// The limit of a request, all retries included [default: 10s]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     pub timeout: Option<Duration>,
+    /// Background work yields to all other requests [default: background for bulk commands, else foreground]
+    #[arg(long, env = "TORPOR_PRIORITY", value_parser = create_priority_parser())]
+    pub priority: Option<Priority>,
     #[command(flatten)]
     pub tls: TlsArgs,
     /// Print only JSON, one object per line
@@ -63,6 +66,7 @@ impl ClientArgs {
         config.credentials = self.tls.credentials.clone().or(config.credentials);
         config.cluster_id = self.cluster_id.map(ClusterId).or(config.cluster_id);
         config.zone = self.zone.clone();
+        config.priority = self.priority.unwrap_or_default();
         // An explicit timeout also waits for a cluster that is not listening yet.
         if let Some(timeout) = self.timeout {
             (config.timeout, config.refusal_timeout) = (timeout, timeout);
@@ -70,9 +74,14 @@ impl ClientArgs {
         config
     }
 
-    /// Is [`Self::connect`] for a command that appears in the audit log.
+    /// Is [`Self::connect`] with the background priority as the default.
+    pub async fn connect_for_bulk_work(&self) -> anyhow::Result<Client> {
+        Ok(self.connect().await?.with_priority(self.priority.unwrap_or(Priority::Background)))
+    }
+
+    /// Is [`Self::connect_for_bulk_work`] for a command that appears in the audit log.
     pub async fn connect_for_command(&self, command: BulkCommand) -> anyhow::Result<Client> {
-        let client = self.connect().await?;
+        let client = self.connect_for_bulk_work().await?;
         client.announce_command(command).await?;
         Ok(client)
     }

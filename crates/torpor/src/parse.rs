@@ -6,8 +6,10 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::builder::{OsStringValueParser, PathBufValueParser, TypedValueParser};
-use torpor_client::{Error, Key, Timestamp};
+use clap::builder::{
+    OsStringValueParser, PathBufValueParser, PossibleValuesParser, TypedValueParser,
+};
+use torpor_client::{Error, Key, Priority, Timestamp};
 
 /// Parses `250ms`, `2s`, `1m 30s` and so on. Only `0` needs no unit.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
@@ -15,6 +17,10 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
         Ok(0.0..) => format!("expected a unit, as in {text}s, {text}m, {text}h or {text}d"),
         _ => format!("{cause}; expected a duration such as 500ms or 10s"),
     })
+}
+
+pub fn create_priority_parser() -> impl TypedValueParser<Value = Priority> {
+    PossibleValuesParser::new(["foreground", "background"]).try_map(|name| name.parse())
 }
 
 /// Parses the length of a measurement.

@@ -15,6 +15,13 @@ from harness import BINARY, Cluster, finish, format_key
 OPTIONS = ("--memory", "256MB", "--workers", "1")
 REGION_COUNT, ROWS_PER_REGION = 8, 4000
 keys = [format_key(region, row) for region in range(REGION_COUNT) for row in range(ROWS_PER_REGION)]
+
+
+def replace_with_pipe(path):
+    path.unlink()
+    os.mkfifo(path)
+
+
 with (
     Cluster(3, REGION_COUNT, OPTIONS) as source,
     Cluster(3, 1, (*OPTIONS, "--base-port", "8400")) as target,
@@ -37,10 +44,18 @@ with (
     source.run_command("backup", copy)
     backup_ts = source.run_command("restore", original, "--dry-run")[0]["ts"]
 
+    # A named pipe gives the verification the last chunk. A second pipe blocks the later read of it.
+    chunk_path = max(original.glob("chunk-*"))
+    chunk_contents = chunk_path.read_bytes()
+    replace_with_pipe(chunk_path)
     restore = subprocess.Popen([BINARY, "restore", original], env=target.env)
-    while not target.run_command("scan", "--limit", "1"):
-        pass
-    os.remove(max(original.glob("chunk-*")))
+    with chunk_path.open("wb") as pipe:
+        replace_with_pipe(chunk_path)
+        pipe.write(chunk_contents)
+    with chunk_path.open("wb"):
+        while not target.run_command("scan", "--prefix", keys[0]):
+            pass
+        chunk_path.unlink()
     assert restore.wait() == 1
     summary = target.run_command("restore", copy, "--until", backup_ts, check=False)
     row_count = len(target.run_command("export"))

@@ -6,6 +6,7 @@ import os
 from collections.abc import Iterable, Iterator
 from contextvars import ContextVar
 from pathlib import Path
+from typing import Literal
 
 from torpor import _native
 from torpor._errors import raise_outcome_unknown
@@ -27,6 +28,7 @@ class BaseClient:
         cluster_id: int | str | None = None,
         tls_dir: str | os.PathLike[str] | None = None,
         timeout: float = 10.0,
+        priority: Literal["foreground", "background"] = "foreground",
     ) -> None:
         """The first request connects, and learns the other nodes.
 
@@ -34,7 +36,8 @@ class BaseClient:
         feeds prefer the replicas in `zone`. `tls_dir` holds ca.crt, tls.crt and tls.key. `timeout`
         limits each request, with all of its resends. No request runs in a cluster other than
         `cluster_id`, which by default is that of the endpoints that answer at the first request
-        or, if they disagree, that of their majority.
+        or, if they disagree, that of their majority. Reads and writes of the "background"
+        `priority` yield to all other requests.
         """
         items = endpoints.split(",") if isinstance(endpoints, str) else endpoints
         addresses = [item.strip() for item in items if item.strip()]
@@ -46,7 +49,9 @@ class BaseClient:
         if cluster_id is not None and not str(cluster_id).strip().isdecimal():
             raise ValueError(f"cluster_id is {cluster_id!r}; expected the ID in `torpor status`")
         expected_id = None if cluster_id is None else int(cluster_id)
-        self._native = _native.Client(addresses, zone, expected_id, tls_directory, timeout)
+        self._native = _native.Client(
+            addresses, zone, expected_id, tls_directory, timeout, priority
+        )
 
     def _create_resend(self, request: torpor_pb2.CommitRequest) -> "_native.Call[CommitResult]":
         if not request.HasField("identity"):

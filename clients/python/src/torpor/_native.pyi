@@ -42,6 +42,7 @@ class Client:
         cluster_id: int | None,
         tls_directory: Path | None,
         timeout: float,
+        priority: str,
     ) -> None: ...
     def close(self) -> None: ...
     def get(

@@ -64,20 +64,21 @@ impl BackupAgent {
     }
 
     async fn run_request(&self, request: &[u8], is_restore: bool) -> Result<JobOutput> {
-        let JobRequest { url, timeout, job } = serde_json::from_slice(request)?;
+        let JobRequest { url, timeout, priority, job } = serde_json::from_slice(request)?;
         ensure!(is_restore || !job.is_restore(), "a job that writes rows needs is_restore");
         let _permit = match job {
             Job::CheckAccess => None,
             _ => Some(self.job_permits.acquire().await?),
         };
         let client = self.connect_client().await?.with_timeout(timeout).with_overload_wait();
-        job.run(&client, self.open_bucket(&url)?, self.pacer.clone()).await
+        job.run(&client.with_priority(priority), self.open_bucket(&url)?, self.pacer.clone()).await
     }
 
     fn get_runtime(&self) -> &Runtime {
         self.runtime.get_or_init(|| {
             let mut builder = Builder::new_multi_thread();
             builder.worker_threads(JOBS_PER_STORE).thread_name("backup").enable_all();
+            builder.on_thread_start(torpor_files::lower_thread_priority);
             builder.build().expect("the store can start a thread")
         })
     }

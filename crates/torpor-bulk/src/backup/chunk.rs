@@ -65,7 +65,7 @@ impl Chunk {
     pub async fn read<T: Send + 'static>(
         &self,
         storage: &Storage,
-        decode: fn(&[u8]) -> Result<T>,
+        decode: fn(&Bytes) -> Result<T>,
     ) -> Result<T> {
         let (name, chunk) = (self.get_file_name(), self.clone());
         let contents = storage.read_file(&name).await?;

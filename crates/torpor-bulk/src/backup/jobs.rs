@@ -14,7 +14,7 @@ use super::bucket::Bucket;
 use super::chunk::Chunk;
 use super::manifest::MANIFEST_NAME;
 use super::records::RecordEncoder;
-use super::restore::load_chunk;
+use super::restore::tables::{LoadedChunk, load_chunk};
 use super::run::FixedRun;
 use super::storage::Storage;
 use crate::Progress;
@@ -30,6 +30,7 @@ pub(super) struct JobRequest {
     pub url: String,
     /// Of each request to the cluster.
     pub timeout: Duration,
+    pub priority: torpor_client::Priority,
     pub job: Job,
 }
 
@@ -45,7 +46,7 @@ pub(super) enum Job {
     VerifyChunk(Chunk),
     /// Commits the rows of a snapshot's chunk, or fails with `Conflict`.
     LoadChunk {
-        chunk: Chunk,
+        chunk: LoadedChunk,
         run: FixedRun,
     },
 }

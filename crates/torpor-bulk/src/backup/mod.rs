@@ -17,7 +17,7 @@ mod json;
 mod log;
 mod manifest;
 mod records;
-mod restore;
+pub(crate) mod restore;
 pub(crate) mod run;
 mod storage;
 mod store_pool;

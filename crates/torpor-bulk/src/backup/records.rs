@@ -1,28 +1,30 @@
-//! The contents of chunks and log segments: one zstd frame of rows or of transactions.
+//! The contents of chunks and log segments: zstd frames of [rows](torpor_engine::rows) or of transactions.
 //!
-//! A row is the key's length, the value's length, the key and the value. A delete has the value length
-//! `u32::MAX`. A transaction is its commit timestamp (64 bits), its partition hash, the length of its
-//! origin, its row count, the origin and the rows. Numbers are little-endian, and otherwise have 32 bits.
-//! If the highest bit of a key's length is set, the lengths are followed by its deadline (64 bits, Unix ms).
+//! A transaction is its commit timestamp (64 bits), its partition hash, the length of its origin, its row
+//! count, the origin and the rows. Numbers are little-endian, and otherwise have 32 bits.
 
 use std::io::Write;
 
-use anyhow::{Result, ensure};
-use bytes::{Buf, Bytes};
-use torpor_client::{CommittedWrite, Expiry, Key, Mutation, ScanRow, Timestamp};
+use anyhow::{Context, Result};
+use bytes::{Buf, BufMut, Bytes};
+use torpor_client::{CommittedWrite, Key, Mutation, ScanRow, Timestamp};
+use torpor_engine::rows::{COMPRESSION_LEVEL, RowRef};
+use torpor_proto::limits::MAX_TXN_BYTES;
+use torpor_proto::table::{MAX_TABLE_BYTES, MAX_TABLE_ROWS};
 use torpor_proto::txn::TxnHeader;
 
 use crate::snapshot::RowEncoder;
 
-const COMPRESSION_LEVEL: i32 = 1;
-const DELETE_LENGTH: u32 = u32::MAX;
-const DEADLINE_FLAG: u32 = 1 << 31;
 /// Each call of the compressor has a cost, so small records are collected first.
 const BUFFER_BYTES: usize = 128 << 10;
+/// A snapshot's frame ends this far below the limits of a table, which leaves room for the largest row.
+const FRAME_MARGIN_BYTES: usize = 3 << 19;
 
 pub(super) struct RecordEncoder {
     compressor: zstd::Encoder<'static, Vec<u8>>,
     buffer: Vec<u8>,
+    /// `row_count`, `record_bytes` and the compressed size at the start of the open frame.
+    frame_start: (u64, usize, usize),
     /// Only for the rows of a snapshot.
     pub first_key: Option<Key>,
     pub row_count: u64,
@@ -37,6 +39,7 @@ impl RecordEncoder {
         Ok(Self {
             compressor: zstd::Encoder::new(Vec::new(), COMPRESSION_LEVEL)?,
             buffer: Vec::new(),
+            frame_start: (0, 0, 0),
             first_key: None,
             row_count: 0,
             byte_count: 0,
@@ -47,43 +50,46 @@ impl RecordEncoder {
     pub fn add_txn(&mut self, txn: &CommittedWrite) -> Result<()> {
         let TxnHeader { origin, partition_hash, .. } = &txn.header;
         let numbers = [*partition_hash, origin.len() as u32, txn.mutations.len() as u32];
-        let numbers = numbers.map(u32::to_le_bytes);
-        self.append_parts(&[&txn.commit_ts.0.to_le_bytes(), numbers.as_flattened(), origin])?;
-        txn.mutations.iter().try_for_each(|change| {
-            let deadline_ms = change.get_expiry().map(|expiry| expiry.deadline_ms);
-            self.add_row(change.key(), change.value().map(|it| &it[..]), deadline_ms)
-        })
+        self.append_record(|buffer| {
+            buffer.put_u64_le(txn.commit_ts.0);
+            numbers.into_iter().for_each(|number| buffer.put_u32_le(number));
+            buffer.put_slice(origin);
+        })?;
+        txn.mutations.iter().try_for_each(|change| self.add_row(RowRef::from_mutation(change)))
     }
 
-    fn add_row(
-        &mut self,
-        key: &[u8],
-        value: Option<&[u8]>,
-        deadline_ms: Option<u64>,
-    ) -> Result<()> {
-        let key_length = key.len() as u32 | deadline_ms.map_or(0, |_| DEADLINE_FLAG);
-        let lengths = [key_length, value.map_or(DELETE_LENGTH, |value| value.len() as u32)];
-        let deadline = deadline_ms.map(u64::to_le_bytes);
-        let value = value.unwrap_or_default();
+    fn add_row(&mut self, row: RowRef) -> Result<()> {
         self.row_count += 1;
-        self.byte_count += (key.len() + value.len()) as u64;
-        self.append_parts(&[
-            lengths.map(u32::to_le_bytes).as_flattened(),
-            deadline.as_slice().as_flattened(),
-            key,
-            value,
-        ])
+        self.byte_count += row.count_bytes() as u64;
+        self.append_record(|buffer| row.encode_into(buffer))
     }
 
-    fn append_parts(&mut self, parts: &[&[u8]]) -> Result<()> {
-        for part in parts {
-            self.buffer.extend_from_slice(part);
-            self.record_bytes += part.len();
-        }
+    fn append_record(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+        let start = self.buffer.len();
+        encode(&mut self.buffer);
+        self.record_bytes += self.buffer.len() - start;
         if self.buffer.len() >= BUFFER_BYTES {
             self.compressor.write_all(&self.buffer)?;
             self.buffer.clear();
         }
+        Ok(())
+    }
+
+    /// Starts another frame if a further row might not fit into one table with the open frame's.
+    fn limit_frame(&mut self) -> Result<()> {
+        let (row_count, record_bytes, compressed_bytes) = self.frame_start;
+        if self.row_count - row_count < MAX_TABLE_ROWS as u64
+            && self.record_bytes - record_bytes + FRAME_MARGIN_BYTES < MAX_TABLE_BYTES
+            && self.compressor.get_ref().len() - compressed_bytes + FRAME_MARGIN_BYTES
+                < MAX_TXN_BYTES
+        {
+            return Ok(());
+        }
+        self.compressor.write_all(&std::mem::take(&mut self.buffer))?;
+        self.compressor.do_finish()?;
+        let frames = std::mem::take(self.compressor.get_mut());
+        self.frame_start = (self.row_count, self.record_bytes, frames.len());
+        self.compressor = zstd::Encoder::new(frames, COMPRESSION_LEVEL)?;
         Ok(())
     }
 
@@ -99,47 +105,57 @@ impl RowEncoder for RecordEncoder {
             self.first_key = Some(Key::copy_from_slice(&row.key));
         }
         rows.iter().try_for_each(|ScanRow { row, .. }| {
-            self.add_row(&row.key, Some(&row.value), row.expires_at_ms)
+            self.limit_frame()?;
+            let (key, value) = (&row.key[..], Some(&row.value[..]));
+            self.add_row(RowRef { key, value, deadline_ms: row.expires_at_ms })
         })
     }
 }
 
-pub(super) fn decode_rows(frame: &[u8]) -> Result<Vec<Mutation>> {
-    decode_frame(frame, decode_row)
+pub(super) fn split_frames(contents: &Bytes) -> Result<Vec<Bytes>> {
+    let (mut remaining, mut frames) = (contents.clone(), Vec::new());
+    while !remaining.is_empty() {
+        let frame_bytes = zstd::zstd_safe::find_frame_compressed_size(&remaining);
+        frames.push(remaining.split_to(frame_bytes.ok().context("it has a malformed frame")?));
+    }
+    Ok(frames)
+}
+
+/// Decompressing in one call is faster, and needs a bound of the size.
+pub(super) fn decompress_frame(frame: &[u8]) -> Result<Bytes> {
+    Ok(zstd::bulk::decompress(frame, MAX_TABLE_BYTES).or_else(|_| zstd::decode_all(frame))?.into())
+}
+
+pub(super) fn decode_rows(frames: &Bytes) -> Result<Vec<Mutation>> {
+    decode_mutations(&zstd::decode_all(&frames[..])?.into())
+}
+
+pub(super) fn decode_mutations(rows: &Bytes) -> Result<Vec<Mutation>> {
+    decode_records(rows, |remaining| Ok(RowRef::decode(remaining)?.create_mutation(rows)))
 }
 
 /// The transactions have no IDs.
-pub(super) fn decode_txns(frame: &[u8]) -> Result<Vec<CommittedWrite>> {
-    decode_frame(frame, |records| {
+pub(super) fn decode_txns(frames: &Bytes) -> Result<Vec<CommittedWrite>> {
+    let buffer = Bytes::from(zstd::decode_all(&frames[..])?);
+    decode_records(&buffer, |records| {
         let (commit_ts, partition_hash) = (records.try_get_u64_le()?, records.try_get_u32_le()?);
         let (origin_length, row_count) = (records.try_get_u32_le()?, records.try_get_u32_le()?);
-        let origin = take_bytes(records, origin_length)?;
-        let mutations = (0..row_count).map(|_| decode_row(records)).collect::<Result<_>>()?;
+        let origin = records.split_off(..origin_length as usize);
+        let origin = buffer.slice_ref(origin.context("an origin ends after the end of its frame")?);
+        let decode_row = |_| Ok(RowRef::decode(records)?.create_mutation(&buffer));
+        let mutations = (0..row_count).map(decode_row).collect::<Result<_>>()?;
         let header = TxnHeader { origin, partition_hash, ..TxnHeader::default() };
         Ok(CommittedWrite::new(Timestamp(commit_ts), header, mutations))
     })
 }
 
-fn decode_frame<T>(frame: &[u8], decode: impl Fn(&mut Bytes) -> Result<T>) -> Result<Vec<T>> {
-    let (mut records, mut items) = (Bytes::from(zstd::decode_all(frame)?), Vec::new());
+fn decode_records<T>(
+    mut records: &[u8],
+    decode: impl Fn(&mut &[u8]) -> Result<T>,
+) -> Result<Vec<T>> {
+    let mut items = Vec::new();
     while !records.is_empty() {
         items.push(decode(&mut records)?);
     }
     Ok(items)
-}
-
-fn decode_row(records: &mut Bytes) -> Result<Mutation> {
-    let (key_length, value_length) = (records.try_get_u32_le()?, records.try_get_u32_le()?);
-    let deadline_ms = (key_length & DEADLINE_FLAG != 0).then(|| records.try_get_u64_le());
-    let expiry = deadline_ms.transpose()?.map(Expiry::from_deadline_ms);
-    let key = take_bytes(records, key_length & !DEADLINE_FLAG)?;
-    Ok(match value_length {
-        DELETE_LENGTH => Mutation::Delete { key },
-        _ => Mutation::create_put(key, take_bytes(records, value_length)?, expiry),
-    })
-}
-
-fn take_bytes(records: &mut Bytes, length: u32) -> Result<Bytes> {
-    ensure!(length as usize <= records.len(), "a record ends after the end of its frame");
-    Ok(records.split_to(length as usize))
 }

@@ -8,11 +8,12 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use torpor_client::{
-    Client, CommitRequest, CommittedWrite, Error, Feed, FeedEvent, Mutation, Timestamp,
+    Client, CommitRequest, CommittedWrite, Error, Feed, FeedEvent, Mutation, Outcome, Timestamp,
 };
 use torpor_proto::TxnId;
 use torpor_proto::feed::TxnIdPrefix;
@@ -21,6 +22,7 @@ use torpor_proto::txn::{ReadSet, TxnHeader};
 
 use super::read_feed_events;
 use super::restore::read_marker_owner;
+use super::restore::tables::Table;
 use crate::writer::{get_key_range, try_commit};
 
 pub(super) const RESTORE_ORIGIN: &str = "restore";
@@ -51,9 +53,16 @@ impl FixedRun {
         client: &Client,
         mutations: &[Mutation],
     ) -> Result<(), Error> {
-        if self.read_ts < self.expiry_pause_ts
-            && mutations.iter().any(|it| it.get_expiry().is_some())
-        {
+        let has_deadlines = mutations.iter().any(|it| it.get_expiry().is_some());
+        self.wait_before_deadlines(client, has_deadlines).await
+    }
+
+    async fn wait_before_deadlines(
+        self,
+        client: &Client,
+        has_deadlines: bool,
+    ) -> Result<(), Error> {
+        if has_deadlines && self.read_ts < self.expiry_pause_ts {
             let now_ms = client.get_timestamp().await?.physical_ms();
             let delay_ms = self.expiry_pause_ts.physical_ms().saturating_sub(now_ms);
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
@@ -72,6 +81,22 @@ impl FixedRun {
         let row_count = mutations.len();
         let request = CommitRequest { read_set, ..build_request(self.id_prefix, mutations) };
         try_commit(client, request).await?.map(|_| row_count).ok_or(Error::Conflict)
+    }
+
+    /// Returns `false` after any write to the table's range, or if that range has been split.
+    pub async fn commit_table(
+        self,
+        client: &Client,
+        table: &Table,
+        frame: Bytes,
+    ) -> Result<bool, Error> {
+        self.wait_before_deadlines(client, table.has_deadlines).await?;
+        let read_set = ReadSet { read_ts: self.read_ts, spans: vec![table.range.clone()] };
+        let request = CommitRequest { read_set, ..build_request(self.id_prefix, Vec::new()) };
+        match client.get_router().commit_table(request, frame, client.get_timeout()).await {
+            Err(Error::Expired(_) | Error::LateTry(_)) => Ok(false),
+            result => Ok(matches!(result?, Some(Outcome::Committed(_)))),
+        }
     }
 }
 
@@ -120,7 +145,7 @@ impl RestoreRun {
         }
     }
 
-    pub(super) fn fix_read_ts(&self) -> FixedRun {
+    pub fn fix_read_ts(&self) -> FixedRun {
         let Timestamps { owned_ts, checked_ts, expiry_pause_ts, .. } = *self.timestamps.lock();
         FixedRun { id_prefix: self.id_prefix, read_ts: owned_ts.min(checked_ts), expiry_pause_ts }
     }

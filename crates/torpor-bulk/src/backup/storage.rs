@@ -149,9 +149,18 @@ impl Storage {
         }
     }
 
-    /// Returns the context of an error in the contents of a file.
-    pub fn describe_damage(&self, name: &str) -> String {
-        format!("the backup is damaged: {self}/{name}")
+    pub fn describe_damage(&self, name: &str) -> Damage {
+        Damage(format!("{self}/{name}"))
+    }
+}
+
+/// The context of an error in the contents of this file, unlike one in reaching it.
+#[derive(Debug)]
+pub(super) struct Damage(String);
+
+impl fmt::Display for Damage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the backup is damaged: {}", self.0)
     }
 }
 

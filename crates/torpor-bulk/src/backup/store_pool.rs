@@ -115,8 +115,12 @@ impl StorePool {
 
     fn encode_job(&self, job: Job) -> Result<Request> {
         let is_restore = job.is_restore();
-        let request =
-            JobRequest { url: self.url.to_string(), timeout: self.client.get_timeout(), job };
+        let request = JobRequest {
+            url: self.url.to_string(),
+            timeout: self.client.get_timeout(),
+            priority: self.client.get_priority(),
+            job,
+        };
         Ok(Request::RunBackupJob { job: serde_json::to_vec(&request)?.into(), is_restore })
     }
 

@@ -24,6 +24,7 @@ use torpor_tls::Credentials;
 use super::counters;
 use super::dial::{DialError, Target, open_stream};
 use super::outbox::Outbox;
+use super::queueing_delay::QueueingDelay;
 use super::silence::Silence;
 use super::stream::{EnvelopeStream, StreamClosed};
 use super::transfer::TransferProgress;
@@ -65,6 +66,7 @@ struct State {
     /// `None` while no call is pending.
     check_time: Option<Instant>,
     silence: Silence,
+    queueing_delay: QueueingDelay,
     has_unsent_ping: bool,
     driver_waker: Option<Waker>,
     is_retired: bool,
@@ -79,6 +81,8 @@ pub struct CallLimits {
 }
 
 struct PendingCall {
+    /// `None` for a request that can wait at an idle node: for a key, a round or its background turn.
+    submit_time: Option<Instant>,
     limits: CallLimits,
     reply_sender: oneshot::Sender<Reply>,
 }
@@ -156,7 +160,9 @@ impl Connection {
         }
         let id = state.next_id;
         state.next_id += 1;
-        state.pending_calls.insert(id, PendingCall { limits, reply_sender });
+        let may_wait = request.is_urgent() || request.get_requester().is_background();
+        let submit_time = (!may_wait).then_some(now);
+        state.pending_calls.insert(id, PendingCall { submit_time, limits, reply_sender });
         let old_flush_time = state.outbox.get_flush_time();
         state.outbox.push_request(id, request, pending_count, now);
         state.has_unsent_ping |= is_ping;
@@ -270,7 +276,7 @@ impl Driver {
         loop {
             self.send_due_batch(context, now)?;
             self.stream.poll_socket(context);
-            self.deliver_replies()?;
+            self.deliver_replies(now)?;
             let transfer_time = self.shared.progress.get_time();
             let has_contact =
                 std::mem::replace(&mut self.observed_transfer_time, transfer_time) != transfer_time;
@@ -309,7 +315,7 @@ impl Driver {
         self.stream.send_payload(batch)
     }
 
-    fn deliver_replies(&mut self) -> Result<(), StreamClosed> {
+    fn deliver_replies(&mut self, now: Instant) -> Result<(), StreamClosed> {
         while let Some(envelope) = self.stream.take_envelope()? {
             self.shared.progress.record_complete_message();
             if let Some(cluster_ms) = envelope.cluster_time_ms {
@@ -319,10 +325,19 @@ impl Driver {
                 self.replies.push(entry.map_err(|_| StreamClosed)?);
             }
             let mut state = self.shared.state.lock();
+            let mut last_submit_time = None;
+            for (id, _) in &self.replies {
+                let call = state.pending_calls.remove(id);
+                last_submit_time =
+                    last_submit_time.max(call.as_ref().and_then(|it| it.submit_time));
+                self.reply_senders.push(call.map(|call| call.reply_sender));
+            }
+            if let Some(submit_time) = last_submit_time {
+                state.queueing_delay.record_latency(now.saturating_duration_since(submit_time));
+            }
+            let requested_interval = Duration::from_micros(envelope.send_interval_us.into());
             state.outbox.requested_interval =
-                Duration::from_micros(envelope.send_interval_us.into());
-            let calls = self.replies.iter().map(|(id, _)| state.pending_calls.remove(id));
-            self.reply_senders.extend(calls.map(|call| Some(call?.reply_sender)));
+                state.queueing_delay.choose_send_interval(requested_interval);
             drop(state);
 
             // The transfer's time is that of this reply, and saves a read of the clock.

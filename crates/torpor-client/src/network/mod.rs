@@ -13,6 +13,7 @@ mod dial;
 mod discovery;
 mod link;
 mod outbox;
+mod queueing_delay;
 mod redial;
 mod rediscovery;
 mod silence;

@@ -15,7 +15,7 @@ const MIN_BUSY_CALL_COUNT: usize = 12;
 
 #[derive(Default)]
 pub struct Outbox {
-    /// The least time between two messages that the node has asked for.
+    /// The least time between two messages that the node's load calls for.
     pub requested_interval: Duration,
     /// They leave as soon as flow control admits them.
     closed_batches: VecDeque<Bytes>,

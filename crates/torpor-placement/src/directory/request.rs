@@ -29,11 +29,14 @@ pub(crate) enum DirectoryRequest {
 impl DirectoryRequest {
     /// The exceptions only diagnose, or tell a member's successor why it cannot join.
     pub fn needs_safe_state(&self) -> bool {
-        use OperatorRequest::{CheckRetirement, CheckStop, ListNodes, Locate};
+        use OperatorRequest::{CheckRepair, CheckRetirement, CheckStop, ListNodes, Locate};
         !matches!(
             self,
             Self::JoinMember(_)
-                | Self::Operate(ListNodes | Locate(_) | CheckStop { .. } | CheckRetirement(_), _)
+                | Self::Operate(
+                    ListNodes | Locate(_) | CheckStop { .. } | CheckRetirement(_) | CheckRepair(_),
+                    _
+                )
         )
     }
 
@@ -57,6 +60,7 @@ impl DirectoryRequest {
             OperatorRequest::ListNodes
             | OperatorRequest::FinalizeUpgrade
             | OperatorRequest::CheckRetirement(_)
+            | OperatorRequest::CheckRepair(_)
             | OperatorRequest::Drain(_)
             | OperatorRequest::UndoDrain(_)
             | OperatorRequest::Remove(_) => {}

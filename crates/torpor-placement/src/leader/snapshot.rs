@@ -16,6 +16,9 @@ const RESEND_INTERVAL: Duration = Duration::from_millis(300);
 /// Either side abandons a snapshot that has made no progress for this long.
 pub(crate) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Most parts of an image are tiny, and each message can cost a round trip and a sync. So parts share one.
+const MIN_CHUNK_BYTES: usize = 4096;
+
 pub(crate) struct SnapshotSender {
     image: Image,
     /// The chunks that the follower has not acknowledged, in order. It is never empty.
@@ -33,7 +36,8 @@ impl SnapshotSender {
         applied: LogPosition,
         mut image: Image,
     ) -> Self {
-        let chunk = SnapshotChunk { transfer, applied, index: 0, data: image.encode_next_chunk() };
+        let (parts, is_last) = image.encode_next_chunks(MIN_CHUNK_BYTES);
+        let chunk = SnapshotChunk { transfer, applied, index: 0, parts, is_last };
         Self { image, chunks: [chunk].into(), sent_count: 0, progressed_at: now, resend_at: now }
     }
 
@@ -67,10 +71,10 @@ impl SnapshotSender {
 
     fn fill_window(&mut self) {
         while self.chunks.len() < MAX_CHUNKS_IN_FLIGHT
-            && let Some(last) = self.chunks.back().filter(|last| last.data.is_some())
+            && let Some(last) = self.chunks.back().filter(|last| !last.is_last)
         {
-            let (index, data) = (last.index + 1, self.image.encode_next_chunk());
-            self.chunks.push_back(SnapshotChunk { index, data, ..*last });
+            let (parts, is_last) = self.image.encode_next_chunks(MIN_CHUNK_BYTES);
+            self.chunks.push_back(SnapshotChunk { index: last.index + 1, parts, is_last, ..*last });
         }
     }
 

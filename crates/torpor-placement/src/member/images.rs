@@ -104,7 +104,7 @@ impl Member {
 
     /// `leader` leads the current term. It sends a chunk again until it is acknowledged.
     pub(super) fn handle_snapshot_chunk(&mut self, leader: NodeId, chunk: SnapshotChunk) {
-        let SnapshotChunk { transfer, applied, index, data } = chunk;
+        let SnapshotChunk { transfer, applied, index, parts, is_last } = chunk;
         if applied.index <= self.raft.get_commit().index {
             // Raft refuses the snapshot, and tells the leader how far this log is.
             let configuration = self.state.directory.membership.to_configuration();
@@ -126,8 +126,14 @@ impl Member {
             return;
         }
         if index == snapshot.next_index {
-            let Some(data) = data else {
-                let state = std::mem::take(&mut snapshot.state);
+            if parts.iter().any(|part| snapshot.state.load_chunk(part).is_err()) {
+                self.images.phase = Phase::Idle;
+                return self.counters.add(Counter::InvalidMessages, 1);
+            }
+            (snapshot.next_index, snapshot.progressed_at) = (index + 1, self.clock.running);
+            let state = is_last.then(|| std::mem::take(&mut snapshot.state));
+            parts.into_iter().for_each(|part| self.write_record(&Record::Chunk(part)));
+            if let Some(state) = state {
                 self.images.phase = Phase::Idle;
                 let configuration = state.directory.membership.to_configuration();
                 if self.raft.install_snapshot(
@@ -139,12 +145,7 @@ impl Member {
                     self.replace_state(state);
                 }
                 return;
-            };
-            if snapshot.state.load_chunk(&data).is_err() {
-                return self.counters.add(Counter::InvalidMessages, 1);
             }
-            (snapshot.next_index, snapshot.progressed_at) = (index + 1, self.clock.running);
-            self.write_record(&Record::Chunk(data));
         }
         self.send_after_sync(leader, Body::SnapshotAck { transfer, chunk_index: index });
     }

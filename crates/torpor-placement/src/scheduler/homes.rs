@@ -15,6 +15,7 @@ use super::capacity::SpaceClass;
 use super::hot_regions::{HotRegion, HotRegions};
 use super::load_balance::{OVERLOAD_FACTOR, is_worth_relocating};
 use super::pass::Pass;
+use super::saturation::Saturation;
 use super::view::View;
 use crate::config::MoveLimit;
 use crate::directory::{Copyset, to_copyset};
@@ -44,6 +45,11 @@ pub(super) struct Homes {
 impl Homes {
     pub fn find_home(&self, region: RegionId) -> Option<Copyset> {
         self.assignments.get(&region).copied()
+    }
+
+    /// `home` need not be one of the chosen copysets. Only a change of the stores then ends the assignment.
+    pub fn set_home(&mut self, region: RegionId, home: Copyset) {
+        self.assignments.insert(region, home);
     }
 
     pub fn remove_cold_regions(&mut self, hot_regions: &HotRegions) {
@@ -110,12 +116,14 @@ fn choose_copysets(
     homes
 }
 
-/// Returns the store of `home` in the zone of `store`.
+/// Returns the store of `home` in the zone of `store`, or `store` if it has none there.
 fn get_counterpart(view: &View, home: Copyset, store: NodeId) -> NodeId {
     let zone_index = view.get_store(store).zone_index;
-    home.into_iter()
-        .find(|it| view.get_store(*it).zone_index == zone_index)
-        .expect("a home spans all zones")
+    home.into_iter().find(|it| view.get_store(*it).zone_index == zone_index).unwrap_or(store)
+}
+
+fn adds_busy_store(saturation: &Saturation, hot: &HotRegion, home: Copyset) -> bool {
+    home.iter().any(|store| !hot.stores.contains(store) && saturation.is_busy(*store))
 }
 
 /// The cost of each store once every assigned region is on its home.
@@ -153,13 +161,19 @@ impl Pass<'_, '_> {
         }
         self.continue_moves_to_homes();
         let mut costs = PlannedCosts::default();
+        for (store, load) in self.scheduler.saturation.list_shed_loads() {
+            *costs.0.entry(store).or_default() += load.replica_cost;
+        }
         for (_, hot, home) in self.list_assigned_regions() {
             costs.add_region(&self.view, hot, home, 1);
         }
         let open_homes = Vec::from_iter(
             self.scheduler.homes.copysets.iter().copied().filter(|it| self.is_open(*it)),
         );
-        self.assign_new_regions(&open_homes, &mut costs, mean_cost);
+        // After a failure, the regions wait for the homes to open again.
+        if 2 * open_homes.len() > self.scheduler.homes.copysets.len() {
+            self.assign_new_regions(&open_homes, &mut costs, mean_cost);
+        }
         self.relieve_homes(&open_homes, &mut costs, mean_cost);
         true
     }
@@ -189,7 +203,9 @@ impl Pass<'_, '_> {
     }
 
     fn is_open(&self, home: Copyset) -> bool {
-        self.can_relocate(home) && home.iter().all(|it| !self.view.get_store(*it).condition.is_slow)
+        let mut conditions = home.iter().map(|store| self.view.get_store(*store).condition);
+        self.can_relocate(home)
+            && conditions.all(|it| !it.is_slow && it.has_space_for(SpaceClass::Balancing))
     }
 
     fn list_assigned_regions(&self) -> impl Iterator<Item = (RegionId, &HotRegion, Copyset)> {
@@ -219,6 +235,7 @@ impl Pass<'_, '_> {
                 && self.view.can_send(stores, limit)
                 && let Some((from, to)) = moves
                     .find(|(from, to)| from != to && self.view.get_store(*to).is_below_limit(limit))
+                && !self.scheduler.saturation.is_busy(to)
                 && self.can_relocate(stores)
                 && self.is_open(home)
                 && let Some(hot) = self.scheduler.hot_regions.find_region(id)
@@ -251,12 +268,16 @@ impl Pass<'_, '_> {
                     hot.stores.iter().filter(|it| cost <= max_cost && home.contains(it)).count();
                 (Reverse(kept_count), cost)
             };
-            if let Some(home) =
-                find_current_home(hot).or_else(|| homes.iter().copied().min_by_key(get_rank))
-            {
-                costs.add_region(view, hot, home, 1);
-                scheduler.homes.assignments.insert(id, home);
-            }
+            let has_room = |home: &Copyset| {
+                (costs.get_cost(*home) + hot.get_max_cost()) as f64 <= OVERLOAD_FACTOR * mean_cost
+                    && !adds_busy_store(&scheduler.saturation, hot, *home)
+            };
+            // A region that fits on no home stays where it is.
+            let home = find_current_home(hot)
+                .or_else(|| homes.iter().copied().filter(has_room).min_by_key(get_rank))
+                .unwrap_or(to_copyset(hot.stores));
+            costs.add_region(view, hot, home, 1);
+            scheduler.homes.assignments.insert(id, home);
         }
         self.spend_budget(budget);
     }
@@ -268,7 +289,9 @@ impl Pass<'_, '_> {
                 continue;
             }
             self.spend_budget(self.scheduler.homes.assignments.len() / 4 + homes.len());
-            let to = homes.iter().copied().min_by_key(|it| costs.get_cost(*it)).unwrap_or(from);
+            let is_busy = |store: &NodeId| self.scheduler.saturation.is_busy(*store);
+            let targets = homes.iter().copied().filter(|home| !home.iter().any(is_busy));
+            let to = targets.min_by_key(|it| costs.get_cost(*it)).unwrap_or(from);
             let mut regions =
                 Vec::from_iter(self.list_assigned_regions().filter(|it| it.2 == from));
             regions.sort_by_cached_key(|(_, hot, _)| Reverse(hot.get_max_cost()));

@@ -45,6 +45,8 @@ pub(super) struct HotRegion {
     /// The preferred leader first.
     pub stores: [NodeId; 3],
     pub start_key: Key,
+    /// The store that last reported the cost of the writes.
+    pub reported_leader: Option<NodeId>,
     hot_since: RunningTime,
     write_rate: Rate,
     write_cost: Rate,
@@ -110,7 +112,15 @@ impl HotRegions {
             self.regions.entry(id).or_insert_with(|| {
                 let start_key = Key::copy_from_slice(&region.range.start);
                 let (write_rate, write_cost, read_costs) = Default::default();
-                HotRegion { stores, start_key, hot_since: now, write_rate, write_cost, read_costs }
+                HotRegion {
+                    stores,
+                    start_key,
+                    reported_leader: None,
+                    hot_since: now,
+                    write_rate,
+                    write_cost,
+                    read_costs,
+                }
             });
         }
         let Some(hot) = self.regions.get_mut(&id) else { return };
@@ -124,7 +134,10 @@ impl HotRegions {
             report.load.zip(stores.iter().position(|it| Some(*it) == reporter))
         {
             hot.read_costs[index].update(load.read_cost_rate, now);
-            load.write_cost_rate.into_iter().for_each(|rate| hot.write_cost.update(rate, now));
+            if let Some(rate) = load.write_cost_rate {
+                hot.write_cost.update(rate, now);
+                hot.reported_leader = reporter;
+            }
         }
     }
 

@@ -42,6 +42,7 @@ impl Pass<'_, '_> {
             return;
         }
         self.scheduler.next_load_plan_at = self.context.now + PLANNING_INTERVAL;
+        self.plan_saturation_relief();
         if !self.plan_homes() {
             self.plan_hot_replicas();
         }
@@ -133,12 +134,17 @@ impl Pass<'_, '_> {
         });
         self.spend_budget(budget);
         if let Some((region, action)) = choice {
-            if let RegionAction::Move { to, .. } | RegionAction::PreferLeader(to) = action {
-                let cooldowns = &mut self.scheduler.load_cooldowns;
-                cooldowns.insert((region.record.id, to), now + RELOCATION_COOLDOWN);
-            }
-            self.start_operation(&region, action);
+            self.start_relocation(&region, action);
         }
+    }
+
+    /// Starts a move or a change of the leader, whose receiver then keeps the load for a while.
+    pub fn start_relocation(&mut self, region: &Region, action: RegionAction) {
+        if let RegionAction::Move { to, .. } | RegionAction::PreferLeader(to) = action {
+            let end = self.context.now + RELOCATION_COOLDOWN;
+            self.scheduler.load_cooldowns.insert((region.record.id, to), end);
+        }
+        self.start_operation(region, action);
     }
 
     fn choose_hot_move(&self, from: NodeId, hot: &HotRegion) -> Option<RegionAction> {
@@ -152,6 +158,7 @@ impl Pass<'_, '_> {
             let target = view.get_store(*to);
             target.condition.has_space_for(SpaceClass::Balancing)
                 && !target.condition.is_slow
+                && !self.scheduler.saturation.is_busy(*to)
                 && target.is_below_limit(limit)
                 && is_worth_relocating(
                     cost,
@@ -172,8 +179,9 @@ impl Pass<'_, '_> {
 
     fn choose_hot_leader(&self, from: NodeId, hot: &HotRegion) -> Option<RegionAction> {
         let get_cost = |store: &NodeId| self.view.get_store(*store).load.leader_cost;
-        let voters =
-            hot.stores.into_iter().filter(|it| !self.view.get_store(*it).condition.is_slow);
+        let voters = hot.stores.into_iter().filter(|it| {
+            !self.view.get_store(*it).condition.is_slow && !self.scheduler.saturation.is_busy(*it)
+        });
         let to = voters.min_by_key(get_cost)?;
         is_worth_relocating(hot.get_load(from).leader_cost, get_cost(&from), get_cost(&to))
             .then_some(RegionAction::PreferLeader(to))

@@ -21,8 +21,10 @@ mod operations;
 mod pass;
 mod pass_timer;
 mod region_requests;
+mod repairs;
 mod request_order;
 mod retirement;
+mod saturation;
 mod stop_check;
 mod view;
 
@@ -50,7 +52,9 @@ pub(crate) use self::operations::CommandPath;
 use self::operations::Operations;
 use self::pass::Pass;
 use self::pass_timer::PassTimer;
+use self::repairs::SupersededStores;
 use self::request_order::RequestOrder;
+use self::saturation::Saturation;
 use self::view::View;
 use crate::clock::RunningTime;
 use crate::config::{MemberConfig, SchedulerTuning};
@@ -104,6 +108,7 @@ pub(crate) struct Scheduler {
     merges: Merges,
     hot_regions: HotRegions,
     homes: Homes,
+    saturation: Saturation,
     replica_imbalances: Imbalances,
     leader_imbalances: Imbalances,
     /// Balancing leaves these regions alone until then.
@@ -122,6 +127,7 @@ pub(crate) struct Scheduler {
     /// When a new store last asked to replace each of these stores.
     replacement_requests: FxHashMap<NodeId, RunningTime>,
     removal_requests: FxHashMap<NodeId, RemovalRequest>,
+    superseded_stores: SupersededStores,
     audits: Audits,
     request_order: RequestOrder,
     /// Something has happened that the last pass did not see.
@@ -275,6 +281,7 @@ impl Scheduler {
             OperatorRequest::Drain(store) => self.plan_drain(*store, context),
             OperatorRequest::UndoDrain(store) => node_requests::plan_undo_drain(*store, context),
             OperatorRequest::CheckRetirement(node) => Ok(self.check_retirement(*node, context)),
+            OperatorRequest::CheckRepair(request) => Ok(self.check_repair(request, context)),
             OperatorRequest::CheckStop { nodes, request_ts } => {
                 self.check_stop(nodes, *request_ts, context)
             }
@@ -314,6 +321,7 @@ impl Scheduler {
             self.load_cooldowns.retain(|_, end| now < *end);
             self.hot_regions.remove_expired(now);
             self.homes.remove_cold_regions(&self.hot_regions);
+            self.saturation.remove_expired(now);
             self.stalled_stores.clear();
             self.is_pass_needed |= self.are_sizes_arriving;
             self.are_sizes_arriving =
@@ -349,7 +357,12 @@ impl Scheduler {
     }
 
     fn build_view(&self, context: &Context) -> View {
-        View::new(context.directory, &self.conditions, &self.operations, &self.hot_regions)
+        let mut view =
+            View::new(context.directory, &self.conditions, &self.operations, &self.hot_regions);
+        for (store, load) in self.saturation.list_shed_loads() {
+            view.add_store_load(store, load, 1);
+        }
+        view
     }
 }
 

@@ -160,11 +160,15 @@ impl View {
     /// Adds the load that `region` would cause on `stores`, or takes it away if `sign` is -1.
     pub fn add_load(&mut self, region: &HotRegion, stores: [NodeId; 3], sign: i64) {
         for (store, load) in region.list_loads(stores) {
-            let total = &mut self.get_store_mut(store).load;
-            total.write_rate += sign * load.write_rate;
-            total.replica_cost += sign * load.replica_cost;
-            total.leader_cost += sign * load.leader_cost;
+            self.add_store_load(store, load, sign);
         }
+    }
+
+    pub fn add_store_load(&mut self, store: NodeId, load: Load, sign: i64) {
+        let total = &mut self.get_store_mut(store).load;
+        total.write_rate += sign * load.write_rate;
+        total.replica_cost += sign * load.replica_cost;
+        total.leader_cost += sign * load.leader_cost;
     }
 
     /// `stores` has the preferred leader first.

@@ -145,3 +145,99 @@ fn light_load_moves_no_region() {
     mock.run_for_seconds(30);
     assert_eq!(mock.moved_replica_count, 0);
 }
+
+fn get_max_cpu_percent(mock: &MockCluster) -> u8 {
+    let stores = mock.stores.values().filter(|store| !store.is_down);
+    stores.filter_map(|store| store.report.cpu_percent).max().unwrap()
+}
+
+fn set_cpu_speeds(mock: &mut MockCluster, percent_per_cost: f64) {
+    mock.stores.values_mut().for_each(|it| it.cpu_percent_per_cost = Some(percent_per_cost));
+}
+
+#[test]
+fn slow_machines_give_up_the_hottest_region_and_are_not_refilled() {
+    let mut mock = start_skewed_cluster(7, 100);
+    mock.run_until_idle();
+    set_cpu_speeds(&mut mock, 3.5);
+    mock.run_for_seconds(20);
+    let normal_percent = get_max_cpu_percent(&mock);
+    assert!(normal_percent < 75, "{normal_percent}%");
+    for voter in mock.regions[&RegionId(17)].descriptor.voters.clone() {
+        mock.get_store(voter.store.0).cpu_percent_per_cost = Some(8.0);
+    }
+    mock.run_for_seconds(3);
+    assert!(get_max_cpu_percent(&mock) >= 90, "{}%", get_max_cpu_percent(&mock));
+    mock.run_for_seconds(30);
+    assert!(get_max_cpu_percent(&mock) <= 75, "{}%", get_max_cpu_percent(&mock));
+    mock.run_until_idle();
+    let command_count = mock.command_count;
+    // This outlasts the cooldowns.
+    mock.run_for_seconds(90);
+    assert_eq!(mock.command_count, command_count);
+    assert!(get_max_cpu_percent(&mock) <= 75, "{}%", get_max_cpu_percent(&mock));
+}
+
+#[test]
+fn receiver_that_becomes_saturated_passes_the_hottest_region_on() {
+    let mut mock = start_skewed_cluster(7, 100);
+    mock.run_until_idle();
+    set_cpu_speeds(&mut mock, 3.0);
+    for _ in 0..2 {
+        let voters = mock.regions[&RegionId(17)].descriptor.voters.clone();
+        let voter = voters.iter().find(|it| mock.stores[&it.store].zone_index == 0).unwrap();
+        mock.get_store(voter.store.0).cpu_percent_per_cost = Some(20.0);
+        mock.run_for_seconds(20);
+        assert!(mock.regions[&RegionId(17)].descriptor.find_peer(voter.store).is_none());
+    }
+}
+
+#[test]
+fn new_placement_leader_moves_nothing_to_a_busy_machine() {
+    let mut mock = start_skewed_cluster(7, 100);
+    set_cpu_speeds(&mut mock, 3.5);
+    let busy_store = mock.get_store(4);
+    (busy_store.cpu_percent_per_cost, busy_store.report.cpu_percent) = (None, Some(90));
+    let count_hot_replicas = |mock: &MockCluster| {
+        let regions = mock.regions.values().filter(|region| region.write_rate > 0);
+        regions.filter(|region| region.descriptor.find_peer(NodeId(4)).is_some()).count()
+    };
+    mock.run_for_seconds(60);
+    assert_eq!(count_hot_replicas(&mock), 0);
+    let leader = mock.cluster.get_roles()[0];
+    mock.cluster.restart_member(leader);
+    for second in 0..40 {
+        mock.run_for_seconds(1);
+        assert_eq!(count_hot_replicas(&mock), 0, "second {second}");
+    }
+}
+
+#[test]
+fn saturated_stores_of_one_machine_exchange_nothing() {
+    let mut mock = start_skewed_cluster(4, 100);
+    mock.run_until_idle();
+    let command_count = mock.command_count;
+    mock.stores.values_mut().for_each(|store| store.report.cpu_percent = Some(95));
+    mock.run_for_seconds(30);
+    assert_eq!(mock.command_count, command_count);
+}
+
+#[test]
+fn saturated_store_gives_up_only_leaderships_while_a_zone_is_down() {
+    let mut mock = start_skewed_cluster(4, 100);
+    mock.run_until_idle();
+    let move_count = mock.moved_replica_count;
+    // The second voter leads in place of the first.
+    let voters = mock.regions[&RegionId(17)].descriptor.voters.clone();
+    let zone_index = mock.stores[&voters[0].store].zone_index;
+    mock.stores.values_mut().for_each(|store| store.is_down = store.zone_index == zone_index);
+    set_cpu_speeds(&mut mock, 1.0);
+    mock.get_store(voters[1].store.0).cpu_percent_per_cost = Some(6.0);
+    mock.run_for_seconds(3);
+    let initial_percent = get_max_cpu_percent(&mock);
+    assert!(initial_percent >= 85, "{initial_percent}%");
+    mock.run_for_seconds(20);
+    assert!(get_max_cpu_percent(&mock) <= initial_percent - 10, "{}%", get_max_cpu_percent(&mock));
+    assert_eq!(mock.regions[&RegionId(17)].descriptor.voters[0], voters[2]);
+    assert_eq!(mock.moved_replica_count, move_count);
+}

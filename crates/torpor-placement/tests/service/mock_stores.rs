@@ -56,6 +56,8 @@ pub struct MockStore {
     pub missing_voter_count: u64,
     /// If set, the store reports the size of its replicas as its disk use.
     pub capacity_bytes: Option<u64>,
+    /// If set, the store reports 20% utilization, and this much more for each 10,000 of its cost rate.
+    pub cpu_percent_per_cost: Option<f64>,
     pub gc_safe_point: GcSafePoint,
     /// Each with the time from which it may be sent.
     queue: Vec<(MonotonicTime, RegionReport)>,
@@ -302,6 +304,9 @@ impl MockCluster {
             }
             self.queue_load_reports();
         }
+        if self.tick_count.is_multiple_of(2000 / TICK_MS) {
+            self.measure_cpu_percents();
+        }
         let now = self.cluster.now;
         for (&id, store) in self.stores.iter_mut().filter(|(_, store)| !store.is_down) {
             if (self.tick_count + u64::from(id.0)).is_multiple_of(1000 / TICK_MS) {
@@ -517,6 +522,27 @@ impl MockCluster {
             is_retained: false,
         };
         self.stores.get_mut(&peer.store).unwrap().queue.push((self.cluster.now + delay, report));
+    }
+
+    fn measure_cpu_percents(&mut self) {
+        if self.stores.values().all(|store| store.cpu_percent_per_cost.is_none()) {
+            return;
+        }
+        let mut costs = BTreeMap::<NodeId, u32>::new();
+        for region in self.regions.values() {
+            let leader = self.find_leader(&region.descriptor);
+            for voter in &region.descriptor.voters {
+                *costs.entry(voter.store).or_default() += region.read_cost_rates
+                    [self.stores[&voter.store].zone_index]
+                    + region.get_write_cost_rate() * (1 + u32::from(leader == Some(*voter)));
+            }
+        }
+        for (id, store) in &mut self.stores {
+            let cost = f64::from(costs.get(id).copied().unwrap_or(0));
+            if let Some(factor) = store.cpu_percent_per_cost {
+                store.report.cpu_percent = Some((20.0 + factor * cost / 10_000.0).min(100.0) as u8);
+            }
+        }
     }
 
     fn queue_load_reports(&mut self) {

@@ -26,15 +26,15 @@ impl Database {
         self.db.get_approximate_sizes_cf(self.get_handle(family), &[Range::new(start, end)])[0]
     }
 
-    /// Moves the table file at `path` into the deepest level in which it overlaps nothing, durably.
-    pub fn ingest_versions(&self, path: &Path) -> Result<(), rocksdb::Error> {
+    /// Moves each table file of `paths` into the deepest level in which it overlaps nothing, durably.
+    pub fn ingest_versions(&self, paths: Vec<&Path>) -> Result<(), rocksdb::Error> {
         // RocksDB's own flush of overlapping tombstones can return before it has ended.
         if self.has_unflushed_updates(Family::Versions) {
             self.flush_memtables();
         }
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        self.db.ingest_external_file_opts(&options, vec![path])
+        self.db.ingest_external_file_opts(&options, paths)
     }
 
     pub fn has_unflushed_updates(&self, family: Family) -> bool {

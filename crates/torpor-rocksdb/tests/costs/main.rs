@@ -3,6 +3,7 @@
 mod garbage;
 mod reads;
 mod scrubbing;
+mod tables;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -152,4 +152,10 @@ fn bulk_scan_evicts_no_block_and_a_cached_scan_reads_no_file() {
         engine.scan(range, Timestamp::MAX, false, &mut |_, _| true);
     }
     assert!(scan_cached(&range).is_ok());
+    // These are the pages of a backup beside other traffic.
+    for start in (0..ROW_COUNT).step_by(250) {
+        let page = KeyRange::new(format_key(start), format_key(start + 250));
+        engine.scan_uncached(&page, Timestamp::MAX, &mut |_, _| true);
+    }
+    assert!(scan_cached(&range).is_ok());
 }

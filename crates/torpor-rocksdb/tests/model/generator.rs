@@ -7,9 +7,12 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use torpor_engine::rows::{RowRef, compress_rows, inspect_table, unpack_table};
 use torpor_engine::{Engine, WriteBatch};
 use torpor_proto::expiry::Expiry;
+use torpor_proto::keys::get_successor;
 use torpor_proto::placement::GcSafePoint;
+use torpor_proto::table::CommittedTable;
 use torpor_proto::txn::{
     CommittedWrite, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord, TxnHeader,
     slice_mutations,
@@ -22,6 +25,7 @@ const COUNTER_REGION: RegionId = RegionId(u64::MAX);
 #[derive(Clone, Default)]
 pub struct Batch {
     pub writes: Vec<Arc<CommittedWrite>>,
+    pub tables: Vec<Arc<CommittedTable>>,
     pub retry_records: Vec<RetryRecord>,
     pub region_records: Vec<(RegionId, Vec<u8>)>,
     /// Is deleted and flushed after the writes.
@@ -30,8 +34,14 @@ pub struct Batch {
 
 impl Batch {
     pub fn write_to(&self, engine: &dyn Engine) {
-        let Self { writes, retry_records, region_records, deleted_range } = self.clone();
-        engine.write(WriteBatch { writes, retry_records, region_records, ..WriteBatch::default() });
+        let Self { writes, tables, retry_records, region_records, deleted_range } = self.clone();
+        engine.write(WriteBatch {
+            writes,
+            tables,
+            retry_records,
+            region_records,
+            log_pages: Vec::new(),
+        });
         if let Some(range) = deleted_range {
             engine.delete_range(&range);
             engine.flush();
@@ -199,6 +209,35 @@ impl Generator {
             retry_records: Vec::from_iter(self.retry_records.last().filter(is_needed).cloned()),
             ..Batch::default()
         }
+    }
+
+    /// Later batches can repeat its transactions.
+    pub fn generate_table(&mut self) -> Arc<CommittedTable> {
+        let (first_ts, mut rows) = (self.generate_commit_ts(true), Vec::new());
+        let keys =
+            BTreeSet::from_iter((0..self.rng.random_range(1..40)).map(|_| self.generate_key()));
+        for key in &keys {
+            let is_large = self.rng.random_ratio(1, 30);
+            let value = if is_large { vec![1; 256 << 10].into() } else { self.generate_value() };
+            let deadline_ms = self.rng.random_ratio(1, 4).then(|| self.now.physical_ms() + 5);
+            RowRef { key, value: Some(&value), deadline_ms }.encode_into(&mut rows);
+        }
+        let range =
+            KeyRange::new(keys.first().unwrap().clone(), get_successor(keys.last().unwrap()));
+        let (frame, id) = (compress_rows(&rows), TxnId(self.rng.random()));
+        let summary = inspect_table(&frame, &range).unwrap();
+        let header = TxnHeader { id, ..TxnHeader::default() };
+        let table = CommittedTable { first_ts, header, range, summary, is_measured: false, frame };
+        for write in unpack_table(&table) {
+            let (recorded_ts, outcome) = (write.commit_ts, RecordedOutcome::new(None, None));
+            let (anchor_key, id) = (table.range.start.clone(), write.header.id);
+            let key = RetryKey { anchor_key, id, first_try_ms: recorded_ts.physical_ms() };
+            self.retry_records.push(RetryRecord { key, recorded_ts, outcome });
+            self.used_timestamps.insert(recorded_ts);
+            self.now = recorded_ts;
+            self.writes.push(write);
+        }
+        Arc::new(table)
     }
 
     /// Mixes new transactions with repeated ones, each whole or cut to a key range.

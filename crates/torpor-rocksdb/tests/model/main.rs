@@ -22,7 +22,7 @@ fn list_seeds(default_count: u64) -> impl Iterator<Item = u64> {
     (0..seed_count).inspect(|seed| println!("seed {seed}"))
 }
 
-fn run_seed(seed: u64) {
+fn run_seed(seed: u64, has_tables: bool) {
     let directory = tempfile::tempdir().unwrap();
     let mut generator = Generator::new(seed, [1, 2, 3, 5][seed as usize % 4]);
     let mut engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
@@ -30,7 +30,10 @@ fn run_seed(seed: u64) {
     let mut batches = Vec::new();
     let (mut flushed_count, mut flushed_point) = (0, generator.point);
     for _ in 0..300 {
-        let batch = generator.generate_batch(batches.len() + 1);
+        let mut batch = generator.generate_batch(batches.len() + 1);
+        while has_tables && generator.rng.random_ratio(1, 8) {
+            batch.tables.push(generator.generate_table());
+        }
         batch.write_to(&engine);
         batch.write_to(&model);
         batches.push(batch);
@@ -68,5 +71,10 @@ fn run_seed(seed: u64) {
 
 #[test]
 fn engine_matches_model() {
-    list_seeds(16).for_each(run_seed);
+    list_seeds(16).for_each(|seed| run_seed(seed, false));
+}
+
+#[test]
+fn engine_with_committed_tables_matches_model() {
+    list_seeds(4).for_each(|seed| run_seed(seed, true));
 }

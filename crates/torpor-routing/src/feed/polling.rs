@@ -126,6 +126,7 @@ defer_large_writes(writes, max_bytes as usize);
         {
             return Err(error.clone());
         }
+        let is_overloaded = overload.is_some();
         let is_store_down = match result {
             Ok(Ok(_)) if connection.is_poll_invalid => false,
             Ok(Ok(Response::FeedAfterRecovery { generation, frame }))
@@ -159,7 +160,9 @@ defer_large_writes(writes, max_bytes as usize);
             result => !(result.is_ok() && connection.is_established()),
         };
         self.frontier.reset_stream(store, is_store_down);
-        let proxies = if is_store_down { self.list_proxies(store) } else { Vec::new() };
+        // A proxy would get the same refusal, after one more copy of the ranges.
+        let proxies =
+            if is_store_down && !is_overloaded { self.list_proxies(store) } else { Vec::new() };
         let now = self.router.get_network().now();
         self.connections.entry(store).and_modify(|it| it.handle_failure(now, &proxies));
         if !self.connections.values().any(Connection::has_subscription) {

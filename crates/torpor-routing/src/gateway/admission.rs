@@ -4,7 +4,7 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use torpor_flow::{Admission, Cost, Permit, Window, WorkClass};
 use torpor_proto::MonotonicTime;
-use torpor_proto::request::ClientId;
+use torpor_proto::requester::Requester;
 
 use crate::Network;
 use crate::network::run_until;
@@ -33,7 +33,7 @@ impl AsyncWindow {
     pub async fn acquire_permit(
         &self,
         network: &impl Network,
-        client: ClientId,
+        requester: Requester,
         cost: Cost,
         deadline: MonotonicTime,
     ) -> Option<AsyncPermit<'_>> {
@@ -46,7 +46,7 @@ impl AsyncWindow {
                 return Some(result);
             }
             let (sender, receiver) = oneshot::channel();
-            window.enqueue(sender, client, cost, deadline, now).ok()?;
+            window.enqueue(sender, requester, cost, deadline, now).ok()?;
             result.receiver.insert(receiver)
         };
         let expiry = deadline.min(now + self.class.get_max_wait());

@@ -16,7 +16,8 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use torpor_flow::estimate_coordination_cost;
 use torpor_proto::placement::{Decision, DecisionIntent, DecisionRequest};
-use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Reply, Request, Response};
+use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Response};
+use torpor_proto::requester::Requester;
 use torpor_proto::txn::{
     AttemptId, ContentHash, CoordinateRequest, LockRequest, LockResponse, Outcome, OutcomeRequest,
     RetryKey, Txn,
@@ -63,7 +64,7 @@ fn compute_query_interval(part_count: usize) -> Duration {
 impl<H: Host> Gateway<H> {
     /// Coordinates `txn` in the background, so that it finishes also if the caller goes away.
     pub(super) async fn coordinate_txn(&self, request: CoordinateRequest) -> Reply {
-        let CoordinateRequest { txn, timeout_ms, client } = request;
+        let CoordinateRequest { txn, timeout_ms, requester } = request;
         txn.validate()?;
         let key = txn.get_retry_key();
         let content_hash = txn.hash_content();
@@ -81,7 +82,7 @@ impl<H: Host> Gateway<H> {
                     txn,
                     key,
                     content_hash,
-                    client,
+                    requester,
                     start_time,
                     answer_time: Mutex::new(start_time),
                     caller_timeout: timeout,
@@ -159,7 +160,7 @@ struct Coordinator<'a, H> {
     txn: Txn,
     key: RetryKey,
     content_hash: ContentHash,
-    client: ClientId,
+    requester: Requester,
     start_time: MonotonicTime,
     /// When the latest request for a lock ended.
     answer_time: Mutex<MonotonicTime>,
@@ -177,12 +178,22 @@ struct Coordinator<'a, H> {
 }
 
 impl<'a, H: Host> Coordinator<'a, H> {
-    async fn admit_attempt(&mut self, part_count: usize) -> Result<Option<AsyncPermit<'a>>, Error> {
+    async fn admit_attempt(&mut self, parts: &[Part]) -> Result<Option<AsyncPermit<'a>>, Error> {
         // That key's queue paces the attempt, and its wait must not keep other transactions out.
         if self.contended_region.is_some() {
             return Ok(None);
         }
-        let (gateway, cost) = (self.gateway, estimate_coordination_cost(&self.txn, part_count));
+        let (gateway, cost) = (self.gateway, estimate_coordination_cost(&self.txn, parts.len()));
+        if self.requester.is_background() {
+            let host = gateway.get_host();
+            let operation = RegionOperation::AdmitCoordination { cost: cost.0 };
+            let request = RegionRequest {
+                requester: self.requester,
+                timeout_ms: (self.deadline - host.now()).as_millis() as u32,
+                ..RegionRequest::new(parts[0].route.region, operation)
+            };
+            host.call_worker(host.get_worker_index(request.region), request).await?;
+        }
         let shared = &gateway.shared;
         let window = if cost.is_bulk() {
             &shared.bulk_coordination_window
@@ -190,7 +201,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
             &shared.coordination_window
         };
         let permit =
-            window.acquire_permit(gateway.get_host(), self.client, cost, self.deadline).await;
+            window.acquire_permit(gateway.get_host(), self.requester, cost, self.deadline).await;
         let message = "the store coordinates too many transactions; lower the request rate";
         permit.map(Some).ok_or_else(|| Error::Overloaded(message.into()))
     }
@@ -228,7 +239,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
         if parts.len() > MAX_PARALLEL_PARTS {
             self.deadline = self.start_time + LARGE_ATTEMPT_TIMEOUT.min(self.caller_timeout);
         }
-        let permit = self.admit_attempt(parts.len()).await?;
+        let permit = self.admit_attempt(&parts).await?;
         let begin_ts = match self.gateway.get_recent_timestamp().await {
             Ok(begin_ts) => begin_ts,
             Err(error) if !self.gateway.has_long_timestamp_outage() => return Err(error),
@@ -460,7 +471,8 @@ impl<'a, H: Host> Coordinator<'a, H> {
         retry.holds_keys = holds_other_keys;
         retry.stall_deadline =
             holds_other_keys.then(|| self.gateway.compute_stall_deadline(part.route.region));
-        let (router, key) = (self.gateway.get_router(), &part.range.start);
+        let (router, key) =
+            (self.gateway.get_router().with_requester(self.requester, None), &part.range.start);
         match router.call_region(key, part.route, Target::Leader, &mut retry, build_request).await {
             // An unanswered copy of the request can still take the lock, so the part needs a release.
             Err(error @ (Error::Busy(_) | Error::Contended(_))) if retry.may_have_effect => {

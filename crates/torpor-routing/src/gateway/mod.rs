@@ -170,8 +170,11 @@ impl<H: Host> Gateway<H> {
             Request::Region(request) => router.get_network().call_worker(request).boxed(),
             Request::Coordinate(request) => {
                 let (network, start) = (router.get_network(), router.get_network().now());
+                let is_measured = !request.requester.is_background();
                 let record = move |reply: &Reply| {
-                    network.host.record_coordination(network.now() - start, reply)
+                    if is_measured {
+                        network.host.record_coordination(network.now() - start, reply)
+                    }
                 };
                 self.coordinate_txn(*request).inspect(record).boxed()
             }

@@ -1,9 +1,10 @@
 //! Sends one request until a node serves it or the deadline passes.
 
+use std::mem::discriminant;
 use std::time::Duration;
 
-use torpor_flow::{Cost, Shedder};
-use torpor_proto::request::{Reply, Request, Response};
+use torpor_flow::{Cost, Shedder, TryBudget};
+use torpor_proto::request::{RegionOperation, Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
 use super::cache::Invalidation;
@@ -41,28 +42,35 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
         build_request: impl Fn() -> Request,
     ) -> Reply {
-        retry.is_refusable &= self.caller.timeout_after_refusal.is_none();
+        retry.is_refusable &= self.caller.is_refusable();
         retry.is_write = matches!(target, Target::Leader | Target::Coordinator);
         let mut call = RegionCall { router: self, key, route, target, retry };
         // The failure handlers are boxed, so that they do not enlarge the future of every request.
-        loop {
+        'tries: loop {
             let Some((path, now)) = self.choose_replica(call.route, target, call.retry)? else {
                 Box::pin(call.start_next_pass()).await?;
                 continue;
             };
             // A read has no effect, whatever became of its earlier tries.
             call.retry.may_have_effect &= call.retry.is_write;
-            let (shedder, cost, in_flight_guard);
+            let (shedder, cost, try_budget, in_flight_guard);
             let result = 'admitted: {
                 let reply = {
-                    let request = build_request();
+                    let mut request = build_request();
+                    request.set_requester(self.caller.requester);
+                    try_budget = self.find_try_budget(path.node, &request, call.retry);
+                    if try_budget.is_some_and(|budget| !budget.admit_try(now)) {
+                        call.retry.skip_node(path.node, call.route.region);
+                        continue 'tries;
+                    }
                     (shedder, cost) = self.shared.nodes.get_health(path.node).get_shedder(&request);
-                    if call.retry.is_refusable
-                        && call.retry.is_first_try()
-                        && shedder.should_shed(self.caller.client, cost, now)
+                    if (call.retry.is_refusable && call.retry.is_first_try()
+                        || self.is_background_job())
+                        && shedder.should_shed(self.caller.requester.client, cost, now)
                     {
                         break 'admitted None;
                     }
+                    call.retry.has_sent_try = true;
                     in_flight_guard = shedder.track_request(cost);
                     self.try_replica(call.route, target, path, now, request, call.retry)
                 }
@@ -72,13 +80,57 @@ impl<N: Network> Router<N> {
             };
             let failure = match result {
                 Some(TryResult::Final(reply)) => {
-                    call.record_success(path, now);
+                    call.record_success(path, try_budget, now);
                     return reply;
                 }
                 failure => Box::new(failure),
             };
+            if let (Some(budget), Some(TryResult::Refused(error))) = (try_budget, &*failure) {
+                match error {
+                    Error::Unavailable(_) | Error::NotLeader { .. } => {
+                        budget.record_refusal(self.get_network().now())
+                    }
+                    // Such a write is resent until its deadline, outside the client's budget of retries.
+                    Error::Overloaded(_) if call.retry.may_have_effect => {
+                        budget.record_refusal(self.get_network().now())
+                    }
+                    // The shedder, the backoff and the route cache limit these.
+                    _ => budget.record_answer(now),
+                }
+            }
             Box::pin(call.handle_failure(*failure, path, now, (shedder, cost))).await?;
         }
+    }
+
+    /// Each kind of request has its own budget, since a replica can serve gets without timestamps, and
+    /// past reads without a leader. A coordinator can fail because of any region, so it has none.
+    fn find_try_budget(
+        &self,
+        store: NodeId,
+        request: &Request,
+        retry: &Retry,
+    ) -> Option<TryBudget<'_>> {
+        let (Request::Region(request), true) = (request, retry.is_refusable) else { return None };
+        let read_kind = match &request.operation {
+            RegionOperation::Read(read) => Some(discriminant(&read.consistency)),
+            _ => None,
+        };
+        let owner = (
+            request.region,
+            store,
+            discriminant(&request.operation),
+            read_kind,
+            request.requester.priority,
+        );
+        Some(self.shared.try_budgets.get_budget(owner))
+    }
+
+    /// Returns whether an operation waits after an overload or a full key queue, instead of failing.
+    pub(super) fn should_outlast_refusal(&self, retry: &Retry, now: MonotonicTime) -> bool {
+        retry.is_refusable
+            && !retry.holds_keys
+            && !self.is_background()
+            && self.shared.failover_period.should_wait(retry.deadline, now)
     }
 
     /// Sends a request that any of `candidates` can serve. They are in order of preference.
@@ -200,12 +252,17 @@ struct RegionCall<'a, N> {
 }
 
 impl<N: Network> RegionCall<'_, N> {
-    fn record_success(&self, path: Path, now: MonotonicTime) {
+    fn record_success(&self, path: Path, try_budget: Option<TryBudget<'_>>, now: MonotonicTime) {
         let shared = &self.router.shared;
-        shared.retry_budget.record_success(now);
+        self.router.get_retry_budget().record_success(now);
+        if self.retry.is_charged && self.router.should_outlast_refusal(self.retry, now) {
+            self.router.get_retry_budget().refund_retry(now);
+        }
         shared.silence_pings.record_success(now);
         shared.latency_pings.record_success(now);
+        try_budget.inspect(|budget| budget.record_answer(now));
         if self.target == Target::Leader && path.node != self.route.stores[0] {
+            try_budget.inspect(|budget| budget.clear_debt(now));
             shared.routes.write().set_leader(self.key, self.route.region, path.node);
         }
     }
@@ -217,7 +274,10 @@ impl<N: Network> RegionCall<'_, N> {
             let message = format!("region {} has no reachable leader", route.region);
             return Err(Error::Unavailable(message));
         }
-        if retry.is_refusable && !router.shared.retry_budget.try_spend(Cost::default(), now) {
+        if retry.is_refusable
+            && !retry.is_waiting_for_budget()
+            && !router.get_retry_budget().try_spend(Cost::default(), now)
+        {
             retry.extend_backoff(*target == Target::Nearest);
         }
         router.back_off(retry).await?;
@@ -247,9 +307,11 @@ impl<N: Network> RegionCall<'_, N> {
                 };
             }
             Some(_) => return Ok(()),
-            None if router.shared.retry_budget.try_spend(cost, send_time) => {
+            None if router.is_background_job() => {
+                self.retry.deadline = router.extend_deadline(self.retry.deadline);
                 return router.back_off(self.retry).await;
             }
+            None if self.wait_for_retry(cost).await? => return Ok(()),
             None => {
                 return Err(Error::Overloaded(format!(
                     "store {} has just refused such requests; lower the request rate",
@@ -263,12 +325,22 @@ impl<N: Network> RegionCall<'_, N> {
             Error::Busy(_) if self.retry.holds_keys || self.retry.is_reservation => Err(error),
             Error::Overloaded(_) if self.retry.holds_keys => Err(error),
             Error::Overloaded(_) => {
-                shedder.record_refusal(router.caller.client, cost, router.get_network().now());
+                shedder.record_refusal(
+                    router.caller.requester.client,
+                    cost,
+                    router.get_network().now(),
+                );
                 self.handle_overload(error, send_time, cost).await
             }
             Error::Contended(_) => {
+                let may_have_effect = self.retry.may_have_effect;
+                self.retry.extend_backoff(!may_have_effect);
                 self.retry.start_pass();
-                router.back_off(self.retry).await
+                router.back_off(self.retry).await?;
+                match may_have_effect || self.acquire_retry(cost).await?.is_some() {
+                    true => Ok(()),
+                    false => Err(error),
+                }
             }
             _ => Ok(()),
         }
@@ -299,20 +371,47 @@ impl<N: Network> RegionCall<'_, N> {
         retry.overload_wait += now - send_time;
         if router.caller.timeout_after_refusal.is_some() {
             retry.deadline = router.extend_deadline(retry.deadline);
-            retry.extend_backoff(*target == Target::Nearest);
+            retry.extend_backoff(*target == Target::Nearest || router.is_background_job());
         }
+        let has_waited_too_long = retry.overload_wait >= MAX_OVERLOAD_WAIT
+            && !router.is_background()
+            && !router.should_outlast_refusal(retry, now);
         // After a try with an unknown outcome, only another try can tell the caller what happened.
-        if retry.is_refusable
-            && !retry.may_have_effect
-            && (retry.overload_wait >= MAX_OVERLOAD_WAIT
-                || !router.shared.retry_budget.try_spend(cost, now))
-        {
+        if !retry.is_refusable || retry.may_have_effect {
+            router.back_off(retry).await?;
+        } else if has_waited_too_long || !self.wait_for_retry(cost).await? {
             return Err(error);
         }
-        router.back_off(retry).await?;
-        if *target != Target::Nearest {
-            retry.start_pass();
+        if self.target != Target::Nearest {
+            self.retry.start_pass();
         }
         Ok(())
+    }
+
+    /// Returns whether the client's budget covers a retry, and then backs off at least once.
+    async fn wait_for_retry(&mut self, cost: Cost) -> Result<bool, Error> {
+        let backoff_count = self.acquire_retry(cost).await?;
+        if backoff_count == Some(0) {
+            self.router.back_off(self.retry).await?;
+        }
+        Ok(backoff_count.is_some())
+    }
+
+    /// Charges a retry to the client's budget, or returns `None`. After a failover it waits for the
+    /// budget, so that outlasting a refusal adds no refused tries, and returns the number of backoffs.
+    async fn acquire_retry(&mut self, cost: Cost) -> Result<Option<u32>, Error> {
+        let mut backoff_count = 0;
+        loop {
+            let now = self.router.get_network().now();
+            if self.router.get_retry_budget().try_spend(cost, now) {
+                self.retry.is_charged = true;
+                return Ok(Some(backoff_count));
+            }
+            if !self.router.should_outlast_refusal(self.retry, now) {
+                return Ok(None);
+            }
+            self.router.back_off(self.retry).await?;
+            backoff_count += 1;
+        }
     }
 }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_flow::{MemoryCharge, measure_response};
+use torpor_flow::{MemoryCharge, RetryBudget, measure_response};
 use torpor_proto::read::ReadResponse;
-use torpor_proto::request::{ClientId, GrantId};
+use torpor_proto::request::GrantId;
+use torpor_proto::requester::{Priority, Requester};
 use torpor_proto::txn::Txn;
 use torpor_proto::{Error, MonotonicTime, Timestamp};
 
@@ -18,7 +19,7 @@ type TxnObserver = Arc<dyn Fn(&Txn) + Send + Sync>;
 
 #[derive(Clone, Default)]
 pub(super) struct CallerSettings {
-    pub client: ClientId,
+    pub requester: Requester,
     memory: Option<Arc<MemoryCharge>>,
     /// A local caller needs none, since it drops the calls that it abandons.
     pub command_ts: Option<Timestamp>,
@@ -27,6 +28,13 @@ pub(super) struct CallerSettings {
     /// If set, overload fails no call, and a call has this long after each refusal.
     pub timeout_after_refusal: Option<Duration>,
     pub txn_observer: Option<TxnObserver>,
+}
+
+impl CallerSettings {
+    /// Returns whether an overload may fail a call before its deadline.
+    pub fn is_refusable(&self) -> bool {
+        self.timeout_after_refusal.is_none()
+    }
 }
 
 impl<N: Network> Router<N> {
@@ -46,13 +54,37 @@ impl<N: Network> Router<N> {
         router
     }
 
-    /// Returns a clone whose requests count as those of `client`. The rows that it reads are added to
+    /// Returns a clone whose requests count as those of `requester`. The rows that it reads are added to
     /// `memory`, and a read gives `Overloaded` if they do not fit.
-    pub fn with_client(&self, client: ClientId, memory: Option<Arc<MemoryCharge>>) -> Self {
+    pub fn with_requester(&self, requester: Requester, memory: Option<Arc<MemoryCharge>>) -> Self {
         Self::from_parts(
             self.shared.clone(),
-            CallerSettings { client, memory, ..self.caller.clone() },
+            CallerSettings { requester, memory, ..self.caller.clone() },
         )
+    }
+
+    pub fn with_priority(&self, priority: Priority) -> Self {
+        let mut router = self.clone();
+        router.caller.requester.priority = priority;
+        router
+    }
+
+    pub fn get_requester(&self) -> Requester {
+        self.caller.requester
+    }
+
+    pub(super) fn is_background(&self) -> bool {
+        self.caller.requester.is_background()
+    }
+
+    /// Returns whether requests wait out refusals that can last for hours. They then wait in the client,
+    /// since receiving each resend would cost a store more than the work that it admits.
+    pub(super) fn is_background_job(&self) -> bool {
+        self.is_background() && !self.caller.is_refusable() && self.caller.required_grant.is_none()
+    }
+
+    pub(super) fn get_retry_budget(&self) -> &RetryBudget {
+        &self.shared.retry_budgets[self.caller.requester.priority as usize]
     }
 
     /// Returns a clone whose commits give `Conflict` unless their reservation still holds.

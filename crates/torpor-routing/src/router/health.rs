@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use torpor_flow::{Cost, Shedder, WorkClass, classify_operation, estimate_coordination_cost};
+use torpor_flow::{Cost, Shedder, WorkClass, classify_request, estimate_coordination_cost};
 use torpor_proto::request::Request;
 use torpor_proto::{MonotonicTime, NodeId};
 
@@ -136,9 +136,10 @@ impl NodeHealth {
     /// Also returns the cost of `request`.
     pub fn get_shedder(&self, request: &Request) -> (&Shedder, Cost) {
         let (class, cost) = match request {
-            Request::Region(request) => classify_operation(&request.operation).unzip(),
+            Request::Region(request) => classify_request(request).unzip(),
             Request::Coordinate(request) => {
-                (None, Some(estimate_coordination_cost(&request.txn, 0)))
+                let class = request.requester.is_background().then_some(WorkClass::BackgroundWrite);
+                (class, Some(estimate_coordination_cost(&request.txn, 0)))
             }
             _ => (None, None),
         };

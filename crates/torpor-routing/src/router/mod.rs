@@ -9,9 +9,11 @@ mod commit;
 mod contended_keys;
 mod delete_prefix;
 mod disaster;
+mod failover_period;
 mod health;
 mod hedge;
 mod isolation;
+mod joined_gets;
 mod keep_alive;
 mod locate;
 mod nodes;
@@ -40,7 +42,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use torpor_flow::RetryBudget;
+use torpor_flow::{RetryBudget, TryBudgets};
 use torpor_proto::placement::Topology;
 use torpor_proto::{Key, MonotonicTime, NodeId};
 
@@ -53,8 +55,10 @@ pub use self::commit::CommitRequest;
 use self::contended_keys::ContendedKeys;
 pub use self::delete_prefix::{DeletePrefixOptions, DeletionCounts};
 pub use self::disaster::{LostRegion, RecoveryReport};
+use self::failover_period::FailoverPeriod;
 pub(crate) use self::health::Path;
 use self::hedge::Hedging;
+use self::joined_gets::JoinedGets;
 use self::locate::MAX_ROUTE_LOADS;
 pub(crate) use self::nodes::Location;
 use self::nodes::NodeTable;
@@ -101,7 +105,11 @@ struct Shared<N> {
     queued_search_keys: Mutex<BTreeSet<Key>>,
     /// Until this time, every try outlasts a slow transfer.
     slow_link_deadline: AtomicU64,
-    retry_budget: RetryBudget,
+    /// By priority.
+    retry_budgets: [RetryBudget; 2],
+    try_budgets: TryBudgets,
+    joined_gets: JoinedGets,
+    failover_period: FailoverPeriod,
     /// Separate budgets, so that the search for a slow node cannot delay a failover.
     silence_pings: PingBudget,
     latency_pings: PingBudget,
@@ -142,7 +150,10 @@ impl<N: Network> Router<N> {
             key_search_time: AtomicU64::new(network.now().0),
             range_search_time: AtomicU64::new(network.now().0),
             slow_link_deadline: AtomicU64::default(),
-            retry_budget: RetryBudget::default(),
+            retry_budgets: Default::default(),
+            try_budgets: TryBudgets::default(),
+            joined_gets: JoinedGets::default(),
+            failover_period: FailoverPeriod::default(),
             silence_pings: PingBudget::default(),
             latency_pings: PingBudget::default(),
             network,

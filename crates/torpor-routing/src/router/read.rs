@@ -12,6 +12,7 @@ use torpor_proto::read::{Consistency, ReadRequest, ReadResponse, ReadTarget, Row
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::{Epoch, Error, Key, MonotonicTime, NodeId, Timestamp, Value};
 
+use super::joined_gets::get_joined;
 use super::{Retry, Router, Target};
 use crate::Network;
 use crate::network::expect_response;
@@ -79,11 +80,28 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<GetResult, Error> {
         check_key(&key)?;
+        // A store's router serves many clients, each with its own limits, and its workers join their gets.
+        if options == ReadOptions::default()
+            && !self.is_in_store()
+            && self.caller.is_refusable()
+            && !self.is_background()
+        {
+            return get_joined(self, &key, timeout).await;
+        }
         let consistency = self.choose_consistency(options.freshness);
+        self.send_get(&key, consistency, options.store, self.compute_deadline(timeout)).await
+    }
+
+    pub(super) async fn send_get(
+        &self,
+        key: &Key,
+        consistency: Consistency,
+        store: Option<NodeId>,
+        deadline: MonotonicTime,
+    ) -> Result<GetResult, Error> {
         let target = ReadTarget::Keys(smallvec![key.clone()]);
-        let deadline = self.compute_deadline(timeout);
         let ReadResponse { mut rows, store, read_ts, .. } =
-            self.read_region(&key, &target, consistency, options.store, deadline).await?;
+            self.read_region(key, &target, consistency, store, deadline).await?;
         Ok(GetResult { row: rows.pop(), store, read_ts })
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use torpor_proto::{Error, MonotonicTime, NodeId};
+use torpor_proto::{Error, MonotonicTime, NodeId, RegionId};
 
 use super::health::{PROBE_INTERVAL, Path, SILENCE_TIMEOUT};
 use super::nodes::NodeTable;
@@ -48,6 +48,12 @@ pub(crate) struct Retry {
     pub(super) extended_try_count: u8,
     /// The total duration of the tries that ended in `Overloaded`.
     pub(super) overload_wait: Duration,
+    /// The client's budget has paid for a retry after an overload or a full key queue.
+    pub(super) is_charged: bool,
+    /// In this pass.
+    pub(super) has_sent_try: bool,
+    /// The nodes whose budget of tries was exhausted in this pass.
+    skipped_node_count: u8,
     /// The nodes that have refused the request in this pass.
     refusing_nodes: SmallVec<[NodeId; 4]>,
     backoff_count: u32,
@@ -75,6 +81,9 @@ impl Retry {
             interrupted_node: None,
             extended_try_count: 0,
             overload_wait: Duration::ZERO,
+            is_charged: false,
+            has_sent_try: false,
+            skipped_node_count: 0,
             refusing_nodes: SmallVec::new(),
             backoff_count: 0,
             over_budget_count: 0,
@@ -111,10 +120,14 @@ impl Retry {
         }
     }
 
-    /// Returns a random delay whose mean doubles with each call.
+    /// Returns a random delay whose mean doubles with each call. A pass without a try repeats sooner.
     pub(super) fn draw_backoff(&mut self, network: &impl Network) -> Duration {
+        let doubled_backoff = MIN_BACKOFF * (1 << self.backoff_count.min(16));
         let limit = match self.over_budget_count {
-            0 => (MIN_BACKOFF * (1 << self.backoff_count.min(16))).min(MAX_BACKOFF),
+            _ if self.is_waiting_for_budget() => {
+                doubled_backoff.min(MAX_BACKOFF / 2 * (1 + self.backoff_count / 32).min(4))
+            }
+            0 => doubled_backoff.min(MAX_BACKOFF),
             count => MAX_BACKOFF * (1 << count),
         };
         self.backoff_count += 1;
@@ -122,16 +135,32 @@ impl Retry {
     }
 
     /// Lengthens the backoff of a retry that the budget does not cover. A read's pass visits every
-    /// replica, so the reads that have collected during an outage would otherwise prolong it.
-    pub(super) fn extend_backoff(&mut self, is_read: bool) {
-        self.backoff_count = u16::MAX.into();
+    /// replica, and a key's queue drains in seconds, so for those it `is_doubled` up to 1 s.
+    pub(super) fn extend_backoff(&mut self, is_doubled: bool) {
+        self.backoff_count = self.backoff_count.max(16);
         self.over_budget_count =
-            (self.over_budget_count + u8::from(is_read)).min(MAX_OVER_BUDGET_DOUBLINGS);
+            (self.over_budget_count + u8::from(is_doubled)).min(MAX_OVER_BUDGET_DOUBLINGS);
     }
 
     pub(super) fn start_pass(&mut self) {
         self.failed_paths.clear();
         self.refusing_nodes.clear();
+        (self.has_sent_try, self.skipped_node_count) = (false, 0);
+    }
+
+    /// Excludes a replica that keeps refusing such requests, without a try.
+    pub(super) fn skip_node(&mut self, node: NodeId, region: RegionId) {
+        self.failed_paths.extend([(node, false), (node, true)]);
+        self.skipped_node_count += 1;
+        if self.is_first_try() {
+            let message = format!("the replica of region {region} keeps refusing such requests");
+            self.record_error(Some(node), Error::Unavailable(message));
+        }
+    }
+
+    /// Returns whether the budgets of tries have held back all of this pass, which then cost no packet.
+    pub(super) fn is_waiting_for_budget(&self) -> bool {
+        self.skipped_node_count > 0 && !self.has_sent_try
     }
 
     pub(super) fn exclude_path(&mut self, path: Path) {
@@ -200,7 +229,11 @@ impl Retry {
         if path.is_none() && needs_first && nodes.get_health(first).get_proxy().is_some() {
             path = admit_forwarded(first, PROBE_INTERVAL);
         }
-        [PROBE_INTERVAL, SILENCE_TIMEOUT].into_iter().fold(path, |path, interval| {
+        // If two replicas refuse a read, the third is unlikely to confirm it, and they would be its proxies.
+        let refusal_count = self.refusing_nodes.len() + usize::from(self.skipped_node_count);
+        let is_region_down = self.is_refusable && !self.is_write && refusal_count >= 2;
+        let last_resort_interval = if is_region_down { PROBE_INTERVAL } else { SILENCE_TIMEOUT };
+        [PROBE_INTERVAL, last_resort_interval].into_iter().fold(path, |path, interval| {
             path.or_else(|| candidates.iter().find_map(|node| admit_direct(*node, interval)))
                 .or_else(|| candidates.iter().find_map(|node| admit_forwarded(*node, interval)))
         })

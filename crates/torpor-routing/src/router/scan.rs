@@ -74,6 +74,7 @@ struct PageBuilder<'a> {
     remaining: Option<KeyRange>,
     /// The range of the latest response, which lies in one region.
     last_read_range: Option<KeyRange>,
+    is_last_response_partial: bool,
 }
 
 impl PageBuilder<'_> {
@@ -96,6 +97,7 @@ impl PageBuilder<'_> {
     fn add_response(&mut self, read_range: &KeyRange, response: ReadResponse) -> bool {
         let mut last_covered_key = response.last_covered_key;
         self.last_read_range = Some(read_range.clone());
+        self.is_last_response_partial = last_covered_key.is_some();
         for row in response.rows {
             if self.is_full() {
                 last_covered_key = self.rows.last().map(|last| last.row.key.clone());
@@ -175,6 +177,7 @@ impl<N: Network> Router<N> {
             rows: Vec::new(),
             byte_count: 0,
             last_read_range: None,
+            is_last_response_partial: false,
             consistency: self.choose_snapshot(options.freshness),
         };
         // The first response fixes the snapshot, so the first step reads one region.
@@ -189,7 +192,10 @@ impl<N: Network> Router<N> {
                 }
                 result => result?,
             }
-            if page.is_full() || self.get_network().now() - start_time >= fill_duration {
+            // Foreground calls would wait while a store encodes and sends a large page.
+            let is_paced = self.is_background() && page.is_last_response_partial;
+            if page.is_full() || is_paced || self.get_network().now() - start_time >= fill_duration
+            {
                 break;
             }
             // Widen the next step only if it is unlikely to read rows that the page cannot hold.

@@ -117,7 +117,7 @@ impl<N: Network> Router<N> {
         let health = self.shared.nodes.get_health(path.node);
         let silence_timeout = retry.scale_timeout(path, health.get_silence_timeout());
         let try_deadline = send_time + silence_timeout;
-        request.set_client(self.caller.client);
+        request.set_requester(self.caller.requester);
         if let Request::Region(request) = &mut request {
             request.required_grant = self.caller.required_grant;
         }
@@ -196,6 +196,10 @@ impl<N: Network> Router<N> {
         }
         let was_suspected = path.proxy.is_none() && health.direct.is_suspected();
         let is_node_slow = health.record_failure(path, send_time, now);
+        // A store's router holds memory and permits for each operation that waits.
+        if path.proxy.is_none() && !was_suspected && !is_node_slow && !self.is_in_store() {
+            self.shared.failover_period.record_failure(now);
+        }
         // Only a failed probe pays for this, so that a first failover is not delayed.
         if was_suspected {
             self.refresh_addresses(retry.deadline).await;
@@ -261,10 +265,14 @@ impl<N: Network> Router<N> {
         // A proxy also answers `Unavailable` when it cannot reach the node.
         if is_unavailable && path.proxy.is_some() {
             nodes.get_health(path.node).record_failure(path, send_time, now);
+        } else if self.is_background() && path.proxy.is_none() {
+            // Background requests wait for admission by design.
+            nodes.get_health(path.node).record_contact(now);
         } else {
             nodes.get_health(path.node).record_reply(path, send_time, now);
         }
-        if !retry.is_write && (is_unavailable || now - send_time >= SILENCE_TIMEOUT) {
+        let is_late = now - send_time >= SILENCE_TIMEOUT && !self.is_background();
+        if !retry.is_write && (is_unavailable || is_late) {
             self.get_preference(path.node).set_ramp_back(now);
         }
         if let Err(Error::SlowStore(store)) = reply {
@@ -272,7 +280,10 @@ impl<N: Network> Router<N> {
         }
         match reply {
             // Sending it again would only add to the key's excess, unless an earlier try's outcome is unknown.
-            Err(Error::Contended(_)) if !(retry.is_refusable && retry.may_have_effect) => {
+            Err(Error::Contended(_))
+                if !(retry.is_refusable && retry.may_have_effect
+                    || self.should_outlast_refusal(retry, now)) =>
+            {
                 TryResult::Final(reply)
             }
             Err(error) if error.is_retryable() => {

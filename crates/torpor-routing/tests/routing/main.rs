@@ -2,8 +2,10 @@
 
 mod coordinator;
 mod feed;
+mod hot_regions;
 mod mock;
 mod reads;
+mod resends;
 mod retries;
 mod route_loads;
 mod route_searches;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use torpor_flow::MemoryBudget;
+use torpor_flow::{MemoryClass, MemoryHierarchy};
 use torpor_proto::request::Request;
 use torpor_proto::txn::{Mutation, TxnIdentity};
 use torpor_proto::{Error, ErrorCode, Key, KeyRange, NodeId, Timestamp, Value};
@@ -261,8 +261,9 @@ fn every_repetition_of_a_key_counts_toward_the_response_limit_and_the_memory() {
             (10_000, 64, Err(ErrorCode::TooLarge)),
         ] {
             for reserved_keys in [BTreeSet::new(), BTreeSet::from([make_key(0)])] {
-                let charge = MemoryBudget::new(memory_mib << 20).open_account().create_charge(0);
-                let router = router.with_client(Default::default(), Some(charge.into()));
+                let memory = MemoryHierarchy::with_total_bytes(memory_mib << 20);
+                let charge = memory.open_account(MemoryClass::Calls).create_charge(0);
+                let router = router.with_requester(Default::default(), Some(charge.into()));
                 let owner = TxnIdentity { id: Default::default(), first_try_ms: 0 };
                 let keys = vec![make_key(0); key_count];
                 let result = router.reserve_and_get(owner, &reserved_keys, &keys, TIMEOUT).await;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use torpor_proto::request::Request;
+use torpor_proto::requester::Priority;
 use torpor_proto::txn::Outcome;
 use torpor_proto::{Error, NodeId};
 use torpor_routing::ReadOptions;
@@ -229,6 +230,27 @@ fn each_commit_of_a_small_burst_outlasts_a_brief_overload_and_succeeds_once() {
             assert!(duration >= overload_duration);
         }
         assert_eq!(cluster.lock().model.writes.len(), 8);
+    });
+}
+
+#[test]
+fn background_job_rarely_resends_what_a_store_refuses() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster
+            .create_router("a")
+            .with_priority(Priority::Background)
+            .with_overload_wait(SECOND * 2);
+        cluster.lock().model.overloaded_store = Some(NodeId(1));
+        let commits = join_all((0..200).map(|_| router.commit(make_commit(&[0], "v"), SECOND * 2)));
+        let end_overload = async {
+            cluster.sleep(10 * SECOND).await;
+            cluster.lock().model.overloaded_store = None;
+            cluster.take_call_count(|_, request| matches!(request, Request::Region(_)))
+        };
+        let (results, call_count) = futures::join!(commits, end_overload);
+        assert_eq!(results.into_iter().find_map(Result::err), None);
+        assert!(call_count < 1000, "{call_count} calls for 200 commits");
+        assert_eq!(cluster.lock().model.writes.len(), 200);
     });
 }
 

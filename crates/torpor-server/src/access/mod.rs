@@ -16,9 +16,13 @@ mod requests;
 #[cfg(test)]
 mod tests;
 
+use std::hash::BuildHasher;
 use std::net::{IpAddr, Ipv4Addr};
 
+use rustc_hash::FxBuildHasher;
 use torpor_proto::error::abbreviate_key;
+use torpor_proto::request::ClientId;
+use torpor_proto::requester::{ClientIdentity, Priority, Requester};
 use torpor_proto::txn::{Condition, Mutation, ReadSet};
 use torpor_proto::{Error, KeyRange};
 use torpor_tls::Peer;
@@ -40,6 +44,23 @@ impl Default for Caller {
 impl Caller {
     pub fn from_extensions(extensions: &tonic::Extensions) -> Self {
         extensions.get().cloned().unwrap_or_default()
+    }
+
+    /// Returns whose work the requests of the caller's connection `client` are.
+    pub fn create_requester(&self, client: ClientId) -> Requester {
+        let hash = match &self.peer {
+            Peer::Certified(certificate) => FxBuildHasher.hash_one(&certificate.name),
+            _ => FxBuildHasher.hash_one(self.address),
+        };
+        let identity = ClientIdentity((hash ^ hash >> 32) as u32);
+        Requester { client, identity, priority: self.get_highest_priority() }
+    }
+
+    pub fn get_highest_priority(&self) -> Priority {
+        match &self.peer {
+            Peer::Certified(certificate) => certificate.principal.get_priority(),
+            _ => Priority::Foreground,
+        }
     }
 
     /// Requires a role that includes `role`, for a request that involves no key.

@@ -30,7 +30,7 @@ impl Caller {
                 region: _,
                 operation,
                 timeout_ms: _,
-                client: _,
+                requester: _,
                 required_grant: _,
                 has_alternative: _,
             }) => self.check_operation(operation),
@@ -103,6 +103,15 @@ impl Caller {
                 }
             },
             RegionOperation::Commit(txn) => self.check_txn(txn),
+            RegionOperation::CommitTable(table) => {
+                self.check_txn(&table.txn)?;
+                table
+                    .txn
+                    .read_set
+                    .spans
+                    .iter()
+                    .try_for_each(|it| self.check_range(Role::ReadWrite, it))
+            }
             RegionOperation::Reserve(request) => {
                 request.keys.iter().try_for_each(|key| self.check_key(Role::ReadWrite, key))
             }
@@ -118,6 +127,7 @@ impl Caller {
             }
             RegionOperation::Lock(_)
             | RegionOperation::Resolve { .. }
+            | RegionOperation::AdmitCoordination { .. }
             | RegionOperation::RecordOutcome { .. } => self.check_role(Role::Node),
         }
     }
@@ -220,6 +230,7 @@ impl Caller {
                     false => None,
                 }
             }
+            OperatorRequest::CheckRepair(_) => return self.check_role(Role::Node),
             OperatorRequest::Recover { lost, .. } => Some(format!("Recover({lost:?})")),
             OperatorRequest::Drain(_)
             | OperatorRequest::UndoDrain(_)

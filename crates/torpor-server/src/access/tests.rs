@@ -234,3 +234,20 @@ fn later_poll_reaches_a_subscription_only_with_the_prefixes_of_the_first() {
         assert_ne!(get_stored_id("torpor:read-only?prefix=z", 1), id, "{uri}");
     }
 }
+
+#[test]
+fn identity_is_the_certificate_name_or_else_the_address() {
+    let get_identity = |name: Option<&str>, host: u8| {
+        let peer = name.map_or(Peer::Plaintext, |name| {
+            let mut certificate =
+                torpor_tls::CertificateSummary::from(Principal::from(Role::ReadOnly));
+            certificate.name = name.into();
+            Peer::Certified(certificate.into())
+        });
+        let caller = Caller { peer, address: [127, 0, 0, host].into() };
+        caller.create_requester(torpor_proto::request::ClientId(host.into())).identity
+    };
+    assert_eq!(get_identity(Some("batch"), 1), get_identity(Some("batch"), 2));
+    assert_ne!(get_identity(Some("batch"), 1), get_identity(Some("dashboard"), 1));
+    assert_ne!(get_identity(None, 1), get_identity(None, 2));
+}

@@ -13,6 +13,7 @@ use prost::Message;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 use torpor_api::v1::{self, feed_event::Event};
+use torpor_flow::{MemoryCharge, MemoryClass};
 use torpor_proto::{Error, Key, Timestamp, Value};
 use torpor_routing::{Network, is_placeholder, matches_placeholder};
 
@@ -155,12 +156,18 @@ impl<N: Network> ChunkReader<N> {
         let load = self.encoder.load_chunk(self.chunk.clone());
         let bytes = Arc::new(hold_until_stall(&mut permit, load).await?);
         self.bytes = Arc::downgrade(&bytes);
-        self.lease = Some(AbortOnDropHandle::new(tokio::spawn(hold_lease(bytes.clone(), permit))));
+        let memory = self.encoder.limits.memory.open_account(MemoryClass::FeedEvents);
+        let lease = hold_lease(bytes.clone(), memory.create_charge(bytes.len()), permit);
+        self.lease = Some(AbortOnDropHandle::new(tokio::spawn(lease)));
         Ok(bytes)
     }
 }
 
-async fn hold_lease(_bytes: Arc<Bytes>, permit: Option<OwnedSemaphorePermit>) {
+async fn hold_lease(
+    _bytes: Arc<Bytes>,
+    _charge: MemoryCharge,
+    permit: Option<OwnedSemaphorePermit>,
+) {
     tokio::time::sleep(MIN_LEASE_DURATION).await;
     while permit.as_ref().is_some_and(|it| it.semaphore().available_permits() > 0) {
         tokio::time::sleep(MIN_LEASE_DURATION).await;

@@ -5,17 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, stream};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
-use torpor_flow::{MemoryAccount, MemoryCharge};
+use torpor_flow::{MemoryAccount, MemoryCharge, MemoryClass};
 use torpor_proto::Error;
 use torpor_proto::limits::{MAX_READ_BYTES, MAX_RESOLVED_LAG_MS, MAX_VALUE_BYTES};
 use torpor_routing::{Feed, FeedEvent, Network};
 
 use super::isolation::run_unless_isolated;
 use crate::clock;
-use crate::grpc::{MEMORY_POLL_INTERVAL, SharedLimits};
+use crate::grpc::{ClientConnection, MEMORY_POLL_INTERVAL, SharedLimits};
 
 /// Feeds with less lag hold the same writes as the store's own buffer of recent ones.
 const MAX_LIVE_LAG_MS: u64 = 1000;
@@ -37,14 +37,14 @@ enum Admission {
     /// The budget is used up, perhaps by calls that have paused. The read leaves so little in memory that
     /// it need not wait for them.
     MinimalRead {
-        _permit: OwnedSemaphorePermit,
+        _permits: [Option<OwnedSemaphorePermit>; 2],
     },
 }
 
 pub struct FeedSource<N> {
     pub feed: Feed<N>,
-    pub limits: Arc<SharedLimits>,
-    /// This call's share of `feed_event_memory`.
+    pub client: Arc<ClientConnection>,
+    /// This call's share of [`MemoryClass::FeedEvents`].
     pub memory: Arc<MemoryAccount>,
 }
 
@@ -94,14 +94,15 @@ impl<N: Network> FeedSource<N> {
     /// Feeds that are behind share one memory budget, and take turns so that they delay no live one.
     async fn wait_for_capacity(&mut self, lag_marker: &mut Option<Arc<()>>) -> Option<Admission> {
         let lag_ms = self.measure_lag_ms();
-        let Self { feed, limits, memory } = self;
-        let (mut buffer_bytes, mut admission) = (limits.memory.get_limit_bytes(), None);
+        let Self { feed, client, memory } = self;
+        let limits = &client.limits;
+        let (mut buffer_bytes, mut admission) = (limits.get_call_limit_bytes(), None);
         let mut read_bytes = None;
         if lag_ms > MAX_RESOLVED_LAG_MS || feed.is_scanning() {
             lag_marker.get_or_insert_with(|| limits.lagging_feeds.clone());
-            let wait = admit_read(limits, memory, feed.is_scanning());
+            let wait = admit_read(client, memory, feed.is_scanning());
             admission = Some(feed.finish_calls_during(wait).await);
-            read_bytes = choose_read_bytes(limits, memory);
+            read_bytes = choose_read_bytes(limits);
         }
         if lag_ms > MAX_LIVE_LAG_MS || feed.is_scanning() {
             lag_marker.get_or_insert_with(|| limits.lagging_feeds.clone());
@@ -132,32 +133,43 @@ pub async fn hold_until_stall<T, F: Future>(resource: &mut Option<T>, read: F) -
 
 /// A call holds a read until its client has taken it. So once a third of the budget is in use, the reads
 /// shrink, and N calls that pause one after another take only about ln(N) / 8 of it.
-fn choose_read_bytes(limits: &SharedLimits, memory: &MemoryAccount) -> Option<usize> {
-    let limit_bytes = limits.feed_event_memory.get_limit_bytes();
+fn choose_read_bytes(limits: &SharedLimits) -> Option<usize> {
+    let limit_bytes = limits.memory.compute_limit_bytes(MemoryClass::FeedEvents);
     let share_bytes = limit_bytes / (8 * Arc::strong_count(&limits.lagging_feeds));
-    (memory.count_free_bytes() < limit_bytes / 3 * 2).then_some(share_bytes.max(MIN_READ_BYTES))
+    let used_bytes = limits.memory.get_used_bytes(MemoryClass::FeedEvents);
+    (used_bytes > limit_bytes / 3).then_some(share_bytes.max(MIN_READ_BYTES))
 }
 
 async fn admit_read(
-    limits: &SharedLimits,
+    client: &ClientConnection,
     memory: &Arc<MemoryAccount>,
     is_scan: bool,
 ) -> Admission {
-    let has_capacity = || memory.check_capacity(READ_BYTES).is_ok();
-    let reserve_memory = || Admission::Reservation { _charge: memory.create_charge(READ_BYTES) };
+    let limits = &client.limits;
+    let reserve_memory =
+        || memory.try_create_charge(READ_BYTES).map(|_charge| Admission::Reservation { _charge });
     let reservation = async {
         let _first_in_queue = limits.feed_memory_queue.lock().await;
-        while !has_capacity() {
+        loop {
+            match reserve_memory() {
+                Ok(admission) => return admission,
+                Err(_) => memory.record_starvation(),
+            }
             tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
         }
-        reserve_memory()
     };
-    let permits = if is_scan { &limits.minimal_scan_reads } else { &limits.minimal_replay_reads };
+    let acquire_permit =
+        async |permits: &Arc<Semaphore>| permits.clone().acquire_owned().await.ok();
+    let permits = async {
+        if is_scan {
+            return [acquire_permit(&limits.minimal_scan_reads).await, None];
+        }
+        let connection_permit = acquire_permit(&client.minimal_replay_reads).await;
+        [connection_permit, acquire_permit(&limits.minimal_replay_reads).await]
+    };
     tokio::select! {
         biased;
         admission = reservation => admission,
-        Ok(_permit) = permits.clone().acquire_owned() => {
-            if has_capacity() { reserve_memory() } else { Admission::MinimalRead { _permit } }
-        }
+        _permits = permits => reserve_memory().unwrap_or(Admission::MinimalRead { _permits }),
     }
 }

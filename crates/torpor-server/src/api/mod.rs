@@ -33,6 +33,7 @@ use self::watch::WatchHub;
 use crate::access::Caller;
 use crate::grpc::{
     ClientConnection, EncodedMessages, PublicServices, ResponseAccount, StreamExtension,
+    find_call_timeout, get_call_priority,
 };
 
 /// The timeout of a call without a deadline, and of each operation of a `Batch` stream.
@@ -57,13 +58,15 @@ struct PublicService<N: Network> {
 impl<N: Network> PublicService<N> {
     /// Returns the operations, bound to the deadline of `request`, and the request's message.
     fn begin_call<T>(&self, request: Request<T>) -> (Operations<N>, T) {
-        let header = request.metadata().get("grpc-timeout").and_then(|value| value.to_str().ok());
         // Ending before the caller's deadline gives it the cause and a stable code.
-        let timeout = (header.and_then(parse_grpc_timeout))
+        let timeout = find_call_timeout(request.metadata().as_ref())
             .map_or(DEFAULT_TIMEOUT, |timeout| (timeout - timeout / 10).min(MAX_TIMEOUT));
         let caller = Caller::from_extensions(request.extensions());
         let client = ClientConnection::from_extensions(request.extensions());
-        let router = self.router.with_client(client.id, None);
+        let priority = get_call_priority(&caller, request.metadata().as_ref())
+            .expect("the server has checked it");
+        let requester = caller.create_requester(client.id).lower_priority(priority);
+        let router = self.router.with_requester(requester, None);
         (Operations { router, timeout, caller, client }, request.into_inner())
     }
 
@@ -71,7 +74,7 @@ impl<N: Network> PublicService<N> {
     fn begin_read<T>(&self, mut request: Request<T>) -> (Operations<N>, T) {
         let memory = request.extensions_mut().remove::<Arc<MemoryCharge>>();
         let (mut operations, message) = self.begin_call(request);
-        operations.router = self.router.with_client(operations.client.id, memory);
+        operations.router = self.router.with_requester(operations.router.get_requester(), memory);
         (operations, message)
     }
 }
@@ -90,21 +93,6 @@ fn get_call_charge<T>(request: &Request<T>) -> &MemoryCharge {
 fn charge_decoded_bytes(request: &Request<impl DecodedSize>) -> Result<(), Error> {
     let bytes = request.get_ref().estimate_decoded_bytes();
     get_call_charge(request).try_add_bytes(bytes)
-}
-
-/// Parses the `grpc-timeout` header: a number, then a unit.
-fn parse_grpc_timeout(header: &str) -> Option<Duration> {
-    let (number, unit) = header.split_at_checked(header.len().checked_sub(1)?)?;
-    let unit = match unit {
-        "H" => Duration::from_secs(3600),
-        "M" => Duration::from_secs(60),
-        "S" => Duration::from_secs(1),
-        "m" => Duration::from_millis(1),
-        "u" => Duration::from_micros(1),
-        "n" => Duration::from_nanos(1),
-        _ => return None,
-    };
-    unit.checked_mul(number.parse().ok()?)
 }
 
 type GrpcResult<T> = Result<Response<T>, Status>;
@@ -323,19 +311,5 @@ impl<N: Network> Torpor for PublicService<N> {
     ) -> GrpcResult<v1::GetRegionResponse> {
         let (operations, request) = self.begin_call(request);
         build_response(operations.get_region(request).await)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn grpc_timeout_has_a_number_and_a_unit() {
-        assert_eq!(parse_grpc_timeout("1500m"), Some(Duration::from_millis(1500)));
-        assert_eq!(parse_grpc_timeout("2M"), Some(Duration::from_secs(120)));
-        for malformed in ["", "S", "10", "-1S"] {
-            assert_eq!(parse_grpc_timeout(malformed), None);
-        }
     }
 }

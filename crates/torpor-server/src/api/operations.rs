@@ -68,7 +68,7 @@ pub struct Operations<N: Network> {
 impl<N: Network> Operations<N> {
     /// Returns a clone that charges the rows that it reads to `memory`.
     pub fn with_memory(&self, memory: Arc<MemoryCharge>) -> Self {
-        let router = self.router.with_client(self.client.id, Some(memory));
+        let router = self.router.with_requester(self.router.get_requester(), Some(memory));
         Self {
             router,
             timeout: self.timeout,
@@ -192,8 +192,9 @@ impl<N: Network> Operations<N> {
         let cost = estimate_coordination_cost(txn, 0);
         let (network, mut permit) = (self.router.get_network(), None);
         if cost.is_bulk() {
-            let (window, deadline) = (&self.client.limits.bulk_writes, network.now() + timeout);
-            permit = Box::pin(window.acquire_permit(network, self.client.id, cost, deadline)).await;
+            let (requester, deadline) = (self.router.get_requester(), network.now() + timeout);
+            let window = &self.client.limits.bulk_writes[requester.priority as usize];
+            permit = Box::pin(window.acquire_permit(network, requester, cost, deadline)).await;
             if permit.is_none() {
                 let message =
                     "the store has too many large writes in progress; lower the request rate";

@@ -12,6 +12,7 @@ use torpor_api::error::to_status;
 use torpor_api::feed::{convert_feed, parse_feed_request};
 use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
 use torpor_api::{parse_request_ts, v1};
+use torpor_flow::MemoryClass;
 use torpor_proto::Error;
 use torpor_proto::limits::MAX_READ_KEYS;
 use torpor_routing::{DeletePrefixOptions, DeletionCounts, Network};
@@ -40,7 +41,8 @@ pub async fn serve_feed<N: Network>(
     name.iter().try_for_each(|name| caller.check_named_feed_consumer(name))?;
     let permit = request.old_values.then(|| client.limits.admit_old_value_feed()).transpose()?;
     let (options, format) = parse_feed_request(request)?;
-    let request_charge = client.limits.feed_request_memory.open_account().create_charge(0);
+    let request_charge =
+        client.limits.memory.open_account(MemoryClass::FeedRanges).create_charge(0);
     let range_count = options.ranges.len().min(MAX_READ_KEYS);
     request_charge.try_add_bytes(request_bytes + range_count * FEED_RANGE_BYTES)?;
     if name.is_none() {
@@ -65,8 +67,8 @@ pub async fn serve_feed<N: Network>(
     // A consumer needs its session even if the call fails before the first checkpoint.
     let empty_response = Ok(encode_message(&v1::FeedResponse { events: Vec::new(), session }));
     let first_chunks = stream::iter(start.consumer.map(|_| empty_response));
-    let (limits, memory) = (client.limits.clone(), client.limits.feed_event_memory.open_account());
-    let source = FeedSource { feed, limits, memory: memory.clone() }.spawn_reader();
+    let memory = client.feed_memory.open_stream_account();
+    let source = FeedSource { feed, client, memory: memory.clone() }.spawn_reader();
     let later_chunks = record_delivery(convert_feed(source, checkpoints, format)?, recorder)
         .map_ok(move |mut events| {
             let _held = (&permit, &request_charge);

@@ -5,20 +5,16 @@
 
 use std::marker::PhantomData;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use futures::{TryStreamExt, stream};
 use h2::RecvStream;
 use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
 use prost::{DecodeError, Message};
-use tokio::time::Instant;
 use tonic::Status;
-use torpor_api::error::{WriteError, to_status};
+use torpor_api::error::to_status;
 use torpor_api::request_codec::decode_request;
 use torpor_flow::MemoryCharge;
-use torpor_proto::Error;
-use torpor_proto::txn::TryKind;
 
 use super::bodies::{PREFIX_BYTES, attach_charge, parse_prefix};
 use super::stream_buffer::StreamBuffer;
@@ -26,7 +22,6 @@ use super::{ClientConnection, MEMORY_POLL_INTERVAL, StreamExtension};
 
 /// A small message ends with the operation that takes it to this size.
 const SMALL_MESSAGE_BYTES: usize = 512;
-const EXHAUSTED_WINDOW_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// All fields of a `Request` are lists.
 pub fn open_batch_body<Request: Message + Default + 'static>(
@@ -57,10 +52,8 @@ async fn receive_message<Request: Message + Default>(
     }
     let length =
         parse_prefix(prefix.try_into().map_err(|_| report_truncation())?).map_err(to_status)?;
-    // The unread message can hold a resend.
-    let refuse_message = |error| WriteError::Refused(error, TryKind::Resend);
     let charge = match length > SMALL_MESSAGE_BYTES {
-        true => Some(wait_for_memory(client, length).await.map_err(refuse_message)?),
+        true => Some(wait_for_memory(client, length).await),
         false => None,
     };
     let mut message = Vec::with_capacity(length);
@@ -102,19 +95,13 @@ impl<Request: Message + Default> Message for DiscardedBatch<Request> {
     fn clear(&mut self) {}
 }
 
-/// Gives up if the waiting streams have filled the connection's window while none of its operations
-/// runs. The messages that hold the memory can then never be completed.
-async fn wait_for_memory(client: &ClientConnection, bytes: usize) -> Result<MemoryCharge, Error> {
-    let mut progress_time = Instant::now();
-    while let Err(error) = client.batch_input_memory.check_capacity(bytes) {
-        if !client.window.is_exhausted() || client.batch_memory.exceeds_guarantee() {
-            progress_time = Instant::now();
-        } else if progress_time.elapsed() > EXHAUSTED_WINDOW_TIMEOUT {
-            return Err(error);
+async fn wait_for_memory(client: &ClientConnection, bytes: usize) -> MemoryCharge {
+    loop {
+        match client.batch_input_memory.try_create_charge(bytes) {
+            Ok(charge) => return charge,
+            Err(_) => tokio::time::sleep(MEMORY_POLL_INTERVAL).await,
         }
-        tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
     }
-    Ok(client.batch_input_memory.create_charge(bytes))
 }
 
 /// Yields messages whose concatenated fields are those of `message`. It must be

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
-use torpor_flow::{Cost, MemoryAccount, MemoryBudget, WorkClass};
+use torpor_flow::{Cost, MemoryAccount, MemoryClass, MemoryHierarchy, WorkClass};
 use torpor_proto::Error;
 use torpor_proto::request::ClientId;
 use torpor_routing::AsyncWindow;
@@ -15,7 +15,6 @@ use super::pacing::TurnQueue;
 use super::pings::Pinger;
 use super::window::ReceiveWindow;
 use crate::event_loop::EventLoop;
-use crate::options::NodeOptions;
 use crate::process::Process;
 
 /// The unary calls of one connection that wait for a reservation.
@@ -29,23 +28,18 @@ const BUDGET_BYTES_PER_CHUNK_LEASE: usize = 5 << 20;
 const MAX_MINIMAL_READS: usize = 4;
 
 pub struct SharedLimits {
-    pub memory: Arc<MemoryBudget>,
-    /// The events that `Feed` calls have not sent. No other call uses this budget.
-    pub feed_event_memory: Arc<MemoryBudget>,
-    /// The requests that `Feed` calls keep for their lifetime, and the messages of `Batch` streams.
-    /// One stream of the largest messages would leave little of `memory` to anybody else.
-    pub feed_request_memory: Arc<MemoryBudget>,
-    /// Orders the `Feed` calls that wait for `feed_event_memory`.
+    pub memory: Arc<MemoryHierarchy>,
+    /// Orders the `Feed` calls that wait for [`MemoryClass::FeedEvents`].
     pub feed_memory_queue: Mutex<()>,
-    /// Each permit allows one minimal read while `feed_event_memory` is used up.
+    /// Each permit allows one minimal read while that class is used up.
     pub minimal_scan_reads: Arc<Semaphore>,
     pub minimal_replay_reads: Arc<Semaphore>,
     /// Each permit keeps up to 2 MiB of values in memory, for which a `Feed` call has placeholders.
     pub feed_chunk_leases: Arc<Semaphore>,
-    window_memory: Arc<MemoryBudget>,
     pub call_turns: TurnQueue,
     pub catch_up_turns: TurnQueue,
-    pub bulk_writes: AsyncWindow,
+    /// By priority.
+    pub bulk_writes: [AsyncWindow; 2],
     /// Each `Feed` call that is behind holds a clone.
     pub lagging_feeds: Arc<()>,
     old_value_feeds: Arc<Semaphore>,
@@ -74,7 +68,11 @@ pub struct ClientConnection {
     pub batch_memory: Arc<MemoryAccount>,
     /// The messages whose operations have not all started.
     pub(super) batch_input_memory: Arc<MemoryAccount>,
-    pub(super) window: ReceiveWindow,
+    /// The unsent events of `Feed` calls.
+    pub feed_memory: Arc<MemoryAccount>,
+    /// The connection's part of [`SharedLimits::minimal_replay_reads`], which its paused calls can keep.
+    pub minimal_replay_reads: Arc<Semaphore>,
+    pub(super) window: Arc<ReceiveWindow>,
     pub pinger: Pinger,
     reserving_calls: Semaphore,
     /// Each public call holds a clone until its response begins.
@@ -86,23 +84,21 @@ pub struct ClientConnection {
 }
 
 impl SharedLimits {
-    pub fn new(options: &NodeOptions, process: &Process) -> Arc<Self> {
-        let Process { client_runtime, feed_runtime, event_loops, .. } = process;
-        let memory_bytes = options.get_client_bytes();
+    pub fn new(process: &Process) -> Arc<Self> {
+        let Process { client_runtime, feed_runtime, event_loops, memory, .. } = process;
+        let memory_bytes = memory.get_share(MemoryClass::Calls).max_bytes;
         let thread_count = client_runtime.metrics().num_workers();
         let bulk_bytes = MAX_BULK_WRITE_BYTES.min(thread_count * BULK_WRITE_BYTES_PER_THREAD);
         Arc::new(Self {
-            memory: MemoryBudget::new(memory_bytes),
-            feed_event_memory: MemoryBudget::new(memory_bytes.max(options.memory_bytes / 4)),
-            feed_request_memory: MemoryBudget::new(memory_bytes),
+            memory: memory.clone(),
             feed_memory_queue: Mutex::default(),
             minimal_scan_reads: Semaphore::new(MAX_MINIMAL_READS).into(),
             minimal_replay_reads: Semaphore::new(MAX_MINIMAL_READS).into(),
             feed_chunk_leases: Semaphore::new(memory_bytes / BUDGET_BYTES_PER_CHUNK_LEASE).into(),
-            window_memory: MemoryBudget::new(memory_bytes / 2),
             call_turns: TurnQueue::new(thread_count),
             catch_up_turns: TurnQueue::new(thread_count),
-            bulk_writes: AsyncWindow::new(Cost::of_bytes(bulk_bytes), WorkClass::BulkWrite),
+            bulk_writes: [WorkClass::BulkWrite, WorkClass::BackgroundWrite]
+                .map(|class| AsyncWindow::new(Cost::of_bytes(bulk_bytes), class)),
             lagging_feeds: Arc::default(),
             old_value_feeds: Semaphore::new(memory_bytes / BUDGET_BYTES_PER_OLD_VALUE_FEED).into(),
             client_runtime: client_runtime.clone(),
@@ -113,11 +109,15 @@ impl SharedLimits {
         })
     }
 
+    pub fn get_call_limit_bytes(&self) -> usize {
+        self.memory.get_share(MemoryClass::Calls).max_bytes
+    }
+
     pub fn admit_old_value_feed(&self) -> Result<OwnedSemaphorePermit, Error> {
         self.old_value_feeds.clone().try_acquire_owned().map_err(|_| {
             Error::Overloaded(format!(
                 "the store already serves {} Feed calls with old values; use another store, or raise --memory",
-                self.memory.get_limit_bytes() / BUDGET_BYTES_PER_OLD_VALUE_FEED
+                self.get_call_limit_bytes() / BUDGET_BYTES_PER_OLD_VALUE_FEED
             ))
         })
     }
@@ -126,13 +126,15 @@ impl SharedLimits {
         Arc::new(ClientConnection {
             id: ClientId(self.next_client_id.fetch_add(1, Ordering::Relaxed).into()),
             limits: self.clone(),
-            memory: self.memory.open_account(),
-            acknowledgement_memory: self.memory.open_account(),
-            batch_memory: self.memory.open_account(),
-            batch_input_memory: self.feed_request_memory.open_account(),
+            memory: self.memory.open_account(MemoryClass::Calls),
+            acknowledgement_memory: self.memory.open_account(MemoryClass::Calls),
+            batch_memory: self.memory.open_account(MemoryClass::Calls),
+            batch_input_memory: self.memory.open_account(MemoryClass::StreamMessages),
+            feed_memory: self.memory.open_account(MemoryClass::FeedEvents),
+            minimal_replay_reads: Semaphore::new(MAX_MINIMAL_READS / 2).into(),
             window: ReceiveWindow::new(
-                self.memory.get_limit_bytes(),
-                self.window_memory.open_account(),
+                self.get_call_limit_bytes(),
+                self.memory.open_account(MemoryClass::StreamWindows),
             ),
             pinger: Pinger::default(),
             reserving_calls: Semaphore::new(MAX_RESERVING_CALLS),

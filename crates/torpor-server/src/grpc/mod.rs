@@ -3,6 +3,7 @@
 mod attempt_scanner;
 mod batch_body;
 mod bodies;
+mod call_options;
 mod clients;
 mod cluster_check;
 mod direct;
@@ -24,7 +25,6 @@ use axum::Router;
 use axum::extract::Request;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use tokio::net::TcpListener;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
@@ -38,7 +38,10 @@ use torpor_proto::placement::NodeRole;
 use torpor_tls::Service;
 use tower::ServiceExt;
 
+use self::bodies::RequestBody;
 pub use self::bodies::encode_prefix;
+use self::call_options::run_at_priority;
+pub use self::call_options::{find_call_timeout, get_call_priority};
 pub use self::clients::{ClientConnection, SharedLimits};
 use self::cluster_check::check_cluster;
 use self::direct::DirectService;
@@ -124,8 +127,8 @@ async fn admit_public_call(routes: Routes, request: Request) -> Response {
         ACKNOWLEDGE_PATH => &client.acknowledgement_memory,
         _ => &client.memory,
     };
-    match bodies::receive_chunks(parts.uri.path(), body.into_data_stream(), memory).await {
-        Ok((chunks, charge)) => call_routes(routes, parts, chunks, Arc::new(charge)).await,
+    match bodies::receive_body(parts.uri.path(), body.into_data_stream(), memory).await {
+        Ok((body, charge)) => call_routes(routes, parts, body, Arc::new(charge)).await,
         Err(status) => status.into_http(),
     }
 }
@@ -133,11 +136,11 @@ async fn admit_public_call(routes: Routes, request: Request) -> Response {
 async fn call_routes(
     routes: Routes,
     mut parts: Parts,
-    chunks: Vec<Bytes>,
+    body: RequestBody,
     charge: Arc<MemoryCharge>,
 ) -> Response {
     parts.extensions.insert(charge.clone());
-    let body = bodies::join_chunks(chunks);
+    let body = body.into_body();
     let mut response = routes.oneshot(Request::from_parts(parts, body)).await.into_response();
     response.extensions_mut().insert(charge);
     response
@@ -147,7 +150,8 @@ async fn call_routes(
 async fn call_public_service(process: Arc<Process>, request: Request) -> Response {
     let status = match (process.public_services.get(), process.get_core()) {
         (Some(services), Ok(_)) => {
-            return admit_public_call(services.routes.clone(), request).await;
+            return run_at_priority(request, |it| admit_public_call(services.routes.clone(), it))
+                .await;
         }
         _ if process.get_identity().role == NodeRole::Placement => {
             redirect::redirect_to_stores(&process)

@@ -12,6 +12,7 @@ use torpor_api::direct::{self, TARGET_BATCH_BYTES};
 use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::codec;
 use torpor_proto::request::{ClientId, Reply, Response};
+use torpor_proto::requester::Requester;
 
 use crate::access::Caller;
 use crate::event_loop::{EventLoop, FlushState, Output};
@@ -28,7 +29,7 @@ const MIN_SEND_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct ReplyQueue {
     caller: Caller,
-    pub client: ClientId,
+    pub requester: Requester,
     memory: Arc<MemoryAccount>,
     unsent: Mutex<Unsent>,
     unanswered_count: AtomicUsize,
@@ -69,7 +70,8 @@ impl ReplyQueue {
         event_loop: Option<Arc<EventLoop>>,
     ) -> Self {
         let (unsent, unanswered_count, flush_state, waker) = Default::default();
-        Self { caller, client, memory, unsent, unanswered_count, event_loop, flush_state, waker }
+        let requester = caller.create_requester(client);
+        Self { caller, requester, memory, unsent, unanswered_count, event_loop, flush_state, waker }
     }
 
     /// Returns how often the stream is read. A client gains nothing by sending more often.
@@ -162,7 +164,7 @@ impl ReplyQueue {
 
 #[cfg(test)]
 mod tests {
-    use torpor_flow::MemoryBudget;
+    use torpor_flow::{MemoryClass, MemoryHierarchy};
     use torpor_proto::read::{ReadResponse, Row};
     use torpor_proto::{Error, NodeId};
 
@@ -171,7 +173,8 @@ mod tests {
     const MAX_UNSENT_BYTES: usize = 64 << 20;
 
     fn create_queue() -> Arc<ReplyQueue> {
-        let memory = MemoryBudget::new(2 * MAX_UNSENT_BYTES).open_account();
+        let memory = MemoryHierarchy::with_total_bytes(2 * MAX_UNSENT_BYTES)
+            .open_account(MemoryClass::Calls);
         ReplyQueue::new(Caller::default(), ClientId(1), memory, None).into()
     }
 

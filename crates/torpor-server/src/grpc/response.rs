@@ -163,7 +163,7 @@ async fn wait_for_eviction(
         tokio::time::sleep(SCARCITY_POLL_INTERVAL).await;
         let holds_memory =
             memory.exceeds_guarantee() || is_batch && client.batch_input_memory.exceeds_guarantee();
-        if holds_memory && is_scarce() || is_batch && client.window.is_exhausted() {
+        if holds_memory && is_scarce() || is_batch && client.window.is_reduced() {
             return Error::Unavailable(format!(
                 "the client has read nothing of this call for {STALL_TIMEOUT:?}, and other calls need \
                  its memory; read responses promptly, or raise --memory"

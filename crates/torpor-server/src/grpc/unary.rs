@@ -1,7 +1,7 @@
 //! Serves the frequent unary calls in an event loop, without the router, its layers and tonic's codec.
 //!
 //! It runs the same checks and handlers as they do. A call that fails a check is left to them, and so is
-//! a large or unusual message.
+//! a background call, and a large or unusual message.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -20,10 +20,11 @@ use tonic::service::Routes;
 use torpor_api::direct::CLUSTER_HEADER;
 use torpor_flow::MemoryCharge;
 use torpor_proto::ClusterId;
+use torpor_proto::requester::Priority;
 
 use super::bodies::{self, PREFIX_BYTES, encode_prefix};
 use super::response::{MIN_CHARGED_CHUNK_BYTES, send_response};
-use super::{ClientConnection, EncodedMessages, call_routes, cluster_check};
+use super::{ClientConnection, EncodedMessages, call_routes, cluster_check, get_call_priority};
 use crate::access::Caller;
 use crate::process::Process;
 
@@ -83,6 +84,7 @@ impl UnaryCall {
         let method = path.strip_prefix("/torpor.v1.Torpor/")?.parse().ok()?;
         let services = process.public_services.get().filter(|_| process.get_core().is_ok())?;
         caller.has_role_of_path(path).then_some(())?;
+        (get_call_priority(caller, headers).ok()? == Priority::Foreground).then_some(())?;
         if let Some(header) = headers.get(CLUSTER_HEADER_NAME) {
             cluster_check::check_header(header, services.cluster).ok()?;
         }
@@ -97,15 +99,15 @@ impl UnaryCall {
     ) -> Result<(), h2::Error> {
         let (pending_call, (mut head, stream)) =
             (self.client.pending_calls.clone(), request.into_parts());
-        let body = bodies::read_chunks(stream);
-        let (chunks, charge) =
-            match bodies::receive_chunks(head.uri.path(), body, &self.client.memory).await {
-                Ok((chunks, charge)) => (chunks, Arc::new(charge)),
+        let body = bodies::read_chunks(stream, self.client.window.clone());
+        let (body, charge) =
+            match bodies::receive_body(head.uri.path(), body, &self.client.memory).await {
+                Ok((body, charge)) => (body, Arc::new(charge)),
                 Err(status) => return self.send_response(status.into_http(), responder).await,
             };
-        let Some(message) = find_small_message(&chunks) else {
+        let Some(message) = find_small_message(&body.chunks) else {
             let runtime = self.client.limits.client_runtime.clone();
-            runtime.spawn(self.serve_with_routes(head, chunks, charge, responder));
+            runtime.spawn(self.serve_with_routes(head, body, charge, responder));
             return Ok(());
         };
         head.extensions.insert(charge.clone());
@@ -142,12 +144,12 @@ impl UnaryCall {
     async fn serve_with_routes(
         self,
         head: Parts,
-        chunks: Vec<Bytes>,
+        body: bodies::RequestBody,
         charge: Arc<MemoryCharge>,
         mut responder: SendResponse<Bytes>,
     ) -> Result<(), h2::Error> {
         let pending_call = self.client.pending_calls.clone();
-        let call = call_routes(self.services.routes.clone(), head, chunks, charge);
+        let call = call_routes(self.services.routes.clone(), head, body, charge);
         let response = run_until_reset(call, &mut responder).await?;
         drop(pending_call);
         self.send_response(response, responder).await

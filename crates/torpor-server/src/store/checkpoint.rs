@@ -121,7 +121,7 @@ impl Store {
 
     /// The body of the checkpoint thread, which exists because an engine flush blocks.
     pub fn run_checkpoints(&self) {
-        torpor_rocksdb::lower_thread_priority();
+        torpor_files::lower_thread_priority();
         let Checkpointer { state, changed, finished_count, .. } = &self.checkpointer;
         loop {
             let mut guard = state.lock();

@@ -64,7 +64,10 @@ impl Store {
             *self.disk_use.lock() = disk;
             if Instant::now() >= next_report_time {
                 next_report_time = Instant::now() + CHECK_INTERVAL;
-                self.run_control([ControlInput::SetDiskSpace(disk.space)]);
+                self.run_control([
+                    ControlInput::SetDiskSpace(disk.space),
+                    ControlInput::SetCpuPercent(self.process.load_monitor.get_cpu_percent()),
+                ]);
             }
             let margin = if state.is_full() { RECOVERY_MARGIN_PERCENT } else { 0.0 };
             let previous_state = mem::replace(&mut state, disk.min_state);

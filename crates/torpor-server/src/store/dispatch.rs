@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use tokio::sync::Semaphore;
+use torpor_flow::{MemoryAccount, MemoryClass};
 use torpor_node::{
     AppendPosition, Destination, RequestDestination, WorkerBacklogs, route_message, route_request,
 };
@@ -27,8 +27,6 @@ use crate::node::{Core, ReceivedMessage, ReceivedRequest};
 use crate::outbox::{Outbox, ReplyTarget};
 use crate::shutdown::StopMode;
 
-/// Bounds the size of the feed polls, and separately of the other requests, in the gateway.
-const MAX_GATEWAY_BYTES: usize = 256 << 20;
 /// The size that each request counts as at least, which bounds their number.
 const MIN_GATEWAY_REQUEST_BYTES: usize = 8 << 10;
 /// Coordinating a larger transaction would hold up an event loop.
@@ -44,9 +42,9 @@ thread_local! {
 pub struct StoreCore {
     store: Arc<Store>,
     gateway: Gateway<StoreHost>,
-    request_bytes: Arc<Semaphore>,
+    request_memory: Arc<MemoryAccount>,
     /// Separate, so that overload does not stall resolved timestamps.
-    poll_bytes: Arc<Semaphore>,
+    poll_memory: Arc<MemoryAccount>,
 }
 
 /// One worker's share of a received batch.
@@ -106,13 +104,14 @@ impl Store {
 
 impl StoreCore {
     pub fn new(store: Arc<Store>, gateway: Gateway<StoreHost>) -> Self {
-        let create_budget = || Arc::new(Semaphore::new(MAX_GATEWAY_BYTES));
-        Self { store, gateway, request_bytes: create_budget(), poll_bytes: create_budget() }
+        let [request_memory, poll_memory] = [MemoryClass::Gateway, MemoryClass::FeedPolls]
+            .map(|class| store.process.memory.open_exclusive_account(class));
+        Self { store, gateway, request_memory, poll_memory }
     }
 
     fn dispatch_request(&self, dispatch: &mut Dispatch<'_>, received: ReceivedRequest) {
         let ReceivedRequest { target, mut request, encoded_bytes } = received;
-        request.set_client(target.get_client(request.get_client()));
+        request.set_requester(target.get_requester(request.get_requester()));
         let is_from_client = matches!(target, ReplyTarget::Client { .. });
         let Store { config, control, queue_limits, .. } = &*self.store;
         let lacks_timestamps = || control.get_state().0.health == Health::NoTimestamps;
@@ -134,22 +133,21 @@ impl StoreCore {
             }
             RequestDestination::Gateway(request) => request,
         };
-        let counted_bytes =
-            encoded_bytes.clamp(MIN_GATEWAY_REQUEST_BYTES, MAX_GATEWAY_BYTES) as u32;
         let inner_request = match &request {
             Request::Forward { request, .. } => request,
             request => request,
         };
-        let (budget, runtime) = match inner_request {
-            Request::PollFeed(_) => (&self.poll_bytes, self.store.feed_runtime.clone()),
+        let (memory, runtime) = match inner_request {
+            Request::PollFeed(_) => (&self.poll_memory, self.store.feed_runtime.clone()),
             Request::Coordinate(_) | Request::GetTimestamp
                 if encoded_bytes <= MAX_INLINE_REQUEST_BYTES =>
             {
-                (&self.request_bytes, self.store.choose_gateway_runtime())
+                (&self.request_memory, self.store.choose_gateway_runtime())
             }
-            _ => (&self.request_bytes, self.store.client_runtime.clone()),
+            _ => (&self.request_memory, self.store.client_runtime.clone()),
         };
-        let Ok(permit) = budget.clone().try_acquire_many_owned(counted_bytes) else {
+        let Ok(charge) = memory.try_create_charge(encoded_bytes.max(MIN_GATEWAY_REQUEST_BYTES))
+        else {
             return dispatch.refuse_request(target);
         };
         let (gateway, mut outbox) = (self.gateway.clone(), self.store.node.create_outbox());
@@ -160,7 +158,7 @@ impl StoreCore {
             };
             outbox.add_reply(target, reply);
             outbox.send_output();
-            drop(permit);
+            drop(charge);
         });
     }
 }

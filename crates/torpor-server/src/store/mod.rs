@@ -7,6 +7,7 @@ mod disk;
 mod dispatch;
 mod engine_watchdog;
 mod host;
+mod memory;
 mod monitoring;
 mod readiness;
 mod release_timer;

@@ -12,7 +12,7 @@ const PERIOD: Duration = Duration::from_secs(24 * 3600);
 
 /// The body of the scrubber thread.
 pub fn run_scrubber(engine: &RocksEngine) {
-    torpor_rocksdb::lower_thread_priority();
+    torpor_files::lower_thread_priority();
     let (mut scrubber, mut delay) = (Scrubber::new(engine, PERIOD), START_DELAY);
     loop {
         thread::sleep(delay);

@@ -39,7 +39,7 @@ impl RequestTrace {
         Some(Self {
             operation,
             region: request.region,
-            client: request.client,
+            client: request.requester.client,
             received_at,
             started_at,
         })

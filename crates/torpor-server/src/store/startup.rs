@@ -7,7 +7,7 @@ use std::thread;
 use anyhow::{Context, Result, bail, ensure};
 use torpor_engine::Engine;
 use torpor_files::Volume;
-use torpor_flow::MemoryBudget;
+use torpor_flow::MemoryClass;
 use torpor_proto::placement::{
     NodeRole, PlacementRequest, PlacementResponse, UNREPORTED_REGION_CAUSE,
 };
@@ -78,7 +78,8 @@ async fn start_store(
         None => join::join_store(process, &endpoints, options.node.replaces).await?,
     };
     let engine_path = process.data_directory.get_engine_path();
-    let rocks_engine = Arc::new(RocksEngine::open(&engine_path, options.get_engine_bytes())?);
+    let engine_bytes = options.node.get_max_bytes(MemoryClass::Engine);
+    let rocks_engine = Arc::new(RocksEngine::open(&engine_path, engine_bytes)?);
     let engine: Arc<dyn Engine> = rocks_engine.clone();
     let is_first_start = !process.get_identity().is_bootstrapped;
     if is_first_start {
@@ -144,7 +145,7 @@ async fn start_store(
         feed_runtime: process.feed_runtime.clone(),
         task_pools: TaskPools::new(workers.len())?,
         queue_limits: torpor_node::QueueLimits::new(options.get_queue_bytes()),
-        local_reply_memory: MemoryBudget::new(options.node.get_client_bytes()).open_account(),
+        local_reply_memory: process.memory.open_exclusive_account(MemoryClass::LocalReplies),
         disk_use: Default::default(),
         slow_requests: SlowRequestLog::new(options.slow_request_threshold),
         backup_service: create_backup_service(StoreEndpoint {
@@ -199,6 +200,7 @@ fn start_threads(
     }
     process.peer_runtime.spawn(store.clone().run_control_timer());
     process.client_runtime.spawn(store.clone().log_state_changes());
+    process.client_runtime.spawn(store.clone().report_memory_usage());
     let (disk_limit, memory_bytes) = (options.disk_limit, options.node.memory_bytes as u64);
     let (disk_store, scrubbed_engine) = (store.clone(), engine.clone());
     let watch_disk = move || disk_store.watch_disk(&engine, disk_limit, memory_bytes);

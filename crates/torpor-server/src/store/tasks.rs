@@ -1,7 +1,7 @@
-//! Runs the workers' blocking tasks. Cache misses, other client reads, feed catch-up, imports and long
-//! tasks have separate thread pools. So a get that waits for the disk delays no scan of cached rows,
-//! snapshots, measurements and deletions delay neither a read nor a feed, and an import that waits for
-//! a flush delays no export.
+//! Runs the workers' blocking tasks. Cache misses, long scans, background reads, other client reads, feed
+//! catch-up, exports, imports, deletions and long tasks have separate thread pools. So a get that waits for the disk delays no scan of cached rows,
+//! snapshots, measurements and deletions delay neither a read nor a feed, and an import or a deletion that
+//! waits for a flush delays no export and no expiry.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::Result;
 use tokio::runtime::{Builder, Handle, Runtime};
 use torpor_proto::Error;
-use torpor_store::{Task, TaskOutput, WorkerInput};
+use torpor_store::{LONG_SCAN_THREADS_PER_WORKER, Task, TaskOutput, WorkerInput};
 
 use super::Store;
 use super::worker::add_message;
@@ -29,10 +29,16 @@ const CACHE_MISS_THREAD_COUNT: usize = 16;
 pub struct TaskPools {
     /// Only the blocking pools of these runtimes are used. The workers bound the number of their tasks.
     cache_miss_runtime: Runtime,
+    /// The threads of these two have a lower priority than the workers.
+    long_scan_runtime: Runtime,
+    background_runtime: Runtime,
     catch_up_runtime: Runtime,
     /// So that a live feed waits for no replay.
     live_feed_runtime: Runtime,
+    /// The threads of the next three have a lower priority too.
+    export_runtime: Runtime,
     import_runtime: Runtime,
+    deletion_runtime: Runtime,
     long_task_runtime: Runtime,
     /// While it is set, reads that need the disk are refused, so that other replicas serve them.
     pub are_reads_stalled: AtomicBool,
@@ -47,11 +53,22 @@ impl TaskPools {
                 .max_blocking_threads(thread_count)
                 .build()
         };
+        let create_low_priority_pool = |name: &str| {
+            Builder::new_current_thread()
+                .thread_name(name)
+                .on_thread_start(torpor_files::lower_thread_priority)
+                .max_blocking_threads(thread_count.max(LONG_SCAN_THREADS_PER_WORKER * worker_count))
+                .build()
+        };
         Ok(Self {
+            long_scan_runtime: create_low_priority_pool("long-scan")?,
+            background_runtime: create_low_priority_pool("background")?,
             cache_miss_runtime: create_pool("cache-miss", CACHE_MISS_THREAD_COUNT)?,
             catch_up_runtime: create_pool("catch-up", thread_count)?,
             live_feed_runtime: create_pool("live-feed", thread_count)?,
-            import_runtime: create_pool("import", thread_count)?,
+            export_runtime: create_low_priority_pool("export")?,
+            import_runtime: create_low_priority_pool("import")?,
+            deletion_runtime: create_low_priority_pool("deletion")?,
             long_task_runtime: create_pool("long-task", thread_count)?,
             are_reads_stalled: AtomicBool::new(false),
         })
@@ -64,19 +81,28 @@ impl Store {
             self.refuse_requests(worker_index, &mut tasks);
         }
         self.node.metrics.add(Metric::BlockingTasks, tasks.len() as u64);
-        let (reads, long_tasks): (Vec<_>, _) = tasks.into_iter().partition(Task::is_client_read);
+        let (reads, long_tasks): (Vec<_>, _) = (tasks.into_iter())
+            .partition(|it| it.is_client_read() && !it.is_long_scan() && !it.is_background());
 
         let (cache_misses, other_reads) = reads.into_iter().partition(Task::is_cache_miss);
         self.spawn_reads(self.task_pools.cache_miss_runtime.handle(), worker_index, cache_misses);
         self.spawn_reads(&self.client_runtime, worker_index, other_reads);
         for task in long_tasks {
             let (store, pools) = (self.clone(), &self.task_pools);
-            let runtime = if task.is_live_feed_read() {
+            let runtime = if task.is_background() {
+                &pools.background_runtime
+            } else if task.is_long_scan() {
+                &pools.long_scan_runtime
+            } else if task.is_live_feed_read() {
                 &pools.live_feed_runtime
             } else if task.is_feed_catch_up() {
                 &pools.catch_up_runtime
+            } else if task.is_export() {
+                &pools.export_runtime
             } else if task.is_import() {
                 &pools.import_runtime
+            } else if task.is_deletion() {
+                &pools.deletion_runtime
             } else {
                 &pools.long_task_runtime
             };

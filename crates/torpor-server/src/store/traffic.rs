@@ -126,7 +126,8 @@ impl TrafficSampler {
         if self.sample_count.is_multiple_of(SAMPLES_PER_INTERVAL) {
             self.period *= 2;
         }
-        let (mut samples, region, client) = (samples.0.lock(), request.region, request.client);
+        let (mut samples, region, client) =
+            (samples.0.lock(), request.region, request.requester.client);
         while samples.pop_front_if(|it| now >= it.time + TRAFFIC_WINDOW).is_some() {}
         samples.push_back(Sample { time: now, is_write, region, client, key, key_count, weight });
     }

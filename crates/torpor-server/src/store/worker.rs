@@ -9,7 +9,9 @@ use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{Lane, NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply};
 use torpor_proto::{MonotonicTime, NodeId, RegionId, cpu_cache};
-use torpor_store::{ControlInput, PrefetchDepth, Token, Worker, WorkerAction, WorkerInput};
+use torpor_store::{
+    ControlInput, MemoryUse, PrefetchDepth, Token, Worker, WorkerAction, WorkerInput,
+};
 
 use super::saturation::SaturationMonitor;
 use super::slow_requests::RequestTrace;
@@ -59,10 +61,11 @@ impl WorkerItem {
         bytes: usize,
         limits: &QueueLimits,
     ) -> Self {
-        let is_bulk = limits.is_bulk_request(bytes, || match &target {
-            ReplyTarget::Client { queue, .. } => queue.count_unanswered(),
-            _ => 0,
-        });
+        let is_bulk = request.requester.is_background()
+            || limits.is_bulk_request(bytes, || match &target {
+                ReplyTarget::Client { queue, .. } => queue.count_unanswered(),
+                _ => 0,
+            });
         Self::Request { target, request, received_at, is_bulk }
     }
 
@@ -102,6 +105,8 @@ pub struct WorkerHandle {
     targets: Mutex<TokenTable<PendingReply>>,
     /// Published after each batch, so that a stuck worker does not block `/metrics`.
     pub samples: Mutex<Vec<Sample>>,
+    /// Published in each round.
+    pub memory_use: Mutex<MemoryUse>,
     pub traffic: TrafficSamples,
 }
 
@@ -112,6 +117,7 @@ impl WorkerHandle {
             inbox: WorkerInbox::new(event_loop),
             targets,
             samples: Mutex::default(),
+            memory_use: Mutex::default(),
             traffic: TrafficSamples::default(),
         }
     }
@@ -168,12 +174,13 @@ impl BatchHandler for WorkerDriver {
         let store = self.store.clone();
         let (handle, log_bytes) =
             (&store.workers[self.index], store.node.log_commands.count_bytes());
-        let remainder = handle.inbox.take_batch(&store.queue_limits, log_bytes, &mut self.items);
+        let queues = handle.inbox.take_batch(&store.queue_limits, log_bytes, &mut self.items);
         let (now, item_count) = (clock::get_time(), self.items.len());
         if item_count == 0 && self.poll_timeout().is_none_or(|timeout| now < timeout) {
             return BatchResult::default();
         }
-        self.worker.handle_input(now, WorkerInput::SetBacklog(remainder.has_backlog));
+        self.worker.handle_input(now, WorkerInput::SetBacklog(queues.has_backlog));
+        self.worker.handle_input(now, WorkerInput::RecordQueueDelay(queues.internal_delay));
         let mut items = std::mem::take(&mut self.items);
         self.handle_items(handle, now, &mut items);
         self.items = items;
@@ -184,7 +191,7 @@ impl BatchHandler for WorkerDriver {
         let mut samples = handle.samples.lock();
         samples.clear();
         samples.extend(list_samples(self.worker.get_counters()));
-        BatchResult { is_full: remainder.has_items, has_woken_tasks }
+        BatchResult { is_full: queues.has_items, has_woken_tasks }
     }
 
     fn poll_timeout(&self) -> Option<MonotonicTime> {
@@ -230,9 +237,10 @@ impl WorkerDriver {
     fn handle_item(&mut self, handle: &WorkerHandle, now: MonotonicTime, item: WorkerItem) {
         let input = match item {
             WorkerItem::Request { target, request, received_at, .. } => {
-                let arrival =
-                    RequestKind::from_operation(&request.operation).zip(Some(received_at));
-                let trace = RequestTrace::from_request(&request, received_at, now);
+                // Background requests wait by design, so their latency is neither measured nor logged.
+                let start_time = (!request.requester.is_background()).then_some(received_at);
+                let arrival = RequestKind::from_operation(&request.operation).zip(start_time);
+                let trace = start_time.and_then(|it| RequestTrace::from_request(&request, it, now));
                 self.traffic_sampler.observe_request(now, &request, &handle.traffic);
                 WorkerInput::Request { token: handle.create_token(target, arrival, trace), request }
             }
@@ -241,8 +249,11 @@ impl WorkerDriver {
             }
             // A sample that ends earlier would report a saturated thread up to a round late.
             WorkerItem::Input(WorkerInput::FromControl(message)) if message.is_round() => {
+                *handle.memory_use.lock() = self.worker.get_memory_use();
                 let is_saturated = self.feed_saturation.check_saturation(now);
                 self.worker.handle_input(now, WorkerInput::SetFeedThreadSaturation(is_saturated));
+                let utilization = self.store.process.load_monitor.get_load().utilization;
+                self.worker.handle_input(now, WorkerInput::SetMachineUtilization(utilization));
                 WorkerInput::FromControl(message)
             }
             WorkerItem::Input(input) => input,

@@ -1,6 +1,7 @@
 //! The queues of one worker. Any thread fills them, and its event loop drains them in bounded batches.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use torpor_node::{QueueLimits, WorkerBacklogs, WorkerQueue};
@@ -17,8 +18,10 @@ pub struct WorkerInbox {
     event_loop: Arc<EventLoop>,
 }
 
-/// What a batch has left in the queues.
-pub struct Remainder {
+/// What a batch has found and left in the queues.
+pub struct QueueState {
+    /// The value of [`torpor_store::WorkerInput::RecordQueueDelay`].
+    pub internal_delay: Duration,
     pub has_items: bool,
     /// The value of [`torpor_store::WorkerInput::SetBacklog`].
     pub has_backlog: bool,
@@ -55,11 +58,13 @@ impl WorkerInbox {
         limits: &QueueLimits,
         log_bytes: usize,
         batch: &mut Vec<WorkerItem>,
-    ) -> Remainder {
+    ) -> QueueState {
         batch.shrink_to(RETAINED_ITEM_COUNT);
         let (now, mut queues) = (clock::get_time(), self.queues.lock());
+        let internal_delay = queues.get_internal_delay(now);
         queues.take_batch(limits, batch);
-        Remainder {
+        QueueState {
+            internal_delay,
             has_items: !queues.is_empty(),
             has_backlog: queues.has_backlog(now, limits, log_bytes),
         }

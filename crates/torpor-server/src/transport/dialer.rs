@@ -18,6 +18,9 @@ use super::link::{ConnectionRank, Link};
 use crate::metrics::Metric;
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+/// A link without demand dials once in this many intervals. A store has a link to each store whose regions
+/// it has coordinated, so it would otherwise dial every store of a lost zone four times a second.
+const IDLE_INTERVALS_PER_DIAL: u32 = 16;
 
 pub async fn dial_until_connected(link: Arc<Link>) {
     // Holds at most `HANDSHAKE_TIMEOUT / DIAL_INTERVAL` sockets.
@@ -27,8 +30,10 @@ pub async fn dial_until_connected(link: Arc<Link>) {
     if !link.continue_dialing() {
         return;
     }
+    link.take_demand();
     attempts.push(dial_peer(&link));
     ticks.reset();
+    let mut idle_interval_count = 0;
     loop {
         tokio::select! {
             biased;
@@ -44,7 +49,11 @@ pub async fn dial_until_connected(link: Arc<Link>) {
                 if !link.continue_dialing() {
                     return;
                 }
-                attempts.push(dial_peer(&link));
+                idle_interval_count += 1;
+                if link.take_demand() || idle_interval_count == IDLE_INTERVALS_PER_DIAL {
+                    idle_interval_count = 0;
+                    attempts.push(dial_peer(&link));
+                }
             }
         }
     }

@@ -79,9 +79,15 @@ impl Writer {
 #[derive(Default)]
 struct LinkState {
     queue: SendQueue,
+    /// The size of the frames that the latest write has taken from `queue`.
+    writing_bytes: usize,
+    /// The received part of an incomplete frame.
+    partial_frame_bytes: usize,
     connection: Option<Connection>,
     generation: u64,
     is_dialing: bool,
+    /// A message has been queued since the dialer last asked.
+    has_demand: bool,
     /// The latest dial failed, so frames are refused until the next one starts.
     is_unreachable: bool,
     /// The checks since a message was first queued with nothing received afterwards.
@@ -185,6 +191,7 @@ impl Link {
         state.unacknowledged_check_count = None;
         if frame_bytes > 0 {
             state.unanswered_check_count.get_or_insert(0);
+            state.has_demand = true;
         }
         if state.connection.is_none() {
             self.start_dialing(&mut state);
@@ -235,6 +242,7 @@ impl Link {
     fn take_writer(&self, state: &mut LinkState) -> Option<Writer> {
         let connection = state.connection.as_mut().filter(|_| !state.queue.is_empty())?;
         let mut writer = connection.writer.take()?;
+        state.writing_bytes = state.queue.count_bytes();
         mem::swap(&mut writer.frames, &mut state.queue);
         self.transport.metrics.add(Metric::PeerSocketWrites, 1);
         Some(writer)
@@ -253,6 +261,13 @@ impl Link {
         }
         connection.writer = Some(writer);
         self.take_writer(&mut state)
+    }
+
+    pub fn count_buffered_bytes(&self) -> usize {
+        let state = self.state.lock();
+        let is_writing = state.connection.as_ref().is_some_and(|it| it.writer.is_none());
+        let writing_bytes = if is_writing { state.writing_bytes } else { 0 };
+        state.queue.count_bytes() + writing_bytes + state.partial_frame_bytes
     }
 
     /// Precedes the frame of an announcement, which updates the connection's handshake.
@@ -358,6 +373,7 @@ impl Link {
         if state.connection.is_none() {
             state.unanswered_check_count = None;
             state.unacknowledged_check_count = None;
+            state.partial_frame_bytes = 0;
         }
         self.transport.calls.fail_calls(self.peer, self.lane);
     }
@@ -375,8 +391,9 @@ impl Link {
     }
 
     /// Records that bytes arrived. `has_messages` is false if they were only empty frames.
-    pub fn record_receipt(&self, has_messages: bool) {
+    pub fn record_receipt(&self, has_messages: bool, partial_frame_bytes: usize) {
         let mut state = self.state.lock();
+        state.partial_frame_bytes = partial_frame_bytes;
         state.unanswered_check_count = None;
         if has_messages {
             state.unacknowledged_check_count.get_or_insert(0);
@@ -389,7 +406,7 @@ impl Link {
     pub fn check_connection(self: &Arc<Self>, period: Duration) {
         // A blocked loop reads nothing. Either end would redial without end, and to no effect.
         if self.event_loop.as_ref().is_some_and(|it| it.is_blocked_for(period)) {
-            self.record_receipt(true);
+            self.record_receipt(true, 0);
         }
         let mut state = self.state.lock();
         state.unanswered_check_count =
@@ -439,6 +456,15 @@ impl Link {
             None => !state.queue.is_empty(),
         };
         state.is_dialing
+    }
+
+    /// Returns whether anything waits for this link, since the previous call. It is false only for the
+    /// unused silent connection to a store that is no neighbor.
+    pub fn take_demand(&self) -> bool {
+        let is_on_demand = matches!(self.lane, Lane::Worker(_))
+            && !self.transport.has_link(self.peer, Lane::Control);
+        let mut state = self.state.lock();
+        mem::take(&mut state.has_demand) || state.connection.is_none() || !is_on_demand
     }
 
     /// Drops the frames and fails the calls that wait for a peer that does not answer a dial.

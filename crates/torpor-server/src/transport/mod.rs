@@ -169,6 +169,10 @@ impl Transport {
         self.links.read().get(&peer).is_some_and(|links| links.iter().any(|it| it.lane == lane))
     }
 
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.links.read().values().flatten().map(|link| link.count_buffered_bytes()).sum()
+    }
+
     pub fn list_lanes(&self, peer: NodeId) -> Vec<Lane> {
         self.links.read().get(&peer).into_iter().flatten().map(|link| link.lane).collect()
     }
@@ -202,7 +206,8 @@ impl Transport {
     /// Sends `message` in a frame of its own. Returns `false` if it certainly was not sent.
     pub fn send_message(self: &Arc<Self>, to: NodeId, lane: Lane, message: &NodeMessage) -> bool {
         let link = self.get_link(to, lane);
-        let is_queued = link.enqueue(&codec::encode(message));
+        let is_queued =
+            link.enqueue_with_remainder(&[], SendQueue::from_bytes(codec::encode(message)));
         link.flush();
         is_queued
     }

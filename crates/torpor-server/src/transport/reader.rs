@@ -45,7 +45,7 @@ async fn read_frames(link: &Link, mut reader: ReadHalf) -> Result<Infallible, Fr
         if buffered_bytes > 0 {
             // A part of a large frame is acknowledged too, or a slow link would count as silent.
             let has_messages = frames.iter().any(|frame| !frame.messages.is_empty());
-            link.record_receipt(has_messages || !reader.buffer.is_empty());
+            link.record_receipt(has_messages || !reader.buffer.is_empty(), reader.buffer.len());
         }
         if !frames.is_empty() {
             let consumed_bytes = buffered_bytes - reader.buffer.len();

@@ -24,6 +24,14 @@ impl SendQueue {
         postcard::to_io(value, writer).expect("writing to memory cannot fail").queue
     }
 
+    /// Appending the result to another queue copies `bytes` only if they are few.
+    pub fn from_bytes(bytes: Vec<u8>) -> Self {
+        if bytes.len() <= MAX_RETAINED_BUFFER_BYTES {
+            return Self { tail: bytes, ..Self::default() };
+        }
+        Self { segment_bytes: bytes.len(), segments: [bytes.into()].into(), ..Self::default() }
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.segment_bytes + self.tail.len() - self.written_tail_bytes
     }

@@ -223,6 +223,28 @@ async fn one_way_traffic_is_acknowledged_and_never_redialed() {
 }
 
 #[tokio::test]
+async fn unused_silent_connection_is_dialed_rarely_and_still_replaced() {
+    let (first, _second, proxy) = start_proxied_pair(Duration::from_millis(120)).await;
+    let (dial_count, start_time) = (first.get_metric(Metric::PeerDials), Instant::now());
+    let count_new_dials = || first.get_metric(Metric::PeerDials) - dial_count;
+    proxy.cut_connections();
+    // A late acknowledgement of the first message would end the silence of an earlier one.
+    wait_until(|| {
+        first.send_payload(2, "lost");
+        proxy.open_dial_count.load(Ordering::SeqCst) > 0
+    })
+    .await;
+    let demanded_dial_count = count_new_dials();
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    let max_dial_count = demanded_dial_count + 1 + start_time.elapsed().as_secs() / 4;
+    assert!(count_new_dials() <= max_dial_count, "{} dials", count_new_dials());
+
+    let connection_count = first.get_metric(Metric::PeerConnectionsOpened);
+    proxy.is_cut.store(false, Ordering::SeqCst);
+    wait_until(|| first.get_metric(Metric::PeerConnectionsOpened) > connection_count).await;
+}
+
+#[tokio::test]
 async fn silent_connection_is_replaced_without_accumulating_sockets() {
     let (first, mut second, proxy) = start_proxied_pair(Duration::from_millis(120)).await;
     proxy.cut_connections();

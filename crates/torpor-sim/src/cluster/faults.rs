@@ -23,6 +23,10 @@ impl Cluster {
         self.environment.coverage.add_count("fault", (&fault).into(), 1);
         if let Fault::Crash { node, is_power_loss } = fault {
             self.nodes[node.0 as usize].crash(&mut self.environment, is_power_loss);
+            self.environment.slow_operation_ends.remove(&node);
+            self.lasting_faults.retain(
+                |(_, it)| !matches!(it, Fault::SlowDisk { node: slow, .. } if *slow == node),
+            );
         }
         self.faults.insert(id, fault);
         self.apply_faults();
@@ -36,6 +40,12 @@ impl Cluster {
         self.environment
             .trace
             .record_fault(self.get_time(), format_args!("repair #{} {fault:?}", id.0));
+        if let Fault::SlowDisk { node, .. } = fault
+            && let Some(&end_time) = self.environment.slow_operation_ends.get(&node)
+            && end_time > self.get_time()
+        {
+            self.lasting_faults.push((end_time, fault.clone()));
+        }
         self.apply_faults();
         if let Fault::Crash { node, .. } | Fault::HandOver(node) = fault
             && !self.nodes[node.0 as usize].conditions.is_crashed
@@ -137,7 +147,7 @@ impl Cluster {
 
     /// Gives the crashed `node` a copy of its disk that may lack only uncertified stamps. It may then
     /// serve or stop, and a peer that saw a lost stamp may stop.
-    pub(crate) fn restore_recent_copy(&mut self, node: NodeId, copy: Storage) {
+    pub fn restore_recent_copy(&mut self, node: NodeId, copy: Storage) {
         let environment = &mut self.environment;
         environment
             .trace
@@ -145,6 +155,7 @@ impl Cluster {
         environment.coverage.add_count("fault", "restore_recent_copy", 1);
         environment.restores.restored_nodes = environment.restores.restored_nodes | node;
         environment.restores.last_time = Some(environment.now);
+        environment.recorder.history.borrow_mut().restores.push((environment.now, node));
         self.nodes[node.0 as usize].storage = copy;
     }
 
@@ -170,9 +181,11 @@ impl Cluster {
         let connectivity = Connectivity::new(
             self.get_serving_nodes(),
             self.environment.members,
-            self.faults.values(),
+            self.faults.values().chain(self.lasting_faults.iter().map(|(_, fault)| fault)),
         );
         let mut history = self.environment.recorder.history.borrow_mut();
+        history.zone_stores =
+            std::array::from_fn(|index| self.get_zone_servers(index) & self.stores);
         history.timeline.record_change(self.get_time(), connectivity);
     }
 }

@@ -52,7 +52,10 @@ impl LoadKind {
         let (key_index, options) = (12 + index % 80, ReadOptions::default());
         let (region_count, key_indexes, value_bytes) = match self {
             Self::Get => {
-                return session.get(get_key(REGIONS[0], key_index), options).await.map(drop);
+                // A client joins concurrent gets of one key, so all but the first 80 have their own.
+                let suffix = if index < 80 { String::new() } else { format!("/{index}") };
+                let key = [&get_key(REGIONS[0], key_index), suffix.as_bytes()].concat();
+                return session.get(key.into(), options).await.map(drop);
             }
             Self::Scan => {
                 let range = KeyRange::new(get_key(REGIONS[0], 12), get_key(REGIONS[0], 92));

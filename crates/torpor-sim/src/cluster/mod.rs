@@ -6,6 +6,7 @@ mod bootstrap;
 mod faults;
 mod load;
 mod operator;
+mod repair;
 mod replacement;
 mod requests;
 
@@ -44,6 +45,8 @@ pub struct Cluster {
     stores: NodeSet,
     retired_stores: NodeSet,
     faults: BTreeMap<FaultId, Fault>,
+    /// The repaired slow disks that are still in a delayed operation, each with its end.
+    lasting_faults: Vec<(VirtualTime, Fault)>,
     fault_count: u32,
     /// Below every commit timestamp.
     pub(crate) creation_ts: Timestamp,
@@ -67,6 +70,7 @@ impl Cluster {
             retired_stores: NodeSet::EMPTY,
             environment,
             faults: BTreeMap::new(),
+            lasting_faults: Vec::new(),
             fault_count: 0,
             creation_ts: Timestamp::ZERO,
             event_count: 0,
@@ -144,6 +148,10 @@ impl Cluster {
             Event::Local { node, .. } => *node,
         };
         self.event_count += 1;
+        let now = self.get_time();
+        if self.lasting_faults.extract_if(.., |(end_time, _)| *end_time <= now).count() > 0 {
+            self.record_connectivity();
+        }
         if let Some(digest) = &mut self.environment.digest {
             digest.add_event(self.environment.now, id);
         }

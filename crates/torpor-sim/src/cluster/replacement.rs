@@ -6,7 +6,7 @@ use torpor_proto::version::VersionRange;
 
 use super::bootstrap::create_addresses;
 use super::{Cluster, Joining};
-use crate::config::ZONES;
+use crate::config::{AUDITOR, ZONES};
 use crate::node_set::NodeSet;
 
 impl Cluster {
@@ -71,6 +71,8 @@ impl Cluster {
         environment.learn_members(&topology);
         self.nodes[member.0 as usize].is_member = true;
         self.start_joined_node(member, joining.zone_index);
+        // The operator has started this node, so it knows its address after all earlier ones have stopped.
+        self.spawn(AUDITOR, async move |session| session.get_router().merge_topology(&topology));
         self.record_connectivity();
         member
     }

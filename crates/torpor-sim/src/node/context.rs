@@ -97,6 +97,11 @@ impl Context<'_> {
         let max_latency =
             self.environment.config.latencies.disk + self.machine.conditions.extra_disk_latency;
         let latency = self.environment.random.draw_duration(max_latency);
+        if !self.machine.conditions.extra_disk_latency.is_zero() {
+            let end_time =
+                self.environment.slow_operation_ends.entry(self.machine.node).or_default();
+            *end_time = (self.environment.now + latency).max(*end_time);
+        }
         self.schedule_after(latency, event);
     }
 

@@ -55,6 +55,7 @@ impl RecordingEngine {
 
 impl Engine for RecordingEngine {
     fn write(&self, batch: WriteBatch) {
+        let batch = batch.unpack_tables();
         self.record_writes(&batch);
         self.inner.write(batch);
     }

@@ -1,6 +1,8 @@
 //! A worker's thread and its queues. A CPU slowdown divides each limit, so that a batch or a full
 //! queue takes as long as on a real core.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use torpor_node::{FlushPolicy, QueueItem, QueueKind, QueueLimits, WorkerQueue};
 use torpor_proto::{MonotonicTime, NodeId};
@@ -74,6 +76,10 @@ impl WorkerInbox {
             self.thread.schedule_run(context);
         }
         batch
+    }
+
+    pub fn get_internal_delay(&self, now: MonotonicTime) -> Duration {
+        self.queue.get_internal_delay(now)
     }
 
     pub fn has_backlog(&self, context: &mut Context<'_>) -> bool {

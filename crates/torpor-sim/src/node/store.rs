@@ -13,6 +13,7 @@ use torpor_proto::check::{DiskState, Health};
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Request, Response};
+use torpor_proto::requester::Requester;
 use torpor_proto::stamp::CertificationRequest;
 use torpor_proto::{NodeId, RegionId, codec};
 use torpor_routing::{Gateway, Network};
@@ -28,7 +29,7 @@ use super::cpu::CpuTime;
 use super::engine::RecordingEngine;
 use super::inbox::{QueuedInput, WorkerInbox, get_queue_limits};
 use super::runtime::{Runtime, RuntimeDriver, StoreCommand};
-use super::thread::{Thread, ThreadId};
+use super::thread::{ScanPool, Thread, ThreadId};
 use super::{Conditions, LocalEvent, StoreStep};
 
 use crate::checker::restart::check_restarted_replicas;
@@ -58,8 +59,8 @@ pub(super) struct StoreDriver {
     control_thread: Thread<ControlInput>,
     workers: Vec<Worker>,
     worker_threads: Vec<WorkerInbox>,
-    /// Each input has the index of its worker.
-    scan_thread: Thread<(usize, Task)>,
+    /// By [`ScanPool`], and the later ones start at their first use. Each input has the index of its worker.
+    scan_threads: [Option<Thread<(usize, Task)>>; 3],
     pub gateway: Gateway<Runtime>,
     pub runtime_driver: RuntimeDriver,
     callers: Callers,
@@ -105,7 +106,11 @@ impl StoreDriver {
             worker_threads: (0..workers.len())
                 .map(|index| WorkerInbox::start(context, index))
                 .collect(),
-            scan_thread: Thread::start(context, ThreadId::Scanner),
+            scan_threads: [
+                Some(Thread::start(context, ThreadId::Scanner(ScanPool::Short))),
+                None,
+                None,
+            ],
             workers,
             gateway: Gateway::new(runtime_driver.runtime.clone(), store, topology),
             runtime_driver,
@@ -197,7 +202,8 @@ impl StoreDriver {
         mut request: Request,
         bytes: usize,
     ) {
-        request.set_client(ClientId(call.from.0.into()));
+        let priority = request.get_requester().priority;
+        request.set_requester(Requester { priority, ..ClientId(call.from.0.into()).into() });
         let lacks_timestamps =
             || self.control.get_report(context.get_now()).health == Health::NoTimestamps;
         let response =
@@ -239,8 +245,8 @@ impl StoreDriver {
         request: RegionRequest,
         bytes: usize,
     ) {
-        let is_bulk =
-            get_queue_limits(context).is_bulk_request(bytes, || target.count_unanswered());
+        let is_bulk = request.requester.is_background()
+            || get_queue_limits(context).is_bulk_request(bytes, || target.count_unanswered());
         let kind = QueueKind::from_request(&request.operation, is_bulk);
         let (inbox, region) = (&mut self.worker_threads[worker_index], request.region);
         if !inbox.has_space(context, kind) {
@@ -309,10 +315,13 @@ impl StoreDriver {
                 {
                     self.run_worker(context, index);
                 }
-                ThreadId::Scanner if self.scan_thread.handle_event(context, &event) => {
-                    if let Some((worker_index, task)) = self.scan_thread.take_input(context) {
+                ThreadId::Scanner(pool) => {
+                    let thread = self.get_scan_thread(context, pool);
+                    if thread.handle_event(context, &event)
+                        && let Some((worker_index, task)) = thread.take_input(context)
+                    {
                         let cpu_time = self.run_task(context, worker_index, task);
-                        self.scan_thread.charge_cpu_time(context, cpu_time);
+                        self.get_scan_thread(context, pool).charge_cpu_time(context, cpu_time);
                     }
                 }
                 _ => {}
@@ -320,7 +329,12 @@ impl StoreDriver {
             LocalEvent::RunTask { worker_index, task }
                 if task.is_client_read() && !task.is_cache_miss() =>
             {
-                self.scan_thread.push_input(context, (worker_index, *task));
+                let pool = match (task.is_background(), task.is_long_scan()) {
+                    (true, _) => ScanPool::Background,
+                    (false, true) => ScanPool::Long,
+                    (false, false) => ScanPool::Short,
+                };
+                self.get_scan_thread(context, pool).push_input(context, (worker_index, *task));
             }
             // Every other task has a thread of its own.
             LocalEvent::RunTask { worker_index, task } => {
@@ -339,6 +353,15 @@ impl StoreDriver {
             }
             _ => unreachable!("the process handles the other events"),
         }
+    }
+
+    fn get_scan_thread(
+        &mut self,
+        context: &mut Context<'_>,
+        pool: ScanPool,
+    ) -> &mut Thread<(usize, Task)> {
+        self.scan_threads[pool as usize]
+            .get_or_insert_with(|| Thread::start(context, ThreadId::Scanner(pool)))
     }
 
     fn run_control(&mut self, context: &mut Context<'_>) {
@@ -396,6 +419,7 @@ impl StoreDriver {
         let change_count = count_changes(worker);
         let step_counts = COUNTED_STEPS.map(|(counter, _)| worker.get_counters().get(counter));
         let blocked_count = worker.get_counters().get(Counter::SnapshotsBlocked);
+        worker.handle_input(now, WorkerInput::RecordQueueDelay(inbox.get_internal_delay(now)));
         let (batch, mut cpu_time) = (inbox.take_batch(context), CpuTime::default());
         worker.handle_input(now, WorkerInput::SetBacklog(inbox.has_backlog(context)));
         for QueuedInput { input, bytes, .. } in batch {

@@ -16,8 +16,16 @@ pub(crate) enum ThreadId {
     /// A store's control, or a placement member.
     Main,
     Worker(usize),
-    /// Runs the scans of all workers of a store.
-    Scanner,
+    /// Runs the scans of one [`ScanPool`], for all workers of a store.
+    Scanner(ScanPool),
+}
+
+/// As the thread pools of a server.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ScanPool {
+    Short,
+    Long,
+    Background,
 }
 
 pub(super) struct Thread<I> {

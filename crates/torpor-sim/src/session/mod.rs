@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use torpor_proto::NodeId;
+use torpor_proto::requester::Priority;
 use torpor_routing::{Network, Router};
 
 use crate::history::Recorder;
@@ -32,6 +33,14 @@ impl<N: Network> Session<N> {
     /// Sets the timeout of each call, retries included.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    pub fn with_priority(&self, priority: Priority) -> Self {
+        Self {
+            router: self.router.with_priority(priority),
+            recorder: self.recorder.clone(),
+            ..*self
+        }
     }
 
     /// Returns the router, for calls that the history need not hold.

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use torpor_engine::rows::{RowRef, compress_rows};
+use torpor_proto::keys::get_successor;
 use torpor_proto::txn::{Condition, Mutation, Outcome, ReadSet, Txn};
 use torpor_proto::{Error, Key, KeyRange, Timestamp, TxnId, Value};
 use torpor_routing::{CommitRequest, Freshness, Network, Scan, Transaction};
@@ -62,6 +64,28 @@ impl<N: Network> Session<N> {
             self.record_try(txn_index, self.router.resend_txn(&txn, self.timeout)).await
         });
         join_all(tries).await
+    }
+
+    /// Commits puts as a table, which the history has as one transaction.
+    pub async fn commit_table(&self, mutations: Vec<Mutation>) -> Result<Outcome, Error> {
+        let mut rows = Vec::new();
+        mutations.iter().for_each(|put| RowRef::from_mutation(put).encode_into(&mut rows));
+        let end = get_successor(mutations.last().expect("a table has a row").key());
+        let spans = vec![KeyRange::new(mutations[0].key().clone(), end)];
+        let read_set = ReadSet { read_ts: self.router.get_timestamp(self.timeout).await?, spans };
+        let draft = TxnDraft { mutations, read_set, ..TxnDraft::default() };
+        let txn_index = self.record_txn(&draft, draft.read_set.spans.clone());
+        let (read_set, origin) = (draft.read_set, encode_origin(txn_index));
+        let request = CommitRequest { read_set, origin, ..CommitRequest::default() };
+        let commit = async {
+            let result =
+                self.router.commit_table(request, compress_rows(&rows), self.timeout).await;
+            result
+                .ok()
+                .flatten()
+                .ok_or_else(|| Error::OutcomeUnknown("the table has failed".into()))
+        };
+        self.record_try(txn_index, commit).await
     }
 
     /// Runs an interactive transaction: gets `keys`, runs `scan`, waits, and writes `mutations`,

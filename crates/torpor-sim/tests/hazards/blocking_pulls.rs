@@ -1,7 +1,8 @@
 //! A region needs a voter's data to commit, while that voter's store has a backlog of pulls.
 
+use torpor_proto::message::{NodeMessage, RegionBody};
 use torpor_proto::region::MovePhase;
-use torpor_proto::{NodeId, RegionId};
+use torpor_proto::{NodeId, RegionId, ReplicaId};
 use torpor_sim::{filters, get_key};
 
 use crate::fixture::*;
@@ -57,4 +58,21 @@ fn pull_that_a_joint_configuration_waits_for_precedes_the_backlog() {
         script.wait_until(MAX_LAG, |it| it.get_move_phase(leader) == Some(MovePhase::Joint));
         script.cut_power(other);
     });
+}
+
+/// The source's replica has moved away and back, so its store now has one with a higher ID.
+#[test]
+fn pull_from_a_former_replica_of_a_store_is_refused() {
+    let script = &mut Script::new(create_snapshot_config());
+    let (leader, [follower, _]) = script.get_roles();
+    let cut = script.make_snapshot_necessary(follower);
+    script.hold_all_messages(SNAPSHOT_PULLS);
+    script.repair(cut);
+    let (_, mut pull) = script.capture_message(SNAPSHOT_PULLS, MAX_LAG).unwrap();
+    let NodeMessage::Region(message) = &mut pull else { panic!("{pull:?}") };
+    message.to = ReplicaId(message.to.0 - 1);
+    script.deliver_message(follower, leader, pull);
+    let answer = script.capture_message(filters::SNAPSHOT_CHUNKS, 100 * MILLISECOND);
+    let Some((_, NodeMessage::Region(answer))) = answer else { panic!("the pull has no answer") };
+    assert!(matches!(answer.body, RegionBody::SnapshotChunk { chunk: None, .. }), "{answer:?}");
 }

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use torpor_proto::{NodeId, Timestamp};
-use torpor_sim::{ClusterConfig, ConsumerOptions, FeedProgress, NodeSet, get_key};
+use torpor_sim::{ClusterConfig, ConsumerOptions, Fault, FeedProgress, Links, NodeSet, get_key};
 
 use crate::fixture::*;
 
@@ -183,5 +183,27 @@ fn feed_continues_when_the_leader_is_cut_only_from_the_timestamp_service() {
         script.cut_links(script.leader, NodeSet::MEMBERS);
         assert!(script.measure_max_lag(5 * SECOND) < MAX_LAG);
         assert!(script.followers.contains(&script.find_leader(REGION).unwrap()));
+    });
+}
+
+/// The writes take about 80% of the link. If every poll waited for a round, frames of five rounds would
+/// also be stable, and the consumer would keep the lag of its longest delay.
+#[test]
+fn feed_whose_frames_take_most_of_the_time_recovers_from_a_delay() {
+    run_script(|script| {
+        let links = Links::one_way(script.get_stores(), script.consumer);
+        script.inject(Fault::LimitBandwidth { links, bytes_per_second: 450_000 });
+        let writer = script.start_loop(script.get_clients()[1], async |session, _| {
+            session.put(get_key(REGION, 0), vec![0; 10_000]).await.is_ok()
+        });
+        script.advance(SECOND);
+        let delay = script.inject(Fault::DelayLinks(links, 200 * MILLISECOND));
+        script.advance(SECOND);
+        script.repair(delay);
+        script.advance(5 * SECOND);
+        let max_lag = script.measure_max_lag(3 * SECOND);
+        let write_count = writer.success_count.get();
+        assert!(write_count > 300, "write_count {write_count}");
+        assert!(max_lag < 800 * MILLISECOND, "max_lag {max_lag:?}");
     });
 }

@@ -124,3 +124,22 @@ fn outgoing_leader_does_not_hand_over_to_the_store_that_has_just_stalled() {
         assert!(script.measure_max_lag(MAX_LAG) < MAX_LAG);
     });
 }
+
+/// The winner has claimed its followers, but its first appends arrive only after it has stepped down.
+#[test]
+fn late_appends_of_a_stalled_winner_do_not_delay_the_next_election() {
+    run_script(|script| {
+        let (leader, followers) = script.get_roles();
+        script.put_value("old");
+        let pause = script.inject(Fault::PauseProcess(leader));
+        let hold = script.hold_messages(followers, NodeSet::ALL, filters::APPENDS);
+        let winner = script.wait_for_new_leader(FAILOVER_TIMEOUT);
+        script.repair(pause);
+        script.wait_for_count("stalled_leaders", 2 * SECOND);
+        script.advance(50 * MILLISECOND);
+        script.repair(hold);
+        script.wait_until(400 * MILLISECOND, |it| {
+            it.find_leader(REGION).is_some_and(|it| it != winner)
+        });
+    });
+}

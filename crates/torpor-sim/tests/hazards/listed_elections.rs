@@ -273,3 +273,31 @@ fn slow_disk_delays_a_requested_transfer_by_5_s_at_most() {
         script.wait_until(7 * SECOND, |script| script.find_leader(REGION) == Some(node));
     });
 }
+
+/// One check resets the session and brings all its claims again, which the worker examines in slices. The leader's
+/// disk has been slow, so a follower is the first candidate.
+#[test]
+fn session_reset_starts_no_campaign_before_the_new_claims_are_examined() {
+    let mut config = create_config(3, 30);
+    config.store_tuning.round_slice_length = 1;
+    run_script_with_config(config, |script| {
+        let (leader, [follower, third]) = script.get_roles();
+        script.start_writer(script.key.clone());
+        let cut = script.cut_links(follower, third);
+        let fault = script.inject(Fault::SlowDisk { node: leader, max_latency: 300 * MILLISECOND });
+        script.advance(4 * SECOND);
+        script.repair(fault);
+        script.advance(MAX_LAG);
+        script.repair(cut);
+        script.advance(MAX_LAG);
+
+        let campaign_count = script.get_count("campaigns");
+        for _ in 0..5 {
+            let loss = script.inject(Fault::CutLinks(Links::one_way(follower, leader)));
+            script.advance(150 * MILLISECOND);
+            script.repair(loss);
+            script.advance(SECOND);
+        }
+        assert_eq!(script.get_count("campaigns"), campaign_count);
+    });
+}

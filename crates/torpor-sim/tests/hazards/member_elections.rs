@@ -113,3 +113,28 @@ fn vote_of_a_member_that_missed_a_replacement_is_certified_during_the_next_one()
         script.wait_until(MAX_LAG, |it| it.get_lag() < SECOND);
     });
 }
+
+/// The image has over a dozen parts, and the follower drops a message that arrives out of order.
+#[test]
+fn feed_stays_fresh_if_the_majority_needs_a_member_that_needs_a_snapshot() {
+    let mut config = create_config(3, 1);
+    config.member_tuning.log_tail_bytes = 1;
+    run_script_with_config(config, |script| {
+        let leader = script.get_placement_leader().unwrap();
+        let [lagging, current] = (script.get_members() - leader).to_vec().try_into().unwrap();
+        let outage = script.cut_power(lagging);
+        script.advance(2 * SECOND);
+        let (links, max_delay) = (Links::one_way(leader, lagging), 250 * MILLISECOND);
+        script.inject(Fault::DegradeLinks {
+            links,
+            loss_percent: 0,
+            max_delay,
+            is_reordering: true,
+        });
+        script.repair(outage);
+        script.wait_until(MAX_LAG, |it| it.get_serving_nodes().contains(lagging));
+        script.cut_power(current);
+        let lag = script.measure_max_lag(2 * MAX_LAG);
+        assert!(lag < MAX_LAG, "the feed has stalled for {lag:?}");
+    });
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torpor_proto::NodeId;
+use torpor_proto::{NodeId, RegionId};
 use torpor_routing::Freshness;
 use torpor_sim::{ClusterConfig, Fault, Links, get_key};
 
@@ -147,5 +147,48 @@ fn leadership_returns_after_a_claim_response_that_outlasts_the_return_delay() {
         script.advance(4 * SECOND);
         assert_ne!(script.find_leader(REGION), Some(node));
         script.wait_until(6 * SECOND, |script| script.find_leader(REGION) == Some(node));
+    });
+}
+
+/// The followers cannot replace the leader while its disk is slow, and its finding outlasts that.
+#[test]
+fn finding_whose_delay_has_ended_starts_no_election() {
+    run_script(|script| {
+        let (leader, [follower, third]) = script.get_roles();
+        let term = script.get_status(REGION, leader).term;
+        script.start_writer(get_key(REGION, 1));
+        let cut = script.cut_links(follower, third);
+        let fault = script.inject(create_slow_disk(leader));
+        script.advance(4 * SECOND);
+        script.repair(fault);
+        script.advance(2500 * MILLISECOND);
+        assert_eq!(describe_state(script, leader), "slow_syncs");
+        script.repair(cut);
+        script.advance(4 * SECOND);
+        assert_eq!(script.get_status(REGION, leader).term, term);
+    });
+}
+
+/// Its finding ends 2 s before the failure, and no comparison is possible afterward.
+#[test]
+fn store_that_was_slow_wins_no_region_of_a_failed_zone() {
+    run_script_with_config(create_config(3, 30), |script| {
+        let (failed, [slow, _]) = script.get_roles();
+        script.start_writer(get_key(REGION, 1));
+        let fault = script.inject(create_slow_disk(slow));
+        script.advance(5 * SECOND);
+        script.repair(fault);
+        script.advance(6 * SECOND);
+        let list_regions = |script: &Script, store| {
+            Vec::from_iter(
+                (1..=30).map(RegionId).filter(|it| script.find_leader(*it) == Some(store)),
+            )
+        };
+        let failed_regions = list_regions(script, failed);
+        script.cut_power(failed);
+        script.advance(MAX_LAG);
+        let mut won_regions = list_regions(script, slow);
+        won_regions.retain(|region| failed_regions.contains(region));
+        assert_eq!((won_regions, failed_regions.len() >= 10), (Vec::new(), true));
     });
 }

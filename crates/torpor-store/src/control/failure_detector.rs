@@ -10,7 +10,7 @@ use torpor_flow::{SLOW_LATENCY, SlownessDetector};
 use torpor_proto::check::{
     CheckMessage, DiskState, Health, LinkState, Probation, Probe, StoreStatus,
 };
-use torpor_proto::slowness::{Slowness, StoreSpeed};
+use torpor_proto::slowness::{Slowness, SlownessEvidence, StoreSpeed};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use crate::liveness::{Liveness, NeighborLiveness};
@@ -101,6 +101,7 @@ pub(super) struct FailureDetector {
     pub holding_feed: Option<Box<str>>,
     pub engine_health: Health,
     pub slowness: Option<Slowness>,
+    pub slowness_evidence: Option<SlownessEvidence>,
     pub is_stopping: bool,
 }
 
@@ -133,6 +134,7 @@ impl FailureDetector {
             holding_feed: None,
             engine_health: Health::Healthy,
             slowness: None,
+            slowness_evidence: None,
             is_stopping: false,
         }
     }
@@ -386,11 +388,9 @@ impl FailureDetector {
             // Each return restarts `round_trips`, so a link that keeps timing out would count as good.
             let is_slow = neighbor.round_trips.is_slow(self.running_time)
                 || neighbor.slow_return_count > MAX_SLOW_RETURNS
-                || neighbor
-                    .liveness
-                    .status
-                    .as_ref()
-                    .is_some_and(|it| it.has_late_commits || it.slowness.is_some());
+                || neighbor.liveness.status.as_ref().is_some_and(|it| {
+                    it.has_late_commits || it.slowness_evidence == Some(SlownessEvidence::Recent)
+                });
             match neighbor.get_health() {
                 health if !self.is_answering(neighbor) || !health.can_follow() => None,
                 Health::Healthy if is_slow => Some((id, LinkState::Slow)),
@@ -403,6 +403,7 @@ impl FailureDetector {
             probation: self.find_probation(),
             has_late_commits: self.running_time < self.late_commits_end,
             slowness: self.slowness,
+            slowness_evidence: self.slowness_evidence,
             has_slow_disk: self.running_time < self.slow_disk_end,
             awaits_resuming_member: self.running_time < self.member_resumption_end,
             links: self.neighbors.iter().filter_map(get_link).collect(),

@@ -14,6 +14,7 @@ pub(super) struct LatestReport {
     resolved_at: MonotonicTime,
     is_catching_up: bool,
     pub disk_space: Option<DiskSpace>,
+    pub cpu_percent: Option<u8>,
 }
 
 impl LatestReport {
@@ -26,6 +27,7 @@ impl LatestReport {
             resolved_at: now,
             is_catching_up: is_restart,
             disk_space: None,
+            cpu_percent: None,
         }
     }
 
@@ -53,6 +55,7 @@ impl LatestReport {
             resolved_lag_ms: lag_ms,
             is_catching_up: self.is_catching_up,
             disk_space: self.disk_space,
+            cpu_percent: self.cpu_percent,
             ..self.report
         }
     }

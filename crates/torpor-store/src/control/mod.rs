@@ -286,6 +286,7 @@ impl Control {
             }
             ControlInput::SetDiskState(state) => self.detector.disk_state = state,
             ControlInput::SetDiskSpace(space) => self.latest_report.disk_space = Some(space),
+            ControlInput::SetCpuPercent(percent) => self.latest_report.cpu_percent = percent,
             ControlInput::SetEngineHealth(health) => self.detector.engine_health = health,
             ControlInput::SetEngineSyncedTs(timestamp) => self.engine_synced_ts = timestamp,
             // The store then suspects itself, so its followers campaign by the ordinary rules.
@@ -535,6 +536,7 @@ impl Control {
                 elapsed_time: self.elapsed_time.clone(),
                 range_release_request: range_release_request.clone(),
                 is_audit_requested,
+                store_congestion: self.summary.congestion,
                 needs_disk_probe: mem::take(&mut needs_disk_probe),
                 closed_sessions: closed_sessions.clone(),
                 sessions: Vec::new(),
@@ -697,6 +699,7 @@ impl Control {
             || matches!(running.congestion, Congestion::ManyFeeds | Congestion::Feeds);
         let neighbors = self.detector.list_neighbor_speeds();
         self.detector.slowness = comparison.judge_store(now, &neighbors, has_uncounted_work);
+        self.detector.slowness_evidence = comparison.find_evidence(now, &neighbors);
     }
 
     fn finish_round(&mut self, now: MonotonicTime, running: RunningRound) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use torpor_flow::{Cost, FAST_LATENCY, SLOW_DURATION, SLOW_LATENCY};
 use torpor_proto::MonotonicTime;
-use torpor_proto::slowness::{DelaysMs, Slowness, StoreSpeed};
+use torpor_proto::slowness::{DelaysMs, Slowness, SlownessEvidence, StoreSpeed};
 
 /// For each of [`Slowness::LOCAL`]. A log record waits for the sync in progress and then for its own.
 const MIN_SLOW_DELAYS: [Duration; 3] = [FAST_LATENCY, SLOW_LATENCY, FAST_LATENCY];
@@ -26,7 +26,8 @@ const PUBLISHED_PERCENTILE: usize = 85;
 /// Covers the age of the neighbors' figures, and work that reaches them later.
 const CONFIRMATION_DURATION: Duration = Duration::from_millis(500);
 const MIN_SAMPLE_COUNT: usize = 5;
-/// The evidence can leave with the load, so a finding outlasts it. This doubles with each relapse.
+/// The evidence can leave with the load, so a finding outlasts it. This doubles with each relapse, except for
+/// syncs, which a follower measures too.
 const MIN_FINDING_DURATION: Duration = Duration::from_secs(4);
 const MAX_DOUBLINGS: u32 = 4;
 
@@ -41,6 +42,11 @@ impl SpeedSample {
     pub fn record_delay(&mut self, cause: Slowness, delay: Duration) {
         let longest_ms = &mut self.delays_ms[cause as usize];
         *longest_ms = Some(delay.as_millis().try_into().unwrap_or(u16::MAX)).max(*longest_ms);
+    }
+
+    fn is_slow(&self, cause: Slowness) -> bool {
+        let delay = self.delays_ms[cause as usize].map(|ms| Duration::from_millis(ms.into()));
+        delay >= Some(MIN_SLOW_DELAYS[cause as usize])
     }
 
     pub fn add_sample(&mut self, other: Self) {
@@ -116,24 +122,46 @@ impl SpeedComparison {
         neighbors: &[Option<StoreSpeed>],
         has_uncounted_work: bool,
     ) -> Option<Slowness> {
-        self.finding.take_if(|it| now > it.confirmed_at + 5 * it.get_duration());
-        // While a zone is missing, the remaining one could not take this store's work too.
-        if 2 * neighbors.iter().flatten().count() <= neighbors.len() {
+        // The remaining zone could not take this store's work too.
+        if is_zone_missing(neighbors) {
             return None;
         }
+        self.finding.take_if(|it| now > it.confirmed_at + 5 * it.get_duration());
         let cause = Slowness::LOCAL.into_iter().find(|it| self.is_slower(*it, neighbors));
         let cause = cause.filter(|it| *it != Slowness::Cpu || !has_uncounted_work);
         self.slower_since = cause.and(self.slower_since.or(Some(now)));
+        // The percentile stays high for a second after the delay has ended.
         if let Some((cause, since)) = cause.zip(self.slower_since)
             && now - since >= CONFIRMATION_DURATION
+            && self.samples.back().is_some_and(|(_, sample)| sample.is_slow(cause))
         {
             let relapse_count = self
                 .finding
                 .as_ref()
+                .filter(|_| cause != Slowness::Syncs)
                 .map_or(0, |it| it.relapse_count + u32::from(!it.is_current(now)));
             self.finding = Some(SlownessFinding { cause, confirmed_at: now, relapse_count });
         }
         self.finding.as_ref().filter(|it| it.is_current(now)).map(|it| it.cause)
+    }
+
+    /// Follows [`Self::judge_store`]. While a zone is missing, a finding that has just ended counts too, since
+    /// no comparison could renew it.
+    pub fn find_evidence(
+        &self,
+        now: MonotonicTime,
+        neighbors: &[Option<StoreSpeed>],
+    ) -> Option<SlownessEvidence> {
+        let finding = self.finding.as_ref()?;
+        if is_zone_missing(neighbors) {
+            Some(SlownessEvidence::Earlier)
+        } else if now - finding.confirmed_at < SLOW_DURATION {
+            Some(SlownessEvidence::Recent)
+        } else if finding.is_current(now) {
+            Some(SlownessEvidence::Earlier)
+        } else {
+            Some(SlownessEvidence::Expired)
+        }
     }
 
     fn is_slower(&self, cause: Slowness, neighbors: &[Option<StoreSpeed>]) -> bool {
@@ -150,6 +178,10 @@ impl SpeedComparison {
             && faster.clone().count() > measured.count() / 2
             && faster.filter(has_same_load).count() >= MIN_COMPARABLE_NEIGHBORS
     }
+}
+
+fn is_zone_missing(neighbors: &[Option<StoreSpeed>]) -> bool {
+    2 * neighbors.iter().flatten().count() <= neighbors.len()
 }
 
 fn find_percentile(mut values: Vec<u16>, percentile: usize) -> Option<u16> {
@@ -239,9 +271,19 @@ mod tests {
         for (pause_s, expected_s) in [(0, 4), (5, 8), (5, 16), (100, 4)] {
             assert!((0..10 * pause_s).all(|_| run_round(2).is_none()));
             assert!((0..20).any(|_| run_round(500).is_some()));
-            // The percentile needs up to a second to fall.
             let round_count = 1 + (0..).take_while(|_| run_round(2).is_some()).count();
-            assert_eq!(round_count / 10, expected_s);
+            assert_eq!(round_count, 10 * expected_s);
+        }
+    }
+
+    #[test]
+    fn finding_of_slow_syncs_does_not_grow() {
+        let mut store = TestStore::default();
+        let mut run_round =
+            |delay_ms| store.run_round(Slowness::Syncs, (delay_ms, 0), &[Some((2, 0)); 2]);
+        for _ in 0..3 {
+            assert!((0..50).any(|_| run_round(500).is_some()));
+            assert_eq!((0..50).filter(|_| run_round(2).is_some()).count(), 39);
         }
     }
 }

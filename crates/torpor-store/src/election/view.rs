@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use torpor_proto::NodeId;
 use torpor_proto::check::{Health, LinkState, Probation};
 use torpor_proto::region::RegionDescriptor;
+use torpor_proto::slowness::SlownessEvidence;
 
 use crate::liveness::Liveness;
 
@@ -46,7 +47,9 @@ impl VoterSet {
             Some(status) if !status.health.can_follow() => LeaderEligibility::Down,
             Some(status) if status.health != Health::Healthy || is_slow => LeaderEligibility::Unfit,
             Some(status) => {
-                status.probation.map_or(LeaderEligibility::Fit, LeaderEligibility::OnProbation)
+                let is_slow = status.slowness_evidence >= Some(SlownessEvidence::Earlier);
+                let probation = status.probation.max(is_slow.then_some(Probation::AfterStall));
+                probation.map_or(LeaderEligibility::Fit, LeaderEligibility::OnProbation)
             }
             None if links().any(|link| link == Some(LinkState::Unhealthy)) => {
                 LeaderEligibility::Unfit
@@ -72,6 +75,7 @@ pub(crate) enum LeaderEligibility {
 struct PeerView {
     store: NodeId,
     eligibility: LeaderEligibility,
+    was_slow: bool,
     /// This store would be a better leader.
     is_replaceable: bool,
     /// This store's own link to it.
@@ -107,6 +111,7 @@ pub(super) enum Step {
 pub(crate) struct View {
     store: NodeId,
     eligibility: LeaderEligibility,
+    was_slow: bool,
     /// The other voters, and then the moving store.
     peers: SmallVec<[PeerView; 3]>,
     other_voter_count: usize,
@@ -114,6 +119,8 @@ pub(crate) struct View {
 
 impl View {
     pub(super) fn judge_voters(set: &VoterSet, liveness: &Liveness) -> Self {
+        let was_slow =
+            |store| liveness.find_status(store).is_some_and(|it| it.slowness_evidence.is_some());
         let judge_peer = |store| {
             let (eligibility, neighbor) =
                 (set.judge_store(store, liveness), liveness.find_answering(store));
@@ -130,6 +137,7 @@ impl View {
             PeerView {
                 store,
                 eligibility,
+                was_slow: was_slow(store),
                 is_replaceable: (eligibility == LeaderEligibility::Down
                     && !liveness.may_be_isolated)
                     || (eligibility == LeaderEligibility::Unfit && is_better),
@@ -148,6 +156,7 @@ impl View {
         Self {
             store,
             eligibility: set.judge_store(store, liveness),
+            was_slow: was_slow(store),
             peers: stores.filter(|peer| *peer != store).map(judge_peer).collect(),
             other_voter_count: set.voters.iter().filter(|voter| **voter != store).count(),
         }
@@ -227,16 +236,16 @@ impl View {
     /// Counts the voters, other than `excluded`, whose turn precedes this store's. Among equally fit ones
     /// the preferred leader is first. A hash breaks ties, which spreads a failed store's regions evenly.
     pub(super) fn get_rank(&self, region: &RegionDescriptor, excluded: [Option<NodeId>; 2]) -> u32 {
-        let get_order = |store: NodeId, eligibility| {
+        let get_order = |store: NodeId, eligibility, was_slow| {
             let seed = region.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ u64::from(store.0);
             let hash = (seed ^ (seed >> 31)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-            (eligibility, store != region.voters[0].store, hash, store)
+            (eligibility, was_slow, store != region.voters[0].store, hash, store)
         };
-        let own_order = get_order(self.store, self.eligibility);
+        let own_order = get_order(self.store, self.eligibility, self.was_slow);
         let is_earlier = |voter: &&PeerView| {
             voter.link.is_some()
                 && !excluded.contains(&Some(voter.store))
-                && get_order(voter.store, voter.eligibility) < own_order
+                && get_order(voter.store, voter.eligibility, voter.was_slow) < own_order
         };
         self.list_other_voters().filter(is_earlier).count() as u32
     }
@@ -288,6 +297,7 @@ mod tests {
             probation: has_fact("probation", store).then_some(Probation::AfterAbsence),
             has_late_commits: false,
             slowness: None,
+            slowness_evidence: None,
             has_slow_disk: false,
             awaits_resuming_member: false,
             links: STORES.into_iter().filter_map(|to| get_link(store, to)).collect(),

@@ -136,8 +136,9 @@ impl Reader<'_> {
     /// Writes that are read and then left out also count, which bounds the time of the task.
     fn read_changes(&mut self, interval: &Interval) -> ChangePage {
         let Interval { ref range, from, to, newest_commit_ts, .. } = *interval;
-        let (shard, last_ts) = (self.selection.filter.shard, to.min(newest_commit_ts));
-        let page = self.engine.read_changes(range, shard, from, last_ts, self.remaining_bytes);
+        let (filter, last_ts) = (&self.selection.filter, to.min(newest_commit_ts));
+        let page =
+            self.engine.read_filtered_changes(range, filter, from, last_ts, self.remaining_bytes);
         let mutations = page.writes.iter().flat_map(|write| &write.mutations);
         let excess_sizes =
             mutations.map(|it| it.count_bytes().saturating_sub(MAX_COUNTED_MUTATION_BYTES));

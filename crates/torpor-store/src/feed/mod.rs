@@ -34,8 +34,6 @@ use crate::{Counter, Tuning};
 const MAX_SUBSCRIPTIONS: usize = 1024;
 /// The ranges of a named feed are within this size, and only `MAX_SUBSCRIPTIONS` bounds their memory.
 const MAX_UNCOUNTED_RANGE_BYTES: usize = 128 << 10;
-/// Of all other feeds together. It holds the largest ranges three times.
-const MAX_TOTAL_RANGE_BYTES: usize = 100 << 20;
 const MIN_SLOW_START_FEEDS: f32 = 12.0;
 /// A subscription that has not been polled for this long is dropped.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -107,17 +105,20 @@ impl Feeds {
         });
     }
 
-    fn check_capacity(&self, added: &Subscription) -> Result<(), Error> {
+    pub fn count_range_bytes(&self) -> usize {
+        self.subscriptions.values().map(|subscription| subscription.range_bytes).sum()
+    }
+
+    fn check_capacity(&self, added: &Subscription, tuning: &Tuning) -> Result<(), Error> {
+        let max_bytes = tuning.max_feed_range_bytes;
         let count_bytes =
             |it: &Subscription| it.range_bytes.saturating_sub(MAX_UNCOUNTED_RANGE_BYTES);
         let others = self.subscriptions.values().filter(|it| it.is_reserved == added.is_reserved);
         let range_bytes: usize = others.clone().chain([added]).map(count_bytes).sum();
         let cause = if others.count() >= MAX_SUBSCRIPTIONS {
             format!("the store already serves {MAX_SUBSCRIPTIONS} feeds")
-        } else if range_bytes > MAX_TOTAL_RANGE_BYTES {
-            format!(
-                "the key ranges of the store's feeds would exceed {MAX_TOTAL_RANGE_BYTES} bytes"
-            )
+        } else if range_bytes > max_bytes {
+            format!("the key ranges of the store's feeds would exceed {max_bytes} bytes")
         } else {
             return Ok(());
         };
@@ -127,6 +128,7 @@ impl Feeds {
     fn admit_poll(
         &mut self,
         poll: &mut FeedPoll,
+        tuning: &Tuning,
         now: MonotonicTime,
     ) -> Result<&mut Subscription, Error> {
         let id = poll.subscription;
@@ -134,9 +136,9 @@ impl Feeds {
             let (ranges, filter) = (mem::take(&mut poll.ranges), mem::take(&mut poll.filter));
             let subscription =
                 Subscription::new(Selection { ranges, filter }, poll.is_reserved, now);
-            self.check_capacity(&subscription).or_else(|_| {
+            self.check_capacity(&subscription, tuning).or_else(|_| {
                 self.drop_unpolled_subscriptions(FULL_STORE_SUBSCRIPTION_TIMEOUT, now);
-                self.check_capacity(&subscription)
+                self.check_capacity(&subscription, tuning)
             })?;
             self.subscriptions.insert(id, subscription);
         }
@@ -187,13 +189,15 @@ impl Context {
 
 impl Worker {
     pub(crate) fn handle_feed_poll(&mut self, token: Token, mut poll: FeedPoll) {
-        let (id, is_immediate) = (poll.subscription, poll.is_immediate);
+        let (id, mut is_immediate) = (poll.subscription, poll.is_immediate);
         if self.context.env.liveness.status.health == Health::Stopping {
             let message = format!("store {} is stopping", self.context.env.config.store);
             return self.context.output.reply(token, Err(Error::Unavailable(message)));
         }
-        match self.context.feeds.admit_poll(&mut poll, self.context.env.now) {
+        let env = &self.context.env;
+        match self.context.feeds.admit_poll(&mut poll, &env.config.tuning, env.now) {
             Ok(subscription) => {
+                is_immediate |= subscription.is_poll_late(self.context.env.get_rounds(1));
                 subscription.apply_poll(poll, &self.replicas, &self.context.env.engine);
                 subscription.poll_state = PollState::AwaitingRound(token);
             }
@@ -302,10 +306,16 @@ mod tests {
             max_frame_bytes: None,
             is_reserved: false,
         };
-        feeds.admit_poll(&mut poll, MonotonicTime(create_time(0).0 - 1000 * pause_ms)).unwrap();
+        feeds
+            .admit_poll(
+                &mut poll,
+                &Tuning::default(),
+                MonotonicTime(create_time(0).0 - 1000 * pause_ms),
+            )
+            .unwrap();
         (0..pause_ms / 100).for_each(|_| feeds.record_round(create_time(0)));
         poll.sequence = 1;
-        let subscription = feeds.admit_poll(&mut poll, create_time(0)).unwrap();
+        let subscription = feeds.admit_poll(&mut poll, &Tuning::default(), create_time(0)).unwrap();
         subscription.update_liveness();
         subscription
     }
@@ -321,7 +331,7 @@ mod tests {
         let feeds = Feeds { subscriptions, ..Feeds::default() };
         for is_reserved in [false, true] {
             assert_eq!(
-                feeds.check_capacity(&create_subscription(is_reserved)).is_ok(),
+                feeds.check_capacity(&create_subscription(is_reserved), &Tuning::default()).is_ok(),
                 is_reserved
             );
         }
@@ -358,7 +368,10 @@ mod tests {
                 SubscriptionId(feeds.subscriptions.len() as u64),
                 create_subscription(range_count),
             );
-            feeds.check_capacity(&added).map(|()| feeds.subscriptions.insert(id, added)).is_ok()
+            feeds
+                .check_capacity(&added, &Tuning::default())
+                .map(|()| feeds.subscriptions.insert(id, added))
+                .is_ok()
         });
         assert_eq!(results, [true, true, true, false, true]);
     }

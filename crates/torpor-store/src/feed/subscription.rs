@@ -100,6 +100,9 @@ pub(super) struct Subscription {
     pub is_reserved: bool,
     pub next_sequence: u64,
     pub last_poll_at: MonotonicTime,
+    poll_arrival_time: MonotonicTime,
+    /// Between the arrivals of the latest two polls.
+    poll_interval: Duration,
     pub poll_state: PollState,
     /// The frame under construction.
     pub frame: FeedFrame,
@@ -150,6 +153,8 @@ impl Subscription {
             is_reserved,
             next_sequence: 0,
             last_poll_at: now,
+            poll_arrival_time: now,
+            poll_interval: Duration::ZERO,
             poll_state: PollState::Answered,
             frame: FeedFrame::default(),
             frame_bytes: 0,
@@ -198,6 +203,16 @@ impl Subscription {
         (self.is_poll_immediate, self.max_frame_bytes) = (poll.is_immediate, poll.max_frame_bytes);
         self.next_sequence += 1;
         self.last_poll_at = now;
+        self.poll_interval = now - std::mem::replace(&mut self.poll_arrival_time, now);
+    }
+
+    /// Returns whether the latest poll has missed a round, and so should not wait for another.
+    ///
+    /// A consumer has one poll at a time. If encoding, sending and decoding the frames takes a share `u`
+    /// of the time, each wait lengthens the poll interval by `1 / (1 - u)` times its own duration. The rule
+    /// uses arrival times, on which all workers agree, because a store's frame waits for all of them.
+    pub fn is_poll_late(&self, round_interval: Duration) -> bool {
+        self.poll_interval >= round_interval * 3 / 2
     }
 
     pub fn update_busy_flag(&mut self, tuning: &Tuning) {

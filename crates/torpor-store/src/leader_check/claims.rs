@@ -87,6 +87,9 @@ impl Replica {
         let region = self.get_region_id();
         let Some(claim) = claim.filter(|claim| claim.recipient == self.id) else {
             if self.get_claimant() == Some(from) {
+                if let Activity::Awake(awake) = &mut self.activity {
+                    awake.withdrawn_term = awake.group.get_term();
+                }
                 // In this order the former leader has no rank, so it adds no delay.
                 self.postpone_campaign(context.env.config.tuning.election_duration, context);
                 // A leader that has closed its gate still leads, and would otherwise count this store's rounds.

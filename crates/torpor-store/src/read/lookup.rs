@@ -15,6 +15,7 @@ use torpor_engine::{CachedEngine, Engine, HistoryBounds, Version};
 
 /// A scan returns after this many keys, so that deleted keys cannot make one page slow.
 const MAX_VISITED_KEYS: usize = 100_000;
+pub(crate) const MAX_SHORT_SCAN_KEYS: usize = 512;
 /// Selecting a key by shard costs a get, which takes as long as this many steps of a scan.
 const SHARD_LOOKUP_COST: usize = 4;
 /// A read of more keys always goes to a task, so that it does not delay the worker.
@@ -22,8 +23,38 @@ const MAX_INLINE_KEYS: usize = 16;
 /// A scan costs as much as ten gets, and can skip a few hundred keys before it misses.
 const MAX_INLINE_SCANS_PER_BATCH: usize = 8;
 
+/// Bounds the work of one read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ScanLimit {
+    /// A scan that exceeds it has no response, and starts again with `Long`.
+    Short,
+    /// For a background scan beside foreground work, which would wait while a large response is sent.
+    Background,
+    Long,
+}
+
+impl ScanLimit {
+    fn is_reached(self, visited_count: usize, byte_count: usize) -> bool {
+        let (max_visited_count, max_byte_count) = match self {
+            Self::Short => (MAX_SHORT_SCAN_KEYS, 128 << 10),
+            Self::Background => (1000, 256 << 10),
+            Self::Long => (MAX_VISITED_KEYS, MAX_READ_BYTES),
+        };
+        visited_count >= max_visited_count || byte_count >= max_byte_count
+    }
+}
+
+pub(crate) struct LookupResult {
+    pub response: Result<ReadResponse, Error>,
+    /// The keys that a scan has visited, or their equivalent.
+    pub visited_count: usize,
+    /// The scan has stopped at [`ScanLimit::Short`], before its row limit.
+    pub is_incomplete: bool,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Lookup {
+    pub scan_limit: ScanLimit,
     pub target: ReadTarget,
     /// `None` reads the newest version.
     pub read_ts: Option<Timestamp>,
@@ -38,11 +69,18 @@ pub(crate) struct Lookup {
 struct Page {
     response: ReadResponse,
     row_limit: usize,
+    scan_limit: ScanLimit,
     byte_count: usize,
     visited_count: usize,
 }
 
 impl Page {
+    fn is_incomplete(&self) -> bool {
+        self.scan_limit == ScanLimit::Short
+            && self.response.last_covered_key.is_some()
+            && self.response.rows.len() < self.row_limit
+    }
+
     /// Returns whether the page can take more.
     fn add(&mut self, key: Key, version: Option<Version>) -> bool {
         self.visited_count += 1;
@@ -50,8 +88,7 @@ impl Page {
         let live = version.and_then(|version| Some((version.value?, version.commit_ts)));
         self.byte_count += live.as_ref().map_or(0, |(value, _)| key.len() + value.len());
         let is_full = self.response.rows.len() + usize::from(live.is_some()) >= self.row_limit
-            || self.byte_count >= MAX_READ_BYTES
-            || self.visited_count >= MAX_VISITED_KEYS;
+            || self.scan_limit.is_reached(self.visited_count, self.byte_count);
         // The first clone of a key allocates, so only the last key is cloned.
         self.response.last_covered_key = is_full.then(|| key.clone());
         self.response.rows.extend(live.map(|(value, commit_ts)| Row {
@@ -105,6 +142,7 @@ impl Lookup {
     pub fn new(target: ReadTarget, store: NodeId) -> Self {
         Self {
             target,
+            scan_limit: ScanLimit::Long,
             read_ts: None,
             overlay: BTreeMap::new(),
             partition_hashes: BTreeMap::new(),
@@ -146,6 +184,10 @@ impl Lookup {
         }
     }
 
+    pub fn is_scan(&self) -> bool {
+        matches!(self.target, ReadTarget::Scan { .. })
+    }
+
     pub fn has_few_keys(&self) -> bool {
         matches!(&self.target, ReadTarget::Keys(keys) if keys.len() <= MAX_INLINE_KEYS)
     }
@@ -168,28 +210,34 @@ impl Lookup {
                     && *scan_count < MAX_INLINE_SCANS_PER_BATCH =>
             {
                 *scan_count += 1;
-                let mut page = self.start_page(row_limit as usize);
+                let mut page =
+                    Page { scan_limit: ScanLimit::Short, ..self.start_page(row_limit as usize) };
                 let add_row = &mut |key, version| page.add(key, Some(version));
                 engine.scan_cached(range, self.get_upper_ts(), is_reverse, add_row).ok()?;
-                Some(self.check_response(page.response, engine))
+                (!page.is_incomplete()).then(|| self.check_response(page.response, engine))
             }
             _ => None,
         }
     }
 
-    /// Also returns the number of keys that the read has visited without returning them, or their equivalent.
-    pub fn run(&self, engine: &dyn Engine) -> (Result<ReadResponse, Error>, usize) {
-        let (response, skipped_count) = match &self.target {
+    pub fn run(&self, engine: &dyn Engine) -> LookupResult {
+        let (response, visited_count, is_incomplete) = match &self.target {
             ReadTarget::Keys(keys) => {
                 let get = |key: &Key| Ok::<_, Infallible>(engine.get(key, self.get_upper_ts()));
                 let Ok(response) = self.read_keys(keys, get);
-                (response, 0)
+                (response, 0, false)
             }
             ReadTarget::Scan { range, is_reverse, row_limit, .. } => {
-                self.scan(engine, range, *is_reverse, *row_limit as usize)
+                let page = self.scan(engine, range, *is_reverse, *row_limit as usize);
+                let is_incomplete = page.is_incomplete();
+                (page.response, page.visited_count, is_incomplete)
             }
         };
-        (self.check_response(response, engine), skipped_count)
+        LookupResult {
+            response: self.check_response(response, engine),
+            visited_count,
+            is_incomplete,
+        }
     }
 
     fn check_response(
@@ -211,7 +259,7 @@ impl Lookup {
         let (read_ts, store) = (self.read_ts, self.store);
         let response =
             ReadResponse { rows: Default::default(), last_covered_key: None, read_ts, store };
-        Page { response, row_limit, byte_count: 0, visited_count: 0 }
+        Page { response, row_limit, scan_limit: self.scan_limit, byte_count: 0, visited_count: 0 }
     }
 
     fn read_keys<E>(
@@ -235,7 +283,7 @@ impl Lookup {
         range: &KeyRange,
         is_reverse: bool,
         row_limit: usize,
-    ) -> (ReadResponse, usize) {
+    ) -> Page {
         let mut page = self.start_page(row_limit.min(MAX_READ_KEYS));
         // The next key of the overlay is last.
         let mut overlay = Vec::from_iter(&self.overlay);
@@ -257,7 +305,7 @@ impl Lookup {
             }
             page.add(key, version)
         };
-        engine.scan(range, self.get_upper_ts(), is_reverse, &mut |key, version| {
+        let visit = &mut |key: Key, version| {
             let is_before =
                 |(next, _): &mut (&Key, _)| if is_reverse { **next > key } else { **next < key };
             while let Some((earlier_key, locked)) = overlay.pop_if(is_before) {
@@ -267,13 +315,17 @@ impl Lookup {
             }
             let locked = overlay.pop_if(|(next, _)| **next == key).map(|(_, locked)| locked);
             add_row(&mut page, key, apply_overlay(Some(version), locked))
-        });
+        };
+        // The engine takes a page of this size for a short scan, which may be repeated.
+        match self.scan_limit == ScanLimit::Background && !is_reverse {
+            true => engine.scan_uncached(range, self.get_upper_ts(), visit),
+            false => engine.scan(range, self.get_upper_ts(), is_reverse, visit),
+        }
         while page.response.last_covered_key.is_none()
             && let Some((key, locked)) = overlay.pop()
         {
             add_row(&mut page, key.clone(), apply_overlay(None, Some(locked)));
         }
-        let skipped_count = page.visited_count - page.response.rows.len();
-        (page.response, skipped_count)
+        page
     }
 }

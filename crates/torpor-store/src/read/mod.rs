@@ -24,7 +24,7 @@ use torpor_proto::txn::{AttemptId, Mutation, find_mutation, slice_mutations};
 use torpor_proto::{Error, MonotonicTime, RegionId, Term, Timestamp, cpu_cache};
 
 pub(crate) use self::checksum::{check_checksum_request, compute_checksum};
-pub(crate) use self::lookup::{Lookup, check_history};
+pub(crate) use self::lookup::{Lookup, MAX_SHORT_SCAN_KEYS, ScanLimit, check_history};
 pub(crate) use self::read_index::{DeferredRead, IndexRequester, hash_key};
 pub(crate) use self::recovery_guard::PlacementContact;
 use crate::Counter;

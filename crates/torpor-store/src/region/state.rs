@@ -12,6 +12,7 @@ use thin_vec::ThinVec;
 use torpor_proto::measured_size::{MeasuredSize, saturate_to_u32};
 use torpor_proto::message::DataSummary;
 use torpor_proto::region::RegionDescriptor;
+use torpor_proto::table::CommittedTable;
 use torpor_proto::txn::{
     AttemptId, CommittedWrite, ContentHash, Mutation, Outcome, RecordedOutcome, RetryKey,
     RetryRecord, find_mutation,
@@ -63,6 +64,12 @@ pub(crate) enum Command {
         write: Arc<CommittedWrite>,
         next_expiry_ms: Option<u64>,
     },
+    /// Commits the transactions of a table, with the retry record of its request.
+    Table {
+        table: Arc<CommittedTable>,
+        retry_key: RetryKey,
+        content_hash: ContentHash,
+    },
     /// Replaces `Write`, whose encoding it holds after a marker. It stays the last variant.
     #[cfg(feature = "test-next-version")]
     NextVersionWrite(String, Bytes),
@@ -82,6 +89,7 @@ enum CommandKind {
     Push,
     ResolveAdds,
     Expire,
+    Table,
 }
 
 impl Command {
@@ -111,6 +119,8 @@ pub(crate) struct Effects {
     /// Also set by a lock that only read, so that later writers commit above it.
     pub commit_ts: Option<Timestamp>,
     pub write: Option<Arc<CommittedWrite>>,
+    /// `commit_ts` is that of its last transaction.
+    pub table: Option<Arc<CommittedTable>>,
     pub record: Option<RetryRecord>,
     pub change: Option<Box<Change>>,
 }
@@ -141,12 +151,24 @@ impl Effects {
         Self::for_commit(commit_ts, Some(write), Some(record))
     }
 
+    pub fn for_table(table: Arc<CommittedTable>, key: RetryKey, content_hash: ContentHash) -> Self {
+        let commit_ts = table.get_last_ts();
+        let outcome = RecordedOutcome::new(Outcome::Committed(commit_ts), Some(content_hash));
+        let record = RetryRecord { key, recorded_ts: commit_ts, outcome };
+        Self { table: Some(table), ..Self::for_commit(commit_ts, None, Some(record)) }
+    }
+
+    /// Returns the lowest timestamp at which the command commits anything.
+    pub fn get_first_commit_ts(&self) -> Option<Timestamp> {
+        self.table.as_ref().map(|table| table.first_ts).or(self.commit_ts)
+    }
+
     pub fn for_commit(
         commit_ts: Timestamp,
         write: Option<Arc<CommittedWrite>>,
         record: Option<RetryRecord>,
     ) -> Self {
-        Self { commit_ts: Some(commit_ts), write, record, change: None }
+        Self { commit_ts: Some(commit_ts), write, record, ..Self::default() }
     }
 }
 
@@ -205,6 +227,9 @@ impl RegionState {
             #[cfg(feature = "test-next-version")]
             Command::NextVersionWrite(_, write) => {
                 return self.apply(codec::decode_shared(&write).expect("it encodes a command"));
+            }
+            Command::Table { table, retry_key, content_hash } => {
+                Effects::for_table(table, retry_key, content_hash)
             }
             Command::Record(record) => Effects::for_commit(record.recorded_ts, None, Some(record)),
             Command::Expire { write, next_expiry_ms } => {
@@ -266,6 +291,14 @@ impl RegionState {
         let Some(commit_ts) = effects.commit_ts else { return };
         let summary = &mut self.summary;
         summary.newest_commit_ts = summary.newest_commit_ts.max(commit_ts);
+        if let Some(table) = &effects.table {
+            let byte_count = table.summary.byte_count;
+            match table.is_measured {
+                true => summary.measured.add_live_bytes(byte_count),
+                false => summary.written_bytes = summary.written_bytes.saturating_add(byte_count),
+            }
+            table.summary.min_deadline_ms.into_iter().for_each(|it| summary.add_deadline(it));
+        }
         for mutation in effects.write.iter().flat_map(|write| &write.mutations) {
             if let Some(expiry) = mutation.get_expiry() {
                 summary.add_deadline(expiry.deadline_ms);

@@ -5,6 +5,7 @@ use torpor_proto::LogIndex;
 
 use super::{Activity, Replica};
 use crate::Counter;
+use crate::feed::RecentWrites;
 use crate::txn::Pipeline;
 use crate::worker::Context;
 
@@ -71,10 +72,10 @@ impl Replica {
         }
         // A pull's source may lack this entry. Its chunks could then restore a version whose deletion
         // has been collected here, or write to keys that this replica no longer holds.
-        if effects.write.is_some() || effects.change.is_some() {
+        if effects.write.is_some() || effects.table.is_some() || effects.change.is_some() {
             context.abandon_pull(region);
         }
-        if let Some(commit_ts) = effects.commit_ts {
+        if let Some(commit_ts) = effects.get_first_commit_ts() {
             assert!(
                 commit_ts > self.resolved_ts,
                 "entry {index} of region {region} commits at {commit_ts:?}, which is not above the \
@@ -88,7 +89,12 @@ impl Replica {
         if let (Some(write), Activity::Awake(awake)) = (&effects.write, &mut self.activity) {
             awake.recent_writes.insert(write);
         }
+        if let (Some(table), Activity::Awake(awake)) = (&effects.table, &mut self.activity) {
+            awake.recent_writes = RecentWrites::new(self.state.summary.newest_commit_ts);
+            context.expiries.record_table(region, table);
+        }
         context.output.engine_batch.writes.extend(effects.write);
+        context.output.engine_batch.tables.extend(effects.table);
         context.output.engine_batch.retry_records.extend(effects.record);
         effects.change.map(|change| self.handle_change(index, *change, context)).is_some()
     }

@@ -121,6 +121,7 @@ impl Replica {
             commit_progress: (applied_index, context.env.running_time),
             uncommitted_rounds: Default::default(),
             deferred_transfer: None,
+            withdrawn_term: Default::default(),
             catch_up: None,
             rejecting_voters: ThinVec::new(),
             empty_entry_count: self.get_empty_entry_count(),

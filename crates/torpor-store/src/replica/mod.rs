@@ -164,6 +164,8 @@ pub(crate) struct Awake {
     pub deferred_transfer: Option<Box<(ReplicaId, RaftMessage)>>,
     /// The voters that have called the current campaign outdated.
     pub rejecting_voters: ThinVec<Peer>,
+    /// The term of the latest claim that a leader has withdrawn.
+    pub withdrawn_term: Term,
     pub catch_up: Option<CatchUp>,
     /// As in [`Hibernated`].
     pub empty_entry_count: u8,

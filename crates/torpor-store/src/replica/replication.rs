@@ -108,6 +108,7 @@ impl Replica {
         if (term, leader) == previous {
             return result;
         }
+        let has_led = term == awake.withdrawn_term || term <= self.get_applied().term;
         if self.is_leader() {
             self.leave_leader_role(context);
         }
@@ -120,7 +121,7 @@ impl Replica {
         } else if let Some(leader) = leader.and_then(|leader| self.find_replica(leader))
             && context.env.liveness.is_answering(leader.store)
             // The queued appends of a stalled leader still arrive after it has stepped down.
-            && (term > self.get_applied().term || context.env.liveness.find_probation(leader.store) != Some(Probation::AfterStall))
+            && (!has_led || context.env.liveness.find_probation(leader.store) != Some(Probation::AfterStall))
         {
             self.await_claim(context.env.config.tuning.get_response_timeout(), context);
         } else if term > previous.0 {

@@ -20,6 +20,7 @@ impl Proposal {
     fn get_hold(&self) -> Hold {
         match self {
             Self::Commit(_)
+            | Self::Table(_)
             | Self::RecordOutcome(_)
             | Self::Expire(_)
             | Self::FindOutcome { .. } => Hold::Nothing,
@@ -50,6 +51,7 @@ impl Proposal {
     fn holds_other_keys(&self) -> bool {
         match self {
             Self::Commit(_)
+            | Self::Table(_)
             | Self::RecordOutcome(_)
             | Self::Expire(_)
             | Self::FindOutcome { .. } => false,

@@ -16,6 +16,7 @@ mod locks;
 mod pipeline;
 mod prefetch;
 mod proposer;
+mod table;
 mod validation;
 mod validation_budget;
 
@@ -38,6 +39,7 @@ use self::pipeline::Waiter;
 pub(crate) use self::prefetch::Prefetch;
 use self::prefetch::Prefetched;
 use self::proposer::Proposer;
+pub(crate) use self::table::TableProposal;
 pub(crate) use self::validation_budget::ValidationBudget;
 use crate::internal::DecisionAnswer;
 use crate::io::Token;
@@ -47,6 +49,7 @@ use crate::worker::{Context, TimestampRequestId};
 
 pub(crate) enum Proposal {
     Commit(Box<Txn>),
+    Table(Box<TableProposal>),
     Lock(Box<LockRequest>),
     RecordOutcome(Box<OutcomeRequest>),
     Reserve(Box<ReserveRequest>),
@@ -69,6 +72,7 @@ impl Proposal {
     fn get_identity(&self) -> TxnIdentity {
         match self {
             Self::Commit(txn) => txn.get_identity(),
+            Self::Table(table) => table.request.txn.get_identity(),
             Self::Lock(request) => request.part.get_identity(),
             Self::RecordOutcome(it) => {
                 TxnIdentity { first_try_ms: it.key.first_try_ms, id: it.key.id }
@@ -85,6 +89,7 @@ impl Proposal {
     fn get_retry_key(&self) -> Option<RetryKey> {
         match self {
             Self::Commit(txn) => Some(txn.get_retry_key()),
+            Self::Table(table) => Some(table.request.txn.get_retry_key()),
             Self::Lock(request) => request.get_retry_key(),
             Self::RecordOutcome(request) => Some(request.key.clone()),
             Self::FindOutcome { query, .. } => Some(query.0.clone()),
@@ -95,6 +100,7 @@ impl Proposal {
     fn get_txn(&self) -> Option<&Txn> {
         match self {
             Self::Commit(txn) => Some(txn),
+            Self::Table(table) => Some(&table.request.txn),
             Self::Lock(request) => Some(&request.part),
             Self::RecordOutcome(_)
             | Self::Reserve(_)
@@ -107,6 +113,7 @@ impl Proposal {
         let range = &state.descriptor.range;
         match self {
             Self::Commit(txn) => txn.is_within(range),
+            Self::Table(table) => Txn::is_within(&table.request.txn, range),
             // After a merge, one attempt's lock must not pass for its lock of the other part.
             Self::Lock(request) => {
                 state.has_range_of(request.epoch) && request.part.is_within(range)
@@ -118,12 +125,17 @@ impl Proposal {
         }
     }
 
+    fn count_extra_timestamps(&self) -> u64 {
+        if let Self::Table(table) = self { table.count_extra_timestamps() } else { 0 }
+    }
+
     /// Returns how full a voter's disk may be, or `None` if the proposal stores no row.
     fn get_max_disk_state(&self) -> Option<DiskState> {
         if matches!(self, Self::Expire(_)) {
             return Some(DiskState::Full);
         }
-        let has_puts = self.get_txn()?.mutations.iter().any(|it| !it.is_deletion());
+        let has_puts = matches!(self, Self::Table(_))
+            || self.get_txn()?.mutations.iter().any(|it| !it.is_deletion());
         Some(if has_puts { DiskState::Normal } else { DiskState::Full })
     }
 }
@@ -131,7 +143,9 @@ impl Proposal {
 impl Replica {
     fn can_propose(&mut self) -> bool {
         !self.state.is_frozen()
-            && self.get_pipeline().is_some_and(|it| !it.administration.is_blocking())
+            && self
+                .get_pipeline()
+                .is_some_and(|it| !it.administration.is_blocking() && it.table_index.is_none())
     }
 
     /// Runs `action` if the replica can append, and then whatever the lock table has granted.
@@ -191,6 +205,7 @@ impl Replica {
     fn admit(&mut self, proposal: &Proposal, context: &mut Context) -> Result<(), Error> {
         match proposal {
             Proposal::Commit(txn) => txn.validate()?,
+            Proposal::Table(table) => table.request.validate()?,
             Proposal::Reserve(request) => ReadTarget::Keys(request.keys.clone()).validate()?,
             Proposal::Lock(_)
             | Proposal::RecordOutcome(_)
@@ -245,6 +260,11 @@ impl Replica {
         let Prefetch { submission, results, meter, .. } = prefetch;
         context.validation_budget.charge_meter(meter);
         self.submit(Submission { prefetched: Some(results), ..submission }, context);
+    }
+
+    pub(crate) fn has_reservation(&self, owner: TxnId) -> bool {
+        let Activity::Awake(awake) = &self.activity else { return false };
+        awake.pipeline.as_ref().is_some_and(|it| it.table.find_grant(owner).is_some())
     }
 
     pub(crate) fn release_reservation(

@@ -89,6 +89,11 @@ impl KeyCounts {
 }
 
 impl Queued {
+    fn count_tables(&self) -> usize {
+        let Self::Proposal { submission, .. } = self else { return 0 };
+        usize::from(matches!(submission.proposal, Proposal::Table(_)))
+    }
+
     fn list_keys(&self) -> impl Iterator<Item = &Key> {
         let mutations = match self {
             Self::Proposal {
@@ -116,6 +121,9 @@ pub(crate) struct Pipeline {
     /// Ascending by index.
     pub(super) waiters: VecDeque<(LogIndex, Waiter)>,
     pub(super) keys: KeyCounts,
+    queued_table_count: usize,
+    /// Of the unapplied table, which no other proposal may follow.
+    pub(super) table_index: Option<LogIndex>,
     pub(super) prefetch_guards: PrefetchGuards,
     /// The locks as of the end of the log.
     pub(super) locks: BTreeMap<AttemptId, LeaderLock>,
@@ -143,6 +151,8 @@ impl Pipeline {
             unapplied: VecDeque::new(),
             waiters: VecDeque::new(),
             keys: KeyCounts::default(),
+            queued_table_count: 0,
+            table_index: None,
             prefetch_guards: PrefetchGuards::default(),
             locks: BTreeMap::new(),
             deferred: DeferredResolutions::new(now),
@@ -220,6 +230,7 @@ impl Pipeline {
     /// cannot: its coordinator has not asked for a commit timestamp yet.
     pub fn has_writes_in_flight(&self, scope: ReadScope) -> bool {
         match scope {
+            _ if self.queued_table_count > 0 || self.table_index.is_some() => true,
             ReadScope::KeyHash(hash) => self.keys.0.contains_key(&hash),
             ReadScope::Barrier => !self.keys.0.is_empty(),
         }
@@ -235,6 +246,7 @@ impl Pipeline {
 
     pub(super) fn enqueue(&mut self, queued: Queued) {
         self.keys.add(queued.list_keys());
+        self.queued_table_count += queued.count_tables();
         self.queue.push_back(queued);
     }
 
@@ -248,6 +260,7 @@ impl Pipeline {
             Queued::Read(_) => expected_request_id.is_none(),
         })?;
         self.keys.remove(queued.list_keys());
+        self.queued_table_count -= queued.count_tables();
         Some(queued)
     }
 
@@ -264,11 +277,13 @@ impl Pipeline {
         while let Some(entry) = self.unapplied.pop_front_if(|entry| entry.index <= applied_index) {
             self.keys.remove(entry.list_keys());
         }
+        self.table_index.take_if(|index| *index <= applied_index);
         Some(self.waiters.pop_front_if(|(index, _)| *index <= applied_index)?.1)
     }
 
     pub(super) fn take_unappended_waiters(&mut self) -> Vec<Waiter> {
         self.waiting_tries.clear();
+        self.queued_table_count = 0;
         let submissions = self.table.take_unlogged().into_iter();
         let mut waiters = Vec::from_iter(submissions.map(|(it, _)| Waiter::for_failure(it.token)));
         waiters.extend(self.counters.take_waiters().map(Waiter::for_failure));

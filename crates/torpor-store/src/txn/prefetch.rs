@@ -19,7 +19,7 @@ use super::validation::{
     estimate_copy_cost, has_few_keys, has_few_lookups, is_condition_met, is_key_changed,
 };
 use super::validation_budget::CostMeter;
-use super::{CounterValue, Submission};
+use super::{CounterValue, Proposal, Submission};
 use crate::read::check_history;
 
 /// A scan passes one row in the time that the change index needs for this much history.
@@ -104,13 +104,18 @@ impl Prefetch {
 
     /// Ends at the first result that decides the validation whatever is written later.
     pub fn run(&mut self, engine: &dyn Engine) -> Result<(), Error> {
-        let (proposal, results) = (&self.submission.proposal, &mut self.results);
+        let (proposal, results) = (&mut self.submission.proposal, &mut self.results);
+        if let Proposal::Table(table) = proposal {
+            table.prefetch(engine, results)?;
+        }
         results.outcome = proposal.get_retry_key().and_then(|key| engine.get_outcome(&key));
         let Some(txn) = proposal.get_txn().filter(|_| results.outcome.is_none()) else {
             return Ok(());
         };
         let mut reader = StoredReader { engine, meter: &mut self.meter };
-        results.conflict = reader.find_stored_conflict(&txn.read_set, results.complete_ts)?;
+        if results.conflict.is_none() {
+            results.conflict = reader.find_stored_conflict(&txn.read_set, results.complete_ts)?;
+        }
         if results.conflict.is_none() {
             results.failed_condition = reader.find_failed_condition(&txn.conditions)?;
             for (key, _) in list_adds(&txn.mutations) {
@@ -249,7 +254,6 @@ mod tests {
     use super::super::validation_budget::ValidationBudget;
     use super::*;
     use crate::Token;
-    use crate::txn::Proposal;
     use torpor_engine::{MemoryEngine, WriteBatch};
 
     /// Prefetches the keys of 20 true conditions, whose stored values have `value_bytes` each.

@@ -74,6 +74,9 @@ impl Proposer<'_> {
             }
             _ => {
                 let holder = TimestampRequester::Leader(self.descriptor.id);
+                for _ in 0..submission.proposal.count_extra_timestamps() {
+                    self.context.output.timestamp_requests.request(holder);
+                }
                 let request_id =
                     needs_timestamp.then(|| self.context.output.timestamp_requests.request(holder));
                 self.pipeline.enqueue(Queued::Proposal { submission, request_id });
@@ -111,7 +114,10 @@ impl Proposer<'_> {
             Queued::Read(requester) => return self.wait_for_log(Waiter::Read(requester)),
         };
         // The round's barrier has promised that no write at or below `round_ts` follows.
-        let is_usable = timestamp > self.context.env.round_ts.max(self.pipeline.newest_commit_ts);
+        let first_ts = Timestamp(timestamp.0 - submission.proposal.count_extra_timestamps());
+        let is_usable = first_ts > self.context.env.round_ts.max(self.pipeline.newest_commit_ts)
+            // The timestamps of adjacent requests are consecutive only within one batch.
+            && first_ts >= self.context.env.batch_start_ts;
         match submission.proposal {
             Proposal::Lock(_) => self.execute(submission, timestamp),
             _ if self.has_logged_conflict(&submission.proposal) => self.submit(submission),
@@ -129,6 +135,7 @@ impl Proposer<'_> {
         self.pipeline.deferred.record_append(self.context.env.now);
         let admission = match &submission.proposal {
             Proposal::Commit(txn) => self.admit_commit(token, txn, timestamp, prefetched),
+            Proposal::Table(table) => self.admit_table(token, table, timestamp, prefetched),
             Proposal::Expire(it) => return self.append_expiry(it.0, it.1[0].key(), timestamp),
             Proposal::Lock(request) => self.admit_lock(token, request, prefetched),
             Proposal::RecordOutcome(request) => {
@@ -155,6 +162,7 @@ impl Proposer<'_> {
                 replace_adds(&mut txn.mutations, &counters);
                 self.append_commit(token, *txn, content_hash, timestamp)
             }
+            Proposal::Table(table) => self.append_table(token, *table, content_hash, timestamp),
             Proposal::Lock(request) => self.append_lock(token, *request, &counters),
             Proposal::RecordOutcome(request) => self.append_record(token, *request, timestamp),
             Proposal::FindOutcome { query, confirms_absence } => {
@@ -212,7 +220,7 @@ impl Proposer<'_> {
         }
     }
 
-    fn admit_commit(
+    pub fn admit_commit(
         &mut self,
         token: Token,
         txn: &Txn,

@@ -5,15 +5,19 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_flow::{
-    AdaptiveRateLimit, Admission, Cost, Permit, ResponseCostEstimator, Window, WorkClass,
-    classify_operation, measure_response,
+    AdaptiveRateLimit, Admission, Cost, Permit, ResponseCostEstimator, Window, WindowScale,
+    WorkClass, classify_request, measure_response,
 };
 use torpor_proto::check::Congestion;
-use torpor_proto::request::{ClientId, RegionRequest, Reply, Response};
+use torpor_proto::request::{RegionRequest, Reply, Response};
+use torpor_proto::requester::Requester;
 use torpor_proto::{Error, MonotonicTime};
 
+use super::background::BackgroundControl;
+use super::long_scans::LongScans;
 use super::{Context, Worker};
 use crate::io::Token;
+use crate::read::ScanLimit;
 use crate::{Counter, Tuning};
 use torpor_engine::FlushBacklog;
 
@@ -41,7 +45,7 @@ enum ClassState {
 /// Accompanies a request from its admission to its reply.
 pub(crate) struct AdmittedWork {
     permit: Permit,
-    client: ClientId,
+    pub requester: Requester,
     /// Set for a read.
     estimator: Option<Arc<ResponseCostEstimator>>,
     /// The caller has left by then.
@@ -49,14 +53,26 @@ pub(crate) struct AdmittedWork {
 }
 
 impl AdmittedWork {
-    /// Returns the cost of the rows in `reply` and of the skipped keys, and makes later reads expect it.
-    pub fn record_reply(&self, reply: &Reply, skipped_count: usize) -> Cost {
+    pub fn new(
+        mut permit: Permit,
+        requester: Requester,
+        estimator: Option<Arc<ResponseCostEstimator>>,
+        deadline: MonotonicTime,
+    ) -> Self {
+        if let Some(estimator) = &estimator {
+            permit.add_cost(estimator.get_overall_excess(requester.client));
+        }
+        Self { permit, requester, estimator, deadline }
+    }
+
+    /// Returns the cost of the rows in `reply` and of the visited keys, and makes later reads expect it.
+    pub fn record_reply(&self, reply: &Reply, visited_count: usize) -> Cost {
         let (Some(estimator), Ok(Response::Read(response))) = (&self.estimator, reply) else {
             return Cost(0);
         };
         let row_cost = Cost::of_response_bytes(measure_response(response).unwrap_or(0));
-        let cost = Cost(row_cost.0 + Cost::of_skipped_keys(skipped_count).0);
-        estimator.record_cost(self.client, cost);
+        let cost = Cost(row_cost.0 + Cost::of_visited_keys(visited_count).0);
+        estimator.record_cost(self.requester.client, cost);
         cost
     }
 }
@@ -76,8 +92,10 @@ pub(crate) struct AdmissionControl {
     /// For each class, the time up to which its throttled requests have used the rate.
     throttle_times: [MonotonicTime; WorkClass::ALL.len()],
     admitted: FxHashMap<Token, AdmittedWork>,
-    /// For `Read` and `BulkRead`, by their index.
-    estimators: [Arc<ResponseCostEstimator>; 2],
+    /// For the classes of reads, by their index.
+    estimators: [Arc<ResponseCostEstimator>; 3],
+    pub long_scans: LongScans,
+    pub background: BackgroundControl,
     /// Large reads that the worker has served itself count until its batch ends, which bounds the batch.
     pub batch_permits: Vec<Permit>,
     /// The driver's queues hold much data or old messages for this worker, or much data for the log.
@@ -86,13 +104,18 @@ pub(crate) struct AdmissionControl {
     pub neighbor_congestion: Congestion,
     /// Follows [`Congestion::Feeds`].
     feed_rate_limit: AdaptiveRateLimit,
+    pub window_scale: WindowScale,
 }
 
 impl AdmissionControl {
     pub fn new(tuning: &Tuning) -> Self {
         let create_window = |class: WorkClass| {
             // A few large values fill a window, and each spends most of its time in transit.
-            let factor = if class == WorkClass::BulkWrite { 2 } else { 1 };
+            let factor = if matches!(class, WorkClass::BulkWrite | WorkClass::BackgroundWrite) {
+                2
+            } else {
+                1
+            };
             Window::new(
                 Cost(factor * tuning.admission_window.0),
                 tuning.max_queued_cost,
@@ -105,16 +128,23 @@ impl AdmissionControl {
             throttle_times: Default::default(),
             admitted: FxHashMap::default(),
             estimators: Default::default(),
+            long_scans: LongScans::new(tuning),
+            background: BackgroundControl::default(),
             batch_permits: Vec::new(),
             has_backlog: false,
             neighbor_congestion: Congestion::None,
             feed_rate_limit: AdaptiveRateLimit::new(tuning.admission_window),
+            window_scale: WindowScale::default(),
         }
     }
 
     /// Stops counting a request, because it ends, or waits for something other than this store's work.
     pub fn take_work(&mut self, token: Token) -> Option<AdmittedWork> {
         self.admitted.remove(&token)
+    }
+
+    pub fn estimate_queued_bytes(&self) -> usize {
+        self.windows.iter().map(|window| window.get_queued_cost().estimate_bytes()).sum()
     }
 
     pub fn may_wait_for_lock(&self, token: Token) -> bool {
@@ -143,27 +173,49 @@ impl AdmissionControl {
     }
 
     pub fn poll_timeout(&self, now: MonotonicTime) -> Option<MonotonicTime> {
-        self.windows.iter().any(Window::has_waiters).then_some(now + POLL_INTERVAL)
+        let has_waiters =
+            self.windows.iter().any(Window::has_waiters) || self.long_scans.has_waiters();
+        has_waiters.then_some(now + POLL_INTERVAL)
+    }
+
+    pub fn take_background_response_cost(&self) -> Cost {
+        self.estimators[WorkClass::BackgroundRead as usize].take_total_cost()
+    }
+
+    pub fn has_foreground_waiters(&self) -> bool {
+        let has_waiters = |class: WorkClass| self.windows[class as usize].has_waiters();
+        WorkClass::ALL.into_iter().any(|class| !class.is_background() && has_waiters(class))
+            || self.long_scans.has_waiters()
+    }
+
+    pub fn choose_scan_limit(&mut self, work: &mut AdmittedWork) -> ScanLimit {
+        match work.requester.is_background() {
+            true if self.background.is_limited() => ScanLimit::Background,
+            true => ScanLimit::Long,
+            false => self.long_scans.choose_limit(work),
+        }
     }
 }
 
 impl Worker {
     pub(super) fn admit_request(&mut self, pending: PendingRequest) {
-        let Some((class, cost)) = classify_operation(&pending.request.operation) else {
+        let Some((class, cost)) = self.classify_arrival(&pending.request) else {
             return self.start_request(pending);
         };
         self.context.output.speed_meter.add_cost(cost);
         self.region_costs.record_request(pending.request.region, class, cost);
-        let (state, now) = (self.get_class_state(class), self.context.env.now);
-        // Only writes are ever closed. Their caller must learn of another leader, however long that lasts.
+        let (state, now) = (self.poll_class_state(class), self.context.env.now);
+        // The caller of a write must learn of another leader, however long its class is closed.
         if state == ClassState::Closed
+            && !class.is_background()
             && !self.replicas.get(&pending.request.region).is_some_and(|it| it.is_leader())
         {
             return self.start_request(pending);
         }
-        let (client, deadline) = (pending.request.client, pending.deadline);
+        let (requester, deadline) = (pending.request.requester, pending.deadline);
         let estimator = self.context.output.admission.estimators.get(class as usize);
-        let response_cost = estimator.map_or(Cost(0), |it| it.get_client_estimate(client));
+        let response_cost =
+            estimator.map_or(Cost(0), |it| it.get_client_estimate(requester.client));
         let window = &mut self.context.output.admission.windows[class as usize];
         if state != ClassState::Closed
             && let Some(permit) = window.try_admit(Cost(cost.0 + response_cost.0))
@@ -171,9 +223,9 @@ impl Worker {
             return self.start_admitted_request(pending, class, state, permit);
         }
         if let Err(pending) =
-            window.enqueue_with_response(pending, client, cost, response_cost, deadline, now)
+            window.enqueue_with_response(pending, requester, cost, response_cost, deadline, now)
         {
-            self.refuse_request(pending);
+            self.refuse_request(pending.token, pending.request.requester);
         }
     }
 
@@ -183,7 +235,7 @@ impl Worker {
                 continue;
             }
             for _ in 0..MAX_STARTS_PER_FLUSH {
-                let state = self.get_class_state(class);
+                let state = self.poll_class_state(class);
                 if state == ClassState::Closed {
                     break;
                 }
@@ -193,7 +245,9 @@ impl Worker {
                     Some(Admission::Granted(pending, permit)) => {
                         self.start_admitted_request(pending, class, state, permit)
                     }
-                    Some(Admission::Expired(pending)) => self.refuse_request(pending),
+                    Some(Admission::Expired(pending)) => {
+                        self.refuse_request(pending.token, pending.request.requester)
+                    }
                     None => break,
                 }
             }
@@ -205,7 +259,20 @@ impl Worker {
             for pending in self.context.output.admission.windows[class as usize]
                 .take_expired(self.context.env.now)
             {
-                self.refuse_request(pending);
+                self.refuse_request(pending.token, pending.request.requester);
+            }
+        }
+    }
+
+    /// Is called once a round. A lock's transaction holds keys elsewhere, so its window keeps its size.
+    pub(super) fn update_window_sizes(&mut self) {
+        let Context { output, env, .. } = &mut self.context;
+        if env.is_retry_round {
+            let AdmissionControl { windows, window_scale, .. } = &mut output.admission;
+            window_scale.finish_period(env.get_rounds(1));
+            let size = window_scale.scale_window(env.config.tuning.admission_window);
+            for class in [WorkClass::Read, WorkClass::BulkRead, WorkClass::Write] {
+                windows[class as usize].set_size(size);
             }
         }
     }
@@ -240,8 +307,17 @@ impl Worker {
             Congestion::Storage
         } else if feeds.has_many_live_feeds() {
             Congestion::ManyFeeds
+        } else if output.admission.background.has_foreground_work(env.now) {
+            Congestion::Foreground
         } else {
             Congestion::None
+        }
+    }
+
+    fn poll_class_state(&mut self, class: WorkClass) -> ClassState {
+        match class.is_background() && !self.poll_background_capacity(class) {
+            true => ClassState::Closed,
+            false => self.get_class_state(class),
         }
     }
 
@@ -258,17 +334,26 @@ impl Worker {
                 let is_rate_limited = context.output.admission.feed_rate_limit.is_active();
                 match (context.env.engine.get_flush_backlog(), get_congestion()) {
                     (FlushBacklog::Critical | FlushBacklog::Exhausted, _) => ClassState::Closed,
-                    (_, Congestion::None | Congestion::ManyFeeds) if !is_rate_limited => {
+                    (_, Congestion::None | Congestion::Foreground | Congestion::ManyFeeds)
+                        if !is_rate_limited =>
+                    {
                         ClassState::Open
                     }
                     _ if throttle_delay >= MAX_THROTTLED_BURST => ClassState::Closed,
                     (FlushBacklog::Large, _) => ClassState::Throttled,
-                    (_, Congestion::None | Congestion::ManyFeeds) => ClassState::Open,
+                    (_, Congestion::None | Congestion::Foreground | Congestion::ManyFeeds) => {
+                        ClassState::Open
+                    }
                     (_, Congestion::Storage | Congestion::Feeds) => ClassState::PartlyThrottled,
                 }
             }
             WorkClass::BulkWrite if get_congestion() >= Congestion::Storage => ClassState::Closed,
-            WorkClass::Read | WorkClass::BulkRead | WorkClass::BulkWrite => ClassState::Open,
+            WorkClass::BackgroundWrite
+                if context.env.engine.get_flush_backlog() != FlushBacklog::Small =>
+            {
+                ClassState::Closed
+            }
+            _ => ClassState::Open,
         }
     }
 
@@ -277,7 +362,7 @@ impl Worker {
         pending: PendingRequest,
         class: WorkClass,
         state: ClassState,
-        mut permit: Permit,
+        permit: Permit,
     ) {
         let throttled_cost = match state {
             ClassState::Throttled => permit.get_cost().0,
@@ -288,7 +373,7 @@ impl Worker {
         let (admission, config) = (&mut output.admission, &env.config);
         let window_share = throttled_cost as f64 / config.tuning.admission_window.0 as f64;
         let round_share = match class {
-            WorkClass::Read | WorkClass::BulkRead => 0.0,
+            _ if class.is_read() => 0.0,
             _ => admission.feed_rate_limit.record_admission(permit.get_cost()),
         };
         if window_share > 0.0 || round_share > 0.0 {
@@ -297,22 +382,27 @@ impl Worker {
             let time = &mut admission.throttle_times[class as usize];
             *time = env.now.max(*time) + duration;
         }
-        let estimator = self.context.output.admission.estimators.get(class as usize).cloned();
-        let client = pending.request.client;
-        if let Some(estimator) = &estimator {
-            permit.add_cost(estimator.get_overall_excess(client));
+        let estimator = admission.estimators.get(class as usize).cloned();
+        let work =
+            AdmittedWork::new(permit, pending.request.requester, estimator, pending.deadline);
+        if class.is_background() {
+            output.counters.increment(Counter::BackgroundRequests);
+            // A read pays for its response afterwards, so that no wrong estimate wastes the share.
+            let (_, cost) = classify_request(&pending.request).expect("it has a class");
+            admission.background.record_admission(class, cost);
         }
-        let work = AdmittedWork { permit, client, estimator, deadline: pending.deadline };
-        self.context.output.admission.admitted.insert(pending.token, work);
+        admission.admitted.insert(pending.token, work);
         self.start_request(pending);
     }
 
-    fn refuse_request(&mut self, pending: PendingRequest) {
-        self.context.output.counters.increment(Counter::Overloads);
-        let message = format!(
-            "store {} is overloaded; lower the request rate",
-            self.context.env.config.store
-        );
-        self.context.output.reply(pending.token, Err(Error::Overloaded(message)));
+    pub(super) fn refuse_request(&mut self, token: Token, requester: Requester) {
+        let (counter, cause) = match requester.is_background() {
+            true => (Counter::BackgroundRefusals, "has no capacity for more background work"),
+            false => (Counter::Overloads, "is overloaded"),
+        };
+        self.context.output.counters.increment(counter);
+        let message =
+            format!("store {} {cause}; lower the request rate", self.context.env.config.store);
+        self.context.output.reply(token, Err(Error::Overloaded(message)));
     }
 }

@@ -18,7 +18,7 @@ use crate::read::{IndexRequester, check_checksum_request};
 use crate::region::{LogOnlyFollower, Tombstone};
 use crate::replica::Replica;
 use crate::task::{Job, JobResult};
-use crate::txn::{Proposal, Submission};
+use crate::txn::{Proposal, Submission, TableProposal};
 
 impl Worker {
     pub(super) fn start_request(
@@ -29,6 +29,9 @@ impl Worker {
         if let RegionOperation::MeasureHistory(timestamps) = request.operation {
             return context.measure_history(token, timestamps);
         }
+        if let RegionOperation::AdmitCoordination { .. } = request.operation {
+            return context.output.reply(token, Ok(Response::Done));
+        }
         let Some(replica) = self.replicas.get_mut(&request.region) else {
             let reply = match (request.operation, self.tombstones.get(&request.region)) {
                 (RegionOperation::DescribeSurvivor, Some(&Tombstone::Removed(replica))) => {
@@ -38,7 +41,7 @@ impl Worker {
             };
             return context.output.reply(token, reply);
         };
-        let (client, required_grant) = (request.client, request.required_grant);
+        let (client, required_grant) = (request.requester.client, request.required_grant);
         let received_at = context.env.now;
         let create_submission = |proposal| Submission {
             token,
@@ -72,6 +75,10 @@ impl Worker {
             RegionOperation::Commit(txn) => {
                 replica.submit(create_submission(Proposal::Commit(txn)), context)
             }
+            RegionOperation::CommitTable(request) => {
+                let proposal = Proposal::Table(TableProposal::new(*request).into());
+                replica.submit(create_submission(proposal), context)
+            }
             RegionOperation::Lock(lock) => {
                 replica.submit(create_submission(Proposal::Lock(lock)), context)
             }
@@ -89,7 +96,9 @@ impl Worker {
             RegionOperation::Resolve { txn, attempt, epoch, commit_ts } => {
                 replica.resolve_lock(token, txn, attempt, epoch, commit_ts, context);
             }
-            RegionOperation::MeasureHistory(_) => unreachable!("it needs no replica"),
+            RegionOperation::MeasureHistory(_) | RegionOperation::AdmitCoordination { .. } => {
+                unreachable!("it needs no replica")
+            }
         }
     }
 
@@ -97,7 +106,11 @@ impl Worker {
         let (region, from) = (message.region, Peer { replica: message.from, store: from_store });
         let context = &mut self.context;
         match self.replicas.get_mut(&region) {
-            Some(replica) if replica.id > message.to => return,
+            // Without a refusal, a pull from the former replica would hold its range for ever.
+            Some(replica) if replica.id > message.to => match message.body {
+                RegionBody::ChunkProbe { .. } | RegionBody::SnapshotPull(_) => {}
+                _ => return,
+            },
             Some(replica) if replica.is_replaced_by_recovery(from.replica) => return,
             // A store gets a new replica of a region only after its old one has been removed.
             Some(replica) if replica.id < message.to => {
@@ -212,6 +225,7 @@ impl Worker {
             JobResult::CatchUp(result) => self.handle_catch_up_result(result),
             JobResult::Import(result) => self.handle_import_result(result),
             JobResult::TableDiscarded => {}
+            JobResult::LongScan(scan) => self.enqueue_long_scan(scan),
             JobResult::LogRead(result) => self.handle_log_read(result),
             JobResult::Measure(result) => {
                 self.with_replica(result.region, |replica, context| {
@@ -245,6 +259,7 @@ impl Worker {
     }
 
     fn handle_timestamps(&mut self, first: Timestamp, count: u32) {
+        self.context.env.batch_start_ts = first;
         for timestamp in (first.0..first.0 + u64::from(count)).map(Timestamp) {
             self.context.env.newest_ts = self.context.env.newest_ts.max(timestamp);
             match self.context.output.timestamp_requests.take_oldest() {

@@ -24,6 +24,8 @@ pub(crate) struct Environment {
     pub round_ts: Timestamp,
     /// The newest timestamp known to have been issued.
     pub newest_ts: Timestamp,
+    /// The first of the consecutive timestamps that the worker has received last.
+    pub batch_start_ts: Timestamp,
     /// Arrives with the timestamps of proposals, so it is set before the first of them is appended.
     pub retry_window: Duration,
     pub placement_contact: PlacementContact,
@@ -49,6 +51,7 @@ impl Environment {
             running_time: Duration::ZERO,
             round_ts: Timestamp::ZERO,
             newest_ts: Timestamp::ZERO,
+            batch_start_ts: Timestamp::ZERO,
             retry_window: Duration::MAX,
             placement_contact: PlacementContact::default(),
             is_retry_round: false,

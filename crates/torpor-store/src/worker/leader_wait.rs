@@ -37,7 +37,10 @@ fn needs_leader(operation: &RegionOperation) -> bool {
         RegionOperation::Read(read) => {
             matches!(read.consistency, Consistency::Fresh | Consistency::FreshSnapshot)
         }
-        RegionOperation::Commit(_) | RegionOperation::Reserve(_) | RegionOperation::Lock(_) => true,
+        RegionOperation::Commit(_)
+        | RegionOperation::CommitTable(_)
+        | RegionOperation::Reserve(_)
+        | RegionOperation::Lock(_) => true,
         _ => false,
     }
 }

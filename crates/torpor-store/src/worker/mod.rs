@@ -2,6 +2,7 @@
 
 mod admission;
 mod audit;
+mod background;
 mod context;
 mod deferred_messages;
 mod description;
@@ -13,6 +14,7 @@ mod inspection;
 mod key_index;
 mod leader_wait;
 mod log_writer;
+mod long_scans;
 mod output;
 mod prefetch;
 mod region_costs;
@@ -37,10 +39,13 @@ use self::held_appends::HeldAppends;
 use self::inspection::SlowestSearch;
 use self::key_index::KeyIndex;
 use self::leader_wait::{LeaderWaits, MAX_LEADER_WAIT};
+pub use self::long_scans::LONG_SCAN_THREADS_PER_WORKER;
+pub(crate) use self::long_scans::LongScan;
 pub(crate) use self::output::{Output, TimestampRequestId, TimestampRequester};
 pub use self::prefetch::PrefetchDepth;
 use self::region_costs::RegionCosts;
-use self::round::{MemoryUse, RunningRound};
+pub use self::round::MemoryUse;
+use self::round::RunningRound;
 use crate::io::{WorkerAction, WorkerInput};
 use crate::lifecycle::{
     BlockedOffers, Checkpoints, Exports, ImportBounds, LockTransfers, RangeReleaseRequest,
@@ -160,8 +165,14 @@ impl Worker {
             WorkerInput::SetFeedThreadSaturation(is_saturated) => {
                 self.context.feeds.is_thread_saturated = is_saturated
             }
+            WorkerInput::SetMachineUtilization(utilization) => {
+                self.context.output.admission.background.machine_utilization = utilization
+            }
             WorkerInput::SetBacklog(has_backlog) => {
                 self.context.output.admission.has_backlog = has_backlog
+            }
+            WorkerInput::RecordQueueDelay(delay) => {
+                self.context.output.admission.window_scale.record_queue_delay(delay)
             }
             WorkerInput::Message { from, message } => {
                 self.receive_message(from, PeerMessage::Region(message))
@@ -197,15 +208,19 @@ impl Worker {
         self.context.env.now = now;
         self.release_held_appends();
         self.run_round_slice();
-        self.run_election_timers();
+        self.reconcile_backlog();
+        if !self.has_unexamined_claims() {
+            self.run_election_timers();
+        }
         self.run_expiry_step();
         self.advance_replicas();
         self.context.borrow_reader().run_indexed_reads(&self.replicas);
         self.end_leader_waits();
         self.start_waiting_requests();
+        self.start_long_scans();
         self.advance_replicas();
         self.context.borrow_reader().run_indexed_reads(&self.replicas);
-        self.context.pulls.request_chunks(&self.context.env, &mut self.context.output);
+        self.request_snapshot_chunks();
         self.context.stored_logs.start_reads(&self.context.env, &mut self.context.output);
         self.advance_checkpoint();
         self.context.output.held_replies.flush(now, &mut self.context.output.actions);
@@ -229,6 +244,7 @@ impl Worker {
             .chain(context.output.admission.poll_timeout(context.env.now))
             .chain(context.output.held_replies.poll_timeout())
             .chain(self.running_round.as_ref().map(|_| context.env.now))
+            .chain(context.elections.voter_sets.has_backlog().then_some(context.env.now))
             .chain(context.expiries.poll_timeout())
             .chain(self.leader_waits.poll_timeout())
             .chain(self.held_appends.poll_timeout(context.env.now))

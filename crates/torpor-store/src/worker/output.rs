@@ -143,8 +143,13 @@ impl Output {
         self.actions.push(WorkerAction::Reply { token, reply });
     }
 
-    pub fn run_task(&mut self, job: Job, now: MonotonicTime) {
-        let work = job.get_token().and_then(|token| self.admission.take_work(token));
+    pub fn run_task(&mut self, mut job: Job, now: MonotonicTime) {
+        let mut work = job.get_token().and_then(|token| self.admission.take_work(token));
+        if let (Job::Read { lookup, .. }, Some(work)) = (&mut job, &mut work)
+            && lookup.is_scan()
+        {
+            lookup.scan_limit = self.admission.choose_scan_limit(work);
+        }
         let mut task = Task {
             job,
             work,
@@ -152,7 +157,7 @@ impl Output {
             _guard: Arc::clone(&self.task_guard),
             timing_guard: None,
         };
-        if task.is_small_cache_miss() {
+        if task.is_small_cache_miss() && !task.is_background() {
             task.timing_guard = self.speed_meter.start_disk_read(now);
         }
         self.actions.push(WorkerAction::RunTask(Box::new(task)));

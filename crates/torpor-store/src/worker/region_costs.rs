@@ -41,9 +41,9 @@ impl RegionCosts {
         }
         self.total_cost += cost;
         let region = self.costs.entry(region).or_default();
-        match class {
-            WorkClass::Read | WorkClass::BulkRead => region.reads += cost,
-            WorkClass::Write | WorkClass::Lock | WorkClass::BulkWrite => region.writes += cost,
+        match class.is_read() {
+            true => region.reads += cost,
+            false => region.writes += cost,
         }
     }
 

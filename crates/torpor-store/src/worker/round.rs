@@ -25,11 +25,14 @@ const LAG_TIMEOUT_ROUNDS: u32 = 6;
 /// The cost of returning a leadership in a list, as a share of an ordinary return.
 const LISTED_RETURN_COST: f64 = 0.125;
 
-/// What the awake replicas held at the previous round.
+/// What the awake replicas, the feeds and the admission windows held at the previous round.
 #[derive(Clone, Copy, Default)]
-pub(super) struct MemoryUse {
-    log_tail_bytes: usize,
-    recent_write_bytes: usize,
+pub struct MemoryUse {
+    pub log_tail_bytes: usize,
+    pub recent_write_bytes: usize,
+    pub lock_bytes: usize,
+    pub feed_range_bytes: usize,
+    pub queued_request_bytes: usize,
 }
 
 /// A round lasts at most this fraction of the round interval, plus one batch.
@@ -67,6 +70,7 @@ impl Worker {
             round.elapsed_time.as_ref(),
         );
         self.context.output.admission.neighbor_congestion = liveness.get_neighbor_congestion();
+        self.context.output.admission.background.store_congestion = round.store_congestion;
         self.context.set_liveness(liveness);
         let Context { sessions, elections, env, .. } = &mut self.context;
         sessions.advance_time(elapsed, &env.liveness, |store| {
@@ -81,6 +85,11 @@ impl Worker {
         let running = RunningRound { input: round, elapsed, progress, visits: Visits::default() };
         self.running_round = Some(Box::new(running));
         self.run_round_slice();
+    }
+
+    /// The liveness already counts such claims as received, so a region would look unclaimed.
+    pub(super) fn has_unexamined_claims(&self) -> bool {
+        self.running_round.as_ref().is_some_and(|round| round.progress.has_unfinished_sessions())
     }
 
     pub(super) fn run_round_slice(&mut self) {
@@ -136,6 +145,7 @@ impl Worker {
         self.announce_unsent_claims();
         self.context.borrow_reader().check_pending_reads(&mut self.replicas);
         self.refuse_expired_requests();
+        self.refuse_expired_scans();
         self.check_snapshots();
         self.check_log_only_replicas(log_only_regions);
         self.run_membership_checks();
@@ -146,6 +156,7 @@ impl Worker {
         self.record_congestion();
         self.send_feed_frames();
         self.update_feed_rate_limit();
+        self.update_window_sizes();
         if self.context.env.is_retry_round {
             self.context.validation_budget.start_round();
         }
@@ -230,9 +241,16 @@ impl Worker {
         }
     }
 
+    /// It is complete between two rounds.
+    pub fn get_memory_use(&self) -> MemoryUse {
+        self.memory_use
+    }
+
     fn compute_visit_limits(&mut self) -> Visits {
         let context = &mut self.context;
         let previous_use = mem::take(&mut self.memory_use);
+        self.memory_use.feed_range_bytes = context.feeds.count_range_bytes();
+        self.memory_use.queued_request_bytes = context.output.admission.estimate_queued_bytes();
         let tuning = &context.env.config.tuning;
         let log_use = previous_use.log_tail_bytes as f64 / tuning.max_log_tail_bytes.max(1) as f64;
         let recent_write_use =
@@ -287,6 +305,8 @@ impl Worker {
                     );
                     memory_use.log_tail_bytes += awake.group.get_tail_bytes();
                     memory_use.recent_write_bytes += awake.recent_writes.get_bytes();
+                    let mutations = replica.state.locks.iter().flat_map(|it| &it.content.mutations);
+                    memory_use.lock_bytes += mutations.map(|it| it.count_bytes()).sum::<usize>();
                 }
             },
         );

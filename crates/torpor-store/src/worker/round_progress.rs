@@ -69,6 +69,10 @@ impl RoundProgress {
         self.regions = Some(regions.into_iter());
     }
 
+    pub fn has_unfinished_sessions(&self) -> bool {
+        !self.sessions.is_empty()
+    }
+
     pub fn is_slice_finished(&self) -> bool {
         self.finished_item_count == self.slice_end
     }

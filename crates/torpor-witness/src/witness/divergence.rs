@@ -1,7 +1,7 @@
 //! Spreads the lineages of serving nodes, and stops this node if one lacks a stamp that it has seen.
 
 use bytes::Bytes;
-use torpor_proto::stamp::{Observation, Stamp};
+use torpor_proto::stamp::{Observation, Stamp, Supersession};
 use torpor_proto::{NodeId, codec};
 
 use super::{RollbackDetector, Sender};
@@ -16,9 +16,23 @@ impl RollbackDetector {
     /// may have committed entries that the peer and a third replica have replaced since. Raft does
     /// not notice that: it never compares committed entries, and their terms can even be equal.
     pub(super) fn check_divergence(&mut self, observation: &Observation) {
-        if self.proves_divergence(observation) {
-            self.become_stale(StaleReason::Superseded { peer: observation.node });
+        let &Observation { node: peer, stamp, ref ends } = observation;
+        if self.proves_divergence(observation)
+            && self.disk_state.stale_reason.is_none()
+            && let Some(Stamp { incarnation: lost_incarnation, .. }) =
+                self.peers.get_remembered(peer)
+        {
+            let end = ends.iter().find(|end| end.incarnation.counter == lost_incarnation.counter);
+            self.disk_state.supersession =
+                Some((Supersession { peer, lost_incarnation }, *end.unwrap_or(&stamp)));
+            self.become_stale(StaleReason::Superseded { peer });
         }
+    }
+
+    /// `sender` remembers an excluded stamp. One of the other role forgets that without a restart.
+    pub(super) fn supersede_peer(&mut self, sender: &Sender) {
+        let stopped = self.has_same_role(sender.node).then_some(sender.stamp.incarnation);
+        self.peers.get_or_insert(sender.node).start_supersession(stopped);
     }
 
     pub(super) fn proves_divergence(&self, observation: &Observation) -> bool {
@@ -72,19 +86,19 @@ impl RollbackDetector {
         }
     }
 
-    /// Takes either side's next step after [`Self::send_exclusion`]. This node's log covers `remembered`.
+    /// Takes either side's next step after [`Self::send_exclusion`] or a repair. This node's log covers `remembered`.
     pub(super) fn resolve_exclusion(
         &mut self,
-        node: NodeId,
+        sender: &Sender,
         remembered: Option<Stamp>,
         body: &Body,
     ) {
-        if self.has_same_role(node) {
-            return;
+        let has_same_role = self.has_same_role(sender.node);
+        let peer = self.peers.get_or_insert(sender.node);
+        if remembered.is_some() {
+            peer.end_supersession(sender.stamp.incarnation);
         }
-        let peer = self.peers.get_or_insert(node);
-        peer.is_superseded &= remembered.is_none();
-        if let Body::Exclusion { excluded, end } = *body {
+        if let (false, &Body::Exclusion { excluded, end }) = (has_same_role, body) {
             peer.replace_excluded_stamp(excluded, end);
         }
     }

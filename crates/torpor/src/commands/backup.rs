@@ -12,6 +12,7 @@ use torpor_client::BulkCommand;
 
 use crate::bulk::{format_amount, show_progress};
 use crate::client_args::ClientArgs;
+use crate::format::describe_timestamp;
 use crate::output::{print_json, print_line, print_notice};
 use crate::parse::{create_location_parser, parse_duration};
 
@@ -79,5 +80,6 @@ pub async fn run(args: Args) -> Result<()> {
         ))?;
     }
     let suffix = if summary.is_continuous { ", and the stores keep extending it" } else { "" };
-    print_line(format!("The backup reaches timestamp {}{suffix}", summary.timestamp))
+    let timestamp = describe_timestamp(summary.timestamp.0);
+    print_line(format!("The backup reaches timestamp {timestamp}{suffix}"))
 }

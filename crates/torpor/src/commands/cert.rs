@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use torpor_client::Priority;
 use torpor_tls::{
     Authority, CertificateRequest, Credentials, Principal, REVOCATION_FILE, Role, SerialNumber,
 };
 
 use crate::output::print_line;
-use crate::parse::parse_duration;
+use crate::parse::{create_priority_parser, parse_duration};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -50,6 +51,9 @@ enum Action {
         /// Let read-write or read-only consume and acknowledge this named feed. It can be repeated
         #[arg(long = "feed", value_name = "NAME")]
         feed_names: Vec<String>,
+        /// With background, every request of this client yields to all others
+        #[arg(long, default_value_t, value_parser = create_priority_parser())]
+        priority: Priority,
     },
     /// Add certificates to the authority's ca.crl, which takes effect in each --tls-dir that it is copied to
     Revoke {
@@ -94,9 +98,10 @@ pub fn run(args: Args) -> Result<()> {
             ))
         }
         Action::Node { issue, hosts } => issue.issue_credentials(Role::Node.into(), hosts),
-        Action::Client { issue, role, prefixes, feed_names } => {
+        Action::Client { issue, role, prefixes, feed_names, priority } => {
             let prefixes = prefixes.into_iter().map(|prefix| prefix.into_vec().into()).collect();
-            issue.issue_credentials(Principal::new(role, prefixes, feed_names)?, Vec::new())
+            let principal = Principal::new(role, prefixes, feed_names)?.with_priority(priority);
+            issue.issue_credentials(principal, Vec::new())
         }
     }
 }

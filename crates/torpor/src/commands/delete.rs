@@ -45,8 +45,11 @@ async fn delete_prefix(prefix: &[u8], args: &Args) -> Result<()> {
             format!("this deletes every key that begins with \"{prefix}\"; confirm it with --yes");
         return Err(Error::InvalidArgument(message).into());
     }
-    let client =
-        args.client.connect().await?.with_origin(args.write.origin.clone().unwrap_or_default());
+    let client = args
+        .client
+        .connect_for_bulk_work()
+        .await?
+        .with_origin(args.write.origin.clone().unwrap_or_default());
     let mut batch_counts = std::pin::pin!(client.delete_prefix_with_counts(prefix)?);
     let DeletionCounts { deleted_count, kept_count } = show_progress(async |progress| {
         const INTERRUPTION: &str = "some keys may remain; run the command again";

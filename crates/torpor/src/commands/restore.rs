@@ -11,6 +11,7 @@ use torpor_client::Timestamp;
 
 use crate::bulk::{format_amount, show_progress};
 use crate::client_args::ClientArgs;
+use crate::format::describe_timestamp;
 use crate::output::{print_json, print_line, print_notice};
 use crate::parse::{create_location_parser, parse_timestamp};
 
@@ -99,7 +100,7 @@ pub async fn run(args: Args) -> Result<()> {
     print_line(format!(
         "{} the backup of timestamp {}: {} in {} layer(s)",
         if args.dry_run { "Verified" } else { "Restored" },
-        summary.timestamp,
+        describe_timestamp(summary.timestamp.0),
         format_amount(summary.row_count, summary.byte_count),
         summary.layer_count,
     ))

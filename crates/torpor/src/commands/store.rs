@@ -26,7 +26,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if options.node.memory_bytes >= MIN_HUGE_PAGE_MEMORY_BYTES {
         allocator::restart_with_huge_pages();
     } else {
-        allocator::restart_with_small_footprint();
+        allocator::restart_with_small_footprint(options.node.memory_bytes);
     }
     allocator::start_background_purging();
     match torpor_server::run_store(&options, create_backup_service)? {}

@@ -99,6 +99,12 @@ async fn damaged_backup_is_refused_before_anything_is_written() {
         target.run(&command).await.assert_error(&[file_name]);
         let cause = if file_name == "manifest.json" { "no backup manifest" } else { file_name };
         source.run(&backup_command).await.assert_error(&[cause]);
+        // A file that cannot be read is not known to be damaged.
+        std::fs::create_dir(&path).unwrap();
+        let output = source.run(&backup_command).await;
+        output.assert_error(&["cannot read", file_name]);
+        assert!(!output.stderr.contains("cannot be restored"), "{}", output.stderr);
+        std::fs::remove_dir(&path).unwrap();
         std::fs::write(&path, contents).unwrap();
     }
     assert_rows(&target.connect().await, &Rows::new()).await;

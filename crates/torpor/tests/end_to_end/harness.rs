@@ -135,7 +135,10 @@ pub fn build_binary_command(
 ) -> Command {
     let mut command = Command::new(binary);
     command.args(arguments).env_remove("TORPOR_ENDPOINTS").env_remove("TORPOR_ZONE");
-    command.env_remove("TORPOR_TLS_DIR").env_remove("TORPOR_CLUSTER_ID");
+    command
+        .env_remove("TORPOR_TLS_DIR")
+        .env_remove("TORPOR_CLUSTER_ID")
+        .env_remove("TORPOR_PRIORITY");
     for (name, _) in std::env::vars_os().filter(|it| it.0.as_encoded_bytes().starts_with(b"AWS_")) {
         command.env_remove(name);
     }

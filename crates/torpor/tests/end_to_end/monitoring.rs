@@ -25,7 +25,7 @@ async fn fetch_body(cluster: &TestCluster, node: &str, path: &str) -> String {
     response.split_once("\r\n\r\n").unwrap().1.into()
 }
 
-async fn fetch_metric(cluster: &TestCluster, node: &str, series: &str) -> f64 {
+pub async fn fetch_metric(cluster: &TestCluster, node: &str, series: &str) -> f64 {
     let page = fetch_body(cluster, node, "/metrics").await;
     let value = page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
     value.unwrap_or_else(|| panic!("no {series} in {page}")).parse().unwrap()

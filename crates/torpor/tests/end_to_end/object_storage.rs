@@ -223,4 +223,13 @@ async fn change_log_outlasts_its_writer_and_restores_every_timestamp() {
         minio.replace_object(segment, Some(contents)).await;
     }
     source.run_json(&format!("{restore} --dry-run")).await;
+
+    // A job must not report success for a backup that cannot be restored, with or without a running log.
+    let contents = minio.read_object(&segments[1]).await;
+    for _ in 0..2 {
+        minio.replace_object(&segments[1], None).await;
+        source.run(&format!("backup {URL}")).await.assert_error(&["damaged", "segments"]);
+        minio.replace_object(&segments[1], Some(contents.clone())).await;
+        source.run_json(&format!("backup {URL} --continuous")).await;
+    }
 }

@@ -1,14 +1,15 @@
-//! Restores of named feeds, and of one prefix into a running cluster.
+//! Restores of tables, of named feeds, and of one prefix into a running cluster.
 
 use std::pin::pin;
 use std::time::Duration;
 
 use serde_json::{Value, json};
 use torpor_bulk::{FeedOutcome, PrefixOptions, Progress, RestoreOptions, restore_backup};
-use torpor_client::{CreateFeedOptions, FeedDefinition, KeyRange, Mutation, ScanOptions};
+use torpor_client::{Client, CreateFeedOptions, FeedDefinition, KeyRange, Mutation, ScanOptions};
 
 use crate::bulk_support::{advance_until, assert_rows, generate_rows, load_rows};
 use crate::harness::{TestCluster, wait_until};
+use crate::monitoring::fetch_metric;
 
 /// Returns the transactions up to the present, without their IDs and timestamps, and the last checkpoint.
 async fn consume_feed(cluster: &TestCluster, flags: &str) -> (Vec<Value>, String) {
@@ -185,4 +186,36 @@ async fn restore_that_outlasts_the_max_hold_of_a_feed_omits_only_that_feed() {
     let expected =
         [("billing".into(), FeedOutcome::Restored), ("brief".into(), FeedOutcome::Omitted)];
     assert_eq!(restore.await.unwrap().feeds, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_commits_tables_that_survive_a_crash_of_every_store_and_reach_feeds_as_transactions()
+ {
+    let (source, mut target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let (client, directory) = (source.connect().await, source.directory.path().join("backup"));
+    let mut rows = generate_rows(40_000, "old");
+    load_rows(&client, &rows).await;
+    source.run_json("put b/00000002 expiring --ttl 1day").await;
+    rows.insert("b/00000002".into(), "expiring".into());
+    source.run_json(&format!("backup {}", directory.display())).await;
+    let start_ts = target.connect().await.get_timestamp().await.unwrap();
+    target.run_json(&format!("restore {}", directory.display())).await;
+    let (names, mut table_count) = (["store-1", "store-2", "store-3"], 0.0);
+    for name in names {
+        table_count += fetch_metric(&target, name, "torpor_table_commits_total").await;
+        target.local.kill_node(name).await.unwrap();
+    }
+    assert!(table_count >= 4.0, "{table_count} tables");
+    names.into_iter().for_each(|name| target.local.start_node(name).unwrap());
+
+    let target_client = target.connect().await;
+    assert_rows(&target_client, &rows).await;
+    target.run("verify").await.assert_success();
+    let get_deadline =
+        async |client: &Client| client.get("b/00000002").await.unwrap()?.expires_at_ms;
+    assert_eq!(get_deadline(&target_client).await.unwrap(), get_deadline(&client).await.unwrap());
+    let (txns, _) = consume_feed(&target, &format!("--prefix b/ --from {start_ts}")).await;
+    let sizes = Vec::from_iter(txns.iter().map(|txn| txn[1].as_array().unwrap().len()));
+    assert!(txns.iter().all(|txn| txn[0] == "restore") && sizes.iter().all(|size| *size <= 1000));
+    assert_eq!(sizes.iter().sum::<usize>(), 10_001);
 }

@@ -18,7 +18,7 @@ use super::catalog::{Catalog, SavedFeed};
 use super::chunk::{Chunk, check_chunk_sizes};
 use super::log::{continue_log, start_log, stop_log};
 use super::manifest::{Cursor, Layer, Manifest, ManifestFile, ManifestReplaced};
-use super::storage::Storage;
+use super::storage::{Damage, Storage};
 use super::store_pool::verify_chunks;
 use crate::hold::HistoryHold;
 use crate::{Progress, invalid_argument};
@@ -202,6 +202,10 @@ impl Backup {
         }
         holds.set_later_hold(later_lease, summary.timestamp).await?;
         hold.release_history().await;
+        // Last, so that the log continues while the backup is repaired.
+        if summary.kind == BackupKind::Log {
+            self.check_files(self.manifest.list_chunks().cloned().collect(), progress).await?;
+        }
         Ok(summary)
     }
 
@@ -225,9 +229,7 @@ impl Backup {
         let old_chunks = Vec::from_iter(self.manifest.list_chunks().cloned());
         let old_chunk_count = old_chunks.len();
         let write = async {
-            let failure =
-                "this directory cannot be restored; repair it, or back up to a new directory";
-            self.check_chunks(old_chunks, progress).await.context(failure)?;
+            self.check_files(old_chunks, progress).await?;
             for layer_index in first_index..self.manifest.layers.len() {
                 LayerWriter::new(self, layer_index)
                     .write_layer(progress)
@@ -307,12 +309,16 @@ impl Backup {
     }
 
     /// A bucket detects damage by itself, and reading all of it would make each increment cost a full backup.
-    async fn check_chunks(&self, chunks: Vec<Chunk>, progress: &Progress) -> Result<()> {
-        match &self.storage {
+    async fn check_files(&self, chunks: Vec<Chunk>, progress: &Progress) -> Result<()> {
+        for log in self.manifest.layers.iter().filter_map(|layer| layer.log) {
+            log.check_segments(&self.storage).await.map_err(explain_error)?;
+        }
+        let result = match &self.storage {
             _ if chunks.is_empty() => Ok(()),
             Storage::Bucket(_) => check_chunk_sizes(&self.storage, &chunks).await,
             Storage::Directory(_) => verify_chunks(&self.storage, None, chunks, progress).await,
-        }
+        };
+        result.map_err(explain_error)
     }
 
     /// Assumes this run's count if the manifest cannot be read.
@@ -327,6 +333,9 @@ impl Backup {
 fn explain_error(error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref() {
         _ if error.is::<ManifestReplaced>() => error,
+        _ if error.is::<Damage>() => {
+            error.context("this backup cannot be restored; repair it, or back up to a new location")
+        }
         Some(Error::TooOld(_)) => error.context(
             "the history that this backup needs has been collected; back up to a new directory, \
              with --keep-history for the interval between backups",

@@ -79,7 +79,7 @@ pub async fn start_log(
     let shard_count = MAX_SHARDS.min(store_count.div_ceil(STORES_PER_SHARD) as u32);
     let log = ChangeLog { start_ts: start.timestamp, shard_count };
     for shard_index in 0..shard_count {
-        let head = Segment::create_head(log.get_head_name(shard_index), start);
+        let head = Segment::create_head(log.get_head_name(shard_index), start, 0);
         bucket.replace_object(&head.name, head.encode_file()?, None).await?;
     }
     let cursor = Some(Cursor::Timestamp(start.timestamp));

@@ -26,17 +26,41 @@ struct ShardReader {
 }
 
 impl ChangeLog {
+    /// Returns the head, or the last segment behind it.
+    pub(super) async fn read_last_segment(
+        self,
+        storage: &Storage,
+        shard_index: u32,
+    ) -> Result<Segment> {
+        let mut last = Segment::read(storage, &self.get_head_name(shard_index)).await?;
+        while let Some(next) =
+            Segment::find(storage, &self.get_segment_name(shard_index, last.end.timestamp)).await?
+        {
+            last = next;
+        }
+        Ok(last)
+    }
+
+    /// Fails if a segment is missing. It lists them and does not read them.
+    pub async fn check_segments(self, storage: &Storage) -> Result<()> {
+        for shard_index in 0..self.shard_count {
+            let last = self.read_last_segment(storage, shard_index).await?;
+            let starts = self.list_starts(storage, shard_index).await?;
+            let count = starts.iter().filter(|it| **it < last.end.timestamp).count();
+            if count < last.segment_count {
+                let error = anyhow!("it has {count} of its {} segments", last.segment_count);
+                return Err(
+                    error.context(storage.describe_damage(&self.get_shard_directory(shard_index)))
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the end of each shard.
     pub(super) async fn read_ends(self, storage: &Storage) -> Result<Vec<HistoryPosition>> {
-        let read_end = async |shard_index| {
-            let mut end = Segment::read(storage, &self.get_head_name(shard_index)).await?.end;
-            while let Some(next) =
-                Segment::find(storage, &self.get_segment_name(shard_index, end.timestamp)).await?
-            {
-                end = next.end;
-            }
-            Ok(end)
-        };
+        let read_end =
+            async |shard_index| Ok(self.read_last_segment(storage, shard_index).await?.end);
         try_join_all((0..self.shard_count).map(read_end)).await
     }
 
@@ -88,6 +112,11 @@ impl ChangeLog {
         Ok(batches.boxed())
     }
 
+    async fn list_starts(self, storage: &Storage, shard_index: u32) -> Result<Vec<Timestamp>> {
+        let names = storage.list_files(&self.get_shard_directory(shard_index)).await?.into_keys();
+        Ok(names.filter_map(|name| name.parse().ok()).map(Timestamp).collect())
+    }
+
     /// Returns the starts of the segments that should cover `(from_ts, to_ts]`, at least one.
     async fn list_segments(
         self,
@@ -96,9 +125,8 @@ impl ChangeLog {
         from_ts: Timestamp,
         to_ts: Timestamp,
     ) -> Result<Vec<Timestamp>> {
-        let names = storage.list_files(&self.get_shard_directory(shard_index)).await?.into_keys();
-        let starts = names.filter_map(|name| name.parse().ok()).map(Timestamp);
-        let mut starts = Vec::from_iter(starts.filter(|it| self.start_ts < *it && *it < to_ts));
+        let mut starts = self.list_starts(storage, shard_index).await?;
+        starts.retain(|it| self.start_ts < *it && *it < to_ts);
         starts.insert(0, self.start_ts);
         Ok(starts.split_off(starts.partition_point(|it| *it <= from_ts).saturating_sub(1)))
     }
@@ -143,7 +171,7 @@ mod tests {
     async fn write_shard(storage: &Storage, log: ChangeLog, shard_index: u32, bounds: &[u64]) {
         std::fs::create_dir_all(format!("{storage}/{}", log.get_shard_directory(shard_index)))
             .unwrap();
-        for pair in bounds.windows(2) {
+        for (segment_count, pair) in (1..).zip(bounds.windows(2)) {
             let mut encoder = RecordEncoder::new().unwrap();
             for timestamp in (pair[0] + 1..=pair[1]).filter(|it| it % 2 == u64::from(shard_index)) {
                 let changes = vec![Mutation::Delete { key: "a".into() }];
@@ -158,9 +186,15 @@ mod tests {
             let end =
                 HistoryPosition { timestamp: Timestamp(pair[1]), ..HistoryPosition::default() };
             let name = log.get_segment_name(shard_index, Timestamp(pair[0]));
-            let segment =
-                Segment { name, end, catalog: None, frame: encoder.finish_frame().unwrap() };
-            for file in [segment, Segment::create_head(log.get_head_name(shard_index), end)] {
+            let segment = Segment {
+                name,
+                end,
+                segment_count,
+                catalog: None,
+                frame: encoder.finish_frame().unwrap(),
+            };
+            let head = Segment::create_head(log.get_head_name(shard_index), end, segment_count);
+            for file in [segment, head] {
                 storage.write_file(&file.name, file.encode_file().unwrap()).await.unwrap();
             }
         }
@@ -195,7 +229,9 @@ mod tests {
                 std::fs::remove_file(directory.path().join(&name)).unwrap();
                 assert_eq!(log.read_end(&storage).await.unwrap().timestamp, Timestamp(27));
                 assert!(read_timestamps(10, 27).await.unwrap_err().to_string().ends_with(&name));
+                assert!(log.check_segments(&storage).await.is_err(), "without {name}");
                 write_shard(&storage, log, shard_index, bounds).await;
+                log.check_segments(&storage).await.unwrap();
             }
         }
     }

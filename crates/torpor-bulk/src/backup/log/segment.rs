@@ -17,6 +17,8 @@ pub(super) struct Segment {
     pub name: String,
     /// The start of the next segment.
     pub end: HistoryPosition,
+    /// How many segments the shard has up to `end`. So a listing reveals a missing one.
+    pub segment_count: usize,
     /// Only in shard 0. It was read after `end`.
     pub catalog: Option<Catalog>,
     #[serde(skip)]
@@ -24,8 +26,8 @@ pub(super) struct Segment {
 }
 
 impl Segment {
-    pub fn create_head(name: String, end: HistoryPosition) -> Self {
-        Self { name, end, catalog: None, frame: Bytes::new() }
+    pub fn create_head(name: String, end: HistoryPosition, segment_count: usize) -> Self {
+        Self { name, end, segment_count, catalog: None, frame: Bytes::new() }
     }
 
     pub fn encode_file(&self) -> Result<Bytes> {

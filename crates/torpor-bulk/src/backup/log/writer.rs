@@ -78,9 +78,12 @@ impl ShardWriter<'_> {
     async fn write_segments(&self) -> Result<()> {
         let Self { client, feed_name, log, shard_index, .. } = *self;
         // No shard may continue once another one holds a history that a rollback has abandoned.
-        let ends = log.read_ends(&Storage::Bucket(self.bucket.clone())).await?;
-        let timeline = verify_ends(client, &ends).await?;
-        let mut end = HistoryPosition { timeline, ..ends[shard_index as usize] };
+        let storage = Storage::Bucket(self.bucket.clone());
+        let Segment { end, mut segment_count, .. } =
+            log.read_last_segment(&storage, shard_index).await?;
+        let mut ends = log.read_ends(&storage).await?;
+        ends[shard_index as usize] = end;
+        let mut end = HistoryPosition { timeline: verify_ends(client, &ends).await?, ..end };
         let options = FeedOptions {
             start: FeedStart::After(end.timestamp),
             named: Some(NamedShard { name: feed_name.into(), shard_index: Some(shard_index) }),
@@ -100,7 +103,8 @@ impl ShardWriter<'_> {
                     {
                         let records = std::mem::replace(&mut encoder, RecordEncoder::new()?);
                         due_time = Instant::now() + SEGMENT_INTERVAL;
-                        end = self.append_segment(end, timestamp, records).await?;
+                        segment_count += 1;
+                        end = self.append_segment(end, timestamp, segment_count, records).await?;
                         client.acknowledge_feed(feed_name, &feed.get_checkpoint(timestamp)).await?;
                     }
                     _ => {}
@@ -114,6 +118,7 @@ impl ShardWriter<'_> {
         &self,
         start: HistoryPosition,
         timestamp: Timestamp,
+        segment_count: usize,
         records: RecordEncoder,
     ) -> Result<HistoryPosition> {
         let Self { client, log, shard_index, .. } = *self;
@@ -124,10 +129,10 @@ impl ShardWriter<'_> {
         let end = HistoryPosition { timestamp, ..start };
         let end = client.get_router().extend_history(end, client.get_timeout()).await?;
         let name = log.get_segment_name(shard_index, start.timestamp);
-        let segment = Segment { name, end, catalog, frame: records.finish_frame()? };
+        let segment = Segment { name, end, segment_count, catalog, frame: records.finish_frame()? };
         (self.bucket.replace_object(&segment.name, segment.encode_file()?, None).await?)
             .context(Error::Fenced("another store has written the segment".into()))?;
-        let head = Segment::create_head(log.get_head_name(shard_index), end);
+        let head = Segment::create_head(log.get_head_name(shard_index), end, segment_count);
         self.bucket.write_object(&head.name, head.encode_file()?).await?;
         Ok(end)
     }

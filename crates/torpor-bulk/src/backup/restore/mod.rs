@@ -1,7 +1,7 @@
-//! Verifies a backup, and writes one timestamp of it as ordinary transactions.
+//! Verifies a backup, and commits one timestamp of it.
 //!
 //! A whole backup goes into an empty cluster in three stages, whose progress the [`marker`] holds: the
-//! snapshot, the changes that every named feed had acknowledged, and the [`replay`] of the rest. A
+//! snapshot as [`tables`], the changes that every named feed had acknowledged, and the [`replay`] of the rest. A
 //! [`prefix`] goes into a running cluster.
 
 mod change_sorter;
@@ -10,9 +10,9 @@ mod marker;
 mod plan;
 mod prefix;
 mod replay;
+pub(crate) mod tables;
 
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -25,17 +25,15 @@ use self::lanes::Lanes;
 pub(super) use self::marker::read_marker_owner;
 use self::marker::{Marker, is_restore_complete};
 use self::plan::RestorePlan;
+use self::tables::{LoadedChunk, add_end_keys, load_chunk};
 use super::RESTORE_MARKER_KEY;
 use super::changes::read_layer;
 use super::chunk::Chunk;
 use super::jobs::Job;
-use super::records::decode_rows;
 use super::run::RestoreRun;
-use super::storage::Storage;
 use super::store_pool::{LOCAL_PARALLEL_COUNT, StorePool};
 use crate::Progress;
 use crate::hold::HistoryHold;
-use crate::loader::split_before;
 use crate::writer::{Committer, Run, Window, Writer};
 
 /// For this long after an interruption, the cluster keeps the history that resuming examines.
@@ -196,7 +194,7 @@ async fn write_snapshot(
     let run = marker.get_run();
     let parallel_count = pool.as_ref().map_or(LOCAL_PARALLEL_COUNT, StorePool::get_parallel_count);
     let committer = Committer::new(client, Run::Restore(run.clone()));
-    let spawn_load = |chunk: Chunk| {
+    let spawn_load = |chunk: LoadedChunk| {
         let (client, storage, progress) = (client.clone(), plan.storage.clone(), progress.clone());
         let (pool, run, committer) = (pool.clone(), run.clone(), committer.clone());
         AbortOnDropHandle::new(tokio::spawn(async move {
@@ -206,7 +204,7 @@ async fn write_snapshot(
             }
         }))
     };
-    let mut tasks = stream::iter(chunks.to_vec())
+    let mut tasks = stream::iter(add_end_keys(chunks))
         .map(spawn_load)
         .buffered(parallel_count)
         .ready_chunks(parallel_count);
@@ -222,9 +220,10 @@ async fn write_snapshot(
 async fn load_at_store(
     pool: &StorePool,
     run: &RestoreRun,
-    chunk: Chunk,
+    chunk: LoadedChunk,
     progress: &Progress,
 ) -> Result<()> {
+    let Chunk { row_count, byte_count, .. } = chunk.chunk;
     loop {
         match pool
             .run_job(Job::LoadChunk { chunk: chunk.clone(), run: run.fix_read_ts() }, &[])
@@ -232,22 +231,9 @@ async fn load_at_store(
         {
             // The job is repeated only if it has conflicted with this same restore.
             Err(error) if is_conflict(&error) => run.raise_read_ts().await?,
-            result => return result.map(|_| progress.add_rows(chunk.row_count, chunk.byte_count)),
+            result => return result.map(|_| progress.add_rows(row_count, byte_count)),
         }
     }
-}
-
-pub(super) async fn load_chunk(
-    client: &Client,
-    storage: &Storage,
-    chunk: &Chunk,
-    committer: &Arc<Committer>,
-    progress: &Progress,
-) -> Result<()> {
-    let mut rows = chunk.read(storage, decode_rows).await?;
-    rows.retain(|row| row.key() != RESTORE_MARKER_KEY);
-    split_before(client, &rows).await;
-    Writer::write_all(committer, rows, progress).await
 }
 
 /// Writes the last change of each key in one window after the other. Repeating a window is harmless: the

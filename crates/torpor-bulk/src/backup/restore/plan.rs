@@ -180,14 +180,24 @@ fn choose_timestamp(
     chosen_ts.ok_or_else(|| {
         let format_interval =
             |(first_ts, last_ts): &(Timestamp, Timestamp)| match first_ts == last_ts {
-                true => format!("{first_ts}"),
-                false => format!("{first_ts} to {last_ts}"),
+                true => describe_timestamp(*first_ts),
+                false => {
+                    format!("{} to {}", describe_timestamp(*first_ts), describe_timestamp(*last_ts))
+                }
             };
         invalid_argument(format!(
-            "the backup in {storage} cannot restore timestamp {requested_ts}; it has {}",
+            "the backup in {storage} cannot restore timestamp {}; it has {}",
+            describe_timestamp(requested_ts),
             Vec::from_iter(intervals.iter().map(format_interval)).join(", ")
         ))
     })
+}
+
+fn describe_timestamp(timestamp: Timestamp) -> String {
+    match jiff::Timestamp::from_millisecond(timestamp.physical_ms() as i64) {
+        Ok(time) => format!("{timestamp} ({time:.3})"),
+        Err(_) => timestamp.to_string(),
+    }
 }
 
 /// Both ends of an interval are inclusive.
@@ -226,7 +236,10 @@ mod tests {
         assert_eq!([10, 20, 27, 30].map(|it| choose(Some(it), None)), [10, 20, 27, 30].map(Ok));
         assert_eq!([19, 27, 99].map(|it| choose(None, Some(it))), [10, 27, 30].map(Ok));
         for at_ts in [9, 19, 31] {
-            assert!(choose(Some(at_ts), None).unwrap_err().ends_with("it has 10, 20 to 30"));
+            let error = choose(Some(at_ts), None).unwrap_err();
+            let expected =
+                "it has 10 (T), 20 (T) to 30 (T)".replace('T', "1970-01-01T00:00:00.000Z");
+            assert!(error.ends_with(&expected), "{error}");
         }
     }
 }

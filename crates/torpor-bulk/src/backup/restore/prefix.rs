@@ -27,7 +27,7 @@ use crate::backup::records::decode_rows;
 use crate::backup::run::FixedRun;
 use crate::backup::store_pool::StorePool;
 use crate::hold::HistoryHold;
-use crate::loader::split_before;
+use crate::loader::split_before_window;
 use crate::pacer::ReplicaPacer;
 use crate::writer::{Committer, Run, Writer};
 use crate::{Progress, invalid_argument};
@@ -207,7 +207,7 @@ impl PrefixWriter<'_> {
         let rows = std::mem::take(&mut self.rows);
         self.window_bytes = 0;
         self.tasks.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-            split_before(&client, &rows).await;
+            split_before_window(&client, &rows).await;
             let mut attempt_count = 0;
             loop {
                 let run = FixedRun {

@@ -65,6 +65,8 @@ pub struct Faults {
     pub link_delays: BTreeMap<NodeId, Duration>,
     /// Added to every call to a node, except for pings.
     pub queue_delays: BTreeMap<NodeId, Duration>,
+    /// Added to every call to a node, after the node has served it.
+    pub reply_delays: BTreeMap<NodeId, Duration>,
     /// A member handles one request at a time, and each takes this long.
     pub member_service_time: Duration,
     /// These stores refuse every region's request as unavailable.
@@ -259,6 +261,10 @@ impl Cluster {
         self.hang_if(|state| state.faults.frozen.contains(&node)).await;
         self.hang_if(|state| state.model.rng.random_bool(state.faults.reply_loss_probability))
             .await;
+        let reply_delay = self.lock().faults.reply_delays.get(&node).copied();
+        if let Some(delay) = reply_delay {
+            self.sleep(delay).await;
+        }
         if is_link_slow {
             self.transfer_bytes(node, codec::encode(&reply).len()).await;
         }

@@ -235,6 +235,7 @@ impl Model {
         let descriptor = self.find_replica(store, region).ok_or(Error::StaleRoute(region))?;
         let (range, leader) = (&descriptor.range, descriptor.voters[0].store);
         match operation {
+            RegionOperation::AdmitCoordination { .. } => panic!("the mock has no admission"),
             RegionOperation::DescribeSurvivor => panic!("the mock has no disaster recovery"),
             RegionOperation::Checksum(_) => panic!("the mock has no checksums"),
             RegionOperation::Reserve(request)
@@ -284,6 +285,7 @@ impl Model {
                 self.resolve_locks(attempt, commit_ts, Some(region));
                 Ok(Response::Done)
             }
+            RegionOperation::CommitTable(_) => unreachable!("no test commits a table"),
             RegionOperation::FindOutcome { query, .. } => Ok(self
                 .retry_records
                 .get(&query.0.id)

@@ -17,7 +17,7 @@ use tonic::{Extensions, Status};
 use torpor_api::error::to_status;
 use torpor_api::feed::convert_txn;
 use torpor_api::v1::{self, watch_event::Event};
-use torpor_flow::{MemoryAccount, MemoryCharge};
+use torpor_flow::{MemoryAccount, MemoryCharge, MemoryClass};
 use torpor_proto::limits::{MAX_KEY_BYTES, check_limit};
 use torpor_proto::txn::{CommittedWrite, slice_mutations};
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
@@ -74,11 +74,11 @@ pub fn serve_watch<N: Network>(
     requests: BoxStream<'static, Result<v1::WatchRequest, Status>>,
 ) -> Extensions {
     let limits = &operations.client.limits;
-    let event_memory = limits.feed_event_memory.open_account();
+    let event_memory = limits.memory.open_account(MemoryClass::FeedEvents);
     let ((notice_sender, notices), (sender, receiver)) =
         (mpsc::unbounded_channel(), mpsc::channel(1));
     let call = WatchCall {
-        request_memory: limits.feed_request_memory.open_account(),
+        request_memory: limits.memory.open_account(MemoryClass::FeedRanges),
         operations,
         hub,
         ids: HashMap::new(),

@@ -232,7 +232,7 @@ fn roll_back_store(process: &Process, checksum: u32) -> Result<(), Error> {
         let result = record.and_then(|record| {
             // The rollback has compared the replicas itself.
             super::trust_engine(&process.data_directory)?;
-            node.log.commit_rollback(&record)
+            node.log.end_stale_verdict(&record, torpor_witness::RESET_RECORD)
         });
         result.unwrap_or_else(|error| fatal::stop_with_error(error));
         fence.awaits_rollback = false;

@@ -29,13 +29,22 @@ pub(super) struct Obstacles {
 }
 
 impl Obstacles {
-    /// `stores` are those that may have a replica, which can be a removed one.
+    /// `stores` are those that may have a replica, which can be a removed one. The stores of each of
+    /// `relayed_zones` can get their timestamps through one another.
     pub fn new(
         connectivity: &Connectivity,
         region: &RegionDescriptor,
         leader: NodeId,
         stores: NodeSet,
+        relayed_zones: impl Iterator<Item = NodeSet> + Clone,
     ) -> Self {
+        let may_have_timestamps = |store| {
+            let relays = relayed_zones.clone().find(|zone| zone.contains(store));
+            (relays.unwrap_or_default() | store).iter().any(|relay| {
+                (relay == store || !connectivity.are_separated(store, relay))
+                    && connectivity.may_reach_timestamp_service(relay)
+            })
+        };
         let is_impaired = |left, right| {
             !connectivity.are_connected(left, right) && !connectivity.are_separated(left, right)
         };
@@ -43,7 +52,7 @@ impl Obstacles {
             stores.iter().filter(|store| region.list_peers().all(|peer| peer.store != *store));
         let preferred_leader = region.voters[0].store;
         Self {
-            is_leader_lost: is_lost(connectivity, region, leader),
+            is_leader_lost: is_lost(connectivity, region, leader, may_have_timestamps),
             is_leader_slow: is_slow(connectivity, region, leader),
             has_impaired_replica: stores.iter().any(|store| is_impaired(leader, store)),
             has_late_replica: connectivity.may_delay_messages(stores),
@@ -93,11 +102,15 @@ pub(super) fn has_majority(
 }
 
 /// Returns whether `leader` lacks a majority, or lacks timestamps while another voter may have them.
-fn is_lost(connectivity: &Connectivity, region: &RegionDescriptor, leader: NodeId) -> bool {
+fn is_lost(
+    connectivity: &Connectivity,
+    region: &RegionDescriptor,
+    leader: NodeId,
+    may_have_timestamps: impl Fn(NodeId) -> bool,
+) -> bool {
     let mut followers = (get_voter_stores(region) - leader).iter();
     !has_majority(connectivity, region, leader)
-        || (!connectivity.reaches_timestamp_service(leader)
-            && followers.any(|follower| connectivity.may_reach_timestamp_service(follower)))
+        || (!connectivity.reaches_timestamp_service(leader) && followers.any(may_have_timestamps))
 }
 
 /// Returns whether every commit or timestamp of `leader` can cross a degraded link.

@@ -44,6 +44,8 @@ pub(super) struct RegionActivity<'a> {
     previous_range: &'a KeyRange,
     term: Term,
     leader: NodeId,
+    /// The leader's disk was restored, so an earlier leader may have continued without a message.
+    is_term_forgotten: bool,
     budgets: Budgets,
     obstacles: Obstacles,
     /// The stores of the replicas, and of removed ones that may not know it.
@@ -84,6 +86,7 @@ impl<'a> RegionActivity<'a> {
             previous_range: &descriptor.range,
             term: Term(0),
             leader: descriptor.voters[0].store,
+            is_term_forgotten: false,
             budgets: Budgets::new(config.store_tuning.leader_return_delay),
             obstacles: Obstacles::default(),
             stores: NodeSet::EMPTY,
@@ -153,6 +156,10 @@ impl<'a> RegionActivity<'a> {
         self.update_obstacles(now);
     }
 
+    pub fn handle_restore(&mut self, store: NodeId) {
+        self.is_term_forgotten |= store == self.leader;
+    }
+
     pub fn handle_connectivity(&mut self, now: VirtualTime) {
         self.advance_time(now);
         let timeline = &self.history.timeline;
@@ -214,7 +221,11 @@ impl<'a> RegionActivity<'a> {
             [now - LEADER_TIMEOUT, now].map(|it| self.history.timeline.get_throughout(it, now));
         let is_disconnected = |store: &NodeId| !current.are_connected(self.leader, *store);
         self.disconnected_stores = self.stores.iter().filter(is_disconnected).collect();
-        self.obstacles = Obstacles::new(&current, self.descriptor, self.leader, self.stores);
+        let zones = self.history.zone_stores.into_iter();
+        let relayed_zones =
+            zones.filter(|it| it.count_nodes() > self.config.store_tuning.max_direct_stores);
+        self.obstacles =
+            Obstacles::new(&current, self.descriptor, self.leader, self.stores, relayed_zones);
         // A suspicion outlasts its fault, so two faults that do not overlap can depose a leader.
         let is_lost =
             self.obstacles.is_leader_lost || !has_majority(&recent, self.descriptor, self.leader);
@@ -278,13 +289,13 @@ impl<'a> RegionActivity<'a> {
         (self.last_message_time, self.transfer_stores) = (now, self.transfer_stores | sender);
         self.lagging_stores = self.lagging_stores | self.disconnected_stores;
         if let TrafficKind::LeaderMessage(term) = kind
-            && term > self.term
+            && (term > self.term || self.is_term_forgotten)
             && is_paid
         {
             if sender == self.descriptor.voters[0].store && sender != self.leader {
                 self.returns.push((now, get_voter_stores(self.descriptor)));
             }
-            (self.term, self.leader) = (term, sender);
+            (self.term, self.leader, self.is_term_forgotten) = (term, sender, false);
             self.delay_probes(now + PROBE_IDLE_DURATION);
             self.update_obstacles(now);
         }
@@ -330,7 +341,7 @@ impl<'a> RegionActivity<'a> {
     fn may_return_leadership(&self, now: VirtualTime) -> bool {
         let (timeline, preferred_leader) =
             (&self.history.timeline, self.descriptor.voters[0].store);
-        if self.leader == preferred_leader {
+        if self.leader == preferred_leader && !self.is_term_forgotten {
             return false;
         }
         let start = now - HIBERNATION_DURATION - MIN_LEADER_RETURN_DELAY;

@@ -84,7 +84,7 @@ impl Exports {
         }
         let chunk_bytes = env.config.tuning.snapshot_chunk_bytes;
         let requested_bytes = chunk_bytes * usize::from(pull.size_factor.max(1));
-        let byte_limit = if !descriptor.has_voter(to.replica) {
+        let byte_limit = if !descriptor.has_voter(to.replica) || pull.size_factor == 0 {
             requested_bytes.min(MAX_LEARNER_CHUNK_BYTES)
         } else if pull.cursor.is_empty() {
             chunk_bytes.div_ceil(FIRST_CHUNK_DIVISOR)

@@ -3,6 +3,7 @@
 use std::mem;
 use std::sync::Arc;
 
+use torpor_engine::rows::unpack_table;
 use torpor_proto::message::{DataChunk, QueryId, RegionBody};
 use torpor_proto::placement::GcSafePoint;
 use torpor_proto::range_safe_points::RangeSafePoints;
@@ -76,6 +77,7 @@ impl Worker {
             // A log-only replica has accepted no change of its range.
             let effects = state.apply_entry(LogIndex(index), &entry.data);
             chunk.writes.extend(effects.write.map(Arc::unwrap_or_clone));
+            chunk.writes.extend(effects.table.iter().flat_map(|table| unpack_table(table)));
             chunk.retry_records.extend(effects.record);
         }
         pull.replay = Some(Replay::Importing(loaded.get_last_position(), Box::new(state)));

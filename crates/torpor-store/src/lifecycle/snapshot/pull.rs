@@ -87,6 +87,22 @@ impl Pull {
         if self.is_blocking { Urgency::Blocking } else { self.offer.get_urgency(liveness) }
     }
 
+    /// Returns whether it fills a new replica whose region has a majority without it.
+    pub fn can_yield(&self) -> bool {
+        self.since.is_none() && !self.is_blocking && !self.offer.is_urgent
+    }
+
+    /// Returns the tokens of the rate limit for `byte_count`.
+    pub fn get_cost(
+        &self,
+        byte_count: usize,
+        foreground_utilization: Option<f32>,
+        env: &Environment,
+    ) -> i64 {
+        let utilization = foreground_utilization.filter(|_| self.can_yield()).unwrap_or(0.0);
+        self.get_urgency(&env.liveness).get_cost(byte_count, utilization, &env.config.tuning)
+    }
+
     pub fn get_chunk_divisor(&self) -> usize {
         if self.cursor.is_empty() && self.offer.is_for_voter() { FIRST_CHUNK_DIVISOR } else { 1 }
     }

@@ -26,11 +26,18 @@ pub(crate) struct Pulls {
     in_flight_count: usize,
     /// A request reserves a learner's chunk, and the import settles the difference.
     rate_limit: RateLimit,
+    /// The machine's utilization, while this store or a neighbor serves foreground requests.
+    pub foreground_utilization: Option<f32>,
 }
 
 impl Pulls {
     pub fn new(rate_limit: RateLimit) -> Self {
-        Self { pulls: BTreeMap::new(), queues: Default::default(), in_flight_count: 0, rate_limit }
+        let (pulls, queues) = Default::default();
+        Self { pulls, queues, in_flight_count: 0, rate_limit, foreground_utilization: None }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pulls.is_empty()
     }
 
     pub fn contains(&self, region: RegionId) -> bool {
@@ -148,7 +155,8 @@ impl Pulls {
             {
                 return None;
             }
-            pull.reserved_cost = urgency.get_cost(MAX_LEARNER_CHUNK_BYTES / divisor, tuning);
+            pull.reserved_cost =
+                pull.get_cost(MAX_LEARNER_CHUNK_BYTES / divisor, self.foreground_utilization, env);
             self.rate_limit.take_tokens(pull.reserved_cost);
             self.in_flight_count += 1;
             return self.pulls.get_mut(&queue.pop_front()?);
@@ -159,7 +167,10 @@ impl Pulls {
     pub fn request_chunks(&mut self, env: &Environment, output: &mut Output) {
         // The pulls divide the window, so that larger chunks take no more memory than many pulls do.
         let max_factor = (MAX_CHUNKS_IN_FLIGHT / self.pulls.len().max(1)).max(1) as u8;
+        let has_foreground_work = self.foreground_utilization.is_some();
         while let Some(pull) = self.take_next_pull(env) {
+            // Both workers would handle a large chunk in one step, and their requests would wait for it.
+            let is_small = has_foreground_work && pull.can_yield();
             let (id, offer) = (output.take_query_id(), &pull.offer);
             let probe_at = env.now + env.get_rounds(CHUNK_TIMEOUT_ROUNDS);
             pull.first_request_at.get_or_insert(env.now);
@@ -176,7 +187,7 @@ impl Pulls {
                 since: pull.since.map_or(Timestamp::ZERO, |since| since.max(Timestamp(1))),
                 until: offer.state.summary.newest_commit_ts,
                 cursor: pull.cursor.clone(),
-                size_factor: pull.chunk_size.factor,
+                size_factor: if is_small { 0 } else { pull.chunk_size.factor },
                 gc_safe_point,
                 range_safe_points,
             }));
@@ -224,8 +235,7 @@ impl Pulls {
         pull.import.take_if(|import| *import == id)?;
         if let Some(ImportedChunk { log_items, byte_count, next_cursor }) = imported {
             output.counters.increment(Counter::SnapshotChunks);
-            let urgency = pull.get_urgency(&env.liveness);
-            let cost = urgency.get_cost(byte_count, &env.config.tuning);
+            let cost = pull.get_cost(byte_count, self.foreground_utilization, env);
             self.rate_limit.take_tokens(cost - pull.reserved_cost);
             output.log.encoded_items.extend(log_items);
             if let Some(Replay::Importing(applied, state)) = pull.replay.take() {

@@ -1,12 +1,16 @@
 //! The token bucket for the snapshot data that a store receives. Its workers share it, so that a
 //! single large region gets the whole rate.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use torpor_proto::MonotonicTime;
 
 use crate::Tuning;
+
+/// Over these utilizations of a machine with foreground work, a refill slows to the rate of rebalancing.
+const YIELDING_UTILIZATIONS: Range<f32> = 0.3..0.6;
 
 /// Why a replica is pulled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,14 +27,17 @@ pub(super) enum Urgency {
 
 impl Urgency {
     /// Returns the tokens for `byte_count`. Charging more for each byte gives a lower rate.
-    pub fn get_cost(self, byte_count: usize, tuning: &Tuning) -> i64 {
-        let ratio = match self {
-            Self::Blocking | Self::Voter | Self::Repair => 1.0,
-            Self::Rebalance => {
-                tuning.snapshot_bytes_per_second as f64 / tuning.rebalance_bytes_per_second as f64
-            }
+    pub fn get_cost(self, byte_count: usize, utilization: f32, tuning: &Tuning) -> i64 {
+        let Range { start, end } = YIELDING_UTILIZATIONS;
+        let yielded_share = match self {
+            Self::Rebalance => 1.0,
+            _ => f64::from((utilization - start) / (end - start)).clamp(0.0, 1.0),
         };
-        (byte_count as f64 * ratio.max(1.0)) as i64
+        let max_rate = tuning.snapshot_bytes_per_second as f64;
+        let min_rate = max_rate.min(tuning.rebalance_bytes_per_second as f64);
+        (byte_count as f64
+            * (max_rate / (min_rate + (1.0 - yielded_share) * (max_rate - min_rate))))
+            as i64
     }
 }
 
@@ -77,7 +84,7 @@ mod tests {
     const CHUNK_BYTES: usize = 100_000;
 
     /// Returns the megabytes that each of `urgencies` receives in 10 s, if it asks every 100 µs.
-    fn measure_shares<const N: usize>(urgencies: [Urgency; N]) -> [usize; N] {
+    fn measure_shares<const N: usize>(urgencies: [Urgency; N], utilization: f32) -> [usize; N] {
         let tuning = Tuning {
             snapshot_bytes_per_second: 100_000_000,
             rebalance_bytes_per_second: 20_000_000,
@@ -87,7 +94,7 @@ mod tests {
         for now in (0..10_000_000).step_by(100).map(MonotonicTime) {
             for (urgency, byte_count) in urgencies.into_iter().zip(&mut byte_counts) {
                 if limit.has_tokens(urgency, now, &tuning) {
-                    limit.take_tokens(urgency.get_cost(CHUNK_BYTES, &tuning));
+                    limit.take_tokens(urgency.get_cost(CHUNK_BYTES, utilization, &tuning));
                     *byte_count += CHUNK_BYTES;
                 }
             }
@@ -97,13 +104,19 @@ mod tests {
 
     #[test]
     fn repair_and_rebalancing_get_their_own_rates() {
-        assert_eq!(measure_shares([Urgency::Repair]), [1000]);
-        assert_eq!(measure_shares([Urgency::Rebalance]), [200]);
+        assert_eq!(measure_shares([Urgency::Repair], 0.0), [1000]);
+        assert_eq!(measure_shares([Urgency::Rebalance], 0.0), [200]);
+    }
+
+    #[test]
+    fn repair_slows_to_the_rate_of_rebalancing_on_a_busy_machine() {
+        let measure_repair = |utilization| measure_shares([Urgency::Repair], utilization)[0];
+        assert_eq!([0.3, 0.45, 0.6, 1.0].map(measure_repair), [1000, 600, 200, 200]);
     }
 
     #[test]
     fn voter_precedes_a_learner_within_the_rate() {
-        let [learner_mb, voter_mb] = measure_shares([Urgency::Repair, Urgency::Voter]);
+        let [learner_mb, voter_mb] = measure_shares([Urgency::Repair, Urgency::Voter], 0.0);
         assert_eq!(learner_mb, 0);
         assert!((1000..=1010).contains(&voter_mb), "{voter_mb}");
     }

@@ -135,7 +135,8 @@ impl Recovery {
         let indexes = (record.applied.index.0 + 1..).map(LogIndex);
         for (index, entry) in indexes.zip(&self.logs[&state.descriptor.id].entries) {
             let effects = state.apply_entry(index, &entry.data);
-            min_commit_ts = min_commit_ts.min(effects.commit_ts.unwrap_or(Timestamp::MAX));
+            min_commit_ts =
+                min_commit_ts.min(effects.get_first_commit_ts().unwrap_or(Timestamp::MAX));
             descriptors
                 .extend(effects.change.and_then(|it| it.child).map(|child| child.descriptor));
         }

@@ -14,6 +14,7 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use torpor_engine::Engine;
 use torpor_proto::elapsed_time::ElapsedTime;
+use torpor_proto::table::CommittedTable;
 use torpor_proto::txn::{CommittedWrite, Mutation, TxnHeader};
 use torpor_proto::{Epoch, Key, KeyRange, MonotonicTime, RegionId, Term, Timestamp, TxnId};
 
@@ -148,6 +149,13 @@ impl Expiries {
 
     fn find_schedule(&mut self, leadership: Leadership) -> Option<&mut Schedule> {
         Some(&mut self.schedules.get_mut(&leadership.region).filter(|it| it.0 == leadership)?.1)
+    }
+
+    /// Takes every applied table. A scan that began earlier has not seen its rows.
+    pub fn record_table(&mut self, region: RegionId, table: &CommittedTable) {
+        if let Some((_, schedule)) = self.schedules.get_mut(&region) {
+            schedule.record_table(table);
+        }
     }
 
     /// Takes every write that a leader appends.

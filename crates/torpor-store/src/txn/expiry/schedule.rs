@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 use torpor_engine::Engine;
 use torpor_proto::expiry::Expiry;
+use torpor_proto::table::CommittedTable;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Key, KeyRange, Timestamp};
 
@@ -27,11 +28,12 @@ pub(super) struct Deadline {
     pub partition_hash: u32,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct RunningScan {
     /// The horizon before the scan.
     horizon_ms: u64,
     written_keys: FxHashSet<Key>,
+    is_outdated: bool,
 }
 
 #[derive(Debug)]
@@ -147,6 +149,15 @@ impl Schedule {
         }
     }
 
+    /// The table can have overwritten a listed key, or one that the running scan returns. So every key
+    /// becomes unlisted, and that scan's result is discarded.
+    pub(super) fn record_table(&mut self, table: &CommittedTable) {
+        let table_ms = table.summary.min_deadline_ms.unwrap_or(NEVER_MS);
+        let horizon_ms = self.get_next_expiry_ms().min(table_ms);
+        let scan = self.scan.take().map(|it| RunningScan { is_outdated: true, ..*it }.into());
+        *self = Self { scan, ..Self::new(horizon_ms) };
+    }
+
     /// Examines the first key whose time has come. Returns it if it is due, and `Some(None)` if it is not.
     pub(super) fn poll_due_key(&mut self, clock: &ExpiryClock) -> Option<Option<Key>> {
         let current_ms = clock.get_current_ms();
@@ -166,14 +177,14 @@ impl Schedule {
         if is_needed {
             self.last_scan_ms = current_ms;
             let horizon_ms = std::mem::replace(&mut self.horizon_ms, NEVER_MS);
-            self.scan = Some(RunningScan { horizon_ms, written_keys: FxHashSet::default() }.into());
+            self.scan = Some(RunningScan { horizon_ms, ..RunningScan::default() }.into());
         }
         is_needed
     }
 
     /// The keys whose deletion is in progress get room of their own.
     pub(super) fn finish_scan(&mut self, scanned: Self, max_bytes: usize) {
-        let Some(scan) = self.scan.take() else { return };
+        let Some(scan) = self.scan.take().filter(|scan| !scan.is_outdated) else { return };
         self.horizon_ms = self.horizon_ms.min(scanned.horizon_ms);
         for (_, key) in scanned.order {
             if !scan.written_keys.contains(&key) && !self.deadlines.contains_key(&key) {

@@ -193,6 +193,7 @@ impl<'a> Validator<'a> {
         };
         self.prefetched.is_none()
             && (!has_few_lookups(txn)
+                || matches!(proposal, Proposal::Table(_))
                 || self.read_counters(mutations).is_err()
                 || conditions.iter().any(|condition| is_missing(&condition.key))
                 || (!read_set.spans.is_empty() && is_read_set_missing())

@@ -2,6 +2,7 @@
 
 mod audit_log;
 mod certificates;
+mod priorities;
 mod public_api;
 mod roles;
 
@@ -66,7 +67,16 @@ impl SecureCluster {
 
     /// Returns the whole HTTP response of `store-1`, or an empty string if there is none.
     async fn fetch_path(&self, path: &str, credentials: Option<&Credentials>) -> String {
-        let address = &self.cluster.local.get_node("store-1").unwrap().http_address;
+        self.fetch_node_path("store-1", path, credentials).await
+    }
+
+    async fn fetch_node_path(
+        &self,
+        node: &str,
+        path: &str,
+        credentials: Option<&Credentials>,
+    ) -> String {
+        let address = &self.cluster.local.get_node(node).unwrap().http_address;
         let mut connection = Connection::dial(address, Service::Http, credentials).await.unwrap();
         let request = format!("GET {path} HTTP/1.1\r\nhost: torpor\r\nconnection: close\r\n\r\n");
         let mut response = Vec::new();
