@@ -24,8 +24,10 @@ pub struct Version(pub u32);
 impl Version {
     /// That of release 0.3.0, to which the data of earlier releases migrates.
     pub const FIRST: Self = Self(5);
+    /// That of release 0.4.0.
+    pub const V6: Self = Self(6);
     /// Changes a peer message, a log entry and a stored record, for `make upgrade-test`.
-    pub const TEST_NEXT: Self = Self(Self::FIRST.0 + 1);
+    pub const TEST_NEXT: Self = Self(Self::V6.0 + 1);
 }
 
 impl Default for Version {
@@ -51,7 +53,7 @@ impl VersionRange {
     /// The versions of this binary: its own, and that of the previous release.
     pub const SUPPORTED: Self = Self {
         min: Version::FIRST,
-        max: if cfg!(feature = "test-next-version") { Version::TEST_NEXT } else { Version::FIRST },
+        max: if cfg!(feature = "test-next-version") { Version::TEST_NEXT } else { Version::V6 },
     };
 
     /// Returns the highest version in both ranges.
