@@ -56,6 +56,7 @@ mod stalled_changes;
 mod stop_evidence;
 mod stored_log;
 mod timestamp_service;
+mod transfers;
 mod unapplied_splits;
 mod verification;
 mod witness_sets;

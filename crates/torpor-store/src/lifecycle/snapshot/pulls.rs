@@ -185,19 +185,22 @@ impl Pulls {
     }
 
     /// Returns the table of a pull that creates a large replica. A small one would cost a file and its syncs.
+    ///
+    /// The first chunk decides. The size falls when history expires, and only the last chunk ingests a table.
     pub(super) fn select_table(
         &mut self,
         region: RegionId,
         env: &Environment,
     ) -> Option<PendingTable> {
-        let pull = self
-            .pulls
-            .get_mut(&region)
-            .filter(|pull| pull.since.is_none() && !pull.has_table_failed)?;
-        let is_large =
-            pull.offer.state.get_estimated_bytes(env.engine.get_gc_safe_point().history_ts)
+        let pull = self.pulls.get_mut(&region)?;
+        if pull.cursor.is_empty() {
+            let history_ts = env.engine.get_gc_safe_point().history_ts;
+            let is_large = pull.offer.state.get_estimated_bytes(history_ts)
                 >= env.config.tuning.min_table_bytes;
-        is_large.then(|| pull.table.get_or_insert_default().clone())
+            let needs_table = is_large && pull.since.is_none() && !pull.has_table_failed;
+            pull.table = needs_table.then(PendingTable::default);
+        }
+        pull.table.clone()
     }
 
     /// Returns the permit for the task that writes the chunk of request `id`.
