@@ -9,7 +9,7 @@ Billing pipelines read Kafka. A consumer there must know when it has everything 
 **A resolved record follows the acknowledgements, not only the records.** An idempotent producer keeps each partition's order, so queueing the
 resolved record behind the changes looks sufficient, and saves a round trip. But a broker can refuse one batch and accept the next, which would
 leave a hole below a resolved timestamp. So the records between two checkpoints form a group, and the resolved record waits for every
-earlier group. `enable.gapless.guarantee` also keeps a later change of a key from passing a refused one.
+earlier group. `enable.gapless.guarantee` was meant to keep a later change of a key from passing a refused one, and [did not](bugs/kafka-sink-skips-and-reorders.md).
 
 **Groups are reference counts.** Each record holds an `Arc` of its group until its delivery report, and dropping the last one wakes the next
 step. A future for each record would cost an allocation, and a `flush` at each checkpoint would stop the pipeline ten times a second.

@@ -121,6 +121,18 @@ impl<N: Network> Router<N> {
         expect_response!(response, FeedResponse::Feeds)
     }
 
+    /// Needs only the rights of the feed's consumer, and fences nobody.
+    pub async fn fetch_feed_definition(
+        &self,
+        name: &str,
+        timeout: Duration,
+    ) -> Result<Arc<FeedDefinition>, Error> {
+        let request =
+            FeedRequest::GetShard { name: name.into(), shard_index: 0, readable_ranges: None };
+        let response = self.call_feeds(request, self.compute_deadline(timeout)).await?;
+        Ok(expect_response!(response, FeedResponse::Shard)?.0)
+    }
+
     /// Durably records that everything up to `checkpoint` has been processed. An earlier checkpoint
     /// changes nothing. Gives `Fenced` if the consumer that received it has been replaced.
     pub async fn acknowledge_feed(

@@ -1,15 +1,19 @@
 //! `torpor feed sink`.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use torpor_api::feed::{FeedFormat, convert_feed};
 use torpor_api::v1;
 use torpor_client::{Error, FeedOptions, Key, NamedShard, ShardBy, Timestamp};
+use torpor_proto::feed::Shard;
+use torpor_proto::named_feed::FeedPurpose;
 
 use crate::client_args::ClientArgs;
-use crate::kafka::{Producer, RecordEncoder, RecordFormat, Sink, TopicUrl, build_producer_config};
+use crate::kafka::{
+    Producer, RecordEncoder, RecordFormat, Session, Sink, TopicUrl, build_producer_config,
+};
 use crate::parse::{create_bytes_parser, parse_duration, parse_timestamp};
 use crate::signals::wait_for_termination;
 
@@ -50,8 +54,12 @@ pub struct Args {
 
 /// A signal needs no cleanup, since the next start repeats whatever has not been acknowledged.
 pub async fn run(args: Args) -> Result<()> {
+    let until_ts = args.until;
     tokio::select! {
-        () = wait_for_termination() => Ok(()),
+        () = wait_for_termination() => match until_ts {
+            Some(until_ts) => bail!("a signal has stopped the sink before --until {until_ts}; start it again"),
+            None => Ok(()),
+        },
         result = deliver_feed(args) => result,
     }
 }
@@ -59,8 +67,11 @@ pub async fn run(args: Args) -> Result<()> {
 async fn deliver_feed(args: Args) -> Result<()> {
     let config = build_producer_config(&args.url, args.kafka_config.as_deref())?;
     let client = args.client.connect().await?;
-    // Before the subscription, so that a sink that cannot reach its topic fences no running one.
-    let producer = Producer::connect(&config, args.url.topic, client.get_timeout()).await?;
+    // Before the subscription, so that a sink that is refused fences no running consumer.
+    let timeout = client.get_timeout();
+    let definition = client.get_router().fetch_feed_definition(&args.name, timeout).await?;
+    check_shard_mode(&args.name, definition.get_shard(0))?;
+    let producer = Producer::connect(config, args.url.topic, timeout).await?;
     let has_old_values = args.old_values || args.format == RecordFormat::Debezium;
     let options = FeedOptions {
         named: Some(NamedShard { name: args.name.clone(), shard_index: args.shard }),
@@ -71,16 +82,13 @@ async fn deliver_feed(args: Args) -> Result<()> {
         until_ts: args.until,
         ..FeedOptions::default()
     };
+    let subscription_time = Instant::now();
     let feed = client.subscribe(options).await?;
-    let consumer = feed.get_checkpoint(feed.get_start_ts()).consumer;
-    let shard = consumer.expect("the feed is named").shard;
-    if shard.count > 1 && shard.by != ShardBy::Key {
-        return Err(Error::InvalidArgument(format!(
-            "feed {:?} is sharded by transaction, so its sinks would reorder the changes of a key; create it with --shard-by key",
-            args.name
-        ))
-        .into());
-    }
+    let start = feed.get_checkpoint(feed.get_start_ts());
+    let shard = start.consumer.expect("the feed is named").shard;
+    // The feed may have been created again meanwhile.
+    check_shard_mode(&args.name, shard)?;
+    let session = Session::new(client, args.name.clone(), start, subscription_time);
     let checkpoints = feed.get_checkpoint_table();
     let source =
         futures::stream::unfold(feed, |mut feed| async { Some((feed.read_events().await, feed)) });
@@ -88,8 +96,26 @@ async fn deliver_feed(args: Args) -> Result<()> {
         delivery: v1::Delivery::Ordered,
         until_ts: args.until.unwrap_or(Timestamp::MAX),
     };
-    let encoder =
-        RecordEncoder { format: args.format, feed_name: args.name, shard, has_old_values };
-    let sink = Sink { client, producer, encoder, resolved_interval: args.resolved_interval };
+    let replay_end_ts = match &definition.purpose {
+        Some(FeedPurpose::Restored(restored)) => restored.end_ts,
+        _ => Timestamp::ZERO,
+    };
+    let encoder = RecordEncoder {
+        format: args.format,
+        feed_name: args.name,
+        shard,
+        has_old_values,
+        replay_end_ts,
+    };
+    let sink = Sink { session, producer, encoder, resolved_interval: args.resolved_interval };
     sink.deliver_feed(convert_feed(source, checkpoints, format)?).await
+}
+
+fn check_shard_mode(feed_name: &str, shard: Shard) -> Result<(), Error> {
+    if shard.count > 1 && shard.by != ShardBy::Key {
+        return Err(Error::InvalidArgument(format!(
+            "feed {feed_name:?} is sharded by transaction, so its sinks would reorder the changes of a key; create it with --shard-by key"
+        )));
+    }
+    Ok(())
 }

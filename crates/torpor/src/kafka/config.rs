@@ -6,11 +6,11 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use rdkafka::ClientConfig;
 
-const DEFAULT_PROPERTIES: [(&str, &str); 8] = [
+use super::client::describe_error;
+
+const DEFAULT_PROPERTIES: [(&str, &str); 7] = [
     ("client.id", "torpor"),
     ("compression.type", "lz4"),
-    // An outage of the brokers only delays the sink.
-    ("message.timeout.ms", "0"),
     ("reconnect.backoff.max.ms", "1000"),
     // The broker decides whether a record is too large. JSON can make a value and its old value 12 MiB.
     ("message.max.bytes", "16777216"),
@@ -21,14 +21,45 @@ const DEFAULT_PROPERTIES: [(&str, &str); 8] = [
     ("ssl.ca.location", "probe"),
 ];
 
-/// The sink's guarantees depend on these. Idempotence implies `acks=all`, and keeps the order of resent batches.
-const REQUIRED_PROPERTIES: [(&str, &str); 4] = [
+/// The sink's guarantees depend on these. Idempotence implies `acks=all`, and makes a broker ignore a late copy
+/// of a batch.
+const REQUIRED_PROPERTIES: [(&str, &str); 5] = [
     ("enable.idempotence", "true"),
-    // After a refused record, no later one of its partition is written.
-    ("enable.gapless.guarantee", "true"),
+    // An outage of the brokers only delays the sink.
+    ("message.timeout.ms", "0"),
+    ("retries", "2147483647"),
     ("delivery.report.only.error", "false"),
     ("allow.auto.create.topics", "false"),
 ];
+
+/// The sink itself queues the records, forms the batches and stops at a refusal.
+const OVERRIDDEN_PROPERTIES: [(&str, &str); 4] = [
+    ("queue.buffering.max.kbytes", "2147483647"),
+    ("queue.buffering.max.messages", "2147483647"),
+    ("linger.ms", "0"),
+    ("enable.gapless.guarantee", "false"),
+];
+
+/// librdkafka applies two names of one property in an undefined order, so the first is replaced by the second.
+const ALIASES: [(&str, &str); 5] = [
+    ("compression.codec", "compression.type"),
+    ("delivery.timeout.ms", "message.timeout.ms"),
+    ("message.send.max.retries", "retries"),
+    ("queue.buffering.max.ms", "linger.ms"),
+    ("metadata.broker.list", "bootstrap.servers"),
+];
+
+/// Bounds the size of a request without its records and its `client.id`.
+const MAX_REQUEST_OVERHEAD_BYTES: usize = 512;
+
+pub struct ProducerConfig {
+    pub properties: ClientConfig,
+    /// Records within both of these limits fit in one batch of librdkafka.
+    pub max_batch_bytes: usize,
+    pub max_batch_records: usize,
+    pub max_queue_bytes: usize,
+    pub max_queue_records: usize,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TopicUrl {
@@ -57,7 +88,7 @@ impl FromStr for TopicUrl {
 }
 
 /// `path` is a file with one `name=value` of librdkafka on each line.
-pub fn build_producer_config(url: &TopicUrl, path: Option<&Path>) -> Result<ClientConfig> {
+pub fn build_producer_config(url: &TopicUrl, path: Option<&Path>) -> Result<ProducerConfig> {
     let mut config = ClientConfig::new();
     for (name, value) in DEFAULT_PROPERTIES.into_iter().chain(REQUIRED_PROPERTIES) {
         config.set(name, value);
@@ -67,8 +98,25 @@ pub fn build_producer_config(url: &TopicUrl, path: Option<&Path>) -> Result<Clie
         text.and_then(|text| add_properties(&mut config, &text))
             .with_context(|| format!("cannot use --kafka-config {}", path.display()))?;
     }
-    config.remove("metadata.broker.list").set("bootstrap.servers", &url.brokers);
-    Ok(config)
+    config.set("bootstrap.servers", &url.brokers);
+    let native_config = config.create_native_config().map_err(describe_error)?;
+    let get_limit = |name| -> Result<usize> {
+        // Zero stands for no limit.
+        let limit: u32 = native_config.get(name)?.trim_end_matches('\0').parse()?;
+        Ok(if limit == 0 { u32::MAX } else { limit } as usize)
+    };
+    let overhead_bytes = MAX_REQUEST_OVERHEAD_BYTES + config.get("client.id").map_or(0, str::len);
+    let max_request_bytes = get_limit("batch.size")?.min(get_limit("message.max.bytes")?);
+    for (name, value) in OVERRIDDEN_PROPERTIES {
+        config.set(name, value);
+    }
+    Ok(ProducerConfig {
+        properties: config,
+        max_batch_bytes: max_request_bytes.saturating_sub(overhead_bytes),
+        max_batch_records: get_limit("batch.num.messages")?,
+        max_queue_bytes: (get_limit("queue.buffering.max.kbytes")? << 10).min(u32::MAX as usize),
+        max_queue_records: get_limit("queue.buffering.max.messages")?,
+    })
 }
 
 /// No error quotes a value, since that can be a password.
@@ -82,17 +130,16 @@ fn add_properties(config: &mut ClientConfig, text: &str) -> Result<()> {
             bail!("line {line_number} is not name=value");
         };
         let (name, value) = (name.trim(), value.trim());
+        // The name of a topic's property can have this prefix.
+        let base_name = name.strip_prefix("topic.").unwrap_or(name);
+        let base_name = ALIASES.iter().find(|it| it.0 == base_name).map_or(base_name, |it| it.1);
         ensure!(
             name != "transactional.id"
-                && REQUIRED_PROPERTIES.iter().all(|it| it.0 != name || it.1 == value),
+                && REQUIRED_PROPERTIES.iter().all(|it| it.0 != base_name || it.1 == value),
             "line {line_number} changes {name}, on which the sink's guarantees depend"
         );
-        // The order of two aliases is undefined, so the default of one must not remain.
-        match name {
-            "compression.codec" => config.set("compression.type", value),
-            "delivery.timeout.ms" => config.set("message.timeout.ms", value),
-            _ => config.set(name, value),
-        };
+        let is_aliased = ALIASES.iter().any(|it| it.1 == base_name);
+        config.set(if is_aliased { base_name } else { name }, value);
     }
     Ok(())
 }
@@ -117,7 +164,16 @@ mod tests {
         let text = "\u{feff}# SASL\r\n\r\nsasl.password = a=b#c\r\nenable.idempotence=true\r\n";
         add_properties(&mut config, text).unwrap();
         assert_eq!(config.get("sasl.password"), Some("a=b#c"));
-        for text in ["enable.idempotence=false", "transactional.id=secret", "secret"] {
+        for text in [
+            "enable.idempotence=false",
+            "transactional.id=secret",
+            "secret",
+            "message.timeout.ms=2000",
+            "delivery.timeout.ms=300000",
+            "topic.delivery.timeout.ms=2000",
+            "retries=3",
+            "message.send.max.retries=3",
+        ] {
             let message = add_properties(&mut config, text).unwrap_err().to_string();
             assert!(message.starts_with("line 1") && !message.contains("secret"), "{message}");
         }

@@ -6,11 +6,13 @@
 //! 2. Once Kafka has acknowledged every group up to a checkpoint, send its resolved timestamp to every partition.
 //! 3. Once Kafka has acknowledged that too, acknowledge the checkpoint in the cluster.
 
+mod client;
 mod config;
 mod producer;
 mod records;
+mod session;
 
-use std::sync::Arc;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -18,22 +20,25 @@ use futures::{Stream, TryStreamExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 use torpor_api::v1::feed_event::Event;
-use torpor_client::{Client, Error};
+use torpor_client::Error;
 
+use self::client::MetadataError;
 pub use self::config::{TopicUrl, build_producer_config};
 pub use self::producer::Producer;
 use self::producer::{GroupCompletion, create_group};
 pub use self::records::{RecordEncoder, RecordFormat};
+pub use self::session::Session;
 use crate::commands::feed::format_gap;
 use crate::format::JsonObject;
+use crate::output::print_notice;
 
 /// During an outage of Kafka, the feed pauses after this many checkpoints if the producer's queue is not full yet.
 const MAX_PENDING_GROUPS: usize = 4096;
 const METADATA_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Sink {
-    pub client: Client,
-    pub producer: Arc<Producer>,
+    pub session: Session,
+    pub producer: Producer,
     pub encoder: RecordEncoder,
     /// The shortest time between two resolved timestamps.
     pub resolved_interval: Duration,
@@ -66,8 +71,9 @@ impl Sink {
         };
         tokio::select! {
             result = steps => result,
-            error = self.producer.wait_for_failure() => Err(error),
-            result = self.follow_partition_count() => result,
+            Err(error) = self.producer.write_records(&self.session) => Err(error),
+            Err(error) = self.session.wait_for_fence() => Err(error.into()),
+            never = self.follow_partition_count() => match never {},
         }
     }
 
@@ -91,21 +97,24 @@ impl Sink {
                     Event::Txn(txn) => {
                         for change in &txn.changes {
                             for record in encoder.encode_change(&txn, change) {
-                                producer.send_record(&change.key, &record, &group.0).await?;
+                                producer.send_record(&change.key, record, &group.0).await;
                             }
                         }
                         continue;
                     }
                     Event::Row(row) => {
-                        producer.send_record(&row.key, &encoder.encode_row(&row), &group.0).await?;
+                        producer.send_record(&row.key, encoder.encode_row(&row), &group.0).await;
                         continue;
                     }
                     Event::Gap(gap) if gap.accepted => {
                         let record = encoder.encode_control("gap", format_gap(gap));
-                        producer.broadcast_record(&record, &group.0).await?;
+                        producer
+                            .broadcast_record(&record, producer.get_partition_count(), &group.0)
+                            .await;
                         continue;
                     }
                     Event::Resolved(it) => {
+                        self.session.set_received_ts(it.ts);
                         Position { checkpoint: it.checkpoint, resolved_ts: Some(it.ts) }
                     }
                     Event::ScanProgress(it) => {
@@ -131,7 +140,7 @@ impl Sink {
         delivered: watch::Sender<Option<Position>>,
     ) -> Result<()> {
         while let Some((completion, position)) = groups.recv().await {
-            self.producer.wait_for_group(completion).await?;
+            completion.wait_for_acknowledgements().await;
             delivered.send_replace(Some(position));
         }
         Ok(())
@@ -145,15 +154,17 @@ impl Sink {
         while let Some(position) = receive_latest(&mut delivered).await {
             let interval = sleep(self.resolved_interval);
             if let Some(resolved_ts) = position.resolved_ts {
+                // It tells a consumer that partitions have been added.
+                let partition_count = self.producer.get_partition_count();
                 let object = JsonObject::default()
                     .add("type", "resolved")
-                    .add("ts", resolved_ts.to_string());
+                    .add("ts", resolved_ts.to_string())
+                    .add("partition_count", partition_count);
                 let (group, completion) = create_group();
-                self.producer
-                    .broadcast_record(&self.encoder.encode_control("resolved", object), &group)
-                    .await?;
+                let record = self.encoder.encode_control("resolved", object);
+                self.producer.broadcast_record(&record, partition_count, &group).await;
                 drop(group);
-                self.producer.wait_for_group(completion).await?;
+                completion.wait_for_acknowledgements().await;
             }
             published.send_replace(Some(position));
             interval.await;
@@ -168,11 +179,7 @@ impl Sink {
         let mut last_result = Ok(());
         while let Some(Position { checkpoint, .. }) = receive_latest(&mut published).await {
             // The next checkpoint replaces one whose acknowledgement has timed out.
-            last_result = match self
-                .client
-                .acknowledge_feed(&self.encoder.feed_name, &checkpoint.parse()?)
-                .await
-            {
+            last_result = match self.session.acknowledge_checkpoint(&checkpoint.parse()?).await {
                 Err(error) if !error.is_retryable() => return Err(error.into()),
                 result => result,
             };
@@ -180,11 +187,15 @@ impl Sink {
         Ok(last_result?)
     }
 
-    async fn follow_partition_count(&self) -> Result<()> {
+    async fn follow_partition_count(&self) -> Infallible {
         loop {
             sleep(METADATA_INTERVAL).await;
-            // The producer itself reports an outage or a deleted topic.
-            _ = self.producer.refresh_partition_count(METADATA_INTERVAL).await;
+            // The client itself reports an outage.
+            if let Err(error @ MetadataError::TopicError(..)) =
+                self.producer.refresh_partition_count(METADATA_INTERVAL).await
+            {
+                print_notice(format_args!("kafka: {error}"));
+            }
         }
     }
 }

@@ -1,32 +1,49 @@
-//! An idempotent producer of one topic, which reports when Kafka has acknowledged a group of records.
+//! Writes records to the partitions of one topic in order, and reports when Kafka has acknowledged a group of them.
+//!
+//! A partition has at most one batch in progress. Idempotence cannot order several: a broker accepts any sequence
+//! number from a producer that it does not know or has forgotten, and librdkafka then reports the earlier batches
+//! as delivered, even if they have failed.
 
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::message::{Header, OwnedHeaders};
-use rdkafka::producer::{
-    BaseRecord, DeliveryResult, Producer as _, ProducerContext, ThreadedProducer,
-};
-use rdkafka::{ClientConfig, ClientContext, Message};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::time::sleep;
 use torpor_proto::error::abbreviate_key;
 
+use super::client::{MetadataError, TopicClient};
+use super::config::ProducerConfig;
 use super::records::Record;
+use super::session::Session;
 use crate::output::print_notice;
 
-const FULL_QUEUE_DELAY: Duration = Duration::from_millis(2);
-const NOTICE_INTERVAL: Duration = Duration::from_secs(10);
+/// The shortest time between two rounds of batches, in which the next ones fill.
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+const SESSION_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const RESTART_DELAY: Duration = Duration::from_millis(500);
+/// A partition without an acknowledgement for this long gets a single record first. The client may lack the topic's
+/// metadata by then, and could divide a longer batch when that arrives.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
 
-/// Each record holds a reference until its delivery report, so dropping the last one completes the group.
+/// Each record holds a reference until Kafka has acknowledged it, so dropping the last one completes the group.
 pub struct RecordGroup {
     _completion_sender: oneshot::Sender<()>,
 }
 
 pub struct GroupCompletion(oneshot::Receiver<()>);
+
+impl GroupCompletion {
+    /// Never returns if a record of the group has failed.
+    pub async fn wait_for_acknowledgements(self) {
+        _ = self.0.await;
+    }
+}
 
 pub fn create_group() -> (Arc<RecordGroup>, GroupCompletion) {
     let (sender, receiver) = oneshot::channel();
@@ -34,182 +51,198 @@ pub fn create_group() -> (Arc<RecordGroup>, GroupCompletion) {
 }
 
 #[derive(Default)]
-struct Reports {
-    /// Set before the failed record leaves its group.
-    failure: watch::Sender<Option<Failure>>,
-    /// The latest error of a connection, and when one was last printed.
-    connection_error: Mutex<Option<(String, Instant)>>,
+struct Partition {
+    /// A record leaves only when Kafka has acknowledged it.
+    queue: VecDeque<(Record, Arc<RecordGroup>)>,
+    /// How many records at the front of `queue` form the batch in progress.
+    batch_record_count: usize,
+    acknowledgement_time: Option<Instant>,
 }
 
-struct Failure {
-    message: String,
-    /// A refusal also fails the other records of its batch, and purges the queue. The most likely cause has
-    /// the highest rank.
-    rank: (bool, usize),
-}
+impl Partition {
+    fn list_batch_records(&self) -> impl Iterator<Item = &Record> {
+        self.queue.iter().take(self.batch_record_count).map(|(record, _)| record)
+    }
 
-impl Reports {
-    fn record_failure(&self, error: &KafkaError, key: &[u8], value_bytes: usize) {
-        use RDKafkaErrorCode::{Fatal, PurgeInflight, PurgeQueue};
-        let is_refusal =
-            !matches!(error.rdkafka_error_code(), Some(Fatal | PurgeInflight | PurgeQueue));
-        let rank = (is_refusal, value_bytes);
-        self.failure.send_if_modified(|failure| {
-            let is_cause = failure.as_ref().is_none_or(|it| it.rank < rank);
-            if is_cause {
-                let key = abbreviate_key(key);
-                let reason =
-                    error.rdkafka_error_code().map_or(error.to_string(), |it| it.to_string());
-                let message =
-                    format!("the record of key \"{key}\" ({value_bytes} bytes): {reason}");
-                *failure = Some(Failure { message, rank });
-            }
-            is_cause
+    /// Returns `None` if the partition has no record, or a batch in progress.
+    fn start_batch(&mut self, config: &ProducerConfig) -> Option<Vec<&Record>> {
+        if self.batch_record_count > 0 || self.queue.is_empty() {
+            return None;
+        }
+        let is_active = self.acknowledgement_time.is_some_and(|it| it.elapsed() < MAX_IDLE_TIME);
+        let mut batch_bytes = 0;
+        let records = self.queue.iter().take(if is_active { config.max_batch_records } else { 1 });
+        let fitting_records = records.take_while(|(record, _)| {
+            batch_bytes += record.estimate_max_bytes();
+            batch_bytes <= config.max_batch_bytes
         });
-    }
-}
-
-impl ClientContext for Reports {
-    fn error(&self, error: KafkaError, reason: &str) {
-        // This summary follows the error that names the cause.
-        if error.rdkafka_error_code() == Some(RDKafkaErrorCode::AllBrokersDown) {
-            return;
-        }
-        let mut latest = self.connection_error.lock().expect("no holder panics");
-        let print_time = latest.take().map(|it| it.1).filter(|it| it.elapsed() < NOTICE_INTERVAL);
-        if print_time.is_none() {
-            print_notice(format_args!("kafka: {reason}"));
-        }
-        *latest = Some((reason.into(), print_time.unwrap_or_else(Instant::now)));
-    }
-}
-
-impl ProducerContext for Reports {
-    type DeliveryOpaque = Arc<RecordGroup>;
-
-    fn delivery(&self, result: &DeliveryResult<'_>, _group: Arc<RecordGroup>) {
-        if let Err((error, record)) = result {
-            self.record_failure(error, record.key().unwrap_or_default(), record.payload_len());
-        }
+        self.batch_record_count = fitting_records.count().max(1);
+        Some(self.list_batch_records().collect())
     }
 }
 
 pub struct Producer {
-    client: ThreadedProducer<Reports>,
+    config: ProducerConfig,
     topic: String,
-    partition_count: AtomicU32,
+    /// A request for metadata blocks, and must not keep a client with records alive.
+    metadata_client: Arc<TopicClient>,
+    partitions: Mutex<Vec<Partition>>,
+    free_queue_bytes: Semaphore,
+    new_records: Notify,
 }
 
 impl Producer {
     /// Fails unless a broker describes `topic` within `timeout`.
-    pub async fn connect(
-        config: &ClientConfig,
-        topic: String,
-        timeout: Duration,
-    ) -> Result<Arc<Self>> {
-        let client =
-            config.create_with_context(Reports::default()).map_err(|error| match error {
-                // Its own message has the value, which can be a password.
-                KafkaError::ClientConfig(_, reason, name, _) => {
-                    anyhow!("Kafka property {name}: {reason}")
-                }
-                error => anyhow!("cannot create the Kafka producer: {error}"),
-            })?;
-        let producer = Arc::new(Self { client, topic, partition_count: AtomicU32::new(0) });
+    pub async fn connect(config: ProducerConfig, topic: String, timeout: Duration) -> Result<Self> {
+        let producer = Self {
+            metadata_client: Arc::new(TopicClient::create(&config.properties, &topic)?),
+            partitions: Mutex::default(),
+            free_queue_bytes: Semaphore::new(config.max_queue_bytes),
+            new_records: Notify::new(),
+            config,
+            topic,
+        };
         producer.refresh_partition_count(timeout).await?;
         Ok(producer)
     }
 
-    pub async fn refresh_partition_count(self: &Arc<Self>, timeout: Duration) -> Result<()> {
-        let producer = self.clone();
-        let count = tokio::task::spawn_blocking(move || producer.fetch_partition_count(timeout));
+    pub async fn refresh_partition_count(&self, timeout: Duration) -> Result<(), MetadataError> {
+        let (client, (sender, receiver)) = (self.metadata_client.clone(), oneshot::channel());
+        // The runtime would wait for a blocking task before the process exits.
+        std::thread::spawn(move || sender.send(client.fetch_partition_count(timeout)));
+        let count = receiver.await.expect("the thread sends a result")?;
         // A topic never loses a partition, but a broker's metadata can be outdated.
-        self.partition_count.fetch_max(count.await??, Relaxed);
+        let count = count.max(self.get_partition_count());
+        self.lock_partitions().resize_with(count as usize, Partition::default);
         Ok(())
     }
 
-    fn fetch_partition_count(&self, timeout: Duration) -> Result<u32> {
-        let topic = &self.topic;
-        let metadata = self.client.client().fetch_metadata(Some(topic), timeout).map_err(|error| {
-            let latest = self.client.context().connection_error.lock().expect("no holder panics");
-            let cause = latest.as_ref().map_or(error.to_string(), |it| it.0.clone());
-            anyhow!("no Kafka broker has answered in {timeout:.0?}; check the URL and --kafka-config: {cause}")
-        })?;
-        match metadata.topics().first().map(|it| (it.error(), it.partitions().len())) {
-            Some((None, count @ 1..)) => Ok(count as u32),
-            Some((Some(error), _)) => bail!(
-                "cannot use the topic {topic}; create it, and allow writes to it: {}",
-                RDKafkaErrorCode::from(error)
-            ),
-            _ => bail!("the topic {topic} has no partition; create it"),
-        }
+    pub fn get_partition_count(&self) -> u32 {
+        self.lock_partitions().len() as u32
     }
 
     /// Queues `record` for the partition of `key`.
-    pub async fn send_record(
-        &self,
-        key: &[u8],
-        record: &Record<'_>,
-        group: &Arc<RecordGroup>,
-    ) -> Result<()> {
-        let partition = crc32fast::hash(key) % self.partition_count.load(Relaxed);
-        self.send_to_partition(partition, record, group).await
+    pub async fn send_record(&self, key: &[u8], record: Record, group: &Arc<RecordGroup>) {
+        let partition = crc32fast::hash(key) % self.get_partition_count();
+        self.send_to_partition(partition, record, group).await;
     }
 
     pub async fn broadcast_record(
         &self,
-        record: &Record<'_>,
+        record: &Record,
+        partition_count: u32,
         group: &Arc<RecordGroup>,
-    ) -> Result<()> {
-        for partition in 0..self.partition_count.load(Relaxed) {
-            self.send_to_partition(partition, record, group).await?;
+    ) {
+        for partition in 0..partition_count {
+            self.send_to_partition(partition, record.clone(), group).await;
         }
-        Ok(())
     }
 
-    async fn send_to_partition(
-        &self,
-        partition: u32,
-        record: &Record<'_>,
-        group: &Arc<RecordGroup>,
-    ) -> Result<()> {
-        let mut message = BaseRecord::<[u8], [u8], _>::with_opaque_to(&self.topic, group.clone())
-            .partition(partition as i32)
-            .key(&record.key);
-        message.payload = record.value.as_deref();
-        message.headers = (record.header.as_ref())
-            .map(|(key, value)| OwnedHeaders::new().insert(Header { key, value: Some(value) }));
-        while let Err((error, returned)) = self.client.send(message) {
-            if error.rdkafka_error_code() != Some(RDKafkaErrorCode::QueueFull) {
-                let value_bytes = returned.payload.map_or(0, <[u8]>::len);
-                self.client.context().record_failure(&error, &record.key, value_bytes);
-                return Err(self.wait_for_failure().await);
+    async fn send_to_partition(&self, partition: u32, record: Record, group: &Arc<RecordGroup>) {
+        let permit = self.free_queue_bytes.acquire_many(self.count_queue_bytes(&record)).await;
+        permit.expect("the semaphore is never closed").forget();
+        self.lock_partitions()[partition as usize].queue.push_back((record, group.clone()));
+        self.new_records.notify_one();
+    }
+
+    /// A record above the queue's limit takes the whole queue.
+    fn count_queue_bytes(&self, record: &Record) -> u32 {
+        let ProducerConfig { max_queue_bytes, max_queue_records, .. } = self.config;
+        let min_bytes = max_queue_bytes / max_queue_records;
+        record.estimate_max_bytes().clamp(min_bytes, max_queue_bytes) as u32
+    }
+
+    /// Writes the queued records while `session` is confirmed, until a broker refuses one.
+    pub async fn write_records(&self, session: &Session) -> Result<Infallible> {
+        loop {
+            self.run_client(session).await?;
+            for partition in self.lock_partitions().iter_mut() {
+                (partition.batch_record_count, partition.acknowledgement_time) = (0, None);
             }
-            message = returned;
-            tokio::time::sleep(FULL_QUEUE_DELAY).await;
+            sleep(RESTART_DELAY).await;
         }
-        Ok(())
     }
 
-    /// Succeeds once Kafka has acknowledged every record of the group, unless any record has failed.
-    pub async fn wait_for_group(&self, completion: GroupCompletion) -> Result<()> {
-        _ = completion.0.await;
-        let has_failed = self.client.context().failure.borrow().is_some();
-        if has_failed { Err(self.wait_for_failure().await) } else { Ok(()) }
+    /// Returns `Ok` if a new client must repeat the batches that were in progress.
+    async fn run_client(&self, session: &Session) -> Result<()> {
+        let client = TopicClient::create(&self.config.properties, &self.topic)?;
+        let (mut results, mut needs_new_client) = (FuturesUnordered::new(), false);
+        loop {
+            if !session.is_confirmed() {
+                // The client would resend them, possibly after the records of this sink's successor.
+                if !results.is_empty() {
+                    return Ok(());
+                }
+            } else if !needs_new_client {
+                let mut partitions = self.lock_partitions();
+                let batches = (0..).zip(partitions.iter_mut());
+                let batches = Vec::from_iter(
+                    batches.filter_map(|(index, it)| Some((index, it.start_batch(&self.config)?))),
+                );
+                for (&(index, _), outcome) in batches.iter().zip(client.send_batches(&batches)) {
+                    results.push(outcome.wait_for_result().map(move |result| (index, result)));
+                }
+            } else if results.is_empty() {
+                return Ok(());
+            }
+            let interval = sleep(BATCH_INTERVAL);
+            let mut next_result = tokio::select! {
+                Some(result) = results.next() => Some(result),
+                () = self.new_records.notified() => None,
+                () = sleep(SESSION_POLL_INTERVAL) => None,
+            };
+            interval.await;
+            while let Some((index, result)) =
+                next_result.take().or_else(|| results.next().now_or_never().flatten())
+            {
+                match result {
+                    Ok(()) => self.finish_batch(index),
+                    Err(error) => {
+                        self.check_retryable(&client, index, &error)?;
+                        needs_new_client = true;
+                    }
+                }
+            }
+        }
     }
 
-    pub async fn wait_for_failure(&self) -> anyhow::Error {
-        /// The reports of one refusal arrive in any order.
-        const REPORT_DELAY: Duration = Duration::from_millis(300);
-        let failure = &self.client.context().failure;
-        _ = failure.subscribe().wait_for(Option::is_some).await.map(drop);
-        tokio::time::sleep(REPORT_DELAY).await;
-        let failure = failure.borrow();
-        let Failure { message, rank: (is_refusal, _) } = failure.as_ref().expect("it was awaited");
-        let cause = self.client.client().fatal_error().filter(|_| !is_refusal);
-        anyhow!(
-            "Kafka has refused {message}{}; nothing was skipped, so correct the cause and start the sink again",
-            cause.map_or(String::new(), |(_, reason)| format!(" ({reason})"))
-        )
+    fn finish_batch(&self, index: u32) {
+        let partition = &mut self.lock_partitions()[index as usize];
+        let records = partition.queue.drain(..std::mem::take(&mut partition.batch_record_count));
+        let bytes = records.map(|(record, _)| self.count_queue_bytes(&record) as usize).sum();
+        self.free_queue_bytes.add_permits(bytes);
+        partition.acknowledgement_time = Some(Instant::now());
+    }
+
+    /// librdkafka retries most errors itself. These remain: a broker that has just started can deny that the topic
+    /// exists, a client can be unaware of a new partition, and an old broker refuses a producer that it has forgotten.
+    fn check_retryable(&self, client: &TopicClient, index: u32, error: &KafkaError) -> Result<()> {
+        use RDKafkaErrorCode::{
+            UnknownPartition, UnknownProducerId, UnknownTopic, UnknownTopicOrPartition,
+        };
+        let (code, reason) = client.get_fatal_error().unwrap_or_else(|| {
+            let code = error.rdkafka_error_code().unwrap_or(RDKafkaErrorCode::Unknown);
+            (code, code.to_string())
+        });
+        if let UnknownTopic | UnknownPartition | UnknownTopicOrPartition | UnknownProducerId = code
+        {
+            print_notice(format_args!("kafka: partition {index}: {reason}; retrying"));
+            return Ok(());
+        }
+        let partitions = self.lock_partitions();
+        // A refusal fails the whole batch, and the most likely cause is its largest record.
+        let record = (partitions[index as usize].list_batch_records())
+            .max_by_key(|it| it.estimate_max_bytes())
+            .expect("a batch has a record");
+        Err(anyhow!(
+            "Kafka has refused the record of key \"{}\" ({} bytes): {reason}; nothing was skipped, so correct the \
+             cause and start the sink again",
+            abbreviate_key(&record.key),
+            record.value.as_ref().map_or(0, Vec::len),
+        ))
+    }
+
+    fn lock_partitions(&self) -> MutexGuard<'_, Vec<Partition>> {
+        self.partitions.lock().expect("no holder panics")
     }
 }

@@ -1,17 +1,20 @@
 //! The keys and values of the sink's records.
 
-use std::borrow::Cow;
 use std::time::SystemTime;
 
 use serde_json::Value;
 use torpor_api::v1;
 use torpor_client::Timestamp;
+use torpor_proto::TxnId;
 use torpor_proto::feed::Shard;
+use torpor_proto::named_feed::get_original_ts;
 
 use crate::format::JsonObject;
 
 /// The header of a record that is no change. It holds the same JSON in both formats.
 const CONTROL_HEADER: &str = "torpor-control";
+/// The header of the tombstone after a delete, which has no value to hold its commit timestamp.
+const COMMIT_TS_HEADER: &str = "torpor-commit-ts";
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum RecordFormat {
@@ -21,10 +24,21 @@ pub enum RecordFormat {
     Debezium,
 }
 
-pub struct Record<'a> {
-    pub key: Cow<'a, [u8]>,
+#[derive(Clone)]
+pub struct Record {
+    pub key: Vec<u8>,
     pub value: Option<Vec<u8>>,
     pub header: Option<(&'static str, Vec<u8>)>,
+}
+
+impl Record {
+    /// Returns an upper bound of the record's size in an uncompressed batch.
+    pub fn estimate_max_bytes(&self) -> usize {
+        /// Kafka's fields take at most 36 bytes, and those of a header 10.
+        const MAX_OVERHEAD_BYTES: usize = 64;
+        let header_bytes = self.header.as_ref().map_or(0, |(key, value)| key.len() + value.len());
+        MAX_OVERHEAD_BYTES + self.key.len() + self.value.as_ref().map_or(0, Vec::len) + header_bytes
+    }
 }
 
 pub struct RecordEncoder {
@@ -32,37 +46,42 @@ pub struct RecordEncoder {
     pub feed_name: String,
     pub shard: Shard,
     pub has_old_values: bool,
+    /// The transactions up to this timestamp repeat those of the cluster from which the feed was restored.
+    pub replay_end_ts: Timestamp,
 }
 
 impl RecordEncoder {
     /// Returns the records of `change`, which is one of those of `txn`.
-    pub fn encode_change<'a>(
+    pub fn encode_change(
         &self,
         txn: &v1::FeedTxn,
-        change: &'a v1::Change,
-    ) -> impl Iterator<Item = Record<'a>> + use<'a> {
+        change: &v1::Change,
+    ) -> impl Iterator<Item = Record> + use<> {
         let value = match self.format {
-            RecordFormat::Json => JsonObject::default()
-                .add("type", "change")
-                .add_change(change, self.has_old_values)
-                .add_txn_header(txn),
+            RecordFormat::Json => {
+                let object = JsonObject::default().add("type", "change");
+                self.add_txn_header(object.add_change(change, self.has_old_values), txn)
+            }
             RecordFormat::Debezium => {
                 let operation = match (&change.old_value, &change.value) {
                     (_, None) => "d",
                     (None, Some(_)) => "c",
                     (Some(_), Some(_)) => "u",
                 };
-                let source = self.build_source(txn.commit_ts, false).add_txn_header(txn);
+                let source = self.add_txn_header(self.build_source(txn.commit_ts, false), txn);
                 build_envelope(change, operation, source)
             }
         };
         let needs_tombstone = self.format == RecordFormat::Debezium && change.value.is_none();
-        let tombstone = needs_tombstone.then(|| self.build_record(&change.key, None));
+        let tombstone = needs_tombstone.then(|| Record {
+            header: Some((COMMIT_TS_HEADER, txn.commit_ts.to_string().into())),
+            ..self.build_record(&change.key, None)
+        });
         [self.build_record(&change.key, Some(value))].into_iter().chain(tombstone)
     }
 
     /// `row` is from the initial scan, or from the rescan after a gap.
-    pub fn encode_row<'a>(&self, row: &'a v1::Row) -> Record<'a> {
+    pub fn encode_row(&self, row: &v1::Row) -> Record {
         let value = match self.format {
             RecordFormat::Json => JsonObject::default().add("type", "row").add_row(row),
             RecordFormat::Debezium => {
@@ -81,20 +100,25 @@ impl RecordEncoder {
 
     /// Returns a record for every partition. A consumer of Debezium's envelope would refuse another value, so
     /// that format has a tombstone. Compaction keeps the last record of each `kind` and shard.
-    pub fn encode_control(&self, kind: &str, object: JsonObject) -> Record<'static> {
+    pub fn encode_control(&self, kind: &str, object: JsonObject) -> Record {
         let object = object.add("shard", self.shard.index).add("shard_count", self.shard.count);
         let key = format!("__torpor/{kind}/{}/{}", self.feed_name, self.shard.index);
-        let key = self.build_record(key.as_bytes(), None).key.into_owned().into();
+        let key = self.build_record(key.as_bytes(), None).key;
         let value = (self.format == RecordFormat::Json).then(|| object.encode());
         Record { key, value, header: Some((CONTROL_HEADER, object.encode())) }
     }
 
-    fn build_record<'a>(&self, key: &'a [u8], value: Option<JsonObject>) -> Record<'a> {
+    fn add_txn_header(&self, object: JsonObject, txn: &v1::FeedTxn) -> JsonObject {
+        let replayed_id =
+            txn.id[..].try_into().ok().filter(|_| txn.commit_ts <= self.replay_end_ts.0);
+        let original_ts = replayed_id.map(|id| get_original_ts(TxnId(id)).to_string());
+        object.add_txn_header(txn).add_optional("original_commit_ts", original_ts)
+    }
+
+    fn build_record(&self, key: &[u8], value: Option<JsonObject>) -> Record {
         let key = match self.format {
             RecordFormat::Json => key.into(),
-            RecordFormat::Debezium => {
-                JsonObject::default().add_bytes("key", Some(key)).encode().into()
-            }
+            RecordFormat::Debezium => JsonObject::default().add_bytes("key", Some(key)).encode(),
         };
         Record { key, value: value.map(|value| value.encode()), header: None }
     }

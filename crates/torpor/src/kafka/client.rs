@@ -1,0 +1,193 @@
+//! librdkafka's producer, restricted to batches that a broker appends completely or not at all.
+
+use std::os::fd::BorrowedFd;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use procfs::process::{FDTarget, Process};
+use rdkafka::bindings::{rd_kafka_pause_partitions, rd_kafka_resume_partitions};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::message::{Header, OwnedHeaders};
+use rdkafka::producer::{
+    BaseRecord, DeliveryResult, Producer as _, ProducerContext, PurgeConfig, ThreadedProducer,
+};
+use rdkafka::{ClientConfig, ClientContext, TopicPartitionList};
+use tokio::sync::mpsc;
+
+use super::records::Record;
+use crate::output::print_notice;
+
+const NOTICE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Each record of a batch holds one until its delivery report.
+type ErrorSender = Arc<mpsc::UnboundedSender<KafkaError>>;
+
+pub struct BatchOutcome(mpsc::UnboundedReceiver<KafkaError>);
+
+impl BatchOutcome {
+    /// Succeeds once Kafka has acknowledged every record of the batch.
+    pub async fn wait_for_result(mut self) -> Result<(), KafkaError> {
+        self.0.recv().await.map_or(Ok(()), Err)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum MetadataError {
+    #[error("no Kafka broker has answered in {0:.0?}; check the URL and --kafka-config: {1}")]
+    NoResponse(Duration, String),
+    #[error("cannot use the topic {0}; create it, and allow writes to it: {1}")]
+    TopicError(String, RDKafkaErrorCode),
+}
+
+#[derive(Default)]
+struct Reports {
+    /// The latest error of a connection, and when one was last printed.
+    connection_error: Mutex<Option<(String, Instant)>>,
+}
+
+impl ClientContext for Reports {
+    fn error(&self, error: KafkaError, reason: &str) {
+        // This summary follows the error that names the cause.
+        if error.rdkafka_error_code() == Some(RDKafkaErrorCode::AllBrokersDown) {
+            return;
+        }
+        let mut latest = self.connection_error.lock().expect("no holder panics");
+        let print_time = latest.take().map(|it| it.1).filter(|it| it.elapsed() < NOTICE_INTERVAL);
+        if print_time.is_none() {
+            print_notice(format_args!("kafka: {reason}"));
+        }
+        *latest = Some((reason.into(), print_time.unwrap_or_else(Instant::now)));
+    }
+}
+
+impl ProducerContext for Reports {
+    type DeliveryOpaque = ErrorSender;
+
+    fn delivery(&self, result: &DeliveryResult<'_>, errors: ErrorSender) {
+        if let Err((error, _)) = result {
+            _ = errors.send(error.clone());
+        }
+    }
+}
+
+/// Dropping it discards every record that has not left this machine.
+pub struct TopicClient {
+    producer: ThreadedProducer<Reports>,
+    topic: String,
+}
+
+impl TopicClient {
+    pub fn create(config: &ClientConfig, topic: &str) -> Result<Self> {
+        let producer = config.create_with_context(Reports::default()).map_err(describe_error)?;
+        Ok(Self { producer, topic: topic.into() })
+    }
+
+    /// Blocks for up to `timeout`.
+    pub fn fetch_partition_count(&self, timeout: Duration) -> Result<u32, MetadataError> {
+        let result = self.producer.client().fetch_metadata(Some(&self.topic), timeout);
+        let metadata = result.map_err(|error| {
+            let latest = self.producer.context().connection_error.lock().expect("no holder panics");
+            let cause = latest.as_ref().map_or(error.to_string(), |it| it.0.clone());
+            MetadataError::NoResponse(timeout, cause)
+        })?;
+        let code = match metadata.topics().first().map(|it| (it.error(), it.partitions().len())) {
+            Some((None, count @ 1..)) => return Ok(count as u32),
+            Some((Some(error), _)) => error.into(),
+            _ => RDKafkaErrorCode::UnknownPartition,
+        };
+        Err(MetadataError::TopicError(self.topic.clone(), code))
+    }
+
+    /// Sends the records of each partition in one request, provided that they are within the batch limits,
+    /// that the partition has no other batch in progress, and that this client has the topic's metadata.
+    pub fn send_batches(&self, batches: &[(u32, Vec<&Record>)]) -> Vec<BatchOutcome> {
+        // Unless the partition is paused, a broker's thread can take the first records before the last is queued.
+        let mut partitions = TopicPartitionList::new();
+        for (partition, _) in batches.iter().filter(|(_, records)| records.len() > 1) {
+            partitions.add_partition(&self.topic, *partition as i32);
+        }
+        let is_paused = self.set_paused(&mut partitions, true);
+        let outcomes = batches.iter().map(|(partition, records)| {
+            let (sender, receiver) = mpsc::unbounded_channel();
+            let errors = Arc::new(sender);
+            let result = match is_paused {
+                true => {
+                    records.iter().try_for_each(|it| self.queue_record(*partition, it, &errors))
+                }
+                false => Err(KafkaError::MessageProduction(RDKafkaErrorCode::UnknownPartition)),
+            };
+            _ = result.map_err(|error| errors.send(error));
+            BatchOutcome(receiver)
+        });
+        let outcomes = outcomes.collect();
+        if partitions.count() > 0 {
+            self.set_paused(&mut partitions, false);
+            // Unlike a resumption, a flush wakes the brokers' threads.
+            _ = self.producer.flush(Duration::ZERO);
+        }
+        outcomes
+    }
+
+    /// Returns the error that has failed every partition, if any.
+    pub fn get_fatal_error(&self) -> Option<(RDKafkaErrorCode, String)> {
+        self.producer.client().fatal_error()
+    }
+
+    fn queue_record(
+        &self,
+        partition: u32,
+        record: &Record,
+        errors: &ErrorSender,
+    ) -> Result<(), KafkaError> {
+        let mut message = BaseRecord::<[u8], [u8], _>::with_opaque_to(&self.topic, errors.clone())
+            .partition(partition as i32)
+            .key(&record.key);
+        message.payload = record.value.as_deref();
+        message.headers = (record.header.as_ref())
+            .map(|(key, value)| OwnedHeaders::new().insert(Header { key, value: Some(value) }));
+        self.producer.send(message).map_err(|(error, _)| error)
+    }
+
+    /// Returns whether the change has taken effect for all `partitions`.
+    fn set_paused(&self, partitions: &mut TopicPartitionList, is_paused: bool) -> bool {
+        if partitions.count() == 0 {
+            return true;
+        }
+        let call = if is_paused { rd_kafka_pause_partitions } else { rd_kafka_resume_partitions };
+        // SAFETY: both pointers are valid, and the call writes only the error fields of `partitions`.
+        #[expect(unsafe_code, reason = "the binding offers these calls only to consumers")]
+        let code = unsafe { call(self.producer.client().native_ptr(), partitions.ptr()) };
+        RDKafkaErrorCode::from(code) == RDKafkaErrorCode::NoError
+            && partitions.elements().iter().all(|it| it.error().is_ok())
+    }
+}
+
+impl Drop for TopicClient {
+    fn drop(&mut self) {
+        if self.producer.in_flight_count() > 0 {
+            disable_socket_linger();
+            self.producer.purge(PurgeConfig::default().queue().inflight().non_blocking());
+        }
+    }
+}
+
+/// By default the kernel keeps sending the data of a closed socket for minutes, so a request would arrive after
+/// a partition has healed. The binding does not expose its sockets, and the others need no lingering either.
+fn disable_socket_linger() {
+    let descriptors = Process::myself().and_then(|it| it.fd()).into_iter().flatten().flatten();
+    for descriptor in descriptors.filter(|it| matches!(it.target, FDTarget::Socket(_))) {
+        // SAFETY: if another thread has closed the descriptor, the call fails or applies to another socket.
+        #[expect(unsafe_code, reason = "librdkafka owns the descriptor")]
+        let socket = unsafe { BorrowedFd::borrow_raw(descriptor.fd) };
+        _ = socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO));
+    }
+}
+
+pub fn describe_error(error: KafkaError) -> anyhow::Error {
+    match error {
+        // Its own message has the value, which can be a password.
+        KafkaError::ClientConfig(_, reason, name, _) => anyhow!("Kafka property {name}: {reason}"),
+        error => anyhow!("cannot create the Kafka producer: {error}"),
+    }
+}
