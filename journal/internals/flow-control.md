@@ -91,8 +91,11 @@ Running `Feed` calls and waiting `Batch` messages exceed that eighth, which is a
 | Events that `Feed` calls have not sent | A quarter of `--memory`, and at least 80 MiB | Initial scans, and feeds that are over 3 s behind, read 32 KiB at a time. Their reads shrink from a third of it on. Only replays of transactions with over 256 KiB of keys and small values wait |
 | Large values while they are sent | Two fifths of that | A call whose client is slow drops them after 50 ms, and reads them again |
 | The order buffers of `Feed` calls that are over 1 s behind | Half of the first budget | They read a shorter interval at a time |
-| The key ranges of `Feed` calls, and `Batch` messages whose operations have not all started | As much as that budget | A `Feed` call that needs over 128 KiB gets `overloaded`, and a `Batch` stream waits |
-| Unread bytes of `Batch` streams | Half of that budget | They fill their connection's window. If nothing then moves for 10 s, some of them end |
+| The key ranges of `Feed` calls, and watches | As much as that budget | A `Feed` call that needs over 128 KiB gets `overloaded`, and so does a watch once its connection holds that much |
+| `Batch` and `Watch` messages whose operations have not all started | Half of that budget, and at least 80 MiB | The stream waits, for up to 60 s if other connections hold the memory |
+| Incomplete messages of `Direct` and reflection streams | The same | The stream waits for up to 10 s |
+| Calls that stay open, at 16 KiB each, apart from `Feed` calls | As much as that budget | A connection's ninth gets `overloaded` |
+| Unread bytes of `Batch` and `Watch` streams | Half of that budget | The windows of the connection's streams shrink |
 
 A `Feed` call keeps only [placeholders](../../crates/torpor-routing/src/feed/placeholders.rs) for large old values, and for the values of a row or
 transaction that exceeds its reads. It reads them as it sends them, so a response of 63 MiB takes a few MiB.

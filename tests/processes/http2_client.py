@@ -28,13 +28,17 @@ class Connection:
 
     def open_stream(self, method):
         """Sends only the headers of a call, and returns its stream ID."""
+        return self.open_path(f"/torpor.v1.Torpor/{method}", {})
+
+    def open_path(self, path, metadata):
         self.last_stream_id += 2
         headers = {
             ":method": "POST",
             ":scheme": "http",
             ":authority": "localhost",
-            ":path": f"/torpor.v1.Torpor/{method}",
+            ":path": path,
             "content-type": "application/grpc",
+            **metadata,
         }
         block = "".join(
             f"\0{len(name):c}{name}{len(value):c}{value}" for name, value in headers.items()

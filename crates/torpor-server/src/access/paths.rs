@@ -4,11 +4,11 @@ use axum::extract::{ConnectInfo, Request};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use torpor_api::error::to_status;
 use torpor_proto::Error;
 use torpor_tls::Peer;
 
 use super::{Caller, Role};
+use crate::grpc::refuse_request;
 
 pub(super) enum Rule {
     /// The handler of a method that takes keys must also check those, through [`Caller`].
@@ -72,7 +72,7 @@ impl Caller {
 pub async fn authorize_grpc(request: Request, next: Next) -> Response {
     match Caller::from_extensions(request.extensions()).check_grpc_path(request.uri().path()) {
         Ok(()) => next.run(request).await,
-        Err(error) => to_status(error).into_http(),
+        Err(error) => refuse_request(request, error).await,
     }
 }
 

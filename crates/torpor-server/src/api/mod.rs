@@ -32,7 +32,7 @@ use self::operations::{DecodedSize, Operations};
 use self::watch::WatchHub;
 use crate::access::Caller;
 use crate::grpc::{
-    ClientConnection, EncodedMessages, PublicServices, ResponseAccount, StreamExtension,
+    ClientConnection, EncodedMessages, PublicServices, ResponseAccount, take_request_stream,
 };
 
 /// The timeout of a call without a deadline, and of each operation of a `Batch` stream.
@@ -74,13 +74,6 @@ impl<N: Network> PublicService<N> {
         operations.router = self.router.with_client(operations.client.id, memory);
         (operations, message)
     }
-}
-
-fn take_request_stream<T: Clone + 'static>(
-    request: &mut Request<Streaming<T>>,
-) -> BoxStream<'static, Result<T, Status>> {
-    let messages = request.extensions_mut().remove().map(StreamExtension::into_stream);
-    messages.expect("the server adds it to every call with a stream of requests")
 }
 
 fn get_call_charge<T>(request: &Request<T>) -> &MemoryCharge {
@@ -170,7 +163,7 @@ impl<N: Network> Torpor for PublicService<N> {
         Ok(Response::new(operations.commit(request).await?))
     }
 
-    /// The messages of both directions are in a [`StreamExtension`].
+    /// The messages of both directions are in a [`crate::grpc::StreamExtension`].
     type BatchStream = stream::Empty<Result<v1::BatchResponse, Status>>;
 
     async fn batch(
@@ -189,7 +182,7 @@ impl<N: Network> Torpor for PublicService<N> {
         Ok(response)
     }
 
-    /// The messages are in a [`StreamExtension`].
+    /// The messages are in a [`crate::grpc::StreamExtension`].
     type FeedStream = stream::Empty<Result<v1::FeedResponse, Status>>;
 
     async fn feed(&self, request: Request<v1::FeedRequest>) -> GrpcResult<Self::FeedStream> {
@@ -200,7 +193,7 @@ impl<N: Network> Torpor for PublicService<N> {
         Ok(Response::from_parts(Default::default(), stream::empty(), extensions))
     }
 
-    /// The messages of both directions are in a [`StreamExtension`].
+    /// The messages of both directions are in a [`crate::grpc::StreamExtension`].
     type WatchStream = stream::Empty<Result<v1::WatchResponse, Status>>;
 
     async fn watch(

@@ -14,19 +14,23 @@ use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
 use prost::{DecodeError, Message};
 use tokio::time::Instant;
 use tonic::Status;
-use torpor_api::error::{WriteError, to_status};
+use torpor_api::MAX_MESSAGE_BYTES;
+use torpor_api::error::WriteError;
 use torpor_api::request_codec::decode_request;
 use torpor_flow::MemoryCharge;
 use torpor_proto::Error;
 use torpor_proto::txn::TryKind;
 
-use super::bodies::{PREFIX_BYTES, attach_charge, parse_prefix};
+use super::bodies::{
+    PREFIX_BYTES, PROGRESS_STEP_BYTES, attach_charge, parse_stream_prefix, report_truncation,
+};
 use super::stream_buffer::StreamBuffer;
 use super::{ClientConnection, MEMORY_POLL_INTERVAL, StreamExtension};
 
 /// A small message ends with the operation that takes it to this size.
 const SMALL_MESSAGE_BYTES: usize = 512;
-const EXHAUSTED_WINDOW_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a message waits for the memory of other connections.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// All fields of a `Request` are lists.
 pub fn open_batch_body<Request: Message + Default + 'static>(
@@ -47,16 +51,12 @@ async fn receive_message<Request: Message + Default>(
     buffer: &mut StreamBuffer,
     client: &ClientConnection,
 ) -> Result<Option<Bytes>, Status> {
-    let report_truncation = || Status::internal("the stream ends inside a message");
     let mut prefix = Vec::with_capacity(PREFIX_BYTES);
     if !buffer.read_bytes(&mut prefix, PREFIX_BYTES).await? && prefix.is_empty() {
         return Ok(None);
     }
-    if prefix[0] != 0 {
-        return Err(Status::unimplemented("the message is compressed; turn compression off"));
-    }
-    let length =
-        parse_prefix(prefix.try_into().map_err(|_| report_truncation())?).map_err(to_status)?;
+    let prefix = prefix.try_into().map_err(|_| report_truncation())?;
+    let length = parse_stream_prefix(prefix, MAX_MESSAGE_BYTES)?;
     // The unread message can hold a resend.
     let refuse_message = |error| WriteError::Refused(error, TryKind::Resend);
     let charge = match length > SMALL_MESSAGE_BYTES {
@@ -65,7 +65,7 @@ async fn receive_message<Request: Message + Default>(
     };
     let mut message = Vec::with_capacity(length);
     while message.len() < length {
-        let next_length = length.min(message.len() + (64 << 10));
+        let next_length = length.min(message.len() + PROGRESS_STEP_BYTES);
         if !buffer.read_bytes(&mut message, next_length).await? {
             return Err(report_truncation());
         }
@@ -102,14 +102,13 @@ impl<Request: Message + Default> Message for DiscardedBatch<Request> {
     fn clear(&mut self) {}
 }
 
-/// Gives up if the waiting streams have filled the connection's window while none of its operations
-/// runs. The messages that hold the memory can then never be completed.
+/// Waiting for the connection's own messages is backpressure, and has no timeout.
 async fn wait_for_memory(client: &ClientConnection, bytes: usize) -> Result<MemoryCharge, Error> {
-    let mut progress_time = Instant::now();
+    let mut start_time = Instant::now();
     while let Err(error) = client.batch_input_memory.check_capacity(bytes) {
-        if !client.window.is_exhausted() || client.batch_memory.exceeds_guarantee() {
-            progress_time = Instant::now();
-        } else if progress_time.elapsed() > EXHAUSTED_WINDOW_TIMEOUT {
+        if client.batch_input_memory.exceeds_guarantee() {
+            start_time = Instant::now();
+        } else if start_time.elapsed() > MEMORY_TIMEOUT {
             return Err(error);
         }
         tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
@@ -117,21 +116,37 @@ async fn wait_for_memory(client: &ClientConnection, bytes: usize) -> Result<Memo
     Ok(client.batch_input_memory.create_charge(bytes))
 }
 
-/// Yields messages whose concatenated fields are those of `message`. It must be
-/// well-formed unless it is small.
-fn divide_message(mut message: Bytes) -> impl Iterator<Item = Bytes> {
-    let take_fields = move || {
-        let mut rest = if message.len() > SMALL_MESSAGE_BYTES { &message[..] } else { &[] };
-        while rest.has_remaining() && message.len() - rest.len() < SMALL_MESSAGE_BYTES {
-            decode_key(&mut rest)
-                .and_then(|(tag, kind)| skip_field(kind, tag, &mut rest, DecodeContext::default()))
-                .expect("the message has been decoded");
-        }
+/// Returns the tag and the bytes of each field of a well-formed `message`.
+fn list_fields(mut message: Bytes) -> impl Iterator<Item = (u32, Bytes)> {
+    std::iter::from_fn(move || {
+        let mut rest = Some(&message[..]).filter(|rest| rest.has_remaining())?;
+        let (tag, kind) = decode_key(&mut rest).expect("the message has been decoded");
+        skip_field(kind, tag, &mut rest, DecodeContext::default())
+            .expect("the message has been decoded");
         let length = message.len() - rest.len();
-        // A copy, since a stored value would keep the whole message and its charge.
-        (length > 0).then(|| Bytes::copy_from_slice(&message.split_to(length)))
+        Some((tag, message.split_to(length)))
+    })
+}
+
+/// Yields messages whose concatenated fields are those of `message`, which must be well-formed unless it
+/// is small. Field 1 comes first, since a `WatchRequest` applies it first wherever it was encoded.
+fn divide_message(message: Bytes) -> impl Iterator<Item = Bytes> {
+    let (small_message, message) = match message.len() {
+        1..=SMALL_MESSAGE_BYTES => (Some(message), Bytes::new()),
+        _ => (None, message),
     };
-    std::iter::from_fn(take_fields)
+    let first_fields = list_fields(message.clone()).filter(|(tag, _)| *tag == 1);
+    let mut fields = first_fields.chain(list_fields(message).filter(|(tag, _)| *tag != 1));
+    small_message.into_iter().chain(std::iter::from_fn(move || {
+        // A copy, since a stored value would keep the whole message and its charge.
+        let mut part = Vec::new();
+        while part.len() < SMALL_MESSAGE_BYTES
+            && let Some((_, field)) = fields.next()
+        {
+            part.extend_from_slice(&field);
+        }
+        (!part.is_empty()).then(|| part.into_boxed_slice().into())
+    }))
 }
 
 #[cfg(test)]
@@ -149,5 +164,21 @@ mod tests {
             v1::BatchRequest::decode(part).unwrap().operations
         });
         assert!(actual.eq(operations));
+    }
+
+    #[test]
+    fn removals_precede_additions_that_were_encoded_first() {
+        let prefixes = Vec::from_iter((0..100).map(|it| Bytes::from(format!("shipment/{it}"))));
+        let fields = [
+            v1::WatchRequest { add_prefixes: prefixes.clone(), ..Default::default() },
+            v1::WatchRequest { remove_prefixes: prefixes.clone(), ..Default::default() },
+        ];
+        let mut watched_prefixes = Vec::new();
+        for part in divide_message(fields.map(|it| it.encode_to_vec()).concat().into()) {
+            let request = v1::WatchRequest::decode(part).unwrap();
+            watched_prefixes.retain(|prefix| !request.remove_prefixes.contains(prefix));
+            watched_prefixes.extend(request.add_prefixes);
+        }
+        assert_eq!(watched_prefixes, prefixes);
     }
 }

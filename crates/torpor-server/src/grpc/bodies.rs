@@ -3,23 +3,30 @@
 use std::sync::Arc;
 
 use axum::body::Body;
+use axum::extract::Request;
+use axum::http::request::Parts;
+use axum::response::Response;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use h2::RecvStream;
 use tonic::Status;
 use torpor_api::MAX_MESSAGE_BYTES;
-use torpor_api::error::WriteError;
+use torpor_api::error::{WriteError, to_status};
 use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::Error;
 use torpor_proto::limits::check_limit;
+use torpor_proto::txn::TryKind;
 
 use super::attempt_scanner::AttemptScanner;
+use super::window::{MIN_STREAM_WINDOW_BYTES, ReceiveWindow};
 
 /// The task, the headers and the codec's buffers of one call.
-const CALL_BYTES: usize = 16 << 10;
+pub const CALL_BYTES: usize = 16 << 10;
 const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES + CALL_BYTES;
 /// A gRPC message begins with a compression flag and its length.
 pub const PREFIX_BYTES: usize = 5;
+/// A message whose memory is already charged makes progress with each part of this size.
+pub const PROGRESS_STEP_BYTES: usize = 64 << 10;
 
 pub fn encode_prefix(message_bytes: usize) -> [u8; PREFIX_BYTES] {
     let mut prefix = [0; PREFIX_BYTES];
@@ -28,14 +35,34 @@ pub fn encode_prefix(message_bytes: usize) -> [u8; PREFIX_BYTES] {
 }
 
 /// Returns the length of the message. The codec's own refusal would have the status of `too_old`.
-pub fn parse_prefix([_, length @ ..]: [u8; PREFIX_BYTES]) -> Result<usize, Error> {
+fn parse_prefix([_, length @ ..]: [u8; PREFIX_BYTES], max_bytes: usize) -> Result<usize, Error> {
     let byte_count = u32::from_be_bytes(length) as usize;
-    check_limit("message size in bytes", byte_count, MAX_MESSAGE_BYTES).map(|()| byte_count)
+    check_limit("message size in bytes", byte_count, max_bytes).map(|()| byte_count)
 }
 
-pub fn read_chunks(mut stream: RecvStream) -> impl Stream<Item = Result<Bytes, axum::Error>> {
+/// Is [`parse_prefix`] for a message that does not pass the codec.
+pub fn parse_stream_prefix(prefix: [u8; PREFIX_BYTES], max_bytes: usize) -> Result<usize, Status> {
+    match prefix[0] {
+        0 => parse_prefix(prefix, max_bytes).map_err(to_status),
+        _ => Err(Status::unimplemented("the message is compressed; turn compression off")),
+    }
+}
+
+pub fn report_truncation() -> Status {
+    Status::internal("the stream ends inside a message")
+}
+
+pub fn read_chunks(
+    mut stream: RecvStream,
+    window: Arc<ReceiveWindow>,
+) -> impl Stream<Item = Result<Bytes, axum::Error>> {
+    let (mut byte_count, mut registration) = (0, None);
     stream::poll_fn(move |context| {
         let chunk = std::task::ready!(stream.poll_data(context)?);
+        byte_count += chunk.as_ref().map_or(0, Bytes::len);
+        if byte_count >= MIN_STREAM_WINDOW_BYTES {
+            registration.get_or_insert_with(|| window.register_stream(stream.flow_control()));
+        }
         let release =
             |chunk: Bytes| stream.flow_control().release_capacity(chunk.len()).map(|()| chunk);
         std::task::Poll::Ready(chunk.map(release))
@@ -45,6 +72,19 @@ pub fn read_chunks(mut stream: RecvStream) -> impl Stream<Item = Result<Bytes, a
 
 pub fn join_chunks(chunks: Vec<Bytes>) -> Body {
     Body::from_stream(stream::iter(chunks).map(Ok::<_, Status>))
+}
+
+/// Passes the received `chunks` to a route. Its request and its response both hold their `charge`.
+pub async fn call_route(
+    run_route: impl AsyncFnOnce(Request) -> Response,
+    mut head: Parts,
+    chunks: Vec<Bytes>,
+    charge: Arc<MemoryCharge>,
+) -> Response {
+    head.extensions.insert(charge.clone());
+    let mut response = run_route(Request::from_parts(head, join_chunks(chunks))).await;
+    response.extensions_mut().insert(charge);
+    response
 }
 
 /// Receives the single message of a call to `path`.
@@ -63,24 +103,24 @@ pub async fn receive_chunks(
     {
         prefix.iter_mut().skip(byte_count).zip(&chunk).for_each(|(target, byte)| *target = *byte);
         byte_count += chunk.len();
-        admission = parse_prefix(prefix)
+        admission = parse_prefix(prefix, MAX_MESSAGE_BYTES)
             .and_then(|_| charge.try_add_bytes(size_of::<Bytes>() + chunk.len()));
         chunks.push(chunk);
     }
     if let Err(error) = admission.and_then(|()| charge.try_add_bytes(CALL_BYTES)) {
         drop(charge);
-        return Err(refuse_call(path, stream::iter(chunks).map(Ok).chain(body), error).await);
+        let try_kind = discard_body(path, stream::iter(chunks).map(Ok).chain(body)).await?;
+        return Err(WriteError::from_validation(error, try_kind).into());
     }
     Ok((chunks, charge))
 }
 
 /// Reads `body` to its end and discards it, since many streams that are reset in mid-transfer can end
 /// their connection, and since the status of a write depends on its attempt number.
-pub async fn refuse_call(
+pub async fn discard_body(
     path: &str,
     mut body: impl Stream<Item = Result<Bytes, axum::Error>> + Unpin,
-    error: Error,
-) -> Status {
+) -> Result<TryKind, Status> {
     let (mut scanner, mut byte_count) = (AttemptScanner::new(path), 0);
     while byte_count <= MAX_BODY_BYTES {
         match body.next().await {
@@ -88,11 +128,11 @@ pub async fn refuse_call(
                 byte_count += chunk.len();
                 scanner.scan_chunk(&chunk);
             }
-            Some(Err(error)) => return Status::from_error(error.into()),
+            Some(Err(error)) => return Err(Status::from_error(error.into())),
             None => break,
         }
     }
-    WriteError::from_validation(error, scanner.get_try_kind()).into()
+    Ok(scanner.get_try_kind())
 }
 
 /// Returns `chunk`, whose last slice releases `charge`.

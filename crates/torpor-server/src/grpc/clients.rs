@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use torpor_api::MAX_MESSAGE_BYTES;
 use torpor_flow::{Cost, MemoryAccount, MemoryBudget, WorkClass};
 use torpor_proto::Error;
 use torpor_proto::request::ClientId;
@@ -27,14 +28,20 @@ const MAX_BULK_WRITE_BYTES: usize = 48 << 20;
 const BUDGET_BYTES_PER_OLD_VALUE_FEED: usize = 2 << 20;
 const BUDGET_BYTES_PER_CHUNK_LEASE: usize = 5 << 20;
 const MAX_MINIMAL_READS: usize = 4;
+/// The largest message fits beside some others.
+const MIN_INPUT_BYTES: usize = MAX_MESSAGE_BYTES / 4 * 5;
 
 pub struct SharedLimits {
     pub memory: Arc<MemoryBudget>,
     /// The events that `Feed` calls have not sent. No other call uses this budget.
     pub feed_event_memory: Arc<MemoryBudget>,
-    /// The requests that `Feed` calls keep for their lifetime, and the messages of `Batch` streams.
-    /// One stream of the largest messages would leave little of `memory` to anybody else.
+    /// The requests that `Feed` calls keep for their lifetime, and the watches. Nothing waits for it.
     pub feed_request_memory: Arc<MemoryBudget>,
+    /// The messages of `Batch` and `Watch` streams. One stream of the largest messages would leave little
+    /// of `memory` to anybody else.
+    batch_input_memory: Arc<MemoryBudget>,
+    direct_memory: Arc<MemoryBudget>,
+    open_call_memory: Arc<MemoryBudget>,
     /// Orders the `Feed` calls that wait for `feed_event_memory`.
     pub feed_memory_queue: Mutex<()>,
     /// Each permit allows one minimal read while `feed_event_memory` is used up.
@@ -74,7 +81,11 @@ pub struct ClientConnection {
     pub batch_memory: Arc<MemoryAccount>,
     /// The messages whose operations have not all started.
     pub(super) batch_input_memory: Arc<MemoryAccount>,
-    pub(super) window: ReceiveWindow,
+    /// The incomplete messages of `Direct` and reflection streams.
+    pub(super) direct_memory: Arc<MemoryAccount>,
+    /// The fixed cost of the calls that stay open.
+    pub(super) open_call_memory: Arc<MemoryAccount>,
+    pub(super) window: Arc<ReceiveWindow>,
     pub pinger: Pinger,
     reserving_calls: Semaphore,
     /// Each public call holds a clone until its response begins.
@@ -89,12 +100,16 @@ impl SharedLimits {
     pub fn new(options: &NodeOptions, process: &Process) -> Arc<Self> {
         let Process { client_runtime, feed_runtime, event_loops, .. } = process;
         let memory_bytes = options.get_client_bytes();
+        let input_bytes = (memory_bytes / 2).max(MIN_INPUT_BYTES);
         let thread_count = client_runtime.metrics().num_workers();
         let bulk_bytes = MAX_BULK_WRITE_BYTES.min(thread_count * BULK_WRITE_BYTES_PER_THREAD);
         Arc::new(Self {
             memory: MemoryBudget::new(memory_bytes),
             feed_event_memory: MemoryBudget::new(memory_bytes.max(options.memory_bytes / 4)),
             feed_request_memory: MemoryBudget::new(memory_bytes),
+            batch_input_memory: MemoryBudget::new(input_bytes),
+            direct_memory: MemoryBudget::new(input_bytes),
+            open_call_memory: MemoryBudget::new(memory_bytes),
             feed_memory_queue: Mutex::default(),
             minimal_scan_reads: Semaphore::new(MAX_MINIMAL_READS).into(),
             minimal_replay_reads: Semaphore::new(MAX_MINIMAL_READS).into(),
@@ -129,7 +144,9 @@ impl SharedLimits {
             memory: self.memory.open_account(),
             acknowledgement_memory: self.memory.open_account(),
             batch_memory: self.memory.open_account(),
-            batch_input_memory: self.feed_request_memory.open_account(),
+            batch_input_memory: self.batch_input_memory.open_account(),
+            direct_memory: self.direct_memory.open_account(),
+            open_call_memory: self.open_call_memory.open_account(),
             window: ReceiveWindow::new(
                 self.memory.get_limit_bytes(),
                 self.window_memory.open_account(),

@@ -7,9 +7,9 @@ use axum::http::HeaderValue;
 use axum::middleware::Next;
 use axum::response::Response;
 use torpor_api::direct::CLUSTER_HEADER;
-use torpor_api::error::to_status;
 use torpor_proto::{ClusterId, Error};
 
+use super::refuse_request;
 use crate::process::Process;
 
 /// Refuses a call that is meant for another cluster, before any handler runs.
@@ -25,7 +25,7 @@ pub async fn check_cluster(
     let header = request.headers().get(CLUSTER_HEADER);
     let mut response = match header.map_or(Ok(()), |header| check_header(header, cluster)) {
         Ok(()) => next.run(request).await,
-        Err(error) => to_status(error).into_http(),
+        Err(error) => refuse_request(request, error).await,
     };
     response.headers_mut().insert(CLUSTER_HEADER, cluster.0.into());
     response

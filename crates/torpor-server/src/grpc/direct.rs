@@ -4,13 +4,14 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use tonic::{Extensions, Request, Response, Status, Streaming};
 use torpor_api::direct::direct_server::Direct;
 use torpor_api::direct::{self, Envelope, Handshake};
 use torpor_proto::codec::{self, DecodeError};
 
-use super::{ClientConnection, ReplyQueue};
+use super::{ClientConnection, ReplyQueue, take_request_stream};
 use crate::access::Caller;
 use crate::metrics::Metric;
 use crate::node::ReceivedRequest;
@@ -40,7 +41,7 @@ impl Direct for DirectService {
 
     async fn exchange(
         &self,
-        request: Request<Streaming<Envelope>>,
+        mut request: Request<Streaming<Envelope>>,
     ) -> Result<Response<ExchangeStream>, Status> {
         self.process.get_core()?;
         let membership = self.process.get_node()?.membership;
@@ -64,7 +65,7 @@ impl Direct for DirectService {
                 client.memory.clone(),
                 event_loop,
             )),
-            requests: request.into_inner(),
+            requests: take_request_stream(&mut request),
         };
         Ok(Response::from_parts(headers, stream, Extensions::default()))
     }
@@ -87,7 +88,7 @@ impl Direct for DirectService {
 /// It ends with the request stream.
 pub struct ExchangeStream {
     process: Arc<Process>,
-    requests: Streaming<Envelope>,
+    requests: BoxStream<'static, Result<Envelope, Status>>,
     replies: Arc<ReplyQueue>,
 }
 

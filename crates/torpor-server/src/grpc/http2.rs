@@ -27,11 +27,14 @@ use super::bodies::read_chunks;
 use super::clients::{MAX_RESERVING_CALLS, RuntimeKind};
 use super::response::send_response;
 use super::unary::{UnaryCall, run_until_reset};
-use super::{ACKNOWLEDGE_PATH, BATCH_PATH, ClientConnection, ReadPacer, SharedLimits, WATCH_PATH};
+use super::window::WindowController;
+use super::{
+    ACKNOWLEDGE_PATH, BATCH_PATH, ClientConnection, EXCHANGE_PATH, ReadPacer, SharedLimits,
+    WATCH_PATH,
+};
 use crate::connection::AcceptedConnection;
 use crate::process::Process;
 
-const EXCHANGE_PATH: &str = "/torpor.v1.Direct/Exchange";
 const HEALTH_CHECK_PATH: &str = "/grpc.health.v1.Health/Check";
 const MAX_FRAME_BYTES: u32 = 1 << 20;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
@@ -83,19 +86,19 @@ async fn accept_calls(
         .await?;
     let pings = connection.ping_pong().expect("it is taken once");
     let accept = async {
+        let mut window_controller = WindowController::new(window.clone());
         let mut drain_start = std::pin::pin!(process.connection_drain.wait_for_start().fuse());
         while let Some(call) = poll_fn(|context| {
             if drain_start.as_mut().poll(context).is_ready() {
                 connection.graceful_shutdown();
             }
-            if let Some(window_bytes) = window.poll_resize(context) {
-                connection.set_target_window_size(window_bytes as u32);
-            }
             if connection.num_wired_streams() > MAX_RETAINED_STREAMS {
                 tracing::warn!("closing a gRPC connection with over {MAX_RETAINED_STREAMS} streams whose frames it has not read");
                 return Poll::Ready(None);
             }
-            connection.poll_accept(context)
+            let call = connection.poll_accept(context);
+            window_controller.update_windows(&mut connection, context);
+            call
         })
         .await
         {
@@ -154,7 +157,7 @@ async fn serve_call(
         head.extensions.insert(open_batch_body::<v1::WatchRequest>(stream, client.clone()));
         Body::empty()
     } else {
-        Body::from_stream(read_chunks(stream))
+        Body::from_stream(read_chunks(stream, client.window.clone()))
     };
     let request = Request::from_parts(head, body);
     let Ok(response) = run_until_reset(router.oneshot(request), &mut responder).await?;
@@ -177,6 +180,7 @@ async fn wait_for_stall(client: &ClientConnection) {
         &client.acknowledgement_memory,
         &client.batch_memory,
         &client.batch_input_memory,
+        &client.direct_memory,
     ];
     let mut stall_counts = accounts.map(|_| 0);
     // Three intervals, so that ending the stalled calls comes first.

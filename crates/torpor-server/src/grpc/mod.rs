@@ -1,5 +1,6 @@
 //! The gRPC server: the `Direct` service, health, reflection and a store's public services.
 
+mod admission;
 mod attempt_scanner;
 mod batch_body;
 mod bodies;
@@ -7,6 +8,7 @@ mod clients;
 mod cluster_check;
 mod direct;
 mod http2;
+mod message_reader;
 mod pacing;
 mod pings;
 mod redirect;
@@ -22,22 +24,20 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::Request;
-use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use tokio::net::TcpListener;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 use tonic_health::server::HealthService;
 use torpor_api::direct::direct_server::DirectServer;
-use torpor_api::error::to_status;
 use torpor_api::{FILE_DESCRIPTOR_SET, MAX_MESSAGE_BYTES};
-use torpor_flow::MemoryCharge;
 use torpor_proto::Error;
 use torpor_proto::placement::NodeRole;
 use torpor_tls::Service;
 use tower::ServiceExt;
 
+use self::admission::admit_call;
+pub use self::admission::refuse_request;
 pub use self::bodies::encode_prefix;
 pub use self::clients::{ClientConnection, SharedLimits};
 use self::cluster_check::check_cluster;
@@ -45,7 +45,7 @@ use self::direct::DirectService;
 pub use self::pacing::ReadPacer;
 pub use self::reply_queue::ReplyQueue;
 pub use self::response::{EncodedMessages, ResponseAccount, encode_message};
-pub use self::stream_extension::StreamExtension;
+pub use self::stream_extension::{StreamExtension, take_request_stream};
 pub use self::unary::{PublicServices, UnaryMethod, UnaryService};
 use crate::acceptor::Acceptor;
 use crate::access::paths::authorize_grpc;
@@ -53,6 +53,7 @@ use crate::process::Process;
 
 const ACKNOWLEDGE_PATH: &str = "/torpor.v1.Torpor/AcknowledgeFeed";
 const BATCH_PATH: &str = "/torpor.v1.Torpor/Batch";
+const EXCHANGE_PATH: &str = "/torpor.v1.Direct/Exchange";
 const WATCH_PATH: &str = "/torpor.v1.Torpor/Watch";
 pub const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -80,6 +81,7 @@ pub async fn serve_grpc(
         .add_service(configure_reflection().build_v1alpha()?)
         .into_axum_router()
         .fallback(move |request| call_public_service(fallback_process.clone(), request))
+        .layer(axum::middleware::from_fn(admit_call))
         .layer(cluster_check)
         .layer(axum::middleware::from_fn(authorize_grpc));
 
@@ -103,56 +105,21 @@ fn create_refusal_router(process: Arc<Process>) -> Router {
              the node's limit on open files",
             process.get_client_limit()
         );
-        let ((head, body), error) = (request.into_parts(), Error::Overloaded(message));
-        let status = match attempt_scanner::find_identity_tag(head.uri.path()) {
-            Some(_) => bodies::refuse_call(head.uri.path(), body.into_data_stream(), error).await,
-            None => to_status(error),
-        };
-        status.into_http()
+        refuse_request(request, Error::Overloaded(message)).await
     })
 }
 
-async fn admit_public_call(routes: Routes, request: Request) -> Response {
-    // These admit each of their operations or prefixes.
-    if matches!(request.uri().path(), BATCH_PATH | WATCH_PATH) {
-        return routes.oneshot(request).await.into_response();
-    }
-    let client = ClientConnection::from_extensions(request.extensions());
-    let _pending_call = client.pending_calls.clone();
-    let (parts, body) = request.into_parts();
-    let memory = match parts.uri.path() {
-        ACKNOWLEDGE_PATH => &client.acknowledgement_memory,
-        _ => &client.memory,
-    };
-    match bodies::receive_chunks(parts.uri.path(), body.into_data_stream(), memory).await {
-        Ok((chunks, charge)) => call_routes(routes, parts, chunks, Arc::new(charge)).await,
-        Err(status) => status.into_http(),
-    }
-}
-
-async fn call_routes(
-    routes: Routes,
-    mut parts: Parts,
-    chunks: Vec<Bytes>,
-    charge: Arc<MemoryCharge>,
-) -> Response {
-    parts.extensions.insert(charge.clone());
-    let body = bodies::join_chunks(chunks);
-    let mut response = routes.oneshot(Request::from_parts(parts, body)).await.into_response();
-    response.extensions_mut().insert(charge);
-    response
+async fn call_routes(routes: Routes, request: Request) -> Response {
+    routes.oneshot(request).await.into_response()
 }
 
 /// The public services exist only once the store serves. Until then a call gets the reason.
 async fn call_public_service(process: Arc<Process>, request: Request) -> Response {
-    let status = match (process.public_services.get(), process.get_core()) {
-        (Some(services), Ok(_)) => {
-            return admit_public_call(services.routes.clone(), request).await;
-        }
+    match (process.public_services.get(), process.get_core()) {
+        (Some(services), Ok(_)) => call_routes(services.routes.clone(), request).await,
         _ if process.get_identity().role == NodeRole::Placement => {
-            redirect::redirect_to_stores(&process)
+            redirect::redirect_to_stores(&process, request).await.into_http()
         }
-        _ => to_status(Error::Unavailable(process.get_phase().to_string())),
-    };
-    status.into_http()
+        _ => refuse_request(request, Error::Unavailable(process.get_phase().to_string())).await,
+    }
 }

@@ -23,6 +23,7 @@ use torpor_api::error::to_status;
 use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::Error;
 
+use super::admission::OpenCallCharge;
 use super::bodies::{PREFIX_BYTES, attach_charge, encode_prefix};
 use super::http2::STALL_TIMEOUT;
 use super::{ClientConnection, StreamExtension};
@@ -70,6 +71,7 @@ pub async fn send_response(
     let body = head.extensions.remove().map_or(body, build_body);
     let account = head.extensions.remove::<ResponseAccount>();
     let call_charge = head.extensions.remove().filter(|_| account.is_none());
+    let _open_call = head.extensions.remove::<OpenCallCharge>();
     let stream = responder.send_response(Response::from_parts(head, ()), body.is_end_stream())?;
     if body.is_end_stream() {
         return Ok(());
@@ -163,7 +165,7 @@ async fn wait_for_eviction(
         tokio::time::sleep(SCARCITY_POLL_INTERVAL).await;
         let holds_memory =
             memory.exceeds_guarantee() || is_batch && client.batch_input_memory.exceeds_guarantee();
-        if holds_memory && is_scarce() || is_batch && client.window.is_exhausted() {
+        if holds_memory && is_scarce() || is_batch && client.window.is_reduced() {
             return Error::Unavailable(format!(
                 "the client has read nothing of this call for {STALL_TIMEOUT:?}, and other calls need \
                  its memory; read responses promptly, or raise --memory"

@@ -14,10 +14,12 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use super::ClientConnection;
+use super::window::StreamRegistration;
 
 pub struct StreamBuffer {
     unread: Arc<Mutex<UnreadBytes>>,
     flow_control: FlowControl,
+    _registration: StreamRegistration,
     _receiving_task: AbortOnDropHandle<()>,
 }
 
@@ -51,10 +53,11 @@ async fn receive_frames(mut stream: RecvStream, unread: Arc<Mutex<UnreadBytes>>)
 
 impl StreamBuffer {
     pub fn new(mut stream: RecvStream, client: Arc<ClientConnection>) -> Self {
+        let _registration = client.window.register_stream(stream.flow_control());
         let unread = UnreadBytes { client, bytes: BytesMut::new(), end: None, reader: None };
         let (unread, flow_control) = (Arc::new(Mutex::new(unread)), stream.flow_control().clone());
         let task = tokio::spawn(receive_frames(stream, unread.clone()));
-        Self { unread, flow_control, _receiving_task: AbortOnDropHandle::new(task) }
+        Self { unread, flow_control, _registration, _receiving_task: AbortOnDropHandle::new(task) }
     }
 
     /// Extends `output` to `length` bytes. Returns false if the stream ends before that.

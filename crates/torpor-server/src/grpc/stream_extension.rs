@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
-use tonic::Status;
+use tonic::{Request, Status, Streaming};
 
 #[derive(Clone)]
 pub struct StreamExtension<T>(Arc<Mutex<BoxStream<'static, Result<T, Status>>>>);
@@ -20,4 +20,11 @@ impl<T> StreamExtension<T> {
     pub fn into_stream(self) -> BoxStream<'static, Result<T, Status>> {
         Arc::into_inner(self.0).expect("no layer clones the extensions").into_inner()
     }
+}
+
+pub fn take_request_stream<T: Clone + 'static>(
+    request: &mut Request<Streaming<T>>,
+) -> BoxStream<'static, Result<T, Status>> {
+    let messages = request.extensions_mut().remove().map(StreamExtension::into_stream);
+    messages.expect("the server adds it to every call with a stream of requests")
 }

@@ -97,7 +97,7 @@ impl UnaryCall {
     ) -> Result<(), h2::Error> {
         let (pending_call, (mut head, stream)) =
             (self.client.pending_calls.clone(), request.into_parts());
-        let body = bodies::read_chunks(stream);
+        let body = bodies::read_chunks(stream, self.client.window.clone());
         let (chunks, charge) =
             match bodies::receive_chunks(head.uri.path(), body, &self.client.memory).await {
                 Ok((chunks, charge)) => (chunks, Arc::new(charge)),
@@ -147,7 +147,9 @@ impl UnaryCall {
         mut responder: SendResponse<Bytes>,
     ) -> Result<(), h2::Error> {
         let pending_call = self.client.pending_calls.clone();
-        let call = call_routes(self.services.routes.clone(), head, chunks, charge);
+        let routes = self.services.routes.clone();
+        let run_route = async |request| call_routes(routes, request).await;
+        let call = bodies::call_route(run_route, head, chunks, charge);
         let response = run_until_reset(call, &mut responder).await?;
         drop(pending_call);
         self.send_response(response, responder).await
