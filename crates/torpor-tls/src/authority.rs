@@ -12,12 +12,11 @@ use rcgen::{
     DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
     RevokedCertParams, SanType,
 };
-use rustls::pki_types::ServerName;
-use x509_parser::extensions::ParsedExtension;
+use rustls::pki_types::{ServerName, UnixTime};
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
-use crate::credentials::parse_certificates;
-use crate::revocation::{parse_lists, read_revocation_file};
+use crate::credentials::{parse_certificates, read_expiry};
+use crate::revocation::{find_key_id, parse_lists, read_revocation_file};
 use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, Principal, REVOCATION_FILE, Role, SerialNumber};
 
 const CA_KEY_FILE: &str = "ca.key";
@@ -80,6 +79,12 @@ impl Authority {
             !directory.join(CA_KEY_FILE).exists(),
             "{} holds the key of an authority; choose another directory",
             directory.display()
+        );
+        let trusted = parse_certificates(self.trusted_pem.as_bytes())?;
+        ensure!(
+            UnixTime::now() <= read_expiry(&trusted[0])?,
+            "the authority in {} has expired; `torpor cert ca` creates a new one",
+            self.directory.display()
         );
         let mut parameters = build_parameters(&request.name, request.lifetime)?;
         parameters.is_ca = IsCa::ExplicitNoCa;
@@ -161,10 +166,7 @@ impl Authority {
                 reason_code: None,
                 invalidity_date: None,
             }));
-        let key_id = authority.iter_extensions().find_map(|it| match it.parsed_extension() {
-            ParsedExtension::SubjectKeyIdentifier(id) => Some(id.0.to_vec()),
-            _ => None,
-        });
+        let key_id = find_key_id(&authority);
         let parameters = CertificateRevocationListParams {
             this_update: (now - BACKDATING).into(),
             next_update: (now + MAX_LIFETIME).into(),
@@ -208,7 +210,8 @@ fn write_files<const N: usize>(directory: &Path, files: [(&str, &String); N]) ->
         for (name, contents) in files {
             let mut file = tempfile::NamedTempFile::new_in(directory)?;
             file.write_all(contents.as_bytes())?;
-            file.persist(directory.join(name))?.sync_all()?;
+            file.as_file().sync_all()?;
+            file.persist(directory.join(name))?;
         }
         Ok(torpor_files::sync_directory(directory)?)
     };

@@ -71,12 +71,14 @@ pub enum Connection {
     Tls(Box<TlsConnection>),
 }
 
-/// It fails once the peer's certificate has expired or is revoked, or its authority is no longer trusted.
+/// It fails once the peer's certificate or its authority has expired, is revoked or is no longer trusted.
 pub struct TlsConnection {
     stream: TlsStream<BufReader<CountedSocket>>,
     certificate: Option<Arc<CertificateSummary>>,
     credentials: Credentials,
     verified_with: Arc<Configuration>,
+    /// Of the peer's chain. The handshake does not report it, so the first check finds it.
+    expiry: Option<UnixTime>,
     checked_tick_count: u64,
 }
 
@@ -141,8 +143,14 @@ impl Connection {
             return Err(create_refusal("the other end's certificate does not have the node role"));
         }
         let (credentials, checked_tick_count) = (credentials.clone(), credentials.get_tick_count());
-        let connection =
-            TlsConnection { stream, certificate, credentials, verified_with, checked_tick_count };
+        let connection = TlsConnection {
+            stream,
+            certificate,
+            credentials,
+            verified_with,
+            expiry: None,
+            checked_tick_count,
+        };
         Ok(Self::Tls(Box::new(connection)))
     }
 
@@ -187,12 +195,11 @@ impl TlsConnection {
             return Ok(());
         }
         let configuration = self.credentials.get_configuration();
-        if let Some(certificate) = &self.certificate
-            && let Some(chain) = self.stream.get_ref().1.peer_certificates()
+        if let Some(chain) = self.stream.get_ref().1.peer_certificates()
             && (!Arc::ptr_eq(&configuration, &self.verified_with)
-                || UnixTime::now() > certificate.expiry)
+                || self.expiry.is_none_or(|expiry| UnixTime::now() > expiry))
         {
-            configuration.verify_chain(chain).map_err(create_refusal)?;
+            self.expiry = Some(configuration.verify_chain(chain).map_err(create_refusal)?);
         }
         (self.verified_with, self.checked_tick_count) = (configuration, tick_count);
         Ok(())

@@ -8,21 +8,19 @@ use std::{fmt, fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::RwLock;
-use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
+use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::ParsedCertificate;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ServerConfig};
 use tokio::sync::watch;
 
 use crate::connection::parse_server_name;
-use crate::revocation::{count_revocations, parse_lists, read_revocation_file};
-use crate::{
-    CA_FILE, CERTIFICATE_FILE, KEY_FILE, Principal, REVOCATION_FILE, Role, SerialNumber, Service,
-};
+use crate::revocation::{Revocations, read_revocation_file};
+use crate::verifier::Verifier;
+use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, Principal, Role, SerialNumber, Service};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -47,8 +45,10 @@ type FileContents = ([Vec<u8>; 3], Option<Vec<u8>>);
 pub(crate) struct Configuration {
     chain: Vec<CertificateDer<'static>>,
     own: CertificateSummary,
-    revocation_count: usize,
-    verifier: Arc<dyn ClientCertVerifier>,
+    authorities: Vec<CertificateDer<'static>>,
+    /// The earliest one of `chain` and its authority.
+    expiry: UnixTime,
+    verifier: Arc<Verifier>,
     client: ClientConfig,
     /// Requires a client certificate.
     server: ServerConfig,
@@ -61,13 +61,12 @@ pub struct CertificateSummary {
     /// The common name.
     pub name: String,
     pub serial: SerialNumber,
-    pub(crate) expiry: UnixTime,
 }
 
 impl From<Principal> for CertificateSummary {
     fn from(principal: Principal) -> Self {
         let (name, serial) = Default::default();
-        Self { principal, name, serial, expiry: UnixTime::since_unix_epoch(Duration::MAX) }
+        Self { principal, name, serial }
     }
 }
 
@@ -76,14 +75,33 @@ impl Credentials {
     pub fn load(directory: impl AsRef<Path>) -> Result<Self> {
         let directory = std::path::absolute(directory)?;
         let (contents, configuration) = read_files(&directory)
-            .and_then(|contents| Configuration::parse(&contents).map(|parsed| (contents, parsed)))
+            .and_then(|contents| {
+                Configuration::parse(&contents, None).map(|parsed| (contents, parsed))
+            })
             .with_context(|| {
                 format!("cannot load the TLS credentials in {}", directory.display())
             })?;
-        let current = RwLock::new(Arc::new(configuration));
+        Self::start_reloads(directory, Arc::new(configuration), contents)
+    }
+
+    /// Returns credentials for the child of a `fork`, which lacks the thread of these. While the files are
+    /// invalid, it keeps the parent's version of them.
+    pub fn reopen_after_fork(&self) -> Result<Self> {
+        Self::load(&self.0.directory).or_else(|error| {
+            // The parent's thread can have held the lock.
+            let configuration = self.0.current.try_read().ok_or(error)?.clone();
+            Self::start_reloads(self.0.directory.clone(), configuration, FileContents::default())
+        })
+    }
+
+    fn start_reloads(
+        directory: PathBuf,
+        configuration: Arc<Configuration>,
+        contents: FileContents,
+    ) -> Result<Self> {
         let shared = Arc::new(Shared {
             directory,
-            current,
+            current: RwLock::new(configuration),
             addresses: RwLock::default(),
             tick_count: AtomicU64::new(0),
             principal_changes: watch::Sender::new(()),
@@ -107,9 +125,9 @@ impl Credentials {
         self.0.principal_changes.subscribe()
     }
 
-    /// Returns the Unix time at which the current certificate expires.
+    /// Returns the Unix time at which the current certificate or its authority expires.
     pub fn get_expiry_seconds(&self) -> u64 {
-        self.get_configuration().own.expiry.as_secs()
+        self.get_configuration().expiry.as_secs()
     }
 
     pub fn get_serial(&self) -> SerialNumber {
@@ -118,7 +136,7 @@ impl Credentials {
 
     /// Returns the number of certificates in the loaded `ca.crl`.
     pub fn get_revocation_count(&self) -> usize {
-        self.get_configuration().revocation_count
+        self.get_configuration().verifier.revocations.count_certificates()
     }
 
     /// Checks that whoever dials `address`, a `host:port`, accepts the certificate's names. A
@@ -171,7 +189,8 @@ impl Shared {
     fn reload_files(&self, loaded_contents: &mut FileContents) -> Result<()> {
         let contents = read_files(&self.directory)?;
         if contents != *loaded_contents {
-            let configuration = Configuration::parse(&contents)?;
+            let configuration =
+                Configuration::parse(&contents, Some(&self.current.read().clone()))?;
             let role = configuration.own.principal.get_role();
             let expected_role = self.current.read().own.principal.get_role();
             ensure!(
@@ -195,31 +214,22 @@ impl Shared {
 }
 
 impl Configuration {
-    fn parse(([ca_pem, certificate_pem, key_pem], lists_pem): &FileContents) -> Result<Self> {
-        let mut roots = RootCertStore::empty();
-        for authority in parse_certificates(ca_pem).context(CA_FILE)? {
-            roots.add(authority).context(CA_FILE)?;
-        }
+    /// `loaded` is the configuration that this one replaces.
+    fn parse(
+        ([ca_pem, certificate_pem, key_pem], lists_pem): &FileContents,
+        loaded: Option<&Self>,
+    ) -> Result<Self> {
+        let authorities = parse_certificates(ca_pem).context(CA_FILE)?;
         let chain = parse_certificates(certificate_pem).context(CERTIFICATE_FILE)?;
         // The parser's error can quote a line of the key.
         let key = PrivateKeyDer::from_pem_slice(key_pem)
             .map_err(|_| anyhow!("{KEY_FILE} holds no unencrypted private key in PEM format"))?;
 
-        let (roots, provider) = (Arc::new(roots), create_provider());
-        let lists = parse_lists(lists_pem.as_deref())?;
-        let revocation_count = count_revocations(&lists).context(REVOCATION_FILE)?;
-        // An authority without a list has revoked nothing.
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .with_crls(lists.clone())
-            .allow_unknown_revocation_status();
-        let server_verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
-            .with_crls(lists)
-            .allow_unknown_revocation_status()
-            .build()
-            .context(REVOCATION_FILE)?;
-        let optional_verifier = verifier.clone().allow_unauthenticated().build()?;
-        let verifier = verifier.build()?;
-        let build_server = |verifier| -> Result<ServerConfig> {
+        let provider = create_provider();
+        let mut revocations = Revocations::parse(lists_pem.as_deref(), &authorities)?;
+        loaded.inspect(|loaded| revocations.keep_newer_lists(&loaded.verifier.revocations));
+        let verifier = Arc::new(Verifier::new(&authorities, revocations, &provider)?);
+        let build_server = |verifier: Arc<Verifier>| -> Result<ServerConfig> {
             let mut server = ServerConfig::builder_with_provider(provider.clone())
                 .with_protocol_versions(&[&TLS13])?
                 .with_client_cert_verifier(verifier)
@@ -230,27 +240,32 @@ impl Configuration {
             Ok(server)
         };
         let server = build_server(verifier.clone())?;
-        let optional_verifier_server = build_server(optional_verifier)?;
+        let optional_verifier_server = build_server(Arc::new(verifier.allow_anonymous_clients()))?;
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
-            .with_webpki_verifier(server_verifier)
+            .dangerous()
+            .with_custom_certificate_verifier(verifier.clone())
             .with_client_auth_cert(chain.clone(), key)?;
         client.resumption = Resumption::disabled();
 
         let own = summarize_certificate(&chain[0]).context(CERTIFICATE_FILE)?;
-        let configuration = Self {
+        let expiry = match loaded.filter(|it| it.chain == chain && it.authorities == authorities) {
+            // A new revocation list applies even if it names this process's own certificate.
+            Some(loaded) => loaded.expiry,
+            None => verifier
+                .verify_chain(&chain, UnixTime::now())
+                .with_context(|| format!("{CERTIFICATE_FILE} is not valid under {CA_FILE}"))?,
+        };
+        Ok(Self {
             chain,
             own,
-            revocation_count,
+            authorities,
+            expiry,
             verifier,
             client,
             server,
             optional_verifier_server,
-        };
-        configuration
-            .verify_chain(&configuration.chain)
-            .with_context(|| format!("{CERTIFICATE_FILE} is not valid under {CA_FILE}"))?;
-        Ok(configuration)
+        })
     }
 
     fn check_address(&self, address: &str) -> Result<()> {
@@ -259,8 +274,9 @@ impl Configuration {
     }
 
     /// Checks the non-empty `chain` against the trusted authorities, their revocations and the current time.
-    pub fn verify_chain(&self, chain: &[CertificateDer]) -> Result<(), rustls::Error> {
-        self.verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).map(drop)
+    /// Returns the time until which the result holds.
+    pub fn verify_chain(&self, chain: &[CertificateDer]) -> Result<UnixTime, rustls::Error> {
+        self.verifier.verify_chain(chain, UnixTime::now())
     }
 
     pub fn build_client_config(&self, service: Service) -> Arc<ClientConfig> {
@@ -292,12 +308,16 @@ pub(crate) fn parse_certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'stati
 
 pub(crate) fn summarize_certificate(certificate: &CertificateDer) -> Result<CertificateSummary> {
     let (_, certificate) = x509_parser::parse_x509_certificate(certificate)?;
-    let expiry_seconds = certificate.validity().not_after.timestamp().try_into()?;
     let name = certificate.subject().iter_common_name().find_map(|name| name.as_str().ok());
     Ok(CertificateSummary {
         principal: Principal::from_certificate(&certificate)?,
         name: name.unwrap_or_default().into(),
         serial: SerialNumber(certificate.serial.clone()),
-        expiry: UnixTime::since_unix_epoch(Duration::from_secs(expiry_seconds)),
     })
+}
+
+pub(crate) fn read_expiry(certificate: &CertificateDer) -> Result<UnixTime> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate)?;
+    let expiry_seconds = certificate.validity().not_after.timestamp().try_into()?;
+    Ok(UnixTime::since_unix_epoch(Duration::from_secs(expiry_seconds)))
 }

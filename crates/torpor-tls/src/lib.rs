@@ -11,13 +11,14 @@ mod principal;
 mod resolver;
 mod revocation;
 mod socket_writes;
+mod verifier;
 
 pub use authority::{Authority, CertificateRequest};
 pub use connection::{Connection, Peer, Service, create_grpc_connector};
 pub use credentials::{CertificateSummary, Credentials};
 pub use failure::{ConnectFailure, FailureKind, is_tls_error};
 pub use principal::{Principal, Role};
-pub use resolver::connect_socket;
+pub use resolver::{connect_socket, forget_lookups};
 pub use revocation::SerialNumber;
 pub use socket_writes::{
     CountedSocket, DestinationRole, SocketLabel, SocketWrites, TrafficKind, count_remote_writes,

@@ -23,6 +23,12 @@ pub async fn connect_socket(address: &str) -> io::Result<TcpStream> {
     TcpStream::connect(&RESOLVER.resolve_address(address).await?[..]).await
 }
 
+/// The child of a `fork` calls this before its first dial, since it lacks the threads of running lookups.
+pub fn forget_lookups() {
+    // Such a thread can have held the lock of its state, so that is not dropped.
+    std::mem::forget(std::mem::take(&mut *RESOLVER.names.lock()));
+}
+
 type Lookup = fn(&str) -> io::Result<Vec<SocketAddr>>;
 
 struct Resolver {

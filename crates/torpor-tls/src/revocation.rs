@@ -1,13 +1,17 @@
 //! Serial numbers, and the revocation lists that hold them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::str::FromStr;
 use std::{fmt, fs, io};
 
 use anyhow::{Context, Result, ensure};
-use rustls::pki_types::CertificateRevocationListDer;
+use rustls::CertificateError;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use x509_parser::num_bigint::BigUint;
+use x509_parser::prelude::{ParsedExtension, X509Certificate, X509Extension, X509Name};
+use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
 use crate::REVOCATION_FILE;
 
@@ -54,9 +58,103 @@ pub(crate) fn parse_lists(
         .with_context(|| format!("{REVOCATION_FILE}: expected revocation lists in PEM format"))
 }
 
-pub(crate) fn count_revocations(lists: &[CertificateRevocationListDer]) -> Result<usize> {
-    let count_entries = |list: &CertificateRevocationListDer| {
-        Ok(x509_parser::parse_x509_crl(list)?.1.iter_revoked_certificates().count())
-    };
-    lists.iter().map(count_entries).sum()
+/// The revoked certificates of all lists.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Revocations(BTreeMap<Issuer, IssuerRevocations>);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Issuer {
+    /// In DER.
+    name: Vec<u8>,
+    /// Tells two keys of one name apart.
+    key_id: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct IssuerRevocations {
+    /// The issue time and the number of the newest list.
+    version: (i64, Option<BigUint>),
+    serials: BTreeSet<BigUint>,
+}
+
+impl Issuer {
+    fn new(name: &X509Name, extensions: &[X509Extension]) -> Self {
+        let key_id = extensions.iter().find_map(|it| match it.parsed_extension() {
+            ParsedExtension::AuthorityKeyIdentifier(id) => id.key_identifier.as_ref(),
+            _ => None,
+        });
+        Self { name: name.as_raw().into(), key_id: key_id.map(|id| id.0.into()) }
+    }
+
+    fn can_equal(&self, other: &Self) -> bool {
+        self.name == other.name
+            && self
+                .key_id
+                .as_ref()
+                .zip(other.key_id.as_ref())
+                .is_none_or(|(own, other)| own == other)
+    }
+}
+
+impl Revocations {
+    /// Refuses a damaged list of one of `authorities`, which could lack a certificate.
+    pub fn parse(pem: Option<&[u8]>, authorities: &[CertificateDer]) -> Result<Self> {
+        let authorities = authorities.iter().map(|it| Ok(parse_x509_certificate(it)?.1));
+        let (authorities, mut issuers) =
+            (authorities.collect::<Result<Vec<_>>>()?, BTreeMap::new());
+        for der in parse_lists(pem)? {
+            let list = parse_x509_crl(&der).context(REVOCATION_FILE)?.1;
+            let issuer = Issuer::new(list.issuer(), list.extensions());
+            let signers = authorities.iter().filter(|authority| {
+                let name = authority.subject().as_raw().into();
+                issuer.can_equal(&Issuer { name, key_id: find_key_id(authority) })
+            });
+            let signers = Vec::from_iter(signers);
+            ensure!(
+                signers.is_empty()
+                    || signers.iter().any(|it| list.verify_signature(it.public_key()).is_ok()),
+                "{REVOCATION_FILE}: the list of {} has an invalid signature",
+                list.issuer()
+            );
+            let entry: &mut IssuerRevocations = issuers.entry(issuer).or_default();
+            let version = (list.last_update().timestamp(), list.crl_number().cloned());
+            entry.version = version.max(entry.version.clone());
+            entry.serials.extend(list.iter_revoked_certificates().map(|it| it.serial().clone()));
+        }
+        Ok(Self(issuers))
+    }
+
+    /// Adds what `loaded` has from a newer list of the same issuer, so that an old copy revives nothing.
+    pub fn keep_newer_lists(&mut self, loaded: &Self) {
+        for (issuer, entry) in &mut self.0 {
+            if let Some(newer) = loaded.0.get(issuer).filter(|it| it.version > entry.version) {
+                tracing::warn!(
+                    "{REVOCATION_FILE} is older than the loaded list, which stays in effect"
+                );
+                entry.version = newer.version.clone();
+                entry.serials.extend(newer.serials.iter().cloned());
+            }
+        }
+    }
+
+    pub fn count_certificates(&self) -> usize {
+        self.0.values().map(|entry| entry.serials.len()).sum()
+    }
+
+    pub fn check_certificate(&self, der: &CertificateDer) -> Result<(), CertificateError> {
+        let certificate = parse_x509_certificate(der).map_err(|_| CertificateError::BadEncoding)?.1;
+        let issuer = Issuer::new(certificate.issuer(), certificate.extensions());
+        let mut entries = self.0.iter().filter(|(it, _)| it.can_equal(&issuer));
+        match entries.any(|(_, entry)| entry.serials.contains(&certificate.serial)) {
+            true => Err(CertificateError::Revoked),
+            false => Ok(()),
+        }
+    }
+}
+
+pub(crate) fn find_key_id(authority: &X509Certificate) -> Option<Vec<u8>> {
+    authority.iter_extensions().find_map(|it| match it.parsed_extension() {
+        ParsedExtension::SubjectKeyIdentifier(id) => Some(id.0.to_vec()),
+        _ => None,
+    })
 }

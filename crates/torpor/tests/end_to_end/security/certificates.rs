@@ -173,6 +173,61 @@ async fn revoked_certificate_loses_its_connections_and_stays_revoked() {
     assert_denied(secure.connect(&informed).await.map(drop));
 }
 
+#[tokio::test]
+async fn every_list_of_an_authority_applies_and_an_older_file_revives_nothing() {
+    let secure = SecureCluster::start().await;
+    let directory = secure.get_tls_directory();
+    let mut revoked = Vec::new();
+    fs::create_dir(directory.join("ca-copy")).unwrap();
+    for name in ["ca.crt", "ca.key"] {
+        fs::copy(directory.join("ca").join(name), directory.join("ca-copy").join(name)).unwrap();
+    }
+    for name in ["first", "second", "third"] {
+        revoked.push(secure.issue_client(name, "--role read-write").await);
+    }
+    // Neither list holds the certificates of the other.
+    secure.run_cert("revoke first --ca ca-copy").await;
+    secure.run_cert("revoke second third --ca ca").await;
+    let versions = [&["ca-copy/ca.crl", "ca/ca.crl"][..], &["ca-copy/ca.crl"]];
+    for (index, sources) in versions.into_iter().enumerate() {
+        concatenate_files(&directory, sources, "new.crl");
+        fs::rename(directory.join("new.crl"), directory.join("node/ca.crl")).unwrap();
+        wait_for_log_lines(&secure, "reloaded the TLS credentials", index + 1).await;
+        for credentials in &revoked {
+            assert_denied(secure.connect(credentials).await.map(drop));
+        }
+    }
+}
+
+#[tokio::test]
+async fn expired_authority_issues_nothing_and_its_certificates_lose_their_connections() {
+    let secure = SecureCluster::start().await;
+    let directory = secure.get_tls_directory();
+    secure.run_cert("ca brief-ca --lifetime 20s").await;
+    concatenate_files(&directory, &["brief-ca/ca.crt", "ca/ca.crt"], "brief-ca/ca.crt");
+    concatenate_files(&directory, &["brief-ca/ca.crt"], "node/ca.crt");
+    secure.run_cert("client early --ca brief-ca --role read-only").await;
+    let credentials = Credentials::load(directory.join("early")).unwrap();
+    let remaining_seconds =
+        credentials.get_expiry_seconds() as i64 - jiff::Timestamp::now().as_second();
+    assert!(remaining_seconds <= 20, "the expiry ignores the authority: {remaining_seconds} s");
+    wait_for_log_lines(&secure, "reloaded the TLS credentials", 1).await;
+
+    let client = secure.connect(&credentials).await.unwrap();
+    let mut feed = client.subscribe(Default::default()).await.unwrap();
+    let result = limit_time(async {
+        loop {
+            if let result @ Err(_) = feed.read_events().await {
+                break result;
+            }
+        }
+    });
+    assert_denied(result.await);
+    let output = run_in_directory(&directory, "cert client late --ca brief-ca --role admin").await;
+    output.assert_error(&["has expired"]);
+    assert!(!directory.join("late").exists());
+}
+
 fn concatenate_files(directory: &Path, sources: &[&str], target: &str) {
     let contents = sources.iter().flat_map(|source| fs::read(directory.join(source)).unwrap());
     fs::write(directory.join(target), contents.collect::<Vec<u8>>()).unwrap();
