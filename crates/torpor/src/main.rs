@@ -6,6 +6,7 @@ mod client_args;
 mod commands;
 mod format;
 mod kafka;
+mod log_fields;
 mod node_args;
 mod output;
 mod parse;

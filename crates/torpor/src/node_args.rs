@@ -16,6 +16,7 @@ use torpor_tls::{Credentials, Role};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
+use crate::log_fields::SingleLineFields;
 const DEFAULT_MEMORY: ByteSize = ByteSize::gib(2);
 const MIN_MEMORY: ByteSize = ByteSize::mb(8);
 const MIN_DISK_CAPACITY: ByteSize = ByteSize::mb(8);
@@ -374,7 +375,7 @@ pub fn start_logging(settings: &NodeSettings) {
         .with_target(false)
         .log_internal_errors(false);
     match settings.log_format.unwrap_or_default() {
-        LogFormat::Text => builder.init(),
+        LogFormat::Text => builder.fmt_fields(SingleLineFields).init(),
         LogFormat::Json => builder.json().flatten_event(true).init(),
     }
 }

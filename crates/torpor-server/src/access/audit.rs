@@ -16,9 +16,11 @@ use crate::metrics::Sample;
 /// The `tracing` target of every line. No setting of `RUST_LOG` hides it.
 pub const AUDIT_TARGET: &str = "torpor_audit";
 const WINDOW_DURATION: Duration = Duration::from_secs(10);
-/// Callers below the admin role must not displace other lines from the log's queue.
+/// Callers below the admin role must not displace other lines from the log's queue. Their denied and
+/// their allowed calls count separately.
 const MAX_LINES_PER_CALLER: usize = 50;
-const MAX_LIMITED_LINES: usize = 2000;
+/// Of all such callers together, since a denial needs no certificate.
+const MAX_DENIAL_LINES: usize = 2000;
 const MAX_ACTION_BYTES: usize = 1024;
 
 static WINDOW: Mutex<Option<LineWindow>> = Mutex::new(None);
@@ -38,13 +40,14 @@ enum Admission {
 /// The lines of the current interval.
 struct LineWindow {
     start_time: Instant,
-    actions: BTreeMap<CallerId, BTreeSet<String>>,
-    limited_line_count: usize,
+    /// By the caller, and by whether they were denied.
+    actions: BTreeMap<(CallerId, bool), BTreeSet<String>>,
+    denial_line_count: usize,
 }
 
 impl LineWindow {
     fn new(start_time: Instant) -> Self {
-        Self { start_time, actions: BTreeMap::new(), limited_line_count: 0 }
+        Self { start_time, actions: BTreeMap::new(), denial_line_count: 0 }
     }
 
     fn admit_line(
@@ -53,20 +56,22 @@ impl LineWindow {
         caller: CallerId,
         action: &str,
         is_limited: bool,
+        is_denied: bool,
     ) -> Admission {
         if now - self.start_time >= WINDOW_DURATION {
             *self = Self::new(now);
         }
+        let caller = (caller, is_denied);
         let actions = self.actions.get(&caller);
         if actions.is_some_and(|actions| actions.contains(action)) {
             return Admission::Repetition;
         }
         let is_full = actions.map_or(0, BTreeSet::len) >= MAX_LINES_PER_CALLER
-            || self.limited_line_count >= MAX_LIMITED_LINES;
+            || (is_denied && self.denial_line_count >= MAX_DENIAL_LINES);
         if is_limited && is_full {
             return Admission::AboveLimit;
         }
-        self.limited_line_count += usize::from(is_limited);
+        self.denial_line_count += usize::from(is_limited && is_denied);
         self.actions.entry(caller).or_default().insert(action.into());
         Admission::Write
     }
@@ -108,6 +113,7 @@ impl Caller {
             caller,
             &action,
             !is_administrator,
+            denial_reason.is_some(),
         );
         match admission {
             Admission::Repetition => {}
@@ -145,16 +151,35 @@ mod tests {
         let (now, create_caller) = (Instant::now(), |host| ([127, 0, 0, host].into(), None));
         let mut window = LineWindow::new(now);
         let mut count_lines = |time, host, is_limited| {
-            let results = (0..2 * MAX_LIMITED_LINES).map(|index| {
-                window.admit_line(time, create_caller(host), &(index / 2).to_string(), is_limited)
+            let results = (0..2 * MAX_DENIAL_LINES).map(|index| {
+                window.admit_line(
+                    time,
+                    create_caller(host),
+                    &(index / 2).to_string(),
+                    is_limited,
+                    true,
+                )
             });
             results.filter(|result| *result == Admission::Write).count()
         };
         assert_eq!(count_lines(now, 1, true), MAX_LINES_PER_CALLER);
         assert_eq!(count_lines(now, 1, true), 0);
         let other_count: usize = (2..100).map(|host| count_lines(now, host, true)).sum();
-        assert_eq!(other_count, MAX_LIMITED_LINES - MAX_LINES_PER_CALLER);
-        assert_eq!(count_lines(now, 100, false), MAX_LIMITED_LINES);
+        assert_eq!(other_count, MAX_DENIAL_LINES - MAX_LINES_PER_CALLER);
+        assert_eq!(count_lines(now, 100, false), MAX_DENIAL_LINES);
         assert_eq!(count_lines(now + WINDOW_DURATION, 1, true), MAX_LINES_PER_CALLER);
+    }
+
+    #[test]
+    fn denials_hide_no_allowed_call() {
+        let (now, create_caller) = (Instant::now(), |host| ([127, 0, 0, host].into(), None));
+        let mut window = LineWindow::new(now);
+        for (host, index) in (1..100).flat_map(|host| (0..100).map(move |index| (host, index))) {
+            window.admit_line(now, create_caller(host), &index.to_string(), true, true);
+        }
+        for host in [1, 100] {
+            let admission = window.admit_line(now, create_caller(host), "0", true, false);
+            assert_eq!(admission, Admission::Write);
+        }
     }
 }

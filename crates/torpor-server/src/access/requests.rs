@@ -143,7 +143,7 @@ impl Caller {
             is_immediate: _,
             max_frame_bytes: _,
         } = poll;
-        *is_reserved &= self.has_feed_right(|_| true);
+        *is_reserved &= self.has_feed_right(|_| true) || self.has_role(Role::Backup);
         *subscription = self.derive_subscription_id(*subscription);
         if *sequence == 0 { self.check_feed(ranges) } else { self.check_role(Role::ReadOnly) }
     }
@@ -242,11 +242,18 @@ impl Caller {
 
     fn authorize_bulk_command(&self, command: &BulkCommand) -> Result<(), Error> {
         let (role, action) = match command {
-            BulkCommand::Backup => (Role::ReadOnly, "backup".into()),
+            BulkCommand::Backup => {
+                return self.check_audited_range(
+                    Role::ReadOnly,
+                    &KeyRange::default(),
+                    "backup".into(),
+                );
+            }
             BulkCommand::Restore => (Role::ReadWrite, "restore".into()),
             BulkCommand::Import => (Role::ReadWrite, "import".into()),
             BulkCommand::Export(range) => {
-                (Role::ReadOnly, format!("export {}", describe_range(range)))
+                let action = format!("export {}", describe_range(range));
+                return self.check_audited_range(Role::ReadOnly, range, action);
             }
             BulkCommand::DeletePrefix(prefix) => return self.authorize_prefix_deletion(prefix),
         };
@@ -256,7 +263,16 @@ impl Caller {
     pub fn authorize_prefix_deletion(&self, prefix: &[u8]) -> Result<(), Error> {
         let (range, action) =
             (KeyRange::from_prefix(prefix), format!("delete prefix {}", abbreviate_key(prefix)));
-        self.find_range(Role::ReadWrite, || action.clone(), |it| it.contains_range(&range))?;
+        self.check_audited_range(Role::ReadWrite, &range, action)
+    }
+
+    fn check_audited_range(
+        &self,
+        role: Role,
+        range: &KeyRange,
+        action: String,
+    ) -> Result<(), Error> {
+        self.find_range(role, || action.clone(), |it| it.contains_range(range))?;
         self.audit_action(action);
         Ok(())
     }

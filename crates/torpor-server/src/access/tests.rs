@@ -209,21 +209,25 @@ fn contended_keys_outside_the_prefixes_are_hidden() {
     assert_eq!(masked, Some(build_reply(&["b1"])));
 }
 
+fn create_poll(sequence: u64, is_reserved: bool) -> Request {
+    Request::PollFeed(Box::new(FeedPoll {
+        subscription: SubscriptionId(1),
+        sequence,
+        ranges: vec![KeyRange::from_prefix(b"k")],
+        filter: Default::default(),
+        removed: Vec::new(),
+        added: Vec::new(),
+        ceiling: Timestamp::MAX,
+        is_immediate: true,
+        max_frame_bytes: None,
+        is_reserved,
+    }))
+}
+
 #[test]
 fn later_poll_reaches_a_subscription_only_with_the_prefixes_of_the_first() {
     let get_stored_id = |uri, sequence| {
-        let mut request = Request::PollFeed(Box::new(FeedPoll {
-            subscription: SubscriptionId(1),
-            sequence,
-            ranges: vec![KeyRange::from_prefix(b"k")],
-            filter: Default::default(),
-            removed: Vec::new(),
-            added: Vec::new(),
-            ceiling: Timestamp::MAX,
-            is_immediate: true,
-            max_frame_bytes: None,
-            is_reserved: false,
-        }));
+        let mut request = create_poll(sequence, false);
         create_caller(uri).authorize_request(&mut request).unwrap();
         let Request::PollFeed(poll) = request else { unreachable!("the request is a poll") };
         poll.subscription
@@ -232,5 +236,17 @@ fn later_poll_reaches_a_subscription_only_with_the_prefixes_of_the_first() {
         let id = get_stored_id(uri, 0);
         assert_eq!(get_stored_id(uri, 1), id, "{uri}");
         assert_ne!(get_stored_id("torpor:read-only?prefix=z", 1), id, "{uri}");
+    }
+}
+
+#[test]
+fn backup_role_keeps_its_reserved_subscription() {
+    for (uri, expected) in [("torpor:backup", true), ("torpor:read-write", false)] {
+        let mut request = create_poll(0, true);
+        create_caller(uri).authorize_request(&mut request).unwrap();
+        assert!(
+            matches!(request, Request::PollFeed(poll) if poll.is_reserved == expected),
+            "{uri}"
+        );
     }
 }

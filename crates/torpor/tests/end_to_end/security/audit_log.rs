@@ -38,6 +38,7 @@ async fn administrative_and_denied_calls_are_logged_with_their_caller_and_no_val
         ("limited", "node remove 4 --yes", "denied", "Remove(NodeId(4))"),
         ("limited", "put a/x private-value", "denied", "a/x"),
         ("limited", "delete --prefix a/ --yes", "denied", "delete prefix a/"),
+        ("limited", "export --prefix a/", "denied", "export keys [a/, a0)"),
         ("limited", "delete --prefix d/ --yes", "allowed", "delete prefix d/"),
     ] {
         assert_eq!(secure.run_as(name, line).await.is_success, result == "allowed", "{line}");
