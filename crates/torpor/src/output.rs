@@ -8,13 +8,19 @@ use anyhow::Context;
 use serde::Serialize;
 use torpor_proto::ErrorCode;
 
-/// The reader of standard output has exited. The command unwinds, and then exits successfully.
+/// The reader of standard output has exited. A listing unwinds, and then exits successfully.
 #[derive(Debug, thiserror::Error)]
 #[error("standard output is closed")]
 pub struct OutputClosed;
 
-/// Writes `bytes` to standard output and flushes it.
+/// Writes `bytes` to standard output and flushes it. If the reader has exited, the command continues
+/// without output, so that it still makes its change and its exit status still reports its result.
 pub fn print_bytes(bytes: &[u8]) -> anyhow::Result<()> {
+    print_listing(bytes).or_else(|error| error.downcast::<OutputClosed>().map(drop))
+}
+
+/// Is [`print_bytes`] for a command whose only purpose is its output, and which ends with its reader.
+pub fn print_listing(bytes: &[u8]) -> anyhow::Result<()> {
     let mut stdout = io::stdout().lock();
     match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(OutputClosed.into()),

@@ -13,7 +13,7 @@ use torpor_client::{Delivery, FeedOptions, FeedStart, Key, KeyRange, NamedShard,
 use super::named_feed;
 use crate::client_args::ClientArgs;
 use crate::format::JsonObject;
-use crate::output::print_bytes;
+use crate::output::print_listing;
 use crate::parse::{create_bytes_parser, parse_timestamp};
 
 #[derive(clap::Args)]
@@ -117,7 +117,7 @@ pub async fn run(args: Args) -> Result<()> {
             format_event(event, args.old_values).append_line(&mut output);
         }
         // This blocks only the main thread. The runtime's workers keep polling the stores.
-        print_bytes(&output)?;
+        print_listing(&output)?;
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use torpor_client::{Key, ScanOptions, ScanPage};
 
 use crate::client_args::{ClientArgs, ReadArgs};
 use crate::format::append_row;
-use crate::output::print_bytes;
+use crate::output::print_listing;
 use crate::parse::create_bytes_parser;
 
 #[derive(clap::Args)]
@@ -61,7 +61,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         };
         print_page(page, is_json)?;
     }
-    print_bytes(last_line.as_bytes())
+    print_listing(last_line.as_bytes())
 }
 
 fn print_page(page: ScanPage, is_json: bool) -> anyhow::Result<()> {
@@ -70,5 +70,5 @@ fn print_page(page: ScanPage, is_json: bool) -> anyhow::Result<()> {
         let row = v1::Row::from_row(scanned.row, scanned.store);
         append_row(&mut output, &row, Some(page.read_ts), is_json);
     }
-    print_bytes(&output)
+    print_listing(&output)
 }

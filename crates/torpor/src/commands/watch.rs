@@ -9,7 +9,7 @@ use torpor_proto::limits::{MAX_KEY_BYTES, check_limit};
 use super::feed;
 use crate::client_args::ClientArgs;
 use crate::format::JsonObject;
-use crate::output::print_bytes;
+use crate::output::print_listing;
 use crate::parse::create_bytes_parser;
 
 const MAX_LINES_PER_WRITE: usize = 1024;
@@ -34,7 +34,7 @@ pub async fn run(args: Args) -> Result<()> {
         for event in events {
             format_event(event)?.append_line(&mut output);
         }
-        print_bytes(&output)?;
+        print_listing(&output)?;
     }
     Ok(())
 }

@@ -125,6 +125,16 @@ async fn live_feed_survives_the_loss_of_its_store() {
 }
 
 #[tokio::test]
+async fn closed_pipe_hides_no_failure_of_a_check() {
+    let cluster = TestCluster::start().await;
+    let mut command = cluster.build_command("node ok-to-stop 4 5 --json");
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let status = command.stdout(writer).spawn().unwrap().wait().await.unwrap();
+    assert_eq!(status.code(), Some(1));
+}
+
+#[tokio::test]
 async fn closed_pipe_ends_the_feed_quietly() {
     let cluster = TestCluster::start().await;
     let mut feed = RunningCommand::spawn(&mut cluster.build_command("feed"));
