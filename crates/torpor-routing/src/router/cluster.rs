@@ -270,6 +270,10 @@ impl<N: Network> Router<N> {
             && let Some(PlacementResponse::Topology(topology)) =
                 self.try_placement(request, deadline).await
         {
+            if self.shared.nodes.undo_abandoned_removals(&topology) {
+                // The routes of the abandoned history have higher epochs than those that replace them.
+                *self.shared.routes.write() = Default::default();
+            }
             self.merge_topology(&topology);
         }
     }

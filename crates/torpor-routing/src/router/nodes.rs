@@ -51,6 +51,21 @@ impl NodeTable {
         self.topology.read().clone()
     }
 
+    /// A client adopts the topology of a member with a leader if that lists a node which the client has
+    /// seen removed, since a rollback of every node undoes removals. If the member has only been late,
+    /// a later update removes the node again. A store's own state is rolled back with the cluster's.
+    /// Returns whether it has adopted `current`.
+    pub fn undo_abandoned_removals(&self, current: &Topology) -> bool {
+        let mut topology = self.topology.write();
+        let is_rolled_back =
+            !self.is_in_store() && current.nodes.iter().any(|node| topology.is_removed(node.id));
+        if is_rolled_back {
+            *topology =
+                Arc::new(Topology { region_count: topology.region_count, ..current.clone() });
+        }
+        is_rolled_back
+    }
+
     /// Calls `publish` with the result, in the order of the merges.
     pub fn merge_topology(&self, update: &Topology, publish: impl FnOnce(&Topology)) {
         let mut topology = self.topology.write();

@@ -42,6 +42,15 @@ pub struct ReadOptions {
     pub store: Option<NodeId>,
 }
 
+impl ReadOptions {
+    /// Returns the other options that satisfy a bounded read. It needs them if its first store is cut off,
+    /// and so has chosen a snapshot that other stores have collected.
+    pub(super) fn to_fresh_snapshot(self) -> Option<Self> {
+        matches!(self.freshness, Freshness::MaxStaleness(_))
+            .then_some(Self { freshness: Freshness::FreshSnapshot, ..self })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GetResult {
     /// `None` if the key is absent.
@@ -137,7 +146,12 @@ impl<N: Network> Router<N> {
         let mut sorted_keys = keys.to_vec();
         sorted_keys.sort_unstable();
         sorted_keys.dedup();
-        let responses = self.read_sorted_keys(&sorted_keys, options, deadline).await?;
+        let mut result = self.read_sorted_keys(&sorted_keys, options, deadline).await;
+        if let (Err(Error::TooOld(_)), Some(fresh_options)) = (&result, options.to_fresh_snapshot())
+        {
+            result = Box::pin(self.read_sorted_keys(&sorted_keys, fresh_options, deadline)).await;
+        }
+        let responses = result?;
         let results = keys.iter().map(|key| {
             let (_, response) = &responses[responses.partition_point(|part| part.0 <= key) - 1];
             GetResult::from_response(response, key)

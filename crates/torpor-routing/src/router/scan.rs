@@ -16,6 +16,11 @@ use super::{ReadOptions, Retry, Router};
 use crate::route_page::Position;
 use crate::{Checkpoint, Network};
 
+/// The bound of the resolved timestamp's lag.
+const MAX_UNSTALLED_AGE_MS: u64 = 3000;
+/// How long a bounded scan with a stalled snapshot tries to get a fresh one.
+const FRESH_PAGE_TIMEOUT: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Scan {
     pub range: KeyRange,
@@ -120,8 +125,28 @@ impl<N: Network> Router<N> {
         options: ReadOptions,
         timeout: Duration,
     ) -> Result<ScanPage, Error> {
-        let ranges = [scan.range.clone()];
-        Ok(self.scan_ranges(scan, &ranges, Shard::ALL, options, timeout / 4, timeout).await?.0)
+        let (ranges, deadline) = ([scan.range.clone()], self.compute_deadline(timeout));
+        let read_page = |options, timeout: Duration| {
+            self.scan_ranges(scan.clone(), &ranges, Shard::ALL, options, timeout / 4, timeout)
+        };
+        let result = read_page(options, timeout).await.map(|(page, _)| page);
+        let Some(fresh_options) = options.to_fresh_snapshot() else { return result };
+        let network = self.get_network();
+        let timeout = deadline - network.now();
+        match result {
+            Err(Error::TooOld(_)) => Ok(Box::pin(read_page(fresh_options, timeout)).await?.0),
+            // A later page cannot change the snapshot, so a stalled one serves only if no other does.
+            Ok(page)
+                if page.remaining.is_some()
+                    && page.read_ts.physical_ms() + MAX_UNSTALLED_AGE_MS
+                        < network.get_cluster_ms() =>
+            {
+                let result =
+                    Box::pin(read_page(fresh_options, timeout.min(FRESH_PAGE_TIMEOUT))).await;
+                Ok(result.map_or(page, |(page, _)| page))
+            }
+            result => result,
+        }
     }
 
     /// Is [`Router::scan`] with a checkpoint from which a feed continues the rows of this page, and those

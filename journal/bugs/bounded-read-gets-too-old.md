@@ -1,0 +1,17 @@
+# A bounded read got `too_old`
+
+**Found by.** A model's independent test of the placement service.
+
+**How it showed.** With `max_staleness` above the retention and one store cut off, 10 of 10 scans and multi-key gets failed, while
+fresh ones succeeded.
+
+**Cause.** The cut-off store chose its stalled resolved timestamp as the snapshot. Its own GC safe point had stalled too, but the
+stores of the other regions had collected that history.
+
+**Fix.** After `too_old`, the router repeats a bounded read with a fresh snapshot. A later page of a scan cannot do that. So a scan
+with more pages, whose snapshot is over 3 s old, first tries for 1 s to get a fresh one, and otherwise keeps its page.
+
+**Other options.** The store cannot refuse such a snapshot itself, since it does not know the retention, and a feed's hold can end
+while it is cut off.
+
+**Test.** `tests/processes/operations/bounded_read_gets_too_old.py`.
