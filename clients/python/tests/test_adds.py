@@ -59,3 +59,44 @@ def test_refused_add_fails_the_commit_although_the_body_has_caught_it(client, pr
     with pytest.raises(torpor.InvalidArgumentError):
         client.run_transaction(add_to_text)
     assert client.get(prefix) is None
+
+
+@pytest.mark.parametrize("value", [None, b"0"])
+def test_bound_of_an_add_holds_although_a_later_write_replaces_the_add(client, prefix, value):
+    balance, payout = prefix + b"balance", prefix + b"payout"
+    client.put(balance, "100")
+
+    def close_account(txn, amount):
+        txn.add(balance, -amount, min=0)
+        txn.put(payout, str(amount))
+        txn.delete(balance) if value is None else txn.put(balance, value)
+
+    with pytest.raises(torpor.OutOfBoundsError):
+        client.run_transaction(lambda txn: close_account(txn, 101))
+    assert (client.get(balance), client.get(payout)) == (b"100", None)
+    client.run_transaction(lambda txn: close_account(txn, 100))
+    assert (client.get(balance), client.get(payout)) == (value, b"100")
+
+
+def test_replaced_add_is_checked_again_after_a_concurrent_write(client, prefix):
+    client.put(prefix, "100")
+
+    def close_account(txn):
+        txn.get(prefix + b"other")
+        if client.get(prefix) == b"100":
+            client.put(prefix, "99")
+        txn.add(prefix, -100, min=0)
+        txn.delete(prefix)
+
+    with pytest.raises(torpor.OutOfBoundsError):
+        client.run_transaction(close_account)
+    assert client.get(prefix) == b"99"
+
+
+def test_adds_that_no_value_satisfies_are_out_of_bounds_and_not_malformed(client, prefix):
+    client.put(prefix, "10")
+    with pytest.raises(torpor.OutOfBoundsError):
+        client.run_transaction(lambda txn: [txn.add(prefix, -6, min=0, max=10) for _ in range(3)])
+    with pytest.raises(torpor.InvalidArgumentError):
+        client.run_transaction(lambda txn: [txn.add(prefix, 1, min=1, max=0) for _ in range(2)])
+    assert client.get(prefix) == b"10"

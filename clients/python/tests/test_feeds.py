@@ -1,6 +1,8 @@
 """Plain and named feeds against a healthy cluster."""
 
+import sys
 import threading
+import time
 
 import pytest
 import torpor
@@ -99,3 +101,28 @@ def test_feed_continues_a_scan_from_its_checkpoint(client, prefix):
     assert [row.value for row in first_page.rows + last_page.rows] == [b"old"] * 3
     with client.subscribe([prefix], after=last_page.checkpoint, until_ts=commit_ts) as feed:
         assert collect_commit_timestamps(feed) == [commit_ts]
+
+
+@pytest.mark.parametrize("timeout", [sys.maxsize, sys.float_info.max])
+def test_feed_works_with_the_largest_timeouts(cluster, prefix, timeout):
+    with cluster.create_client(timeout=timeout) as client, client.subscribe([prefix]) as feed:
+        commit_ts = client.put(prefix, "value")
+        assert collect_commit_timestamps(read_until(feed, commit_ts)) == [commit_ts]
+
+
+@pytest.mark.parametrize("backlog_mib", [1, 70])
+def test_fenced_consumer_gets_none_of_its_backlog(client, prefix, backlog_mib):
+    """The client buffers up to 64 MiB, and then polls no store."""
+    name = prefix.decode().rstrip("/")
+    client.create_feed(name, [prefix])
+    with client.consume_feed(name) as feed, client.consume_feed(name) as successor:
+        next(feed)
+        for _ in range(backlog_mib):
+            client.put(prefix, bytes(1 << 20))
+        time.sleep(1)
+        next(successor)
+        # The documented bound.
+        time.sleep(5)
+        with pytest.raises(torpor.FencedError):
+            next(feed)
+    client.drop_feed(name)

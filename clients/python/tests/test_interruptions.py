@@ -1,8 +1,11 @@
 """Calls that `close` or a signal ends while they wait for paused stores."""
 
 import contextlib
+import itertools
 import signal
+import sys
 import threading
+from pathlib import Path
 
 import pytest
 import torpor
@@ -88,3 +91,72 @@ def test_interruption_during_the_creation_of_a_batch_loses_nothing(client, prefi
     with pytest.raises(KeyboardInterrupt):
         next(feed)
     assert [txn.commit_ts for batch in feed for txn in batch.transactions] == [commit_ts]
+
+
+@contextlib.contextmanager
+def raise_at_signal_check(check_index):
+    """Python runs a signal handler at the start of a function, and after a call of a C function."""
+    package_directory, counter = str(Path(torpor.__file__).parent), itertools.count()
+
+    def handle_event(frame, event, _):
+        is_in_client = frame.f_code.co_filename.startswith(package_directory)
+        if is_in_client and event in ("call", "c_return") and next(counter) == check_index:
+            raise TimeoutError
+
+    sys.setprofile(handle_event)
+    try:
+        yield
+    finally:
+        sys.setprofile(None)
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda client, key: client.add(key, 1),
+        lambda client, key: client.commit({key: torpor.Add(1)}),
+        lambda client, key: client.run_transaction(lambda txn: txn.add(key, 1)),
+    ],
+    ids=["add", "commit", "run_transaction"],
+)
+def test_write_that_raises_a_plain_interruption_at_any_step_has_not_committed(
+    client, prefix, write
+):
+    unknown_count = 0
+    for check_index in itertools.count():
+        key = prefix + str(check_index).encode()
+        try:
+            with raise_at_signal_check(check_index):
+                write(client, key)
+        except TimeoutError:
+            assert client.get(key) is None, check_index
+        except torpor.OutcomeUnknownError as error:
+            unknown_count += 1
+            assert client.resend_commit(error.request)
+            assert client.get(key) == b"1"
+        else:
+            break
+    assert unknown_count > 0
+
+
+def read_with_interruptions(iterator):
+    """Interrupts the read of each item at each step in turn, until one read completes."""
+    for check_index in itertools.count():
+        with contextlib.suppress(TimeoutError), raise_at_signal_check(check_index):
+            return next(iterator)
+
+
+def test_interruption_at_any_step_loses_no_batch_and_no_event(client, prefix):
+    with client.subscribe([prefix]) as feed, client.watch([prefix]) as watch:
+        while next(watch).kind != "synced":
+            pass
+        expected = [client.put(prefix, str(index)) for index in range(20)]
+        actual = []
+        while (batch := read_with_interruptions(feed)).resolved_ts < expected[-1]:
+            actual += batch.transactions
+        assert [txn.commit_ts for txn in actual + list(batch.transactions)] == expected
+        actual = []
+        while actual[-1:] != expected[-1:]:
+            event = read_with_interruptions(watch)
+            actual += [event.txn.commit_ts] if event.txn else []
+        assert actual == expected

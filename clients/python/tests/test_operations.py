@@ -284,3 +284,8 @@ def test_concurrent_increments_are_serialized(client, prefix):
     with ThreadPoolExecutor(4) as pool:
         counts = pool.map(client.run_transaction, [increment_counter] * 40)
         assert sorted(counts) == list(range(1, 41))
+
+
+def test_scan_of_a_transaction_refuses_swapped_bounds(client, prefix):
+    with pytest.raises(torpor.InvalidArgumentError, match="start is above end"):
+        client.run_transaction(lambda txn: txn.scan(start=prefix + b"9", end=prefix + b"0"))

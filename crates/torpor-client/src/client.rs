@@ -313,7 +313,7 @@ impl Client {
 
     /// Starts a change feed. The timeout covers only the start: the feed outlasts any outage.
     pub async fn subscribe(&self, options: FeedOptions) -> Result<Feed, Error> {
-        Ok(Feed::spawn(self.router.subscribe(options, self.timeout).await?))
+        Ok(Feed::spawn(self.router.subscribe(options, self.timeout).await?, &self.router))
     }
 
     /// Returns a timestamp above that of every acknowledged write.

@@ -1,13 +1,16 @@
 //! A change feed that is polled in the background.
 
+use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use futures::Stream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{Sleep, sleep};
 use tokio_util::task::AbortOnDropHandle;
-use torpor_routing::CheckpointTable;
+use torpor_routing::{CheckpointTable, Network, Router, SessionConfirmation};
 
 use crate::{
     Checkpoint, Client, DirectNetwork, Error, FeedEvent, HistoryPosition, TimelineId, Timestamp,
@@ -15,6 +18,8 @@ use crate::{
 
 /// The bytes of events that can wait for the application.
 const BUFFER_BYTES: usize = 64 << 20;
+/// How often a feed that withholds its events checks for a new confirmation.
+const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 type BufferedEvents = Result<(Vec<FeedEvent>, OwnedSemaphorePermit), Error>;
 
@@ -26,7 +31,37 @@ pub struct Feed {
     checkpoints: CheckpointTable,
     receiver: mpsc::UnboundedReceiver<BufferedEvents>,
     current_events: std::vec::IntoIter<FeedEvent>,
+    /// `None` for an unnamed feed.
+    fence: Option<Fence>,
     _polling_task: AbortOnDropHandle<()>,
+}
+
+/// Keeps the buffered events of a named feed from a consumer that may have been fenced.
+struct Fence {
+    router: Router<DirectNetwork>,
+    confirmation: SessionConfirmation,
+    /// The error that has ended the polling task, and with it the confirmations.
+    final_error: Arc<OnceLock<Error>>,
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl Fence {
+    fn poll_permission(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Error>> {
+        loop {
+            let is_confirmed = self.confirmation.is_confirmed(self.router.get_network().now());
+            match self.final_error.get() {
+                Some(error @ Error::Fenced(_)) => return Poll::Ready(Err(error.clone())),
+                // The events before any other error, such as a gap, are still due.
+                Some(_) => return Poll::Ready(Ok(())),
+                None if is_confirmed => return Poll::Ready(Ok(())),
+                None => {}
+            }
+            let timer =
+                self.timer.get_or_insert_with(|| Box::pin(sleep(CONFIRMATION_POLL_INTERVAL)));
+            ready!(timer.as_mut().poll(context));
+            self.timer = None;
+        }
+    }
 }
 
 impl Client {
@@ -39,14 +74,29 @@ impl Client {
 }
 
 impl Feed {
-    pub(crate) fn spawn(consumer: torpor_routing::Feed<DirectNetwork>) -> Self {
+    pub(crate) fn spawn(
+        consumer: torpor_routing::Feed<DirectNetwork>,
+        router: &Router<DirectNetwork>,
+    ) -> Self {
+        let final_error = Arc::<OnceLock<Error>>::default();
+        let fence = consumer.get_confirmation().map(|confirmation| Fence {
+            router: router.clone(),
+            confirmation,
+            final_error: final_error.clone(),
+            timer: None,
+        });
         // The permits that travel with the events bound this channel.
         let (sender, receiver) = mpsc::unbounded_channel();
         Self {
             checkpoints: consumer.get_checkpoint_table(),
             receiver,
             current_events: Default::default(),
-            _polling_task: AbortOnDropHandle::new(tokio::spawn(poll_stores(consumer, sender))),
+            fence,
+            _polling_task: AbortOnDropHandle::new(tokio::spawn(poll_stores(
+                consumer,
+                sender,
+                final_error,
+            ))),
         }
     }
 
@@ -68,11 +118,31 @@ impl Feed {
 
     /// Returns the next events, at least one. It is cancel safe.
     pub async fn read_events(&mut self) -> Result<Vec<FeedEvent>, Error> {
-        if self.current_events.len() > 0 {
-            return Ok(std::mem::take(&mut self.current_events).collect());
-        }
         let ended = || Error::Unavailable("the feed has ended; subscribe again".into());
-        Ok(self.receiver.recv().await.ok_or_else(ended)??.0)
+        poll_fn(|context| self.poll_current_events(context)).await.ok_or_else(ended)??;
+        Ok(std::mem::take(&mut self.current_events).collect())
+    }
+
+    /// Is ready once `current_events` has an event that may be delivered.
+    fn poll_current_events(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<(), Error>>> {
+        while self.current_events.len() == 0 {
+            match ready!(self.receiver.poll_recv(context)) {
+                Some(Ok((events, _permit))) => self.current_events = events.into_iter(),
+                Some(Err(error)) => return Poll::Ready(Some(Err(error))),
+                None => return Poll::Ready(None),
+            }
+        }
+        let result = ready!(
+            self.fence.as_mut().map_or(Poll::Ready(Ok(())), |it| it.poll_permission(context))
+        );
+        if result.is_err() {
+            (self.receiver, self.current_events) =
+                (mpsc::unbounded_channel().1, Default::default());
+        }
+        Poll::Ready(Some(result))
     }
 }
 
@@ -80,22 +150,15 @@ impl Stream for Feed {
     type Item = Result<FeedEvent, Error>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        loop {
-            if let Some(event) = self.current_events.next() {
-                return Poll::Ready(Some(Ok(event)));
-            }
-            match ready!(self.receiver.poll_recv(context)) {
-                Some(Ok((events, _permit))) => self.current_events = events.into_iter(),
-                Some(Err(error)) => return Poll::Ready(Some(Err(error))),
-                None => return Poll::Ready(None),
-            }
-        }
+        let result = ready!(self.poll_current_events(context));
+        Poll::Ready(result.and_then(|it| it.map(|()| self.current_events.next()).transpose()))
     }
 }
 
 async fn poll_stores(
     mut consumer: torpor_routing::Feed<DirectNetwork>,
     sender: mpsc::UnboundedSender<BufferedEvents>,
+    final_error: Arc<OnceLock<Error>>,
 ) {
     let free_bytes = Arc::new(Semaphore::new(BUFFER_BYTES));
     loop {
@@ -104,13 +167,13 @@ async fn poll_stores(
                 let byte_count =
                     events.iter().map(FeedEvent::count_bytes).sum::<usize>().min(BUFFER_BYTES);
                 let permit = free_bytes.clone().acquire_many_owned(byte_count as u32);
-                let permit = consumer.finish_calls_during(permit).await;
-                Ok((events, permit.expect("the semaphore is never closed")))
+                let permit = consumer.report_during(permit).await;
+                permit.map(|permit| (events, permit.expect("the semaphore is never closed")))
             }
             Err(error) => Err(error),
         };
-        let is_last = result.is_err();
-        if sender.send(result).is_err() || is_last {
+        let result = result.inspect_err(|error| _ = final_error.set(error.clone()));
+        if sender.send(result).is_err() || final_error.get().is_some() {
             return;
         }
     }

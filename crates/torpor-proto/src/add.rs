@@ -38,6 +38,15 @@ impl From<i64> for Increment {
 }
 
 impl Increment {
+    pub fn validate(self) -> Result<(), Error> {
+        match (self.min, self.max) {
+            (Some(min), Some(max)) if min > max => {
+                Err(Error::InvalidArgument(format!("min {min} of an add is above its max {max}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn apply_to(self, actual: i64) -> Result<i64, AddFailure> {
         let sum = i128::from(actual) + i128::from(self.delta);
         if self.min.is_some_and(|min| sum < min.into())

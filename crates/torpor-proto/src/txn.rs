@@ -97,12 +97,8 @@ impl Mutation {
         if matches!(self, Self::Expire { .. }) {
             return Err(Error::InvalidArgument("a request cannot hold Expire; use Delete".into()));
         }
-        if let Self::Add { increment: Increment { min: Some(min), max: Some(max), .. }, .. } = self
-            && min > max
-        {
-            return Err(Error::InvalidArgument(format!(
-                "min {min} of an add is above its max {max}"
-            )));
+        if let Self::Add { increment, .. } = self {
+            increment.validate()?;
         }
         check_limit("value size in bytes", self.value().map_or(0, Bytes::len), MAX_VALUE_BYTES)
     }

@@ -3,6 +3,8 @@
 use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -43,6 +45,7 @@ pub struct Call {
     future: Mutex<Option<BoxFuture<'static, CallResult>>>,
     task: OnceLock<ProcessLocal<AbortHandle>>,
     completion: Arc<Completion>,
+    is_result_taken: AtomicBool,
     sent_commit: Option<SentCommit>,
 }
 
@@ -90,6 +93,7 @@ impl Call {
             future: Mutex::new(Some(future.boxed())),
             task: OnceLock::new(),
             completion: Arc::default(),
+            is_result_taken: AtomicBool::new(false),
             sent_commit: None,
         }
     }
@@ -133,7 +137,9 @@ impl Call {
 
     /// Once this returns, the call submits no further request.
     fn abort(&self, py: Python<'_>) {
-        if let Some(Ok(task)) = self.task.get().map(ProcessLocal::get) {
+        if let Some(Ok(task)) = self.task.get().map(ProcessLocal::get)
+            && !self.is_result_taken.load(Relaxed)
+        {
             task.abort();
             // A task of an event loop that has just completed notifies nobody.
             py.detach(|| while !self.wait_for_result(Duration::from_millis(1)) {});
@@ -147,6 +153,7 @@ impl Call {
 
     fn take_result<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let result = lock_mutex(&self.completion.result).take();
+        self.is_result_taken.store(true, Relaxed);
         let (cause, is_unknown) = match result.unwrap_or(Err(Failure::Dropped)) {
             Ok(convert_value) => return convert_value(py),
             Err(Failure::Client(error)) => {
@@ -159,7 +166,8 @@ impl Call {
             }
             Err(Failure::Dropped) => (PyRuntimeError::new_err("the call has no result"), true),
         };
-        match is_unknown.then(|| self.get_sent_request()).flatten() {
+        self.sent_commit.iter().filter(|_| !is_unknown).for_each(SentCommit::clear_request);
+        match self.get_sent_request() {
             Some(request) => {
                 let errors = py.import("torpor._errors")?;
                 errors.call_method1("raise_outcome_unknown", (request, cause.into_value(py)))

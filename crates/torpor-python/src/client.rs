@@ -26,6 +26,9 @@ use crate::sent_commit::SentCommit;
 use crate::transaction::Runner;
 use crate::watch::Watch;
 
+/// 100 years. A longer timeout has the same effect, and can overflow a deadline.
+const MAX_TIMEOUT_S: f64 = 100.0 * 365.0 * 24.0 * 3600.0;
+
 #[pyclass(frozen, module = "torpor._native")]
 pub struct Client {
     config: ClientConfig,
@@ -35,8 +38,14 @@ pub struct Client {
 }
 
 impl Client {
-    fn create_connection(&self) -> PyResult<Arc<Connection>> {
-        let credentials = self.tls_directory.as_ref().map(Credentials::load).transpose();
+    /// A child process keeps the cluster, the nodes and the last valid credentials of `inherited`.
+    fn create_connection(&self, inherited: Option<&Connection>) -> PyResult<Arc<Connection>> {
+        let config = inherited.map_or_else(|| self.config.clone(), Connection::get_learned_config);
+        let load_credentials = |directory| match &config.credentials {
+            Some(credentials) => credentials.reopen_after_fork(),
+            None => Credentials::load(directory),
+        };
+        let credentials = self.tls_directory.as_ref().map(load_credentials).transpose();
         let credentials =
             credentials.map_err(|error| match error.downcast_ref::<std::io::Error>() {
                 Some(cause) => std::io::Error::new(cause.kind(), format!("{error:#}")).into(),
@@ -44,7 +53,7 @@ impl Client {
                     "tls_dir has invalid or mismatched files: {error:#}"
                 )),
             })?;
-        let config = ClientConfig { credentials, ..self.config.clone() };
+        let config = ClientConfig { credentials, ..config };
         Ok(Arc::new(Connection::new(config, get_runtime()?)))
     }
 
@@ -54,7 +63,7 @@ impl Client {
         if let Some(connection) = local.get_mut() {
             return Ok(connection.clone());
         }
-        let connection = self.create_connection()?;
+        let connection = self.create_connection(local.get_inherited().map(Arc::as_ref))?;
         *local = ProcessLocal::new(connection.clone());
         Ok(connection)
     }
@@ -88,7 +97,7 @@ impl Client {
         tls_directory: Option<PathBuf>,
         timeout: f64,
     ) -> PyResult<Self> {
-        let timeout = parse_duration("timeout", timeout)?;
+        let timeout = parse_duration("timeout", timeout.min(MAX_TIMEOUT_S))?;
         let config = ClientConfig {
             zone,
             cluster_id: cluster_id.map(ClusterId),
@@ -98,7 +107,7 @@ impl Client {
             ..ClientConfig::new(endpoints)
         };
         let client = Self { config, tls_directory, connection: Mutex::default() };
-        *lock_mutex(&client.connection) = Some(ProcessLocal::new(client.create_connection()?));
+        *lock_mutex(&client.connection) = Some(ProcessLocal::new(client.create_connection(None)?));
         Ok(client)
     }
 

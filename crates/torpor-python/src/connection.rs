@@ -1,20 +1,27 @@
 //! A Rust client that connects in its first call, and whose calls `close` ends.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use tokio::runtime::Handle;
-use tokio::sync::OnceCell;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use torpor_client::{Client, ClientConfig, Error};
 
 use crate::call::{Call, Failure};
+use crate::process::lock_mutex;
 use crate::read_gate::ReadGate;
 use crate::results::IntoPython;
 
+type Attempt = Shared<BoxFuture<'static, Result<Client, Error>>>;
+
 pub struct Connection {
     config: ClientConfig,
-    client: OnceCell<Client>,
+    client: OnceLock<Client>,
+    /// The latest attempt to connect.
+    attempt: Mutex<Option<Attempt>>,
     pub runtime: Handle,
     pub closing: CancellationToken,
     pub read_gate: ReadGate,
@@ -24,7 +31,8 @@ impl Connection {
     pub fn new(config: ClientConfig, runtime: Handle) -> Self {
         Self {
             config,
-            client: OnceCell::new(),
+            client: OnceLock::new(),
+            attempt: Mutex::default(),
             runtime,
             closing: CancellationToken::new(),
             read_gate: ReadGate::default(),
@@ -57,17 +65,52 @@ impl Connection {
         })
     }
 
-    pub async fn get_client(&self) -> Result<Client, Error> {
-        if let Some(client) = self.client.get() {
-            return Ok(client.clone());
+    /// Returns the configuration with the cluster and the nodes that the client knows by now.
+    pub fn get_learned_config(&self) -> ClientConfig {
+        let mut config = self.config.clone();
+        if let Some(topology) = self.client.get().map(Client::get_topology) {
+            config.cluster_id = Some(topology.cluster);
+            let addresses = topology.nodes.iter().map(|node| &node.addresses.client);
+            config
+                .endpoints
+                .extend(addresses.filter(|it| !self.config.endpoints.contains(it)).cloned());
         }
+        config
+    }
+
+    pub async fn get_client(&self) -> Result<Client, Error> {
+        match self.client.get() {
+            Some(client) => Ok(client.clone()),
+            None => Box::pin(self.connect_client()).await,
+        }
+    }
+
+    /// Concurrent calls share one attempt, which has the whole timeout however little a call has left.
+    async fn connect_client(&self) -> Result<Client, Error> {
         let start_time = Instant::now();
         let get_remaining_time = || self.config.timeout.saturating_sub(start_time.elapsed());
-        // Concurrent calls take turns, so each connects within its own timeout.
-        let client = Box::pin(self.client.get_or_try_init(async || {
-            let config = ClientConfig { timeout: get_remaining_time(), ..self.config.clone() };
-            Ok::<_, Error>(Client::connect(config).await?.with_timeout(self.config.timeout))
-        }));
-        Ok(client.await?.with_timeout(get_remaining_time()))
+        // This attempt has begun by now, so it ends within the call's timeout.
+        let mut result = self.join_attempt().await;
+        loop {
+            result = match result {
+                Ok(client) => {
+                    return Ok(self
+                        .client
+                        .get_or_init(|| client)
+                        .with_timeout(get_remaining_time()));
+                }
+                Err(error @ Error::InvalidArgument(_)) => return Err(error),
+                Err(error) if get_remaining_time().is_zero() => return Err(error),
+                Err(error) => {
+                    timeout(get_remaining_time(), self.join_attempt()).await.map_err(|_| error)?
+                }
+            };
+        }
+    }
+
+    fn join_attempt(&self) -> Attempt {
+        let mut attempt = lock_mutex(&self.attempt);
+        attempt.take_if(|it| matches!(it.peek(), Some(Err(_))));
+        attempt.get_or_insert_with(|| Client::connect(self.config.clone()).boxed().shared()).clone()
     }
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use pyo3::prelude::*;
+use pyo3::types::PyList;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use torpor_api::feed::{convert_feed, parse_feed_request};
@@ -24,6 +25,7 @@ use crate::call::{Call, Failure};
 use crate::connection::Connection;
 use crate::process::{ProcessLocal, lock_mutex};
 use crate::results::{IntoPython, get_classes};
+use crate::slot::fill_slot;
 
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -39,8 +41,6 @@ struct Shared {
     is_closed: AtomicBool,
     reader: tokio::sync::Mutex<Reader>,
     batches: Mutex<VecDeque<Batch>>,
-    /// Of the latest batch that Python has taken.
-    checkpoint: Mutex<Option<String>>,
 }
 
 #[derive(Default)]
@@ -184,7 +184,6 @@ impl Feed {
             is_closed: AtomicBool::new(false),
             reader: Reader { request, ..Reader::default() }.into(),
             batches: Mutex::default(),
-            checkpoint: Mutex::default(),
         });
         let closed = shared.clone();
         shared.connection.runtime.spawn(async move {
@@ -217,30 +216,18 @@ impl Feed {
         self.create_wait(false)
     }
 
-    fn take_batch<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
+    fn fill_slot(&self, slot: &Bound<'_, PyList>) -> PyResult<()> {
         let shared = &self.0.get()?.0;
-        let batch = lock_mutex(&shared.batches).pop_front();
-        let Some(batch) = batch.filter(|_| !shared.closing.is_cancelled()) else { return Ok(None) };
-        // A signal that arrives during the conversion would otherwise raise with the batch already taken.
-        match batch.clone().into_python(py).and_then(|object| py.check_signals().map(|()| object)) {
-            Ok(object) => {
-                *lock_mutex(&shared.checkpoint) = Some(batch.checkpoint);
-                Ok(Some(object))
-            }
-            Err(error) => {
-                lock_mutex(&shared.batches).push_front(batch);
-                Err(error)
-            }
-        }
+        fill_slot(slot, &shared.batches, shared.closing.is_cancelled())
     }
 
-    fn acknowledge(&self) -> PyResult<Call> {
+    fn acknowledge(&self, checkpoint: Option<String>) -> PyResult<Call> {
         let shared = &self.0.get()?.0;
         if shared.name.is_empty() {
             let message = "only a named feed, from consume_feed, can be acknowledged";
             return Err(pyo3::exceptions::PyValueError::new_err(message));
         }
-        let (name, checkpoint) = (shared.name.clone(), lock_mutex(&shared.checkpoint).clone());
+        let name = shared.name.clone();
         Ok(shared.connection.create_call(async move |client| match checkpoint {
             Some(checkpoint) => client.acknowledge_feed(&name, &checkpoint.parse()?).await,
             None => Ok(()),

@@ -14,6 +14,7 @@ mod read_gate;
 mod results;
 mod scan;
 mod sent_commit;
+mod slot;
 mod transaction;
 mod watch;
 
@@ -25,8 +26,6 @@ mod _native {
     use crate::client::Client;
     #[pymodule_export]
     use crate::feed::Feed;
-    #[pymodule_export]
-    use crate::process::{pause_runtime, resume_runtime};
     #[pymodule_export]
     use crate::scan::Scanner;
     #[pymodule_export]

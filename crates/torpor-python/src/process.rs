@@ -3,15 +3,19 @@
 //! A child has none of its parent's threads, and shares its sockets and its epoll instance. So it starts
 //! its own runtime, and neither uses nor drops anything of its parent's.
 
-use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
 use std::time::Duration;
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-/// Only a thread with the GIL locks this, so it is unlocked during `fork`.
+/// Only a thread with the GIL locks this, apart from the fork handlers, so it is unlocked during `os.fork`.
 static RUNTIME: Mutex<Option<ProcessLocal<PausableRuntime>>> = Mutex::new(None);
+/// Is higher in a child than in each of its ancestors. A process ID can be that of an ancestor.
+static FORK_DEPTH: AtomicU64 = AtomicU64::new(0);
 
 struct PausableRuntime {
     runtime: Runtime,
@@ -24,12 +28,17 @@ struct PausableRuntime {
 /// A value that only the process which has created it can use or drop.
 pub struct ProcessLocal<T> {
     process_id: u32,
+    fork_depth: u64,
     value: Option<T>,
 }
 
 impl<T> ProcessLocal<T> {
     pub fn new(value: T) -> Self {
-        Self { process_id: std::process::id(), value: Some(value) }
+        Self {
+            process_id: std::process::id(),
+            fork_depth: FORK_DEPTH.load(Relaxed),
+            value: Some(value),
+        }
     }
 
     pub fn get(&self) -> PyResult<&T> {
@@ -46,8 +55,13 @@ impl<T> ProcessLocal<T> {
         self.value.as_mut().filter(|_| is_own)
     }
 
+    /// Returns an ancestor's value as it was at `fork`. Its threads and tasks do not run here.
+    pub fn get_inherited(&self) -> Option<&T> {
+        self.value.as_ref().filter(|_| !self.is_own())
+    }
+
     fn is_own(&self) -> bool {
-        self.process_id == std::process::id()
+        self.fork_depth == FORK_DEPTH.load(Relaxed)
     }
 }
 
@@ -71,6 +85,10 @@ pub fn get_runtime() -> PyResult<Handle> {
     if let Some(state) = slot.as_mut().and_then(ProcessLocal::get_mut) {
         return Ok(state.runtime.handle().clone());
     }
+    register_fork_handlers()?;
+    if slot.is_some() {
+        torpor_tls::forget_lookups();
+    }
     // With one worker and no idle thread for DNS, no thread waits in the table of `parking_lot`.
     let runtime = Builder::new_multi_thread()
         .worker_threads(1)
@@ -84,9 +102,27 @@ pub fn get_runtime() -> PyResult<Handle> {
     Ok(handle)
 }
 
+/// These run inside `fork` itself. Between the hooks of `os.register_at_fork`, Python can run a signal
+/// handler, whose call would wait for the paused worker.
+fn register_fork_handlers() -> std::io::Result<()> {
+    static ERROR_CODE: OnceLock<i32> = OnceLock::new();
+    #[expect(unsafe_code, reason = "the standard library has no fork handlers")]
+    // SAFETY: the handlers take no argument, and Python never unloads an extension module.
+    let register_handlers = || unsafe {
+        libc::pthread_atfork(Some(pause_runtime), Some(resume_runtime), Some(increment_fork_depth))
+    };
+    match *ERROR_CODE.get_or_init(register_handlers) {
+        0 => Ok(()),
+        code => Err(std::io::Error::from_raw_os_error(code)),
+    }
+}
+
+extern "C" fn increment_fork_depth() {
+    FORK_DEPTH.fetch_add(1, Relaxed);
+}
+
 /// Stops the worker between two tasks, so that a child inherits no lock that it holds.
-#[pyfunction]
-pub fn pause_runtime() {
+extern "C" fn pause_runtime() {
     let mut slot = lock_mutex(&RUNTIME);
     let Some(state) = slot.as_mut().and_then(ProcessLocal::get_mut) else { return };
     state.pause_count += 1;
@@ -102,8 +138,7 @@ pub fn pause_runtime() {
     }
 }
 
-#[pyfunction]
-pub fn resume_runtime() {
+extern "C" fn resume_runtime() {
     if let Some(state) = lock_mutex(&RUNTIME).as_mut().and_then(ProcessLocal::get_mut) {
         state.pause_count = state.pause_count.saturating_sub(1);
         state.resume_sender.take_if(|_| state.pause_count == 0);

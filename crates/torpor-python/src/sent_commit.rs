@@ -12,20 +12,27 @@ use crate::process::lock_mutex;
 
 #[derive(Clone)]
 pub struct SentCommit {
-    txn: Arc<Mutex<Option<Txn>>>,
+    request: Arc<Mutex<Option<SentRequest>>>,
     /// A `Txn` has only its hash.
     partition_key: Key,
-    /// Replaces `txn` in a resend, whose earlier tries count even if this call sends nothing.
-    resent_request: Option<Bytes>,
+}
+
+#[derive(Clone)]
+#[allow(clippy::large_enum_variant, reason = "a box would add an allocation to each commit")]
+enum SentRequest {
+    Txn(Txn),
+    /// The earlier tries of a resend count even if this call sends nothing.
+    Resend(Bytes),
 }
 
 impl SentCommit {
     pub fn new(partition_key: Key) -> Self {
-        Self { txn: Arc::default(), partition_key, resent_request: None }
+        Self { request: Arc::default(), partition_key }
     }
 
     pub fn from_resend(request: Bytes) -> Self {
-        Self { resent_request: Some(request), ..Self::new(Key::new()) }
+        let request = Arc::new(Mutex::new(Some(SentRequest::Resend(request))));
+        Self { request, partition_key: Key::new() }
     }
 
     pub fn get_partition_key(&self) -> Option<Key> {
@@ -34,19 +41,22 @@ impl SentCommit {
 
     /// Returns a router whose commits this records.
     pub fn create_router(&self, client: &Client) -> Router<DirectNetwork> {
-        let slot = self.txn.clone();
-        client.get_router().with_txn_observer(move |txn| *lock_mutex(&slot) = Some(txn.clone()))
+        let slot = self.request.clone();
+        client
+            .get_router()
+            .with_txn_observer(move |txn| *lock_mutex(&slot) = Some(SentRequest::Txn(txn.clone())))
     }
 
-    pub fn clear_txn(&self) {
-        *lock_mutex(&self.txn) = None;
+    /// Records that the request has not committed, and never will.
+    pub fn clear_request(&self) {
+        *lock_mutex(&self.request) = None;
     }
 
     pub fn encode_request(&self) -> Option<Vec<u8>> {
-        if let Some(request) = &self.resent_request {
-            return Some(request.to_vec());
-        }
-        let txn = lock_mutex(&self.txn).clone()?;
+        let txn = match lock_mutex(&self.request).clone()? {
+            SentRequest::Txn(txn) => txn,
+            SentRequest::Resend(request) => return Some(request.to_vec()),
+        };
         let identity = v1::TxnIdentity {
             id: Bytes::copy_from_slice(&txn.header.id.0),
             first_try_ms: txn.first_try_ms,

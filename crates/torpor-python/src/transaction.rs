@@ -83,7 +83,7 @@ impl Runner {
             let router = sent_commit.create_router(&client);
             lock_mutex(&refusal).take().inspect(|it| router.record_refused_reservation(*it));
             let run_body = async move |transaction: &mut Transaction| {
-                sent_commit.clear_txn();
+                sent_commit.clear_request();
                 transaction.remove_deadline();
                 if let Some(key) = sent_commit.get_partition_key() {
                     transaction.set_partition_key(key);
@@ -132,6 +132,11 @@ impl Runner {
             Ok(Some(Attempt(ProcessLocal::new((attempt_connection, lent)))))
         });
         Ok(call.with_sent_commit(self.sent_commit.clone()))
+    }
+
+    /// Returns the encoded `CommitRequest` that the last attempt may have committed.
+    fn get_sent_request(&self) -> Option<Vec<u8>> {
+        self.sent_commit.encode_request()
     }
 
     /// Aborts an unfinished attempt, whose reservations end in the background. Returns the age with which the
@@ -189,11 +194,11 @@ impl Attempt {
         limit: Option<u64>,
     ) -> PyResult<Call> {
         let row_limit = limit.and_then(|limit| limit.try_into().ok()).unwrap_or(u32::MAX);
-        let range = build_scan_range(&prefix.0, start.0, end.0).ok();
-        let range = range.filter(|range| row_limit > 0 && !range.is_empty());
-        self.create_read(move |transaction| match range {
-            Some(range) => transaction.scan(Scan { range, is_reverse, row_limit }).boxed(),
-            None => async { Ok(Vec::new()) }.boxed(),
+        self.create_read(move |transaction| match build_scan_range(&prefix.0, start.0, end.0) {
+            Ok(range) if row_limit > 0 && !range.is_empty() => {
+                transaction.scan(Scan { range, is_reverse, row_limit }).boxed()
+            }
+            result => async { result.map(|_| Vec::new()) }.boxed(),
         })
     }
 

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use futures::StreamExt;
 use futures::stream::ReadyChunks;
 use pyo3::prelude::*;
+use pyo3::types::PyList;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use torpor_api::v1::WatchEvent;
 use torpor_api::v1::watch_event::Event;
@@ -18,6 +19,7 @@ use crate::call::{Call, Failure};
 use crate::connection::Connection;
 use crate::process::{ProcessLocal, lock_mutex};
 use crate::results::{IntoPython, create_tuple, get_classes};
+use crate::slot::fill_slot;
 
 const MAX_QUEUED_EVENTS: usize = 1024;
 
@@ -139,12 +141,9 @@ impl Watch {
         }))
     }
 
-    fn take_event<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
+    fn fill_slot(&self, slot: &Bound<'_, PyList>) -> PyResult<()> {
         let shared = &self.0.get()?.0;
-        let event = lock_mutex(&shared.events).pop_front();
-        let Some(event) = event.filter(|_| !shared.closing.is_cancelled()) else { return Ok(None) };
-        let result = event.clone().into_python(py).and_then(|it| py.check_signals().map(|()| it));
-        result.map(Some).inspect_err(|_| lock_mutex(&shared.events).push_front(event))
+        fill_slot(slot, &shared.events, shared.closing.is_cancelled())
     }
 
     /// Does nothing in a child process.

@@ -16,6 +16,8 @@ pub const SLOW_TRANSFER_DURATION: Duration = Duration::from_millis(100);
 pub enum CallError {
     /// The request certainly never left this process.
     NotSent,
+    /// Like `NotSent`, but the node answers: this process has too many unsent bytes for it.
+    SendQueueFull,
     /// The deadline passed or the connection was lost. The request may still take effect.
     NoReply,
 }
@@ -57,6 +59,10 @@ pub trait Network: Send + Sync + 'static {
     ) -> impl Future<Output = Result<Reply, CallError>> + Send {
         self.call(node, request, deadline)
     }
+
+    /// Sends `request` if that needs no wait, and discards its reply. A destructor can call this. Nothing
+    /// may depend on the delivery, so a network whose callers are never canceled sends nothing.
+    fn send_request(&self, _node: NodeId, _request: Request, _deadline: MonotonicTime) {}
 
     fn sleep_until(&self, deadline: MonotonicTime) -> impl Future<Output = ()> + Send;
 

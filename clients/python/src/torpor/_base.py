@@ -1,9 +1,8 @@
 """What the synchronous and the asyncio client share."""
 
-import contextlib
 import math
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from contextvars import ContextVar
 from pathlib import Path
 
@@ -14,8 +13,6 @@ from torpor.v1 import torpor_pb2
 
 # A key's full queue admits the oldest reservations, so a refused thread or task keeps its age.
 _refused_first_try_ms: ContextVar[int | None] = ContextVar("refused_first_try_ms", default=None)
-
-os.register_at_fork(before=_native.pause_runtime, after_in_parent=_native.resume_runtime)
 
 
 class BaseClient:
@@ -58,13 +55,10 @@ class BaseClient:
             raise_outcome_unknown(encoded_request, error)
 
 
-@contextlib.contextmanager
-def open_runner(
-    client: _native.Client, origin: Data, partition_key: Data
-) -> Iterator[_native.Runner]:
-    runner = client.create_runner(origin, partition_key, _refused_first_try_ms.get())
-    try:
-        yield runner
-    finally:
-        if (first_try_ms := runner.close()) != _refused_first_try_ms.get():
-            _refused_first_try_ms.set(first_try_ms)
+def open_runner(client: _native.Client, origin: Data, partition_key: Data) -> _native.Runner:
+    return client.create_runner(origin, partition_key, _refused_first_try_ms.get())
+
+
+def close_runner(runner: _native.Runner) -> None:
+    if (first_try_ms := runner.close()) != _refused_first_try_ms.get():
+        _refused_first_try_ms.set(first_try_ms)

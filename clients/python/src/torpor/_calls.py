@@ -42,9 +42,9 @@ def wait_for_result(call: "_native.Call[Result]") -> Result:
     try:
         while not call.wait(MAIN_THREAD_WAIT_MS if is_main_thread else OTHER_THREAD_WAIT_MS):
             pass
+        return call.take_result()
     except BaseException as error:
         abort_call(call, error)
-    return call.take_result()
 
 
 async def await_result(call: "_native.Call[Result]") -> Result:
@@ -57,14 +57,22 @@ async def await_result(call: "_native.Call[Result]") -> Result:
     try:
         call.start(dispatcher.queue, id(future))
         await future
+        return call.take_result()
     except BaseException as error:
         abort_call(call, error)
-    return call.take_result()
 
 
 def abort_call(call: "_native.Call[Any]", error: BaseException) -> NoReturn:
-    """Raises `error`, which says nothing about a commit that `call` has sent."""
     call.abort()
-    if (request := call.get_sent_request()) is not None:
+    raise_failure(call, error)
+
+
+def raise_failure(sender: "_native.Call[Any] | _native.Runner", error: BaseException) -> NoReturn:
+    """Raises `error`, or `OutcomeUnknownError` if a request of `sender` may have committed.
+
+    A signal handler can raise after any call, so every call that follows a commit is inside a `try`
+    that ends here.
+    """
+    if (request := sender.get_sent_request()) is not None:
         raise_outcome_unknown(request, error)
     raise error

@@ -3,8 +3,8 @@
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Literal, Self, TypeVar
 
-from torpor._base import BaseClient, open_runner
-from torpor._calls import wait_for_result
+from torpor._base import BaseClient, close_runner, open_runner
+from torpor._calls import raise_failure, wait_for_result
 from torpor._feed import Feed
 from torpor._requests import (
     check_limit,
@@ -157,10 +157,16 @@ class Client(BaseClient):
         means that a written key has too many of those. An `async` or generator `body` raises
         `TypeError`.
         """
-        with open_runner(self._native, origin, partition_key) as runner:
-            while attempt := wait_for_result(runner.advance()):
-                result = Transaction(attempt)._run_body(body)
-        return result
+        runner = open_runner(self._native, origin, partition_key)
+        try:
+            try:
+                while attempt := wait_for_result(runner.advance()):
+                    result = Transaction(attempt)._run_body(body)
+            finally:
+                close_runner(runner)
+            return result
+        except BaseException as error:
+            raise_failure(runner, error)
 
     def subscribe(
         self,

@@ -10,6 +10,7 @@ from torpor._types import Data, WatchEvent
 class BaseWatch:
     def __init__(self, native: _native.Watch) -> None:
         self._native = native
+        self._slot: list[WatchEvent] = []
 
     def add_prefix(self, prefix: Data) -> None:
         """Has no effect if `prefix` is already watched. Any thread may call it."""
@@ -18,6 +19,15 @@ class BaseWatch:
     def remove_prefix(self, prefix: Data) -> None:
         """Events that are already on their way still arrive. Any thread may call it."""
         self._native.remove_prefix(prefix)
+
+    def _take_event(self) -> WatchEvent | None:
+        """A signal handler can raise at any call, so none follows the removal from the slot."""
+        self._native.fill_slot(self._slot)
+        if not self._slot:
+            return None
+        event = self._slot[0]
+        del self._slot[0]
+        return event
 
 
 class Watch(BaseWatch):
@@ -33,7 +43,7 @@ class Watch(BaseWatch):
         return self
 
     def __next__(self) -> WatchEvent:
-        while (event := self._native.take_event()) is None:
+        while (event := self._take_event()) is None:
             if not wait_for_result(self._native.wait_for_event()):
                 raise StopIteration
         return event
@@ -56,7 +66,7 @@ class AsyncWatch(BaseWatch):
         return self
 
     async def __anext__(self) -> WatchEvent:
-        while (event := self._native.take_event()) is None:
+        while (event := self._take_event()) is None:
             if not await await_result(self._native.wait_for_event()):
                 raise StopAsyncIteration
         return event

@@ -3,8 +3,8 @@
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from typing import Literal, Self, TypeVar
 
-from torpor._base import BaseClient, open_runner
-from torpor._calls import await_result
+from torpor._base import BaseClient, close_runner, open_runner
+from torpor._calls import await_result, raise_failure
 from torpor._feed import AsyncFeed as Feed
 from torpor._requests import (
     check_limit,
@@ -137,10 +137,16 @@ class Client(BaseClient):
         origin: Data = b"",
         partition_key: Data = b"",
     ) -> Result:
-        with open_runner(self._native, origin, partition_key) as runner:
-            while attempt := await await_result(runner.advance()):
-                result = await Transaction(attempt)._run_body(body)
-        return result
+        runner = open_runner(self._native, origin, partition_key)
+        try:
+            try:
+                while attempt := await await_result(runner.advance()):
+                    result = await Transaction(attempt)._run_body(body)
+            finally:
+                close_runner(runner)
+            return result
+        except BaseException as error:
+            raise_failure(runner, error)
 
     async def subscribe(
         self,

@@ -16,8 +16,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Sleep, sleep_until};
 use torpor_api::direct::{Handshake, decode_batch};
+use torpor_proto::MonotonicTime;
 use torpor_proto::request::{Reply, Request};
-use torpor_proto::{Error, MonotonicTime};
 use torpor_routing::{CallError, ProbeState};
 use torpor_tls::Credentials;
 
@@ -143,11 +143,7 @@ impl Connection {
         let is_ping = matches!(request, Request::Ping);
         // The node answers, so `NotSent` would only move the load to a proxy and its peer links.
         if state.outbox.count_closed_bytes() >= MAX_OUTBOX_BYTES && !is_ping {
-            let message = format!(
-                "this client has over {MAX_OUTBOX_BYTES} unsent bytes for the store; lower the request rate"
-            );
-            _ = reply_sender.send(Err(Error::Overloaded(message)));
-            return Ok(PendingReply(reply_receiver));
+            return Err(CallError::SendQueueFull);
         }
         if is_ping
             || matches!(request, Request::Forward { request, .. } if **request == Request::Ping)

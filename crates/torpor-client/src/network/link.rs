@@ -138,7 +138,7 @@ impl Link {
             LinkState::Unreachable => Some(Err(CallError::NotSent)),
             LinkState::Disconnected => None,
         };
-        if !matches!(submission, Some(Ok(_))) {
+        if matches!(submission, None | Some(Err(CallError::NotSent))) {
             self.start_maintenance();
             self.shared.demand.notify_one();
         }

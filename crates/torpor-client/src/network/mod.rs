@@ -212,6 +212,14 @@ impl Network for DirectNetwork {
         Either::Right(Box::pin(self.dial_and_call(node, request, limits)))
     }
 
+    fn send_request(&self, node: NodeId, request: Request, deadline: MonotonicTime) {
+        let limits =
+            CallLimits { deadline: self.clock.convert_to_instant(deadline), silence_timeout: None };
+        if let Some(links) = self.nodes.read().get(&node) {
+            _ = links.requests.try_submit(&request, limits);
+        }
+    }
+
     fn sleep_until(&self, deadline: MonotonicTime) -> impl Future<Output = ()> + Send {
         tokio::time::sleep_until(self.clock.convert_to_instant(deadline).into())
     }

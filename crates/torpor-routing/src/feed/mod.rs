@@ -61,6 +61,7 @@ use self::placeholders::{count_placeholder_bytes, defer_large_writes, replace_wi
 pub use self::placeholders::{is_placeholder, matches_placeholder};
 use self::replay::Replay;
 use self::route_loads::{LoadedRoutes, RouteLoads};
+pub use self::session::SessionConfirmation;
 use self::session::{REPORT_TIMEOUT, Report, Session};
 pub use self::status::FeedStatus;
 use self::timeline::TimelineGuard;

@@ -3,9 +3,18 @@
 //! It learns of a fence only from its progress reports. So it delivers events only while a recent report
 //! has succeeded, whatever keeps the others from the placement service.
 
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use torpor_proto::{Error, MonotonicTime};
+
+use super::frontier::TICK_INTERVAL;
+use super::{Completion, Feed};
+use crate::Network;
+use crate::network::run_until;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -14,10 +23,20 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Session {
     pub name: String,
-    /// When the latest successful request was sent.
-    confirmed_time: MonotonicTime,
+    confirmation: SessionConfirmation,
     /// When the next report is due, or `None` while one is in progress.
     report_time: Option<MonotonicTime>,
+}
+
+/// Holds when the latest successful report was sent. Clones share it.
+#[derive(Clone)]
+pub struct SessionConfirmation(Arc<AtomicU64>);
+
+impl SessionConfirmation {
+    /// Returns whether the consumer may deliver events.
+    pub fn is_confirmed(&self, now: MonotonicTime) -> bool {
+        now < MonotonicTime(self.0.load(Relaxed)) + CONFIRMATION_TIMEOUT
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -29,11 +48,12 @@ pub(super) struct Report {
 
 impl Session {
     pub fn new(name: String, confirmed_time: MonotonicTime) -> Self {
-        Self { name, confirmed_time, report_time: Some(confirmed_time) }
+        let confirmation = SessionConfirmation(Arc::new(confirmed_time.0.into()));
+        Self { name, confirmation, report_time: Some(confirmed_time) }
     }
 
     pub fn is_confirmed(&self, now: MonotonicTime) -> bool {
-        now < self.confirmed_time + CONFIRMATION_TIMEOUT
+        self.confirmation.is_confirmed(now)
     }
 
     /// Returns `None` unless a report is due.
@@ -48,7 +68,7 @@ impl Session {
     ) -> Result<(), Error> {
         self.report_time = Some(report.send_time + REPORT_INTERVAL);
         match result {
-            Ok(()) => self.confirmed_time = report.send_time,
+            Ok(()) => self.confirmation.0.store(report.send_time.0, Relaxed),
             Err(error) if !error.is_retryable() => return Err(error),
             Err(_) if report.is_last => {
                 return Err(Error::Unavailable(format!(
@@ -60,5 +80,33 @@ impl Session {
             Err(_) => {}
         }
         Ok(())
+    }
+}
+
+impl<N: Network> Feed<N> {
+    /// For a caller that buffers the events of a named feed, and must withhold them as this does.
+    pub fn get_confirmation(&self) -> Option<SessionConfirmation> {
+        self.session.as_ref().map(|session| session.confirmation.clone())
+    }
+
+    /// Is [`Self::finish_calls_during`], but a named feed keeps reporting, and fails at its fence.
+    pub async fn report_during<F: Future>(&mut self, pause: F) -> Result<F::Output, Error> {
+        if self.session.is_none() {
+            return Ok(self.finish_calls_during(pause).await);
+        }
+        let (mut pause, router) = (pin!(pause), self.router.clone());
+        loop {
+            let tick = router.compute_deadline(TICK_INTERVAL);
+            let wait = run_until(router.get_network(), tick, &mut pause);
+            if let Some(output) = self.finish_calls_during(wait).await {
+                return Ok(output);
+            }
+            let completions = &mut self.deferred_completions;
+            let index = completions.iter().position(|it| matches!(it, Completion::Report(..)));
+            if let Some(report) = index.and_then(|index| completions.remove(index)) {
+                self.handle_completion(report).inspect_err(|it| self.error = Some(it.clone()))?;
+            }
+            self.start_report();
+        }
     }
 }

@@ -272,6 +272,14 @@ impl<H: Host> Network for GatewayNetwork<H> {
         run_until(&self.host, deadline, reply).await.ok_or(CallError::NoReply)
     }
 
+    fn send_request(&self, node: NodeId, request: Request, deadline: MonotonicTime) {
+        if let Some(shared) = self.gateway.upgrade() {
+            self.host.spawn(Box::pin(async move {
+                _ = shared.router.get_network().call(node, request, deadline).await;
+            }));
+        }
+    }
+
     fn sleep_until(&self, deadline: MonotonicTime) -> impl Future<Output = ()> + Send {
         self.host.sleep_until(deadline)
     }

@@ -113,7 +113,9 @@ impl<N: Network> Router<N> {
             };
             match self.try_path(path, now, build_request(), retry).await {
                 TryResult::Final(reply) => return reply.map(Some),
-                TryResult::Refused(Error::Overloaded(_)) => self.back_off(retry).await?,
+                TryResult::Refused(Error::Overloaded(_)) | TryResult::SendQueueFull => {
+                    self.back_off(retry).await?
+                }
                 TryResult::Refused(_) | TryResult::Unanswered { .. } => {}
             }
         }
@@ -246,6 +248,7 @@ impl<N: Network> RegionCall<'_, N> {
                     false => Ok(()),
                 };
             }
+            Some(TryResult::SendQueueFull) => return router.back_off(self.retry).await,
             Some(_) => return Ok(()),
             None if router.shared.retry_budget.try_spend(cost, send_time) => {
                 return router.back_off(self.retry).await;

@@ -63,7 +63,7 @@ pub use self::overview::{BlockingRegion, ClusterOverview, Contention};
 pub use self::pings::{MAX_PING_DELAY, MIN_DEFERRED_PING_DELAY, PingBudget};
 pub use self::problems::{MAX_FEED_LAG_MS, Problem};
 pub use self::read::{Freshness, GetResult, MultiGetResult, ReadOptions};
-pub(crate) use self::reserve::MAX_RESERVED_KEYS;
+pub(crate) use self::reserve::{MAX_RESERVED_KEYS, ReservationGuard};
 pub use self::reserved_writer::{Reservation, ReservedWriter};
 pub(crate) use self::retry::Retry;
 use self::route_index::RouteIndex;

@@ -11,7 +11,7 @@ use torpor_proto::limits::{
 use torpor_proto::read::{ReadResponse, ReserveRequest};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::txn::TxnIdentity;
-use torpor_proto::{Error, Key, MonotonicTime, Timestamp, TxnId};
+use torpor_proto::{Error, Key, MonotonicTime, NodeId, Timestamp, TxnId};
 
 use super::health::SILENCE_TIMEOUT;
 use super::read::get_read_ts;
@@ -55,11 +55,52 @@ fn choose_snapshot(
     })
 }
 
+/// Withdraws a reservation when it is dropped, so that a canceled caller holds no key and keeps no position
+/// in a key's queue.
+pub(crate) struct ReservationGuard(Option<Box<dyn FnOnce() + Send + Sync>>);
+
+impl ReservationGuard {
+    pub fn disarm(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for ReservationGuard {
+    fn drop(&mut self) {
+        if let Some(release_keys) = self.0.take() {
+            release_keys();
+        }
+    }
+}
+
 impl<N: Network> Router<N> {
+    pub(crate) fn guard_reservation(&self, owner: TxnId, keys: &BTreeSet<Key>) -> ReservationGuard {
+        let (router, keys) = (self.clone(), keys.clone());
+        ReservationGuard(Some(Box::new(move || {
+            let deadline = router.compute_deadline(SILENCE_TIMEOUT);
+            for (leader, request) in router.build_releases(owner, keys.iter()) {
+                router.get_network().send_request(leader, request, deadline);
+            }
+        })))
+    }
+
     /// Reserves `reserved_keys` for the transaction `owner`, and reads `keys` in a snapshot that
     /// holds every write to them before that. Other writers then wait until `owner` commits, releases
-    /// them or is too slow.
+    /// them or is too slow. Dropping the future withdraws the reservation.
     pub async fn reserve_and_get(
+        &self,
+        owner: TxnIdentity,
+        reserved_keys: &BTreeSet<Key>,
+        keys: &[Key],
+        timeout: Duration,
+    ) -> Result<MultiGetResult, Error> {
+        let guard = self.guard_reservation(owner.id, reserved_keys);
+        let result = self.reserve_and_read_keys(owner, reserved_keys, keys, timeout).await;
+        guard.disarm();
+        result
+    }
+
+    async fn reserve_and_read_keys(
         &self,
         owner: TxnIdentity,
         reserved_keys: &BTreeSet<Key>,
@@ -158,21 +199,27 @@ impl<N: Network> Router<N> {
 
     /// Makes one try to end the reservations of `owner` in the regions of `keys`. They expire anyway.
     pub(crate) async fn release_keys(&self, owner: TxnId, keys: impl Iterator<Item = &Key>) {
+        let deadline = self.compute_deadline(SILENCE_TIMEOUT);
+        let releases = self.build_releases(owner, keys).into_iter();
+        join_all(releases.map(|(leader, it)| self.get_network().call(leader, it, deadline))).await;
+    }
+
+    fn build_releases<'a>(
+        &self,
+        owner: TxnId,
+        keys: impl Iterator<Item = &'a Key>,
+    ) -> Vec<(NodeId, Request)> {
         let routes =
             keys.filter_map(|key| self.find_cached(Position::At(key), |page, i| page.routes[i]));
         let leaders = BTreeMap::from_iter(routes.map(|route| (route.region, route.stores[0])));
-        let releases = leaders.into_iter().map(|(region, leader)| {
-            let request =
-                Request::Region(RegionRequest::new(region, RegionOperation::Release(owner)));
-            self.get_network().call(leader, request, self.compute_deadline(SILENCE_TIMEOUT))
-        });
-        join_all(releases).await;
+        Vec::from_iter(leaders.into_iter().map(|(region, leader)| {
+            (leader, Request::Region(RegionRequest::new(region, RegionOperation::Release(owner))))
+        }))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use torpor_proto::NodeId;
     use torpor_proto::read::Row;
 
     use super::*;

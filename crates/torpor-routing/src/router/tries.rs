@@ -32,6 +32,8 @@ pub(super) enum TryResult {
     /// A response, or an error that no retry can change.
     Final(Reply),
     Refused(Error),
+    /// The try has not left this process. It says nothing about the node, and adds nothing to its load.
+    SendQueueFull,
     Unanswered {
         is_node_slow: bool,
     },
@@ -179,6 +181,17 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
     ) -> TryResult {
         let (health, now) = (self.shared.nodes.get_health(path.node), self.get_network().now());
+        let message = match call_error {
+            CallError::NotSent => "the node is unreachable; check `torpor status`",
+            CallError::NoReply => "the node did not answer; check `torpor status`",
+            CallError::SendQueueFull => {
+                let message =
+                    "this client's send queue for the node is full; lower the request rate";
+                retry.record_error(Some(path.node), Error::Overloaded(message.into()));
+                retry.deadline = self.extend_deadline(retry.deadline);
+                return TryResult::SendQueueFull;
+            }
+        };
         retry.may_have_effect |= call_error == CallError::NoReply;
         retry.exclude_path(path);
         self.detect_slow_transfer(path, send_time, retry);
@@ -186,10 +199,6 @@ impl<N: Network> Router<N> {
             // The operation's own deadline cut the try short, which says nothing about the node.
             return TryResult::Unanswered { is_node_slow: false };
         }
-        let message = match call_error {
-            CallError::NotSent => "the node is unreachable; check `torpor status`",
-            CallError::NoReply => "the node did not answer; check `torpor status`",
-        };
         retry.record_error(Some(path.node), Error::Unavailable(message.into()));
         if now >= try_deadline {
             retry.record_timeout(path);

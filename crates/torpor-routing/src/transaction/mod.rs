@@ -28,6 +28,8 @@ pub struct Transaction<N> {
     read_ts: Option<Timestamp>,
     read_spans: Vec<KeyRange>,
     writes: BTreeMap<Key, Mutation>,
+    /// The bounded adds that a later put or delete has replaced. No store evaluates their bounds.
+    replaced_adds: Vec<Mutation>,
     origin: Bytes,
     partition_key: Option<Key>,
     /// Only the runner reserves keys, because it can release them when the body fails.
@@ -44,6 +46,7 @@ impl<N: Network> Router<N> {
             read_ts: None,
             read_spans: Vec::new(),
             writes: BTreeMap::new(),
+            replaced_adds: Vec::new(),
             origin: Bytes::new(),
             partition_key: None,
             reservation: None,
@@ -146,20 +149,28 @@ impl<N: Network> Transaction<N> {
     }
 
     /// Adds to the counter at `key` without reading it, so concurrent adds cause no conflict. If a
-    /// bound fails, the commit gives [`Error::OutOfBounds`]. This call fails only because of the
-    /// transaction's own earlier write of `key`.
+    /// bound fails, the commit gives [`Error::OutOfBounds`]. This call fails only if `min` is above
+    /// `max`, or because of the transaction's own earlier write of `key`.
     pub fn add(
         &mut self,
         key: impl Into<Key>,
         increment: impl Into<Increment>,
     ) -> Result<(), Error> {
         let (key, increment) = (key.into(), increment.into());
+        increment.validate()?;
         let mutation = match self.writes.get(&key) {
             None => Mutation::Add { key, increment },
             Some(Mutation::Add { increment: earlier, .. }) => {
                 let increment = earlier.combine_with(increment).ok_or_else(|| {
                     let key = abbreviate_key(&key);
                     Error::InvalidArgument(format!("the adds to key \"{key}\" overflow 64 bits"))
+                })?;
+                increment.validate().map_err(|_| {
+                    let key = abbreviate_key(&key);
+                    Error::OutOfBounds(format!(
+                        "no value of key \"{key}\" keeps all of the transaction's adds within their \
+                         min and max; nothing was written"
+                    ))
                 })?;
                 Mutation::Add { key, increment }
             }
@@ -174,7 +185,22 @@ impl<N: Network> Transaction<N> {
     }
 
     fn buffer_mutation(&mut self, mutation: Mutation) {
-        self.writes.insert(mutation.key().clone(), mutation);
+        let is_add = mutation.is_add();
+        if let Some(earlier) = self.writes.insert(mutation.key().clone(), mutation)
+            && let Mutation::Add { increment, .. } = &earlier
+            && !is_add
+            && increment.min.or(increment.max).is_some()
+        {
+            self.replaced_adds.push(earlier);
+        }
+    }
+
+    /// Evaluates them in the snapshot. Their keys join the read set, so the result holds at the commit.
+    async fn check_replaced_adds(&mut self) -> Result<(), Error> {
+        let keys = Vec::from_iter(self.replaced_adds.iter().map(|add| add.key().clone()));
+        let rows = self.get_stored_rows(&keys).await?;
+        (self.replaced_adds.iter().zip(rows))
+            .try_for_each(|(add, row)| apply_mutation(add, row.map(|row| row.value)).map(drop))
     }
 
     /// Sets the tag that lets a feed consumer recognize its own writes.
@@ -197,7 +223,10 @@ impl<N: Network> Transaction<N> {
     }
 
     /// Returns the commit timestamp. Without writes, that is the snapshot's timestamp.
-    pub async fn commit(self) -> Result<Timestamp, Error> {
+    pub async fn commit(mut self) -> Result<Timestamp, Error> {
+        if !self.replaced_adds.is_empty() {
+            Box::pin(self.check_replaced_adds()).await?;
+        }
         self.send_commit(None).await
     }
 

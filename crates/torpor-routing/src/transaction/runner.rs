@@ -8,7 +8,7 @@ use torpor_proto::txn::TxnIdentity;
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, Timestamp};
 
 use super::Transaction;
-use crate::router::{MAX_RESERVED_KEYS, Retry};
+use crate::router::{MAX_RESERVED_KEYS, ReservationGuard, Retry};
 use crate::{MultiGetResult, Network, Router};
 
 /// By then the reservation has long expired, and its identity would only shorten the retry window.
@@ -25,6 +25,8 @@ pub(super) struct Reservation {
     /// Of a refused reservation, until one is granted. The commit's identity does not use it, so its
     /// retry window stays whole.
     refused_first_try_ms: Option<u64>,
+    /// Set with `owner`, until the runner has ended the reservation.
+    guard: Option<ReservationGuard>,
 }
 
 impl<N: Network> Router<N> {
@@ -45,7 +47,13 @@ impl<N: Network> Router<N> {
             let (deadline, origin) = (retry.deadline, origin.clone());
             let mut transaction =
                 Transaction { deadline, origin, reservation, ..self.begin(timeout) };
-            let result = body(&mut transaction).await;
+            let result = match body(&mut transaction).await {
+                Ok(output) if !transaction.replaced_adds.is_empty() => {
+                    let result = Box::pin(transaction.check_replaced_adds()).await;
+                    result.map(|()| output).map_err(E::from)
+                }
+                result => result,
+            };
             if let Some(Reservation { refused_first_try_ms: Some(first_try_ms), .. }) =
                 transaction.reservation
             {
@@ -55,10 +63,13 @@ impl<N: Network> Router<N> {
                 Ok(output) => output,
                 Err(error) => {
                     transaction.release_keys(|_| true).await;
+                    transaction.disarm_guard();
                     return Err(error);
                 }
             };
-            match transaction.commit_reserved().await {
+            let result = transaction.commit_reserved().await;
+            transaction.disarm_guard();
+            match result {
                 Err(Error::Conflict) => keys = transaction.choose_keys_to_reserve(is_rerun),
                 result => return Ok((output, result?)),
             }
@@ -101,6 +112,7 @@ impl<N: Network> Transaction<N> {
             }
             result => {
                 reservation.owner = Some((owner, router.get_network().now()));
+                reservation.guard = Some(router.guard_reservation(owner.id, &reservation.keys));
                 result.map(Some)
             }
         }
@@ -134,6 +146,12 @@ impl<N: Network> Transaction<N> {
         };
         self.release_keys(|key| !is_validated || !is_used(key)).await;
         result
+    }
+
+    fn disarm_guard(&mut self) {
+        if let Some(guard) = self.reservation.as_mut().and_then(|it| it.guard.take()) {
+            guard.disarm();
+        }
     }
 
     async fn release_keys(&self, is_selected: impl Fn(&Key) -> bool) {

@@ -148,7 +148,7 @@ impl Proposer<'_> {
     }
 
     pub fn release_reservation(&mut self, owner: TxnId) {
-        self.pipeline.table.release(owner, Hold::Reservation, self.context.env.now);
+        self.pipeline.table.withdraw_reservation(owner, self.context.env.now);
     }
 
     /// A proposal that holds nothing is checked again when it has its timestamp, since a lock may

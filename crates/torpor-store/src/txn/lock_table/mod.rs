@@ -244,6 +244,18 @@ impl<T> LockTable<T> {
         }
     }
 
+    /// Ends the reservation of `owner`, or removes it from its key's queue.
+    pub fn withdraw_reservation(&mut self, owner: TxnId, now: MonotonicTime) {
+        if self.entries.contains_key(&owner) {
+            return self.release(owner, Hold::Reservation, now);
+        }
+        for queue in self.queues.values_mut() {
+            let requests =
+                queue.take_requests(|it| it.owner.id == owner && it.hold == Hold::Reservation);
+            self.answers.extend(requests.into_iter().map(|it| (it.payload, Err(Refusal::Busy))));
+        }
+    }
+
     /// Ends the waits whose time has passed, and the reservations that expire within `lead_time`. Of a
     /// queue it examines the head.
     pub fn expire(&mut self, now: MonotonicTime, lead_time: Duration) {
@@ -286,7 +298,8 @@ impl<T> LockTable<T> {
         };
         for (key, _) in &entry.footprint.keys {
             if let Some(queue) = self.queues.get_mut(key) {
-                let requests = queue.take_reservations(client).into_iter();
+                let requests =
+                    queue.take_requests(|it| it.reserving_client == Some(client)).into_iter();
                 self.answers.extend(requests.map(|it| (it.payload, Err(Refusal::Busy))));
             }
         }

@@ -5,7 +5,6 @@ use std::mem;
 use std::time::Duration;
 
 use torpor_proto::MonotonicTime;
-use torpor_proto::request::ClientId;
 
 use super::request::Request;
 
@@ -89,11 +88,14 @@ impl<T> KeyQueue<T> {
         if self.get_head()?.deadline <= now { self.pop_request() } else { None }
     }
 
-    /// Removes the reservations of `client`, at a cost that follows the length of the queue.
-    pub fn take_reservations(&mut self, client: ClientId) -> Vec<Request<T>> {
+    /// Removes the selected requests, at a cost that follows the length of the queue.
+    pub fn take_requests(&mut self, is_selected: impl Fn(&Request<T>) -> bool) -> Vec<Request<T>> {
+        if !self.requests.iter().any(&is_selected) {
+            return Vec::new();
+        }
         self.reservation_ages.clear();
-        let (taken, kept): (Vec<_>, _) = (mem::take(&mut self.requests).into_iter())
-            .partition(|request| request.reserving_client == Some(client));
+        let (taken, kept): (Vec<_>, _) =
+            mem::take(&mut self.requests).into_iter().partition(is_selected);
         kept.into_iter().for_each(|request| self.push_request(request));
         taken
     }

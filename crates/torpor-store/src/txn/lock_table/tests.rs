@@ -121,6 +121,21 @@ fn only_a_write_conflicts() {
 }
 
 #[test]
+fn withdrawn_reservation_leaves_the_queue_at_any_position() {
+    for withdrawn in 1..=4 {
+        let mut fixture = Fixture::default();
+        let mut grants =
+            Vec::from_iter((1..=5).flat_map(|it| fixture.request(it, "A", Hold::Reservation)));
+        fixture.table.withdraw_reservation(get_owner(withdrawn).id, fixture.now);
+        grants.extend(fixture.take_grants());
+        let others = Vec::from_iter((1..=5).filter(|number| *number != withdrawn));
+        grants.extend(others.iter().flat_map(|number| fixture.release(*number, Hold::Reservation)));
+        grants.retain(|number| (*number, withdrawn) != (1, 1));
+        assert_eq!(grants, others);
+    }
+}
+
+#[test]
 fn queue_is_served_in_order_of_arrival_and_commits_pass_it() {
     let mut fixture = Fixture::default();
     assert_eq!(fixture.request(9, "A", LOCK), [9]);

@@ -1,0 +1,16 @@
+# A signal dropped a batch of a Python feed, which was then acknowledged
+
+**Found by.** A model's independent test of the clients and connectors.
+
+**How it showed.** With a handler that raised inside `next(feed)`, 10,000 to 20,000 of 80,000 rows never arrived, also not at a second
+consumer. A watch dropped single events.
+
+**Cause.** The native call checked for signals, and then still recorded the checkpoint and freed the batch. A signal in that time
+raised at the call's return, which discarded its result.
+
+**Fix.** The native call puts the batch in a list. Python removes it, records its checkpoint and returns it without a further call, and
+CPython runs handlers only at calls and at the ends of loops. A watch uses the same code.
+
+**Other options.** An earlier fix checked for signals inside the call, which only narrowed the window.
+
+**Test.** `test_interruption_at_any_step_loses_no_batch_and_no_event`.
