@@ -81,8 +81,9 @@ async def test_transactions_above_32_wait_in_the_client_until_the_timeout(cluste
         with cluster.fail_stores():
             tasks = [client.run_transaction(lambda txn: txn.get(prefix)) for _ in range(200)]
             errors = await asyncio.gather(*tasks, return_exceptions=True)
-    assert not any(isinstance(error, torpor.ContendedError) for error in errors[:32])
-    assert isinstance(errors[-1], torpor.ContendedError)
+    assert all(isinstance(error, torpor.UnavailableError) for error in errors)
+    has_waited = ["no store answered the reads" in str(error) for error in errors]
+    assert not any(has_waited[:32]) and has_waited[-1]
 
 
 @run_in_event_loop
