@@ -158,5 +158,5 @@ def test_interruption_at_any_step_loses_no_batch_and_no_event(client, prefix):
         actual = []
         while actual[-1:] != expected[-1:]:
             event = read_with_interruptions(watch)
-            actual += [event.txn.commit_ts] if event.txn else []
+            actual += [event.transaction.commit_ts] if event.transaction else []
         assert actual == expected
