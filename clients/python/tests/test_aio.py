@@ -83,7 +83,7 @@ async def test_transactions_above_32_wait_in_the_client_until_the_timeout(cluste
             errors = await asyncio.gather(*tasks, return_exceptions=True)
     assert all(isinstance(error, torpor.UnavailableError) for error in errors)
     has_waited = ["no store answered the reads" in str(error) for error in errors]
-    assert not any(has_waited[:32]) and has_waited[-1]
+    assert has_waited.count(False) == 32
 
 
 @run_in_event_loop
