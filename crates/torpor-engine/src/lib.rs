@@ -23,7 +23,7 @@ use torpor_proto::{Key, KeyRange, RegionId, Timestamp, Value};
 
 pub use self::cached::{CachedEngine, HistoryBounds};
 pub use self::memory::MemoryEngine;
-pub use self::table::TableWriter;
+pub use self::table::{ItemCounts, TableWriter};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Version {

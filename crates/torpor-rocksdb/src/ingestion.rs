@@ -11,7 +11,7 @@ use std::{fs, io, thread};
 
 use rocksdb::{Cache, Options, SstFileWriter};
 use tempfile::TempPath;
-use torpor_engine::{Engine, TableWriter};
+use torpor_engine::{Engine, ItemCounts, TableWriter};
 use torpor_proto::message::DataChunk;
 use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_proto::{Timestamp, codec};
@@ -49,6 +49,7 @@ pub struct RocksTableWriter {
     indexes: Indexes,
     row_hashes: Vec<RowHash>,
     sampler: Sampler,
+    counts: ItemCounts,
     has_failed: bool,
 }
 
@@ -105,6 +106,7 @@ impl RocksTableWriter {
             indexes: Indexes::default(),
             row_hashes: Vec::new(),
             sampler: Sampler::for_versions(&storage.database),
+            counts: ItemCounts::default(),
             has_failed: false,
             storage,
         }
@@ -124,6 +126,7 @@ impl RocksTableWriter {
                 version.extend_from_slice(&header);
                 version.extend_from_slice(mutation.value().map_or(&[], |value| value));
                 self.add_version(write, mutation, &version, history_ts)?;
+                self.counts.version_count += 1;
             }
         }
         Some(())
@@ -167,8 +170,8 @@ impl RocksTableWriter {
         Some(())
     }
 
-    fn ingest_table(self) -> Option<()> {
-        let Self { storage, summary, file, last_key, indexes, row_hashes, .. } = self;
+    fn ingest_table(self) -> Option<ItemCounts> {
+        let Self { storage, summary, file, last_key, indexes, row_hashes, counts, .. } = self;
         let (database, directory) = (&storage.database, storage.database.get_directory());
         let mut table = None;
         if let Some(TableFile { mut writer, path, first_row }) = file {
@@ -197,7 +200,7 @@ impl RocksTableWriter {
             storage.row_cache.record_ingestion(&row_hashes, summary.max_commit_ts);
         }
         indexes.store_entries(&storage, &mut state);
-        Some(())
+        Some(counts)
     }
 }
 
@@ -247,6 +250,7 @@ impl TableWriter for RocksTableWriter {
             let mut value = Vec::new();
             encode_retry_value(record, &mut value);
             self.indexes.retry_records.insert(encode_retry_key(&record.key), value);
+            self.counts.retry_record_count += 1;
             self.summary.max_first_try_ms =
                 self.summary.max_first_try_ms.max(record.key.first_try_ms);
         }
@@ -254,7 +258,7 @@ impl TableWriter for RocksTableWriter {
         !self.has_failed
     }
 
-    fn ingest(self: Box<Self>, _: &dyn Engine) -> bool {
-        !self.has_failed && self.ingest_table().is_some()
+    fn ingest(self: Box<Self>, _: &dyn Engine) -> Option<ItemCounts> {
+        if self.has_failed { None } else { self.ingest_table() }
     }
 }

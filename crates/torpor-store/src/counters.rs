@@ -116,6 +116,8 @@ pub enum Counter {
     LockChunks,
     /// New replicas whose data was ingested as a table file.
     TableIngestions,
+    /// Pulls repeated because the engine lacked a part of what the source had sent.
+    TransferMismatches,
     /// Splits that gave their rows to a child that was already log-only.
     LateSplits,
     /// Key ranges kept as retained copies, because their replica had missed a change of its region.

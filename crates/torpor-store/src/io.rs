@@ -13,7 +13,7 @@ use torpor_proto::routed::Origin;
 use torpor_proto::stamp::{CertificationRequest, CertificationResult};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::version::ClusterVersion;
-use torpor_proto::{KeyRange, NodeId, Timestamp};
+use torpor_proto::{KeyRange, NodeId, RegionId, Timestamp};
 
 use crate::internal::{ToControl, ToWorker};
 use crate::task::{Task, TaskResult};
@@ -105,6 +105,11 @@ pub enum WorkerAction {
     /// Asks for a checkpoint soon: the data of removed replicas is deleted only after one.
     RequestCheckpoint,
     CheckpointReady,
+    /// For the node's log: the engine lacks a part of the region's pull, which will be repeated.
+    ReportTransferMismatch {
+        region: RegionId,
+        cause: String,
+    },
 }
 
 #[derive(Debug)]

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rand::Rng;
-use torpor_engine::{Engine, MemoryEngine, TableWriter};
+use torpor_engine::{Engine, ItemCounts, MemoryEngine, TableWriter};
 use torpor_proto::{KeyRange, Timestamp};
 use torpor_rocksdb::RocksEngine;
 
@@ -17,15 +17,17 @@ fn build_table(
     target: &RocksEngine,
     range: &KeyRange,
     byte_limit: usize,
-) -> Box<dyn TableWriter> {
+) -> (Box<dyn TableWriter>, ItemCounts) {
+    let mut counts = ItemCounts::default();
     let (mut table, mut position) = (target.create_table(), Some(Bytes::new()));
     while let Some(cursor) = position {
         let chunk =
             source.export_chunk(range, Timestamp::ZERO, Timestamp::MAX, &cursor, byte_limit);
         position = chunk.as_ref().unwrap().next_cursor.clone();
+        counts += ItemCounts::from_chunk(chunk.as_ref().unwrap());
         assert!(table.add_chunk(chunk.unwrap()));
     }
-    table
+    (table, counts)
 }
 
 fn compare_range(generator: &mut Generator, engine: &dyn Engine, model: &dyn Engine) {
@@ -53,7 +55,8 @@ fn run_seed(seed: u64) {
         generator.raise_point(33);
         model.raise_gc_safe_point(generator.point);
         engine.raise_gc_safe_point(generator.point);
-        let table = build_table(&model, &engine, &range, 1 << generator.rng.random_range(6..16));
+        let (table, counts) =
+            build_table(&model, &engine, &range, 1 << generator.rng.random_range(6..16));
         // The row cache learns that the keys are absent.
         assert!(
             generator
@@ -61,7 +64,7 @@ fn run_seed(seed: u64) {
                 .iter()
                 .all(|key| engine.get(key, Timestamp::MAX).is_none())
         );
-        assert!(table.ingest(&engine));
+        assert_eq!(table.ingest(&engine), Some(counts));
         if round % 3 == 2 {
             drop(engine);
             engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
@@ -97,9 +100,10 @@ fn unfinished_or_unordered_table_leaves_no_file() {
         (MemoryEngine::new(), KeyRange::default(), Generator::new(0, 3));
     (0..20).for_each(|_| generator.generate_commit().write_to(&model));
     drop(build_table(&model, &engine, &range, 1 << 20));
-    let mut table = build_table(&model, &engine, &range, 1 << 20);
+    let (mut table, _) = build_table(&model, &engine, &range, 1 << 20);
     let chunk = model.export_chunk(&range, Timestamp::ZERO, Timestamp::MAX, &Bytes::new(), 1);
-    assert!(!table.add_chunk(chunk.unwrap()) && !table.ingest(&engine) && !engine.has_data(&range));
+    assert!(!table.add_chunk(chunk.unwrap()));
+    assert!(table.ingest(&engine).is_none() && !engine.has_data(&range));
     let mut names = std::fs::read_dir(directory.path()).unwrap().map(|it| it.unwrap().file_name());
     assert!(!names.any(|name| name.to_string_lossy().starts_with("TORPOR-TABLE")));
 }

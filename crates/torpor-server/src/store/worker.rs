@@ -285,6 +285,9 @@ impl WorkerDriver {
                 WorkerAction::RunTask(task) => tasks.push(*task),
                 WorkerAction::RequestCheckpoint => store.checkpointer.request_checkpoint(),
                 WorkerAction::CheckpointReady => store.checkpointer.report_worker_ready(),
+                WorkerAction::ReportTransferMismatch { region, cause } => {
+                    tracing::error!(%region, cause, "a replica's transfer is incomplete; repeating it")
+                }
             }
         }
         // Region messages precede the check that may name their entries.

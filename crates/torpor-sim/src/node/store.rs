@@ -448,6 +448,9 @@ impl StoreDriver {
                     self.checkpointer.request_urgent_checkpoint(context)
                 }
                 WorkerAction::CheckpointReady => self.checkpointer.handle_ready_worker(context),
+                WorkerAction::ReportTransferMismatch { region, cause } => {
+                    context.record_trace(|| Topic::Regions(vec![region]), format_args!("{cause}"));
+                }
             }
         }
         cpu_time.add_time(self.engine.take_cpu_time());

@@ -11,8 +11,9 @@ use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::{RegionId, Timestamp, codec};
 
 use super::PendingTable;
+use super::transfer_check::TransferCheck;
 use crate::region::LogItem;
-use torpor_engine::{Engine, WriteBatch};
+use torpor_engine::{Engine, ItemCounts, WriteBatch};
 
 /// Lets the tasks of one pull write to the engine, until that pull is abandoned.
 #[derive(Clone, Default)]
@@ -40,6 +41,7 @@ pub(crate) struct Import {
     pub permit: ImportPermit,
     /// Takes the chunk instead of the log and the write buffer.
     pub table: Option<PendingTable>,
+    pub check: TransferCheck,
 }
 
 #[derive(Debug)]
@@ -48,6 +50,8 @@ pub(crate) struct ImportResult {
     pub id: QueryId,
     /// `None` if nothing was written, and the chunk must be requested again.
     pub imported: Option<ImportedChunk>,
+    /// Set if the engine lacks a part of the pull after its last chunk.
+    pub mismatch: Option<String>,
 }
 
 #[derive(Debug)]
@@ -64,6 +68,7 @@ impl Import {
     }
 
     pub fn run(mut self, engine: &dyn Engine) -> ImportResult {
+        let (check, summary) = (self.check.clone(), self.check.summarize_chunk(&self.chunk));
         let (region, id, next_cursor) = (self.region, self.id, self.chunk.next_cursor.take());
         let byte_count = codec::count_encoded_bytes(&self.chunk);
         engine.wait_for_capacity();
@@ -71,19 +76,22 @@ impl Import {
         self.range_safe_points.iter().for_each(|points| engine.raise_range_safe_points(points));
         // A table needs no permit. Its pull holds the range, or has released it to a deletion that waits for
         // this task. And no deletion in it can be collected before the older versions have arrived.
-        let log_items = match self.table.take() {
-            Some(table) => {
-                table.add_chunk(*self.chunk, next_cursor.is_none(), engine).then(Vec::new)
-            }
+        let is_last = next_cursor.is_none();
+        let written = match self.table.take() {
+            Some(table) => table.add_chunk(*self.chunk, is_last, engine).zip(Some(Vec::new())),
             None => self.write_chunk(engine),
         };
-        let imported =
-            log_items.map(|log_items| ImportedChunk { log_items, byte_count, next_cursor });
-        ImportResult { region, id, imported }
+        let Some((stored, log_items)) = written else {
+            return ImportResult { region, id, imported: None, mismatch: None };
+        };
+        check.record_chunk(summary, stored);
+        let mismatch = if is_last { check.find_mismatch(engine) } else { None };
+        let imported = Some(ImportedChunk { log_items, byte_count, next_cursor });
+        ImportResult { region, id, imported, mismatch }
     }
 
-    /// Returns the log items, if the engine has taken the chunk.
-    fn write_chunk(self, engine: &dyn Engine) -> Option<Vec<Vec<u8>>> {
+    /// Returns what the engine has taken and the log items, unless it has refused the chunk.
+    fn write_chunk(self, engine: &dyn Engine) -> Option<(ItemCounts, Vec<Vec<u8>>)> {
         let Self { region, chunk, gc_safe_point, range_safe_points, complete_ts, permit, .. } =
             self;
         let item = LogItem::Import { region, chunk, gc_safe_point };
@@ -94,6 +102,7 @@ impl Import {
             log_items.push(codec::encode(&LogItem::RangeSafePoints(points)));
         }
         log_items.push(log_item);
+        let counts = ItemCounts::from_chunk(&chunk);
         let is_revoked = permit.is_revoked.lock();
         // A higher point may have collected a deletion whose older version is in the chunk.
         let is_written = !*is_revoked
@@ -102,7 +111,7 @@ impl Import {
                 gc_safe_point.history_ts.max(complete_ts),
                 &range_safe_points.unwrap_or_default(),
             );
-        is_written.then_some(log_items)
+        is_written.then_some((counts, log_items))
     }
 }
 
@@ -144,6 +153,7 @@ mod tests {
                 complete_ts: Timestamp::ZERO,
                 permit: ImportPermit::default(),
                 table: None,
+                check: TransferCheck::default(),
             }
         })
     }
@@ -180,6 +190,19 @@ mod tests {
         engine.raise_gc_safe_point(PAST_DELETION);
         assert!(Import { complete_ts: Timestamp(2), ..second }.run(&engine).imported.is_some());
         assert_eq!(engine.get(b"a", Timestamp::MAX).and_then(|version| version.value), None);
+    }
+
+    #[test]
+    fn pull_that_leaves_a_table_without_ingestion_is_a_mismatch() {
+        for uses_table in [[false, false], [true, true], [true, false]] {
+            let (engine, table, check) = <(MemoryEngine, PendingTable, TransferCheck)>::default();
+            let imports = export_deleted_key().into_iter().zip(uses_table);
+            let results = Vec::from_iter(imports.map(|(import, uses_table)| {
+                let (table, check) = (uses_table.then(|| table.clone()), check.clone());
+                Import { table, check, ..import }.run(&engine).mismatch.is_some()
+            }));
+            assert_eq!(results, [false, uses_table == [true, false]]);
+        }
     }
 
     #[test]

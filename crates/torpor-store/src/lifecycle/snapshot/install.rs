@@ -10,14 +10,15 @@ use torpor_proto::{LogIndex, RegionId, Timestamp};
 use torpor_raft::{AppliedEntries, RaftGroup, ReadRequest};
 
 use super::pull::{Pull, Replay};
+use super::transfer_check::TransferCheck;
 use super::{Import, ImportResult, MAX_VOTER_CHUNK_BYTES, Offer};
-use crate::Counter;
 use crate::feed::RecentWrites;
 use crate::region::{HeldData, LogItem, RegionState, Shape};
 use crate::replica::{Replica, get_configuration};
 use crate::stored_log::ReadPurpose;
 use crate::task::Job;
 use crate::worker::{Context, Worker};
+use crate::{Counter, WorkerAction};
 
 impl Worker {
     pub(crate) fn handle_snapshot_chunk(
@@ -29,7 +30,9 @@ impl Worker {
         range_safe_points: Option<RangeSafePoints>,
     ) {
         let Context { pulls, env, output, .. } = &mut self.context;
-        let Some(Pull { offer, since, .. }) = pulls.finish_request(region, id) else { return };
+        let Some(Pull { offer, since, check, .. }) = pulls.finish_request(region, id) else {
+            return;
+        };
         let chunk = chunk.filter(|chunk| chunk.is_valid_for(offer.get_range()));
         let Some(chunk) = chunk else { return self.context.abandon_pull(region) };
         let collected_ts = super::export::get_collected_ts(gc_safe_point, &range_safe_points);
@@ -38,7 +41,7 @@ impl Worker {
             let pull = pulls.remove_pull(region).expect("the pull was just found");
             return self.discard_outdated_replica(&pull.offer);
         }
-        let mut complete_ts = offer.state.get_complete_ts();
+        let (mut complete_ts, check) = (offer.state.get_complete_ts(), check.clone());
         // The GC safe point has passed an idle region's last commit, and rises during a slow transfer.
         if self.import_bounds.raise_bound(region, &chunk, output) <= complete_ts {
             complete_ts = Timestamp::MAX;
@@ -53,6 +56,7 @@ impl Worker {
             complete_ts,
             permit,
             table,
+            check,
         };
         if import.is_ingestion() {
             output.counters.increment(Counter::TableIngestions);
@@ -91,12 +95,16 @@ impl Worker {
             complete_ts: Timestamp::MAX,
             permit: pulls.start_import(region, id),
             table: None,
+            check: TransferCheck::default(),
         };
         output.run_task(Job::Import(import), env.now);
     }
 
-    pub(crate) fn handle_import_result(&mut self, result: ImportResult) {
+    pub(crate) fn handle_import_result(&mut self, mut result: ImportResult) {
         let context = &mut self.context;
+        if let Some(cause) = result.mismatch.take() {
+            context.reject_transfer(result.region, result.id, cause);
+        }
         let finished_pull = context.pulls.finish_import(result, &context.env, &mut context.output);
         let Some(pull) = finished_pull else { return };
         let (region, applied) = (pull.offer.get_region_id(), pull.offer.applied);
@@ -130,6 +138,18 @@ impl Worker {
             }
             Some(replica) if offer.is_within(replica) => replica.install_snapshot(offer, context),
             _ => {}
+        }
+    }
+}
+
+impl Context {
+    /// Abandons the pull of import `id`, so that the next offer repeats it. The range of a pull that was
+    /// abandoned earlier may have been deleted.
+    fn reject_transfer(&mut self, region: RegionId, id: QueryId, cause: String) {
+        if self.pulls.find_pull(region).is_some_and(|pull| pull.import == Some(id)) {
+            self.output.counters.increment(Counter::TransferMismatches);
+            self.output.actions.push(WorkerAction::ReportTransferMismatch { region, cause });
+            self.abandon_pull(region);
         }
     }
 }

@@ -22,6 +22,7 @@ mod pull;
 mod pulls;
 mod rate_limit;
 mod table;
+mod transfer_check;
 
 pub(crate) use self::creation::{BlockedOffer, BlockedOffers};
 pub(super) use self::export::build_refusal;

@@ -8,6 +8,7 @@ use torpor_proto::{MonotonicTime, Timestamp};
 use super::chunk_size::ChunkSize;
 use super::import::ImportPermit;
 use super::rate_limit::Urgency;
+use super::transfer_check::TransferCheck;
 use super::{FIRST_CHUNK_DIVISOR, Offer, PendingTable};
 use crate::liveness::Liveness;
 use crate::region::RegionState;
@@ -31,6 +32,8 @@ pub(super) struct Pull {
     pub permit: ImportPermit,
     pub table: Option<PendingTable>,
     pub has_table_failed: bool,
+    /// Covers the chunks before `cursor`.
+    pub check: TransferCheck,
     /// What the latest request took from the rate limit.
     pub reserved_cost: i64,
     /// Rises with each change of the source, so that two slow ones cannot replace each other for ever.
@@ -78,6 +81,7 @@ impl Pull {
             permit: ImportPermit::default(),
             table: None,
             has_table_failed: false,
+            check: TransferCheck::new(since.is_none()),
             reserved_cost: 0,
             timeout_doublings: 0,
         }

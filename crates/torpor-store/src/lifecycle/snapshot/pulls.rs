@@ -9,6 +9,7 @@ use torpor_proto::{MonotonicTime, RegionId, Timestamp};
 
 use super::import::{ImportPermit, ImportResult, ImportedChunk};
 use super::pull::{CHUNK_TIMEOUT_ROUNDS, ChunkRequest, Pull, Replay};
+use super::transfer_check::TransferCheck;
 use super::{MAX_LEARNER_CHUNK_BYTES, Offer, PendingTable, RateLimit};
 use crate::Counter;
 use crate::worker::{Environment, Output};
@@ -221,7 +222,7 @@ impl Pulls {
         env: &Environment,
         output: &mut Output,
     ) -> Option<Pull> {
-        let ImportResult { region, id, imported } = result;
+        let ImportResult { region, id, imported, .. } = result;
         self.in_flight_count -= 1;
         let pull = self.pulls.get_mut(&region)?;
         pull.import.take_if(|import| *import == id)?;
@@ -244,6 +245,7 @@ impl Pulls {
             if pull.table.take().is_some() {
                 pull.has_table_failed = true;
                 pull.cursor.clear();
+                pull.check = TransferCheck::new(pull.since.is_none());
             }
             // A full disk may still have space for a smaller chunk.
             pull.chunk_size.factor = 1;
@@ -337,7 +339,8 @@ mod tests {
                 byte_count: 0,
                 next_cursor: Some("a".into()),
             };
-            let result = ImportResult { region, id, imported: is_written.then_some(chunk) };
+            let imported = is_written.then_some(chunk);
+            let result = ImportResult { region, id, imported, mismatch: None };
             pulls.finish_import(result, &env, &mut output);
             pulls.pulls[&region].chunk_size.factor
         });

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use torpor_engine::{Engine, TableWriter};
+use torpor_engine::{Engine, ItemCounts, TableWriter};
 use torpor_proto::message::DataChunk;
 
 /// Only tasks use the writer, one at a time.
@@ -15,17 +15,22 @@ use torpor_proto::message::DataChunk;
 pub(crate) struct PendingTable(Arc<Mutex<Option<Box<dyn TableWriter>>>>);
 
 impl PendingTable {
-    /// After `false`, the earlier chunks are lost too.
-    pub(super) fn add_chunk(&self, chunk: DataChunk, is_last: bool, engine: &dyn Engine) -> bool {
+    /// Returns what the engine has taken in this call. After `None`, the earlier chunks are lost too.
+    pub(super) fn add_chunk(
+        &self,
+        chunk: DataChunk,
+        is_last: bool,
+        engine: &dyn Engine,
+    ) -> Option<ItemCounts> {
         let mut slot = self.0.lock();
         let mut writer = slot.take().unwrap_or_else(|| engine.create_table());
         if !writer.add_chunk(chunk) {
-            return false;
+            return None;
         }
         if is_last {
             return writer.ingest(engine);
         }
         *slot = Some(writer);
-        true
+        Some(ItemCounts::default())
     }
 }
