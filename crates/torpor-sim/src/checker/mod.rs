@@ -50,6 +50,9 @@ pub enum Property {
     Expiry,
     #[strum(to_string = "recovery")]
     Recovery,
+    /// A store has repeated a pull that its engine had not taken whole, which hides that from the others.
+    #[strum(to_string = "complete transfers")]
+    Transfers,
     /// An assertion failed, in the production code or in the simulator.
     #[strum(to_string = "assertion")]
     Assertion,

@@ -111,6 +111,11 @@ impl Cluster {
         self.nodes[store.0 as usize].storage.engine.write(batch);
     }
 
+    /// Removes `range` from one store's engine, without the knowledge of its workers.
+    pub fn delete_from_engine(&mut self, store: NodeId, range: &torpor_proto::KeyRange) {
+        self.nodes[store.0 as usize].storage.engine.delete_range(range);
+    }
+
     pub fn copy_disk(&mut self, node: NodeId) -> Storage {
         self.environment
             .trace

@@ -254,7 +254,7 @@ impl Cluster {
     /// Repairs every fault, checks that the cluster recovers, and runs all checkers on the history.
     pub fn find_violations(&mut self) -> Vec<Violation> {
         self.repair_all();
-        match check_recovery(self)
+        let mut violations = match check_recovery(self)
             .map(|()| wait_for_deadlines(self))
             .and_then(|()| audit_cluster(self))
         {
@@ -264,7 +264,13 @@ impl Cluster {
                 record_expiries(&mut recorder.history.borrow_mut(), audit.time);
                 check_history(config, &recorder.history.borrow(), &audit, coverage)
             }
+        };
+        let mismatch_count = self.get_coverage().get_count("store", "transfer_mismatches");
+        if mismatch_count > 0 {
+            let message = format!("an engine lacked a part of {mismatch_count} pulls");
+            violations.push(crate::Property::Transfers.report(self.get_time(), None, message));
         }
+        violations
     }
 
     /// Ends a script.
