@@ -155,6 +155,24 @@ impl ClusterConfig {
         self
     }
 
+    /// Redraws the thresholds from the range of the simulated sizes and times, so that a run crosses them in
+    /// both directions. A tiny or a default threshold has all data on one side.
+    pub(crate) fn with_thresholds_in_data_range(mut self) -> Self {
+        let random = &mut Random::new(!self.seed);
+        self.store_tuning = redraw_store_tuning(random, self.store_tuning);
+        let scheduling = SchedulerTuning::from_split_bytes(self.store_tuning.split_bytes);
+        let member = &mut self.member_tuning;
+        member.scheduling.merge_bytes = scheduling.merge_bytes;
+        member.decision_retention = random.draw_log_uniform_ms(3000, 48_000);
+        member.checkpoint_log_bytes = random.draw_log_uniform(1000, 64_000) as usize;
+        member.log_tail_bytes = random.draw_log_uniform(64, 16_384) as usize;
+        member.chunk_bytes = random.draw_log_uniform(200, 6400) as usize;
+        member.collection_interval = random.draw_log_uniform_ms(250, 2000);
+        let retention = &mut self.settings.history_retention;
+        *retention = random.draw_log_uniform_ms(1000, 16_000).min(*retention);
+        self
+    }
+
     /// Draws a cluster whose stores often restart with region records from different moments, and
     /// with deletions in their logs that are already collected.
     pub(crate) fn draw_for_restarts(random: &mut Random) -> Self {
@@ -216,6 +234,41 @@ fn draw_store_tuning(random: &mut Random, region_count: usize) -> torpor_store::
         feed_frame_bytes: random.choose(&[500, 3000, default.feed_frame_bytes]),
         round_slice_length: random.choose(&[1, 4, default.round_slice_length]),
         ..default
+    }
+}
+
+/// Names every field, so that a new one needs a decision here.
+fn redraw_store_tuning(random: &mut Random, tuning: torpor_store::Tuning) -> torpor_store::Tuning {
+    let mut draw_bytes = |min, max| random.draw_log_uniform(min, max) as usize;
+    let split_bytes = draw_bytes(400, 12_800) as u64;
+    torpor_store::Tuning {
+        max_log_tail_bytes: draw_bytes(64, 65_536),
+        max_stored_log_bytes: draw_bytes(512, 65_536),
+        recent_write_bytes: draw_bytes(64, 65_536),
+        unsent_write_bytes: draw_bytes(128, 8192),
+        snapshot_chunk_bytes: draw_bytes(32, 4096),
+        feed_frame_bytes: draw_bytes(500, 16_000),
+        min_table_bytes: draw_bytes(split_bytes / 16, split_bytes) as u64,
+        split_bytes,
+        split_write_rate: random.draw_log_uniform(8, 512) as u32,
+        hibernation_delay: random.draw_log_uniform_ms(50, 1000),
+        leader_return_delay: random.draw_log_uniform_ms(1000, 5000),
+        round_slice_length: random.draw_log_uniform(1, 32) as usize,
+        // Each request reserves a chunk of the production size, so lower rates would stop all pulls.
+        snapshot_bytes_per_second: random.draw_log_uniform(8 << 20, 256 << 20),
+        rebalance_bytes_per_second: random.draw_log_uniform(2 << 20, 64 << 20),
+        // P4 is stated for these timeouts and rates.
+        round_interval: tuning.round_interval,
+        leader_timeout: tuning.leader_timeout,
+        election_duration: tuning.election_duration,
+        leader_returns_per_second: tuning.leader_returns_per_second,
+        // These are already drawn in proportion to the work.
+        max_campaigns: tuning.max_campaigns,
+        max_claims_per_round: tuning.max_claims_per_round,
+        admission_window: tuning.admission_window,
+        max_queued_cost: tuning.max_queued_cost,
+        max_direct_stores: tuning.max_direct_stores,
+        placement_frame_cost: tuning.placement_frame_cost,
     }
 }
 

@@ -39,10 +39,15 @@ impl Random {
 
     /// Returns a duration between the bounds, with every order of magnitude equally likely.
     pub fn draw_log_uniform_ms(&mut self, min_ms: u64, max_ms: u64) -> Duration {
+        Duration::from_micros(self.draw_log_uniform(min_ms * 1000, max_ms * 1000))
+    }
+
+    /// Returns a value in `min..=max`, with every order of magnitude equally likely. `min` is positive.
+    pub fn draw_log_uniform(&mut self, min: u64, max: u64) -> u64 {
         // Integer arithmetic gives the same result on every platform, which `f64::exp` does not.
-        let doubling_count = (max_ms / min_ms).max(2).next_power_of_two().ilog2();
-        let lower_us = (min_ms * 1000) << self.0.random_range(0..doubling_count);
-        Duration::from_micros(self.0.random_range(lower_us..=(2 * lower_us).min(max_ms * 1000)))
+        let doubling_count = (max / min).max(2).next_power_of_two().ilog2();
+        let lower = min << self.0.random_range(0..doubling_count);
+        self.0.random_range(lower..=(2 * lower).min(max))
     }
 
     pub fn choose<T: Clone>(&mut self, values: &[T]) -> T {

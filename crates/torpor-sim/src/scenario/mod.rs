@@ -89,6 +89,9 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> RunReport {
     if config.seed.is_multiple_of(2) {
         config = config.with_placement_relays();
     }
+    if (config.seed / 6).is_multiple_of(3) && !config.has_scaled_limits() {
+        config = config.with_thresholds_in_data_range();
+    }
     let mut cluster = Cluster::create_stopped(config.clone());
     cluster.environment.digest = options.needs_digest.then(Digest::default);
     // After a panic the cluster is only read, for the report.
