@@ -126,7 +126,8 @@ pub trait Engine: Send + Sync {
 
     /// Is [`Self::write`] if the GC safe point is at most `history_ts`, and each written key's range safe point
     /// is at most that or its own in `range_safe_points`. Returns whether it wrote. Nothing is collected by a
-    /// higher point between the comparison and the write. A full disk can refuse it too.
+    /// higher point between the comparison and the write. A full disk can refuse it too. It does not wait for
+    /// a flush, so [`Self::wait_for_capacity`] precedes it.
     fn write_unless_collected(
         &self,
         batch: WriteBatch,

@@ -38,7 +38,7 @@ impl fmt::Display for ItemCounts {
 /// Collects the data of one key range. Nothing is visible before [`Self::ingest`], and a drop discards it.
 pub trait TableWriter: Send {
     /// Takes versions by key, and then newest first, as [`Engine::export_chunk`] returns them. Returns
-    /// `false` if the disk is full or the order is wrong. The caller then drops the table.
+    /// `false` if the disk or the tables' memory is full, or the order is wrong. The caller then drops the table.
     fn add_chunk(&mut self, chunk: DataChunk) -> bool;
 
     /// Makes the chunks and the current GC safe points visible and durable, and returns what the table has

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use rocksdb::DB;
+use rocksdb::{DB, IngestExternalFileOptions};
 
 const CURRENT_FILE: &str = "CURRENT";
 /// No record of a MANIFEST crosses the boundary of a block.
@@ -24,12 +24,15 @@ pub fn find_damaged_file(directory: &Path, message: &str) -> Option<PathBuf> {
     if message.contains(".sst") || message.starts_with("IO error") {
         return None;
     }
-    // Only an ingestion opens a single table. It then refuses an intact one too, for another reason.
+    // Only an ingestion opens a single table. It then refuses an intact one too before it copies it,
+    // since the table overlaps itself.
+    let mut options = IngestExternalFileOptions::default();
+    options.set_allow_global_seqno(false);
     let scratch_directory = tempfile::tempdir().ok()?;
     let scratch = DB::open_default(scratch_directory.path()).ok()?;
     let is_damaged = |path: &PathBuf| {
         scratch
-            .ingest_external_file(vec![path])
+            .ingest_external_file_opts(&options, vec![path, path])
             .is_err_and(|error| message.contains(error.as_ref()))
     };
     let paths = fs::read_dir(directory).ok()?.flatten().map(|entry| entry.path());

@@ -29,6 +29,7 @@ use crate::OpenError;
 use crate::buffer::WriteBuffer;
 use crate::damage::{check_manifest_record_types, find_manifest_path};
 use crate::deleted_spans::DeletedSpans;
+use crate::directory_sync::is_directory_sync_blocked;
 use crate::error::{OrAbort, is_out_of_space, is_write_stall};
 use crate::filter::{FilterFactory, FilterState};
 use crate::format::{
@@ -36,10 +37,12 @@ use crate::format::{
     get_first_try_ms, is_deletion,
 };
 use crate::garbage::ProbeWriter;
+use crate::ingestion::remove_unfinished_tables;
 use crate::log_pages::lacks_only_log_pages;
 use crate::marker::{Marker, read_marker, write_marker};
 use crate::options::{MemoryBudget, build_database_options, build_family_options};
 use crate::pack::PackWriter;
+use crate::table_link::restore_ingested_table;
 use crate::torn_manifest::cut_torn_record;
 
 const SUMMARY_KEY: &[u8] = b"summary";
@@ -123,6 +126,10 @@ impl Database {
                 .map_err(|source| OpenError::Io { path: manifest_path.clone(), source })?;
         }
         check_manifest_record_types(&manifest_path)?;
+        restore_ingested_table(directory, &options)?;
+        // They may hold the space that RocksDB needs to open.
+        remove_unfinished_tables(directory)
+            .map_err(|source| OpenError::Io { path: path(), source })?;
         let may_create_families = marker.is_none() || lacks_only_log_pages(&options, directory);
         options.create_missing_column_families(may_create_families);
         let open_db = || match DB::open_cf_descriptors(&options, directory, families.clone()) {
@@ -291,6 +298,7 @@ impl Database {
     pub fn is_waiting_for_space(&self) -> bool {
         let min_error_count = self.initial_error_counts.lock().iter().copied().min();
         self.blocked_thread_count.load(SeqCst) > 0
+            || is_directory_sync_blocked()
             || min_error_count.is_some_and(|count| count < self.count_background_errors())
     }
 

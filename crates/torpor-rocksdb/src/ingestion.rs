@@ -28,10 +28,13 @@ use crate::options::{MemoryBudget, build_family_options};
 use crate::pack::{Pack, PackWriter};
 use crate::row_cache::RowHash;
 use crate::storage::{FlushState, Storage};
+use crate::table_memory::TableMemory;
 
-const FILE_PREFIX: &str = "TORPOR-TABLE-";
+pub const FILE_PREFIX: &str = "TORPOR-TABLE-";
 /// A table that overlaps a file of each level goes to level 0, where about 20 files stop the flushes.
 const MAX_FIRST_LEVEL_FILES: u64 = 10;
+/// The nodes of a map that is filled in order are half empty.
+const RETRY_ENTRY_BYTES: usize = 2 * size_of::<(EngineKey, Vec<u8>)>();
 const COMPACTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A table file takes only its format from these, so their sizes do not matter.
@@ -49,6 +52,7 @@ pub struct RocksTableWriter {
     indexes: Indexes,
     row_hashes: Vec<RowHash>,
     sampler: Sampler,
+    memory: TableMemory,
     counts: ItemCounts,
     has_failed: bool,
 }
@@ -65,6 +69,7 @@ struct Indexes {
     /// Each version above the GC safe point, with its partition hash and its size.
     changes: Pack,
     retry_records: BTreeMap<EngineKey, Vec<u8>>,
+    retry_record_bytes: usize,
     deletions: Pack,
     samples: Vec<KeyedSample>,
 }
@@ -106,6 +111,7 @@ impl RocksTableWriter {
             indexes: Indexes::default(),
             row_hashes: Vec::new(),
             sampler: Sampler::for_versions(&storage.database),
+            memory: TableMemory::new(storage.table_index_bytes.clone()),
             counts: ItemCounts::default(),
             has_failed: false,
             storage,
@@ -170,6 +176,17 @@ impl RocksTableWriter {
         Some(())
     }
 
+    /// No split bounds a region's retry records, or the history of one row. So the indexes can have any size.
+    fn reserve_memory(&mut self) -> bool {
+        let Indexes { changes, retry_record_bytes, deletions, samples, .. } = &self.indexes;
+        let own_bytes = changes.get_memory_bytes()
+            + retry_record_bytes
+            + deletions.get_memory_bytes()
+            + size_of_val(&samples[..])
+            + size_of_val(&self.row_hashes[..]);
+        self.memory.raise_to(own_bytes) <= self.storage.database.budget.get_table_index_bytes()
+    }
+
     fn ingest_table(self) -> Option<ItemCounts> {
         let Self { storage, summary, file, last_key, indexes, row_hashes, counts, .. } = self;
         let (database, directory) = (&storage.database, storage.database.get_directory());
@@ -196,7 +213,7 @@ impl RocksTableWriter {
         storage.raise_summary(summary, &state);
         if let Some((path, bounds)) = table {
             database.deleted_spans.remove_range(&bounds);
-            check_space(database.ingest_versions(&path), directory)?;
+            database.ingest_versions(&path).then_some(())?;
             storage.row_cache.record_ingestion(&row_hashes, summary.max_commit_ts);
         }
         indexes.store_entries(&storage, &mut state);
@@ -249,12 +266,14 @@ impl TableWriter for RocksTableWriter {
         for record in &chunk.retry_records {
             let mut value = Vec::new();
             encode_retry_value(record, &mut value);
-            self.indexes.retry_records.insert(encode_retry_key(&record.key), value);
+            let key = encode_retry_key(&record.key);
+            self.indexes.retry_record_bytes += RETRY_ENTRY_BYTES + key.len() + value.capacity();
+            self.indexes.retry_records.insert(key, value);
             self.counts.retry_record_count += 1;
             self.summary.max_first_try_ms =
                 self.summary.max_first_try_ms.max(record.key.first_try_ms);
         }
-        self.has_failed = self.add_writes(&chunk.writes).is_none();
+        self.has_failed = self.add_writes(&chunk.writes).is_none() || !self.reserve_memory();
         !self.has_failed
     }
 

@@ -13,6 +13,7 @@ mod damage;
 mod database;
 mod deleted_spans;
 mod deletions;
+mod directory_sync;
 mod error;
 mod export;
 mod filter;
@@ -36,6 +37,8 @@ mod scrubber;
 mod space_use;
 mod statistics;
 mod storage;
+mod table_link;
+mod table_memory;
 mod torn_manifest;
 mod view;
 
@@ -66,7 +69,7 @@ pub use crate::background::lower_thread_priority;
 use crate::collector::{Collector, is_pass_due};
 pub use crate::error::OpenError;
 use crate::format::{Bounds, VERSION_SPACE, encode_retry_key, encode_version_key};
-use crate::ingestion::{RocksTableWriter, remove_unfinished_tables};
+use crate::ingestion::RocksTableWriter;
 pub use crate::marker::read_flush_number;
 use crate::options::MemoryBudget;
 pub use crate::options::compute_max_open_files;
@@ -109,7 +112,6 @@ impl RocksEngine {
         let volume = Volume::measure(directory).map_err(convert_error)?;
         let budget = MemoryBudget::new(memory_bytes).limit_to_volume(volume.get_total_bytes());
         let storage = Arc::new(Storage::open(directory, budget)?);
-        remove_unfinished_tables(directory).map_err(convert_error)?;
         let flushed_storage = storage.clone();
         let flush = move || flushed_storage.run_flusher(budget.buffer_bytes);
         let flusher = BackgroundThread::spawn("engine-flush", flush).map_err(convert_error)?;
@@ -255,7 +257,8 @@ impl Engine for RocksEngine {
             write_sizes.sum::<usize>() + codec::count_encoded_bytes(&batch.retry_records);
         let is_written = self.storage.admit_import(chunk_bytes)
             && self.storage.insert_unless_collected(batch, history_ts, range_safe_points);
-        self.limit_buffer(self.budget.max_buffer_bytes);
+        // The caller has waited for capacity, and a worker can be waiting for this call's end.
+        self.limit_buffer(usize::MAX);
         is_written
     }
 

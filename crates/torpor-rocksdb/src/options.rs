@@ -55,6 +55,11 @@ impl MemoryBudget {
         }
     }
 
+    /// Returns what all unfinished tables together may keep for their indexes.
+    pub fn get_table_index_bytes(self) -> usize {
+        (self.block_cache_bytes / 2).max(8 * MIB)
+    }
+
     pub fn get_file_bytes(self) -> u64 {
         let max_file_bytes = self.compaction_limit_bytes / FILES_PER_COMPACTION;
         self.buffer_bytes.clamp(2 * MIB, 64 * MIB).min(max_file_bytes) as u64

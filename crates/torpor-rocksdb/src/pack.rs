@@ -58,6 +58,10 @@ impl Pack {
         self.entries.is_empty()
     }
 
+    pub fn get_memory_bytes(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn visit_entries(&self, directory: &Path, visit: impl FnMut(&[u8], &[u8])) {
         visit_entries(&self.entries, directory, visit);
     }

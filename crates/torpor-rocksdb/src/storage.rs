@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::path::Path;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{iter, thread};
@@ -38,6 +38,8 @@ pub struct Storage {
     layers: RwLock<Arc<Layers>>,
     pub database: Database,
     pub import_budget: Mutex<ImportBudget>,
+    /// The sum of every [`TableMemory`](crate::table_memory::TableMemory).
+    pub table_index_bytes: Arc<AtomicUsize>,
     pub garbage: GarbageLedger,
     pub scrub_progress: Mutex<ScrubProgress>,
     pub gc_safe_point: AtomicGcSafePoint,
@@ -97,6 +99,7 @@ impl Storage {
             layers: RwLock::new(Arc::new(layers)),
             garbage: GarbageLedger::load(&database),
             import_budget: Mutex::default(),
+            table_index_bytes: Arc::default(),
             scrub_progress: Mutex::default(),
             database,
             gc_safe_point,

@@ -7,9 +7,11 @@ use rocksdb::{
     properties,
 };
 use strum::VariantArray;
+use torpor_files::is_space_error;
 
 use super::{Database, Family};
-use crate::error::OrAbort;
+use crate::error::{OrAbort, is_out_of_space};
+use crate::table_link::TableLink;
 
 /// RocksDB's default.
 const LEVEL_COUNT: usize = 7;
@@ -27,14 +29,26 @@ impl Database {
     }
 
     /// Moves the table file at `path` into the deepest level in which it overlaps nothing, durably.
-    pub fn ingest_versions(&self, path: &Path) -> Result<(), rocksdb::Error> {
+    /// Returns `false` if the disk is full. No later start then finds the table.
+    pub fn ingest_versions(&self, path: &Path) -> bool {
         // RocksDB's own flush of overlapping tombstones can return before it has ended.
         if self.has_unflushed_updates(Family::Versions) {
             self.flush_memtables();
         }
+        let link = match TableLink::create(self.get_directory(), path) {
+            Err(error) if is_space_error(&error) => return false,
+            result => result.or_abort(self.get_directory()),
+        };
         let mut options = IngestExternalFileOptions::default();
-        options.set_move_files(true);
-        self.db.ingest_external_file_opts(&options, vec![path])
+        options.set_move_files(link.is_hard_link);
+        let result = self.db.ingest_external_file_opts(&options, vec![&link.path]);
+        if result.as_ref().is_err_and(is_out_of_space) {
+            // The MANIFEST may name the table, until RocksDB resumes with a new one.
+            self.wait_for_resumption();
+            return false;
+        }
+        result.or_abort(self.get_directory());
+        true
     }
 
     pub fn has_unflushed_updates(&self, family: Family) -> bool {

@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use rand::Rng;
 use torpor_engine::{Engine, ItemCounts, MemoryEngine, TableWriter};
+use torpor_proto::message::DataChunk;
+use torpor_proto::txn::{Outcome, RecordedOutcome, RetryKey, RetryRecord};
 use torpor_proto::{KeyRange, Timestamp};
 use torpor_rocksdb::RocksEngine;
 
@@ -106,4 +108,33 @@ fn unfinished_or_unordered_table_leaves_no_file() {
     assert!(table.ingest(&engine).is_none() && !engine.has_data(&range));
     let mut names = std::fs::read_dir(directory.path()).unwrap().map(|it| it.unwrap().file_name());
     assert!(!names.any(|name| name.to_string_lossy().starts_with("TORPOR-TABLE")));
+}
+
+#[test]
+fn unfinished_tables_share_a_limit_for_their_retry_records() {
+    /// The limit of an engine with little memory.
+    const LIMIT_BYTES: usize = 8 << 20;
+    const KEY_BYTES: usize = 2000;
+    let directory = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+    let create_chunk = |index: usize| {
+        let key = RetryKey {
+            anchor_key: format!("{index:0KEY_BYTES$}").into(),
+            id: Default::default(),
+            first_try_ms: 1,
+        };
+        let outcome = RecordedOutcome::new(Outcome::Committed(Timestamp(1)), None);
+        let record = RetryRecord { key, recorded_ts: Timestamp(1), outcome };
+        DataChunk { retry_records: vec![record], ..DataChunk::default() }
+    };
+    let fill_table = |table: &mut Box<dyn TableWriter>, record_count| {
+        (0..record_count).take_while(|index| table.add_chunk(create_chunk(*index))).count()
+    };
+    let max_count = LIMIT_BYTES / KEY_BYTES;
+    let [mut first, mut second, mut third] = [(); 3].map(|()| engine.create_table());
+    assert_eq!(fill_table(&mut first, max_count / 2), max_count / 2);
+    assert!(fill_table(&mut second, max_count) < max_count / 2);
+    drop(second);
+    assert!(first.ingest(&engine).is_some());
+    assert!((max_count / 4 * 3..max_count).contains(&fill_table(&mut third, 2 * max_count)));
 }
