@@ -257,11 +257,16 @@ impl Lookup {
             }
             page.add(key, version)
         };
-        engine.scan(range, self.get_upper_ts(), is_reverse, &mut |key, version| {
+        // The scan may have omitted a deletion that is newer than the lock.
+        let add_locked_row = |page: &mut Page, key: &Key, locked| {
+            let stored = engine.get(key, self.get_upper_ts());
+            add_row(page, key.clone(), apply_overlay(stored, Some(locked)))
+        };
+        engine.scan_live_rows(range, self.get_upper_ts(), is_reverse, &mut |key, version| {
             let is_before =
                 |(next, _): &mut (&Key, _)| if is_reverse { **next > key } else { **next < key };
             while let Some((earlier_key, locked)) = overlay.pop_if(is_before) {
-                if !add_row(&mut page, earlier_key.clone(), apply_overlay(None, Some(locked))) {
+                if !add_locked_row(&mut page, earlier_key, locked) {
                     return false;
                 }
             }
@@ -271,9 +276,52 @@ impl Lookup {
         while page.response.last_covered_key.is_none()
             && let Some((key, locked)) = overlay.pop()
         {
-            add_row(&mut page, key.clone(), apply_overlay(None, Some(locked)));
+            add_locked_row(&mut page, key, locked);
         }
         let skipped_count = page.visited_count - page.response.rows.len();
         (page.response, skipped_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_engine::{MemoryEngine, WriteBatch};
+    use torpor_proto::txn::CommittedWrite;
+
+    use super::*;
+
+    /// The engine omits the deletions of the keys with an even last byte.
+    const KEYS: [&str; 4] = ["0", "1", "2", "4"];
+
+    fn create_engine() -> MemoryEngine {
+        let mutations = KEYS.map(|key| Mutation::Delete { key: key.into() });
+        let write = CommittedWrite::new(Timestamp(5), TxnHeader::default(), mutations.into());
+        let engine = MemoryEngine::new();
+        engine.write(WriteBatch { writes: vec![write.into()], ..WriteBatch::default() });
+        engine
+    }
+
+    fn scan_all_keys(lookup: &Lookup, is_reverse: bool) -> (ReadResponse, usize) {
+        lookup.scan(&create_engine(), &KeyRange::default(), is_reverse, 100)
+    }
+
+    #[test]
+    fn scan_visits_no_deletion_that_the_engine_can_skip() {
+        let lookup = Lookup::new(ReadTarget::Keys(Default::default()), NodeId(4));
+        assert_eq!(scan_all_keys(&lookup, false).1, 1);
+    }
+
+    #[test]
+    fn skipped_deletion_hides_the_value_of_an_earlier_lock() {
+        for (commit_ts, expected_count) in [(4, 0), (6, KEYS.len())] {
+            let mut lookup = Lookup::new(ReadTarget::Keys(Default::default()), NodeId(4));
+            for key in KEYS {
+                let put = Mutation::Put { key: key.into(), value: "locked".into() };
+                lookup.add_committed(&put, &TxnHeader::default(), Timestamp(commit_ts));
+            }
+            for is_reverse in [false, true] {
+                assert_eq!(scan_all_keys(&lookup, is_reverse).0.rows.len(), expected_count);
+            }
+        }
     }
 }
