@@ -44,6 +44,7 @@ mod prefix_deletions;
 mod reads;
 mod reconnected_feed;
 mod region_changes;
+mod region_sizes;
 mod reserved_writes;
 mod resolved_timestamps;
 mod restarts;

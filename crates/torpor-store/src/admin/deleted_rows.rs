@@ -3,6 +3,7 @@
 use torpor_proto::feed::Shard;
 use torpor_proto::{KeyRange, Timestamp};
 
+use super::measurement::ASSUMED_ROW_BYTES;
 use crate::read::check_history;
 use torpor_engine::Engine;
 
@@ -12,6 +13,12 @@ const CHANGE_PAGE_BYTES: usize = 1 << 20;
 pub(super) struct DeletedRows {
     pub key_count: u64,
     pub byte_count: u64,
+}
+
+impl DeletedRows {
+    pub fn are_large(&self) -> bool {
+        self.byte_count > ASSUMED_ROW_BYTES * self.key_count
+    }
 }
 
 /// Counts the deletions in `(from_ts, to_ts]`, at a cost that follows the number of changes. Returns

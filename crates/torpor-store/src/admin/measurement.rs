@@ -26,6 +26,8 @@ pub(crate) struct MeasureJob {
     pub(super) sample_bytes: u64,
     /// If set, it looks up the rows that were deleted from here on instead, while they are retained.
     pub(super) first_delete_ts: Option<Timestamp>,
+    /// The estimate may already lack those rows, so the lookup only decides whether to scan.
+    pub(super) is_inherited: bool,
 }
 
 #[derive(Debug)]
@@ -105,6 +107,7 @@ impl MeasureJob {
             measure_deleted_rows(engine, &self.range, from_ts, to_ts)
         });
         let (measurement, split_key) = match deleted_rows {
+            Some(rows) if self.is_inherited && rows.are_large() => self.scan_versions(engine),
             Some(rows) => (self.count_large_rows(rows, engine), None),
             None => self.scan_versions(engine),
         };
@@ -116,7 +119,7 @@ impl MeasureJob {
         let live_bytes = measured.get_live_bytes();
         let history_bytes =
             measured.get_history_bytes(engine.get_gc_safe_point().history_ts) + rows.byte_count;
-        (rows.byte_count > ASSUMED_ROW_BYTES * rows.key_count).then(|| Measurement {
+        rows.are_large().then(|| Measurement {
             measured: MeasuredSize::new(
                 live_bytes.saturating_sub(rows.byte_count),
                 history_bytes,
@@ -183,6 +186,7 @@ mod tests {
             summary,
             sample_bytes: 1000,
             first_delete_ts: None,
+            is_inherited: false,
         };
         let result = job.run(&engine);
         assert_eq!(result.measurement.unwrap().measured.get_live_bytes(), 700 * 121);
@@ -215,6 +219,7 @@ mod tests {
                 summary,
                 sample_bytes: 1,
                 first_delete_ts: None,
+                is_inherited: false,
             };
             let result = job.run(&engine);
             let expected = MeasuredSize::new(1000, history_bytes, get_ts(21));
@@ -246,8 +251,15 @@ mod tests {
             };
             let (region, epoch, range) = (RegionId(1), Epoch(1), KeyRange::default());
             let first_delete_ts = Some(Timestamp(first_delete_ts));
-            let job =
-                MeasureJob { region, epoch, range, summary, sample_bytes: 1, first_delete_ts };
+            let job = MeasureJob {
+                region,
+                epoch,
+                range,
+                summary,
+                sample_bytes: 1,
+                first_delete_ts,
+                is_inherited: false,
+            };
             job.run(&engine).measurement.map(|measurement| measurement.measured.get_live_bytes())
         };
         assert_eq!([2, 3].map(measure_from), [Some(4 * ROW_BYTES - 10), None]);

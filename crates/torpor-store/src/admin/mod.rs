@@ -2,6 +2,7 @@
 
 mod deleted_rows;
 mod history_expiry;
+mod inherited_deletions;
 mod measurement;
 mod membership;
 mod merge;
@@ -15,6 +16,7 @@ use torpor_proto::region::{Peer, RegionAction, RegionCommand};
 use torpor_proto::{LogIndex, MonotonicTime, ReplicaId, codec};
 
 pub(crate) use self::history_expiry::HistoryEnds;
+pub(crate) use self::inherited_deletions::InheritedDeletions;
 pub(crate) use self::measurement::{MeasureJob, MeasureResult};
 pub(crate) use self::merge::MergeQuery;
 use self::sizing::Sizing;

@@ -34,6 +34,8 @@ pub(super) struct Sizing {
     window_start: (MonotonicTime, LogIndex),
     /// The oldest deletion that this leader has applied since its latest measurement began.
     first_delete_ts: Option<Timestamp>,
+    /// Some deletions precede `first_delete_ts`, and may or may not have been looked up.
+    has_inherited_deletions: bool,
 }
 
 /// Sizes within about an eighth of each other, or below 64 KiB, share a class.
@@ -51,6 +53,7 @@ impl Sizing {
             reported_size_class: get_size_class(state.get_estimated_bytes(Timestamp::ZERO)),
             window_start: (now, applied_index),
             first_delete_ts: None,
+            has_inherited_deletions: false,
         }
     }
 
@@ -71,6 +74,13 @@ impl Replica {
         }
     }
 
+    pub(super) fn request_inherited_lookup(&mut self) {
+        self.record_deletion(self.get_inherited_delete_ts());
+        if let Some(sizing) = self.get_sizing() {
+            sizing.has_inherited_deletions = true;
+        }
+    }
+
     /// A measurement's entry restarts the hibernation delay, so it does not wait for that delay too.
     fn is_going_idle(&self, context: &Context) -> bool {
         let delay = context.env.config.tuning.hibernation_delay / 4;
@@ -81,10 +91,13 @@ impl Replica {
         self.state.get_estimated_bytes(context.env.engine.get_gc_safe_point().history_ts)
     }
 
+    pub(super) fn is_size_significant(&self, context: &Context) -> bool {
+        self.get_retained_bytes(context) > context.env.config.tuning.split_bytes / 64
+    }
+
     /// A region that goes idle may have become small enough to merge.
     fn needs_accurate_size(&self, context: &Context) -> bool {
-        self.get_retained_bytes(context) > context.env.config.tuning.split_bytes / 64
-            && self.is_going_idle(context)
+        self.is_size_significant(context) && self.is_going_idle(context)
     }
 
     fn needs_measurement(&self, context: &Context) -> bool {
@@ -115,6 +128,7 @@ impl Replica {
         let needs_lookup = needs_accurate_size && sizing.first_delete_ts.is_some();
         let should_measure = (needs_measurement || needs_lookup) && sizing.is_idle();
         let first_delete_ts = sizing.first_delete_ts.take_if(|_| should_measure);
+        let is_inherited = should_measure && std::mem::take(&mut sizing.has_inherited_deletions);
         sizing.is_measuring |= should_measure;
         let (started_at, start_index) = sizing.window_start;
         let elapsed = context.env.now - started_at;
@@ -142,6 +156,7 @@ impl Replica {
                 summary: self.state.summary,
                 sample_bytes: (context.env.config.tuning.split_bytes / MAX_SAMPLES as u64).max(1),
                 first_delete_ts: first_delete_ts.filter(|_| !needs_measurement),
+                is_inherited,
             };
             context.output.run_task(Job::Measure(job), context.env.now);
         }
@@ -166,7 +181,11 @@ impl Replica {
         let written_bytes = u64::from(self.state.summary.written_bytes);
         let Some(sizing) = self.get_sizing() else { return };
         sizing.is_measuring = false;
-        let Some(measurement) = measurement.filter(|_| is_current) else { return };
+        let Some(measurement) = measurement else { return };
+        if !is_current {
+            // A transfer or a change may fail, and leave this leader with the same deletions.
+            return self.inherit_deletions(context);
+        }
         let size_bytes = measurement.measured.get_live_bytes()
             + measurement.measured.get_history_bytes(Timestamp::ZERO);
         // Without a `Measure` entry the region stays due, so a request that is lost is repeated.

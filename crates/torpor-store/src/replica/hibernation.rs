@@ -52,6 +52,7 @@ impl Replica {
         self.role = Role::Leader { links: links.collect() };
         context.regions.leader_count += 1;
         self.schedule_size_report(context);
+        self.inherit_deletions(context);
         context.expiries.add_leader(&self.state);
     }
 

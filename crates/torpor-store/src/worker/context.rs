@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use torpor_proto::RegionId;
 
 use super::{Environment, Output};
-use crate::admin::HistoryEnds;
+use crate::admin::{HistoryEnds, InheritedDeletions};
 use crate::election::Elections;
 use crate::feed::Feeds;
 use crate::leader_check::SessionViews;
@@ -35,6 +35,7 @@ pub(crate) struct RegionSets {
     /// The leaders that have hibernated while a full store lacked one of their voters.
     pub deferred_creations: BTreeSet<RegionId>,
     pub history_ends: HistoryEnds,
+    pub inherited_deletions: InheritedDeletions,
 }
 
 pub(crate) struct Context {

@@ -140,6 +140,7 @@ impl Worker {
         self.check_log_only_replicas(log_only_regions);
         self.run_membership_checks();
         self.report_expired_history();
+        self.take_over_deletions();
         self.check_retained_copies();
         self.report_region_costs();
         self.check_hand_overs();
