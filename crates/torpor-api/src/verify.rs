@@ -36,10 +36,13 @@ impl From<VerifyReport> for v1::VerifyProgress {
 
 impl From<Divergence> for v1::Divergence {
     fn from(divergence: Divergence) -> Self {
+        let missing_rows = (divergence.missing_row_counts.into_iter())
+            .map(|(store, row_count)| v1::MissingRows { store_id: store.0, row_count });
         Self {
             region_id: divergence.region.0,
             range: Some(divergence.range.into()),
             store_ids: divergence.stores.iter().map(|store| store.0).collect(),
+            missing_rows: missing_rows.collect(),
             key_count: divergence.key_count,
             first_keys: divergence.first_keys.into_iter().map(Into::into).collect(),
         }

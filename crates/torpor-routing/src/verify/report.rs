@@ -34,8 +34,10 @@ pub struct Divergence {
     pub region: RegionId,
     /// The compared part of the region.
     pub range: KeyRange,
-    /// The stores that agree with no other store about some key.
+    /// The stores that agree with no other store about some key. Such a store can be the only right one.
     pub stores: BTreeSet<NodeId>,
+    /// For each compared store, the rows that another store has, and that it lacks or has in an older version.
+    pub missing_row_counts: BTreeMap<NodeId, u64>,
     /// The number of keys that differ.
     pub key_count: u64,
     /// The first 10 of them, in ascending order.
@@ -97,6 +99,12 @@ impl Divergence {
             }
             self.stores.extend(outliers.map(|(store, _)| *store));
             self.key_count += 1;
+            let get_ts = |version: &Option<RowDigest>| version.map(|digest| digest.commit_ts);
+            let newest_ts = versions.values().filter_map(get_ts).max();
+            for (store, version) in &versions {
+                *self.missing_row_counts.entry(*store).or_default() +=
+                    u64::from(get_ts(version) < newest_ts);
+            }
             if self.first_keys.len() < MAX_LISTED_KEYS {
                 self.first_keys.push(DivergentKey { key: key.clone(), read_ts, versions });
             }

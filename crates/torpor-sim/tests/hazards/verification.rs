@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use torpor_proto::operator::OperatorRequest;
 use torpor_proto::txn::Mutation;
 use torpor_proto::{Key, KeyRange, NodeId, RegionId, Timestamp};
 use torpor_routing::{VerifyOptions, VerifyReport};
@@ -263,4 +264,33 @@ fn verification_names_the_region_the_store_and_the_keys_that_differ() {
         let options = VerifyOptions { range: KeyRange::from_key(&key), ..VerifyOptions::default() };
         assert_eq!(script.verify_replicas(options).is_verified(), !keys.contains(&key), "{key:?}");
     }
+}
+
+#[test]
+fn two_replicas_without_rows_are_rebuilt_from_the_third_although_one_of_them_leads() {
+    run_script_with_config(create_config(6, 2), |script| {
+        let (leader, [complete_store, follower]) = script.get_roles();
+        let lost_keys = [1, 2, 3].map(|index| get_key(REGION, index));
+        for key in &lost_keys {
+            script.put(key, "new").unwrap();
+        }
+        script.advance(MAX_LAG);
+        // The last key remains, so the two replicas agree with each other.
+        let lost_range = KeyRange::new(lost_keys[0].clone(), lost_keys[2].clone());
+        for store in [leader, follower] {
+            script.delete_from_engine(store, &lost_range);
+        }
+        let report = script.verify_replicas(VerifyOptions::default());
+        let expected_counts = [(leader, 2), (follower, 2), (complete_store, 0)].into();
+        assert_eq!(report.divergences[0].missing_row_counts, expected_counts);
+
+        let key = script.key.clone();
+        let transfer = OperatorRequest::TransferLeader { key: key.clone(), to: complete_store };
+        script.operate(transfer).unwrap();
+        for store in [leader, follower] {
+            let to = script.find_spare_store(store);
+            script.operate(OperatorRequest::Move { key: key.clone(), to }).unwrap();
+        }
+        assert!(script.verify_replicas(VerifyOptions::default()).is_verified());
+    });
 }

@@ -75,7 +75,8 @@ fn check_findings(progress: &v1::VerifyProgress) -> Result<()> {
     ensure!(
         divergent_count == 0,
         "the replicas of {divergent_count} regions differ; compare their rows with `torpor get KEY \
-         --store ID --at TS`, and rebuild each wrong replica with `torpor move` or `torpor node remove`"
+         --store ID --at TS`, since two that agree can both be wrong. Make a right replica the leader \
+         with `torpor transfer-leader`, and only then rebuild each wrong one with `torpor move`"
     );
     ensure!(
         unchecked_count == 0,
@@ -143,7 +144,8 @@ impl Printer {
 }
 
 fn describe_divergence(divergence: &v1::Divergence) -> Result<String> {
-    let v1::Divergence { region_id, range, store_ids, key_count, first_keys } = divergence;
+    let v1::Divergence { region_id, range, store_ids, key_count, first_keys, missing_rows } =
+        divergence;
     let stores = Vec::from_iter(store_ids.iter().map(|id| format!("store {id}"))).join(" and ");
     let range = describe_range(range.clone());
     let mut text = format!("Region {region_id}, {range}: {key_count} keys differ at {stores}");
@@ -157,6 +159,8 @@ fn describe_divergence(divergence: &v1::Divergence) -> Result<String> {
             }
         }
     }
+    let counts = missing_rows.iter().map(|it| format!("{} at store {}", it.row_count, it.store_id));
+    write!(text, "\n  rows that are absent or older: {}", Vec::from_iter(counts).join(", "))?;
     Ok(text)
 }
 
@@ -173,12 +177,15 @@ fn format_divergence(divergence: &v1::Divergence) -> JsonObject {
             .add_timestamp("read_ts", key.read_ts)
             .add_list("versions", key.versions.iter().map(format_version))
     });
+    let missing_rows = (divergence.missing_rows.iter())
+        .map(|it| JsonObject::default().add("store_id", it.store_id).add("rows", it.row_count));
     JsonObject::default()
         .add("type", "divergence")
         .add("region", divergence.region_id)
         .add_range(divergence.range.clone())
         .add("store_ids", &divergence.store_ids[..])
         .add("keys", divergence.key_count)
+        .add_list("missing_rows", missing_rows)
         .add_list("first_keys", first_keys)
 }
 

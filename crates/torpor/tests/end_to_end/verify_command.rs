@@ -53,6 +53,11 @@ async fn verify_reports_a_stopped_store_and_then_its_divergent_replica() {
     let [divergence, summary] =
         Output { is_success: true, ..output }.parse_json_lines().try_into().unwrap();
     assert_eq!(divergence["store_ids"], json!([store]));
+    let mut missing_rows = divergence["missing_rows"].as_array().unwrap().iter();
+    assert!(
+        missing_rows.all(|it| it["rows"] == u64::from(it["store_id"] != store)),
+        "{divergence}"
+    );
     let versions = divergence["first_keys"][0]["versions"].as_array().unwrap();
     let wrong_version = versions.iter().find(|version| version["store_id"] == store).unwrap();
     assert_eq!(parse_timestamp(&wrong_version["commit_ts"]), wrong_ts.0);
