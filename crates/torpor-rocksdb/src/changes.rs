@@ -106,7 +106,10 @@ impl View<'_> {
             self.find_changes(&Bounds::from_range(VERSION_SPACE, range), shard, &mut versions);
         let version_keys = versions.list_keys();
         let lookups = version_keys.chunks(VERSIONS_PER_LOOKUP);
-        let mut parts = lookups.flat_map(|keys| self.read_parts(keys)).peekable();
+        let mut parts = lookups
+            .inspect(|_| self.record_progress())
+            .flat_map(|keys| self.read_parts(keys))
+            .peekable();
         let mut writes = Vec::new();
         let mut page_bytes = 0;
         while let Some(mut write) = parts.next() {
@@ -145,7 +148,9 @@ impl View<'_> {
                 versions.to = versions.to.min(bucket_end_ts);
             }
             step_count += STEPS_PER_GROUP;
+            self.record_progress();
             reader.read_group(bounds, |key, value| {
+                self.record_progress();
                 step_count += 1;
                 let hash = value.try_into().map_err(|_| FormatError("change index entry"));
                 let get_hash = || u32::from_be_bytes(hash.or_abort(directory));

@@ -1,6 +1,7 @@
 //! Removes each expired deletion together with its row's older versions. A compaction cannot, because
 //! those can be in any other file.
 
+use std::cmp::Ordering;
 use std::sync::{Arc, Weak};
 
 use torpor_proto::Timestamp;
@@ -15,6 +16,10 @@ use crate::storage::Storage;
 
 /// Flushes wait for at most this many deletions.
 const DELETIONS_PER_BATCH: usize = 1000;
+/// A batch also ends with this size of tombstones, which it keeps in memory.
+const MAX_BATCH_BYTES: u64 = 1 << 20;
+/// One range tombstone removes the rest of a row's history after this size of point tombstones.
+const MAX_ROW_TOMBSTONE_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct DeletionRemover {
@@ -90,8 +95,11 @@ impl DeletionRemover {
         let (updater, sampler) = (database.start_updates(), Sampler::for_versions(database));
         let mut batch = Batch { storage, buffers, updater, sampler, samples: Vec::new() };
         let mut removed_keys = Vec::new();
+        let min_remaining_bytes = self.remaining_bytes.saturating_sub(MAX_BATCH_BYTES);
         for _ in 0..DELETIONS_PER_BATCH {
-            let Some((key, _)) = cursor.get_entry().filter(|_| self.remaining_bytes > 0) else {
+            let Some((key, _)) =
+                cursor.get_entry().filter(|_| self.remaining_bytes > min_remaining_bytes)
+            else {
                 break;
             };
             let bounds = Bounds::from_version(get_deleted_version_key(key));
@@ -102,9 +110,9 @@ impl DeletionRemover {
             }
             storage.request_space();
             match batch.remove_history(&bounds) {
-                Some(version_count) => {
+                Some(tombstone_count) => {
                     batch.updater.delete_key(Family::Deletions, key);
-                    let tombstone_bytes = (version_count + 1) * key.len() as u64;
+                    let tombstone_bytes = (tombstone_count + 1) * key.len() as u64;
                     self.remaining_bytes = self.remaining_bytes.saturating_sub(tombstone_bytes);
                     self.removed_index_bytes += key.len() as u64;
                     removed_keys.push(decode_user_key(&bounds.start).or_abort(cursor.directory));
@@ -121,7 +129,7 @@ impl DeletionRemover {
 
 impl Batch<'_> {
     /// Removes the deletion at the start of `bounds` together with its row's older versions, and
-    /// returns their number. Returns `None` if that must wait, because a buffer holds one of them.
+    /// returns the number of tombstones. Returns `None` if that must wait, because a buffer holds one of them.
     fn remove_history(&mut self, bounds: &Bounds) -> Option<u64> {
         if self.buffers.iter().any(|buffer| buffer.find_first_key(bounds).is_some()) {
             return None;
@@ -133,9 +141,14 @@ impl Batch<'_> {
             // A filter or a range deletion has already removed it.
             return Some(0);
         }
-        let mut version_count = 0;
+        let (mut version_count, max_point_count) =
+            (0, MAX_ROW_TOMBSTONE_BYTES / bounds.start.len());
         while let Some((key, version)) = cursor.get_entry() {
-            self.updater.delete_key(Family::Versions, key);
+            match version_count.cmp(&max_point_count) {
+                Ordering::Less => self.updater.delete_key(Family::Versions, key),
+                Ordering::Equal => self.updater.delete_range(Family::Versions, key, &bounds.end),
+                Ordering::Greater => {}
+            }
             // The tombstone repeats the key.
             self.samples.extend(self.sampler.select_version(
                 key,
@@ -145,6 +158,46 @@ impl Batch<'_> {
             version_count += 1;
             cursor.iterator.next();
         }
-        Some(version_count)
+        Some(version_count.min(max_point_count + 1) as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rocksdb::properties::NUM_ENTRIES_ACTIVE_MEM_TABLE;
+    use torpor_engine::{Engine, WriteBatch};
+    use torpor_proto::Key;
+    use torpor_proto::txn::{CommittedWrite, Mutation};
+
+    use super::*;
+    use crate::RocksEngine;
+
+    #[test]
+    fn long_history_of_a_deleted_row_takes_few_tombstones() {
+        const DELETION_TS: u64 = 10_000;
+        let directory = tempfile::tempdir().unwrap();
+        let engine = RocksEngine::open(directory.path(), 256 << 20).unwrap();
+        let (key, next_key) = (Key::from(vec![1; 500]), Key::from(vec![1; 501]));
+        let write_version = |commit_ts, mutation| {
+            let write =
+                CommittedWrite::new(Timestamp(commit_ts), Default::default(), vec![mutation]);
+            engine.write(WriteBatch { writes: vec![write.into()], ..WriteBatch::default() });
+        };
+        let create_put = |key: &Key| Mutation::Put { key: key.clone(), value: "1".into() };
+        write_version(1, create_put(&next_key));
+        (2..DELETION_TS).for_each(|commit_ts| write_version(commit_ts, create_put(&key)));
+        write_version(DELETION_TS, Mutation::Delete { key: key.clone() });
+        write_version(DELETION_TS + 1, create_put(&key));
+        engine.flush();
+
+        let points = VersionPoints::new(Timestamp(DELETION_TS), &Default::default());
+        DeletionRemover::default().remove_expired(&engine.storage, &points, u64::MAX);
+        let database = &engine.storage.database;
+        let tombstone_count = database.get_property(Family::Versions, NUM_ENTRIES_ACTIVE_MEM_TABLE);
+        assert!((1..1000).contains(&tombstone_count), "{tombstone_count}");
+        for read_ts in [2, DELETION_TS / 2, DELETION_TS] {
+            assert_eq!(engine.get(&key, Timestamp(read_ts)), None);
+        }
+        assert!([key, next_key].iter().all(|key| engine.get(key, Timestamp::MAX).is_some()));
     }
 }

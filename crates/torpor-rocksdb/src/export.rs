@@ -153,11 +153,13 @@ impl Export<'_> {
                 end_bucket = Some(bucket);
                 break;
             }
+            self.view.record_progress();
             let mut bounds = bounds.clone();
             if bucket == start.0 {
                 bounds.start = bounds.start.max(start.1.into());
             }
             reader.read_group_while(&bounds, |key, value| {
+                self.view.record_progress();
                 read_bytes += key.len() + value.len();
                 add_record(&mut records, key, value)
             });
@@ -217,6 +219,7 @@ impl Export<'_> {
             cursor.iterator.seek_to_first();
             let (history_ts, remaining_bytes) = (self.point.history_ts, self.get_read_limit());
             Box::new(FlushedWrites {
+                view,
                 cursor: Some(cursor),
                 since,
                 until,
@@ -262,6 +265,7 @@ impl Export<'_> {
 }
 
 struct FlushedWrites<'a> {
+    view: &'a View<'a>,
     /// `None` after the end of the chunk.
     cursor: Option<Cursor<'a>>,
     since: Timestamp,
@@ -277,6 +281,7 @@ impl Iterator for FlushedWrites<'_> {
 
     fn next(&mut self) -> Option<KeyedWrite> {
         loop {
+            self.view.record_progress();
             let cursor = self.cursor.as_mut()?;
             let (key, version) = cursor.get_entry()?;
             if *get_row_prefix(key) != *self.row_prefix {
@@ -312,6 +317,7 @@ fn take_buffered_write(
     until: Timestamp,
 ) -> Option<KeyedWrite> {
     loop {
+        view.record_progress();
         let key = buffer.find_first_key(remaining)?;
         if get_commit_ts(&key) > until {
             remaining.start = append_timestamp(get_row_prefix(&key), until);

@@ -79,6 +79,7 @@ pub use crate::scrubber::Scrubber;
 pub use crate::space_use::SpaceUse;
 pub use crate::statistics::Statistic;
 use crate::storage::Storage;
+use crate::view::View;
 
 /// Imports stop this far below [`FlushBacklog::Critical`]. That leaves room for the chunks that have
 /// already passed their wait, and then for the clients' writes.
@@ -141,7 +142,7 @@ impl RocksEngine {
         self.storage.database.applied_batch_count.load(Ordering::SeqCst)
     }
 
-    /// Returns whether every get and scan that ran at the last successful call has advanced since.
+    /// Returns whether every read that ran at the last successful call has advanced since.
     pub fn check_read_progress(&self) -> bool {
         self.reads.advance_period()
     }
@@ -183,6 +184,10 @@ impl RocksEngine {
             }
             thread::sleep(Duration::from_millis(1));
         }
+    }
+
+    fn open_tracked_view(&self) -> View<'_> {
+        View { read: Some(self.reads.start_read()), ..self.storage.open_view() }
     }
 
     fn scan_rows(
@@ -310,7 +315,11 @@ impl Engine for RocksEngine {
     }
 
     fn open_history_reader(&self, read_ts: Timestamp) -> HistoryReader<'_> {
-        self.storage.open_view().into_history_reader(read_ts)
+        let mut read_version = self.storage.open_view().into_history_reader(read_ts);
+        Box::new(move |key| {
+            let _read = self.reads.start_read();
+            read_version(key)
+        })
     }
 
     fn prefetch_keys(&self, keys: &mut dyn Iterator<Item = &[u8]>) {
@@ -350,7 +359,7 @@ impl Engine for RocksEngine {
     }
 
     fn get_partition_hash(&self, key: &[u8], commit_ts: Timestamp) -> Option<u32> {
-        self.storage.open_view().find_partition_hash(&encode_version_key(key, commit_ts))
+        self.open_tracked_view().find_partition_hash(&encode_version_key(key, commit_ts))
     }
 
     fn visit_history_sizes(&self, from: Timestamp, visit: &mut dyn FnMut(Timestamp, u64)) {
@@ -365,11 +374,11 @@ impl Engine for RocksEngine {
         to: Timestamp,
         byte_limit: usize,
     ) -> ChangePage {
-        self.storage.open_view().read_changes(range, shard, from, to, byte_limit)
+        self.open_tracked_view().read_changes(range, shard, from, to, byte_limit)
     }
 
     fn get_outcome(&self, key: &RetryKey) -> Option<RecordedOutcome> {
-        Some(self.storage.open_view().find_retry_record(&encode_retry_key(key))?.outcome)
+        Some(self.open_tracked_view().find_retry_record(&encode_retry_key(key))?.outcome)
     }
 
     fn get_cached_outcome(&self, key: &RetryKey) -> Result<Option<RecordedOutcome>, CacheMiss> {
@@ -385,7 +394,7 @@ impl Engine for RocksEngine {
         cursor: &Bytes,
         byte_limit: usize,
     ) -> Option<DataChunk> {
-        self.storage.open_view().export_chunk(range, since, until, cursor, byte_limit)
+        self.open_tracked_view().export_chunk(range, since, until, cursor, byte_limit)
     }
 
     fn get_gc_safe_point(&self) -> GcSafePoint {
@@ -415,7 +424,7 @@ impl Engine for RocksEngine {
     }
 
     fn has_data(&self, range: &KeyRange) -> bool {
-        let view = self.storage.open_view();
+        let view = self.open_tracked_view();
         view.has_buffered_data(range) || view.has_flushed_data(range)
     }
 
@@ -424,6 +433,7 @@ impl Engine for RocksEngine {
     }
 
     fn read_log_page(&self, id: LogPageId) -> Option<Bytes> {
+        let _read = self.reads.start_read();
         self.storage.read_log_page(id)
     }
 

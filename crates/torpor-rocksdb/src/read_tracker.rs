@@ -1,5 +1,6 @@
 //! Shows a read that does not return, without a clock or a lock on the read's path.
 
+use std::cell::Cell;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -12,14 +13,14 @@ pub struct ReadTracker {
 
 pub struct TrackedRead<'a> {
     tracker: &'a ReadTracker,
-    period_index: usize,
+    period_index: Cell<usize>,
 }
 
 impl ReadTracker {
     pub fn start_read(&self) -> TrackedRead<'_> {
         let period_index = self.period_index.load(SeqCst);
         self.read_counts[period_index].fetch_add(1, SeqCst);
-        TrackedRead { tracker: self, period_index }
+        TrackedRead { tracker: self, period_index: period_index.into() }
     }
 
     /// Starts a new period, unless a read of the previous one still runs. Returns whether it did.
@@ -35,16 +36,16 @@ impl ReadTracker {
 
 impl TrackedRead<'_> {
     /// Moves a long read to the current period.
-    pub fn record_progress(&mut self) {
-        if self.tracker.period_index.load(SeqCst) != self.period_index {
-            *self = self.tracker.start_read();
+    pub fn record_progress(&self) {
+        if self.tracker.period_index.load(SeqCst) != self.period_index.get() {
+            self.period_index.swap(&self.tracker.start_read().period_index);
         }
     }
 }
 
 impl Drop for TrackedRead<'_> {
     fn drop(&mut self) {
-        self.tracker.read_counts[self.period_index].fetch_sub(1, SeqCst);
+        self.tracker.read_counts[self.period_index.get()].fetch_sub(1, SeqCst);
     }
 }
 
@@ -55,7 +56,7 @@ mod tests {
     #[test]
     fn only_a_read_without_progress_stops_the_periods() {
         let tracker = ReadTracker::default();
-        let mut read = tracker.start_read();
+        let read = tracker.start_read();
         for _ in 0..3 {
             assert!(tracker.advance_period());
             drop(tracker.start_read());

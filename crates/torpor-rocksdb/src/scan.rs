@@ -71,7 +71,7 @@ impl<'a> Scan<'a> {
     pub fn visit_rows(
         &self,
         bounds: Bounds,
-        mut read: Option<TrackedRead>,
+        read: Option<TrackedRead>,
         visit: &mut dyn FnMut(Key, Version) -> bool,
     ) -> Result<(), CacheMiss> {
         let cache_use = if self.mode == ScanMode::Cached { CacheUse::Only } else { CacheUse::Fill };
@@ -90,7 +90,7 @@ impl<'a> Scan<'a> {
         let mut layers = Vec::from_iter(layers.into_iter().map(Iterator::peekable));
         let (database, mut row_cursor) = (self.view.database, None);
         while !self.has_missed.get() {
-            read.iter_mut().for_each(TrackedRead::record_progress);
+            read.iter().for_each(TrackedRead::record_progress);
             let heads = layers.iter_mut().filter_map(|layer| Some(&layer.peek()?.0[..]));
             let Some(row_prefix) = (if self.is_reverse { heads.max() } else { heads.min() }) else {
                 break;

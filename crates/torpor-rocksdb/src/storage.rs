@@ -116,7 +116,7 @@ impl Storage {
     pub fn open_view(&self) -> View<'_> {
         let layers = self.layers.read().clone();
         let Self { database, gc_safe_point, range_safe_points, .. } = self;
-        View { layers, database, gc_safe_point, range_safe_points }
+        View { layers, database, gc_safe_point, range_safe_points, read: None }
     }
 
     pub fn get_active_bytes(&self) -> usize {

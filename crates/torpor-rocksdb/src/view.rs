@@ -19,6 +19,7 @@ use crate::format::{
 };
 use crate::pack::{PackReader, get_bucket};
 use crate::range_safe_points::SharedRangeSafePoints;
+use crate::read_tracker::TrackedRead;
 use crate::storage::Layers;
 
 /// Holds every write that ended before its creation: a buffer leaves the layers only when all its
@@ -28,6 +29,8 @@ pub struct View<'a> {
     pub database: &'a Database,
     pub gc_safe_point: &'a AtomicGcSafePoint,
     pub range_safe_points: &'a SharedRangeSafePoints,
+    /// Set if the watchdog is to notice when a read through this view hangs.
+    pub read: Option<TrackedRead<'a>>,
 }
 
 pub fn pick_newest(versions: impl IntoIterator<Item = Option<Version>>) -> Option<Version> {
@@ -35,6 +38,11 @@ pub fn pick_newest(versions: impl IntoIterator<Item = Option<Version>>) -> Optio
 }
 
 impl<'a> View<'a> {
+    /// A read of many blocks calls it after each step.
+    pub fn record_progress(&self) {
+        self.read.iter().for_each(TrackedRead::record_progress);
+    }
+
     pub fn iterate_buffers(&self) -> impl DoubleEndedIterator<Item = &WriteBuffer> {
         self.layers.buffers.iter().map(|buffer| &**buffer)
     }
@@ -101,6 +109,7 @@ impl<'a> View<'a> {
             let (bucket, mut record) = (get_bucket(get_first_try_ms(key)), None);
             let mut reader = PackReader::new(self.database, Family::RetryRecords, bucket..=bucket);
             while reader.get_group().is_some() {
+                self.record_progress();
                 reader
                     .read_group(&bounds, |_, value| record = Some(self.decode_record(key, value)));
             }
@@ -129,6 +138,7 @@ impl<'a> View<'a> {
         let buckets = first_bucket..=get_bucket(u64::MAX);
         let mut reader = PackReader::new(self.database, Family::RetryRecords, buckets);
         while !has_data && reader.get_group().is_some() {
+            self.record_progress();
             reader.read_group(&records, |_, _| has_data = true);
         }
         has_data

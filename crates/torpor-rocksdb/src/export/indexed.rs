@@ -54,6 +54,7 @@ pub(super) fn iterate_indexed_writes<'a>(
         Some(Vec::from_iter(Vec::from_iter(keys).chunks(VERSIONS_PER_LOOKUP).map(<[_]>::to_vec)))
     };
     std::iter::from_fn(select_keys).flatten().flat_map(|keys| {
+        view.record_progress();
         let writes =
             view.database.read_versions(keys.iter().map(|key| &key[..]).collect(), decode_write);
         // A version is missing only if a point has passed it, and the caller then reads the chunk again.
@@ -74,7 +75,9 @@ fn find_first_keys(
     let (mut reader, mut keys) =
         (PackReader::new(view.database, Family::Changes, buckets), BTreeSet::<EngineKey>::new());
     while reader.get_group().is_some() {
+        view.record_progress();
         reader.read_group_while(bounds, |key, _| {
+            view.record_progress();
             let is_beyond =
                 keys.len() == KEYS_PER_PASS && keys.last().is_some_and(|last| *key > **last);
             if !is_beyond && since < get_commit_ts(key) && get_commit_ts(key) <= until {

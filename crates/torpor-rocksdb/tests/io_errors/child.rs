@@ -118,6 +118,9 @@ fn run_step() {
     let Ok(step) = env::var("FAULT_STEP") else { return };
     setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
     let directory = env::current_dir().unwrap();
+    if step == "hung reads" {
+        return crate::hung_reads::check_each_read(&directory.join("reads"));
+    }
     let engine = RocksEngine::open(&directory.join("engine"), MEMORY_BYTES).unwrap();
     if step != "restart" {
         run_operation(&engine, &step, &directory);

@@ -70,3 +70,10 @@ int rename(const char *old_path, const char *new_path) {
     if (should_fail_path("rename", new_path)) return -1;
     return syscall(SYS_renameat2, AT_FDCWD, old_path, AT_FDCWD, new_path, 0);
 }
+
+// If $FAULT_HANGS_READS is set, positioned reads wait while $FAULT_FLAG_PATH exists.
+ssize_t pread(int descriptor, void *data, size_t length, off_t offset) {
+    while (getenv("FAULT_HANGS_READS") && access(getenv("FAULT_FLAG_PATH"), F_OK) == 0) usleep(1000);
+    return syscall(SYS_pread64, descriptor, data, length, offset);
+}
+ssize_t pread64(int descriptor, void *data, size_t length, off_t offset) __attribute__((alias("pread")));

@@ -3,6 +3,7 @@
 //! After ENOSPC the engine continues. EIO may stop the process. A restart finds every confirmed row.
 
 mod child;
+mod hung_reads;
 
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
@@ -29,7 +30,8 @@ const NO_FAULT: Fault = Fault { call_number: 0, error_number: 0, is_permanent: f
 
 struct Scenario {
     operation: &'static str,
-    has_links: bool,
+    /// A further variable for the library.
+    option: Option<&'static str>,
     /// Holds the library and the engine that each run copies.
     directory: TempDir,
 }
@@ -55,7 +57,7 @@ impl Scenario {
         compiler.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/io_errors/faults.c"));
         assert!(compiler.status().unwrap().success());
         child::create_engine(&directory.path().join("engine"), table_count);
-        Self { operation, has_links: true, directory }
+        Self { operation, option: None, directory }
     }
 
     /// Returns the report of the operation's calls.
@@ -73,7 +75,7 @@ impl Scenario {
             .env("FAULT_CALL_NUMBER", fault.call_number.to_string())
             .env("FAULT_ERRNO", fault.error_number.to_string())
             .env("FAULT_IS_PERMANENT", u8::from(fault.is_permanent).to_string())
-            .envs((!self.has_links).then_some(("FAULT_LACKS_LINKS", "1")))
+            .envs(self.option.map(|name| (name, "1")))
             .output()
             .unwrap();
         let (errors, status) = (get_errors(&output), output.status);
@@ -128,7 +130,8 @@ fn engine_with_many_tables_survives_each_error_in_the_manifest_of_an_ingestion()
 
 #[test]
 fn engine_without_hard_links_survives_each_error_in_the_manifest_of_an_ingestion() {
-    Scenario { has_links: false, ..Scenario::new("ingestion", 1) }.fail_each_call("MANIFEST");
+    let option = Some("FAULT_LACKS_LINKS");
+    Scenario { option, ..Scenario::new("ingestion", 1) }.fail_each_call("MANIFEST");
 }
 
 #[test]
@@ -139,4 +142,10 @@ fn engine_survives_an_error_at_each_call_of_a_flush() {
 #[test]
 fn engine_survives_an_error_at_each_call_of_a_compaction() {
     Scenario::new("compaction", 1).fail_each_call("");
+}
+
+#[test]
+fn each_kind_of_read_that_hangs_is_reported() {
+    let option = Some("FAULT_HANGS_READS");
+    Scenario { option, ..Scenario::new("hung reads", 1) }.run_with_fault(NO_FAULT);
 }
