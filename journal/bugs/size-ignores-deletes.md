@@ -15,3 +15,5 @@ The size now falls to 0. It stays an estimate: an overwritten value counts until
 is replaced before the region goes idle counts as 16 KiB. A lookup for every put would double the reads of sparse blind writes.
 
 The tests are `large_deleted_rows_are_subtracted_or_else_the_region_is_scanned` and `operations/size_ignores_deletes.py`.
+
+The exception for a replaced leader later failed that test in CI: see [size-after-leader-change.md](size-after-leader-change.md).
