@@ -11,6 +11,8 @@ use crate::{ClusterId, Timestamp, TxnId};
 /// Holds the progress of a restore, and exists only until that is complete. It is never restored, and
 /// no restored feed delivers it.
 pub const RESTORE_MARKER_KEY: &[u8] = b"\xff\xfftorpor/restore";
+/// Of a restore's transactions. No other may create [`RESTORE_MARKER_KEY`].
+pub const RESTORE_ORIGIN: &str = "restore";
 
 /// Follows [`HOLD_NAME_PREFIX`] in the name of the hold of a restore into an empty cluster.
 pub const RESTORE_HOLD_OWNER: &str = "restore-";

@@ -12,6 +12,7 @@ use crate::limits::{
     MAX_ORIGIN_BYTES, MAX_TXN_BYTES, MAX_TXN_KEYS, MAX_VALUE_BYTES, check_key, check_limit,
     check_range,
 };
+use crate::named_feed::{RESTORE_MARKER_KEY, RESTORE_ORIGIN};
 use crate::request::ClientId;
 pub use crate::retry_record::{
     Anchor, ContentHash, RecordedOutcome, RetryKey, RetryRecord, TryKind, is_after_retry_window,
@@ -299,6 +300,15 @@ impl Txn {
         if !self.mutations.is_sorted_by(|left, right| left.key() < right.key()) {
             let message = "mutations are not strictly ascending by key";
             return Err(Error::InvalidArgument(message.into()));
+        }
+        let puts_marker = |it: &Mutation| {
+            it.key() == RESTORE_MARKER_KEY && !matches!(it, Mutation::Delete { .. })
+        };
+        if self.mutations.iter().any(puts_marker) && self.header.origin != RESTORE_ORIGIN {
+            return Err(Error::InvalidArgument(format!(
+                "the key \"{}\" is reserved for the progress of a restore",
+                RESTORE_MARKER_KEY.escape_ascii()
+            )));
         }
         self.conditions.iter().try_for_each(|condition| check_key(&condition.key))?;
         self.read_set.spans.iter().try_for_each(check_range)?;

@@ -14,7 +14,7 @@ use torpor_client::{Client, ClientConfig, NamedFeed, Timestamp};
 
 use super::bucket::Bucket;
 use super::jobs::{JOBS_PER_STORE, Job, JobError, JobOutput, JobRequest};
-use super::log::{find_neglected_log, take_over_shard};
+use super::log::{LogWriters, find_neglected_log};
 use crate::pacer::ReplicaPacer;
 
 /// It starts no thread and opens no connection before its first work.
@@ -26,6 +26,7 @@ pub struct BackupAgent {
     bucket: Mutex<Option<Bucket>>,
     job_permits: Semaphore,
     pacer: Arc<ReplicaPacer>,
+    log_writers: LogWriters,
 }
 
 impl BackupAgent {
@@ -38,6 +39,7 @@ impl BackupAgent {
             bucket: Mutex::default(),
             job_permits: Semaphore::new(JOBS_PER_STORE),
             pacer: Arc::default(),
+            log_writers: LogWriters::default(),
         })
     }
 
@@ -52,13 +54,17 @@ impl BackupAgent {
 
     /// Takes the cluster's named feeds every few seconds, and continues a change log that no store writes.
     pub fn handle_feeds(self: Arc<Self>, feeds: &[NamedFeed], now_ts: Timestamp) {
+        self.log_writers.forget_dropped_feeds(feeds);
         let Some((name, url)) = find_neglected_log(feeds, now_ts) else { return };
         self.clone().get_runtime().spawn(async move {
             let write_log = async {
-                take_over_shard(self.connect_client().await?, self.open_bucket(&url)?, &name).await
+                let (client, bucket) = (self.connect_client().await?, self.open_bucket(&url)?);
+                self.log_writers.take_over_shard(client, bucket, &name).await
             };
             if let Err(error) = write_log.await {
-                tracing::warn!(url, "this store has stopped writing a change log: {error:#}");
+                // It can quote the URL, which a client has chosen.
+                let cause = format!("{error:#}").replace(char::is_control, " ");
+                tracing::warn!(url, "this store has stopped writing a change log: {cause}");
             }
         });
     }

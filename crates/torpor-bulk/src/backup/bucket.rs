@@ -14,11 +14,11 @@ use object_store::{
     ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
 };
 
+use super::bucket_transport::Connector;
 use crate::invalid_argument;
 
 pub(super) const URL_SCHEME: &str = "s3://";
-/// Covers the transfer of one chunk.
-const REQUEST_TIMEOUT: &str = "120s";
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_RETRY_COUNT: usize = 6;
 /// Without one of these groups, the library would wait for the instance metadata service.
 const CREDENTIAL_SOURCES: [&[ConfigKey]; 5] = [
@@ -45,7 +45,7 @@ impl Bucket {
     /// Sends no request.
     pub fn open(url: &str) -> Result<Self> {
         let (name, prefix) = parse_url(url)?;
-        let mut builder = AmazonS3Builder::from_env();
+        let builder = AmazonS3Builder::from_env();
         let is_set = |key| builder.get_config_value(key).is_some_and(|value| !value.is_empty());
         if !CREDENTIAL_SOURCES.iter().any(|keys| keys.iter().all(is_set)) {
             return Err(invalid_argument(format!(
@@ -53,15 +53,11 @@ impl Bucket {
                  AWS_REGION or AWS_ENDPOINT_URL, for the command and for every store"
             )));
         }
-        // Only an endpoint that the user has written with `http://` is affected.
-        for (key, value) in
-            [(ClientConfigKey::AllowHttp, "true"), (ClientConfigKey::Timeout, REQUEST_TIMEOUT)]
-        {
-            builder = builder.with_config(ConfigKey::Client(key), value);
-        }
-        for key in [ConfigKey::Endpoint, ConfigKey::S3Endpoint] {
-            builder.get_config_value(&key).map_or(Ok(()), |endpoint| check_endpoint(&endpoint))?;
-        }
+        let endpoints = [ConfigKey::S3Endpoint, ConfigKey::Endpoint];
+        let endpoints = endpoints.iter().filter_map(|key| builder.get_config_value(key));
+        let endpoints: Vec<_> = endpoints.map(|it| parse_endpoint(&it)).collect::<Result<_>>()?;
+        // Otherwise a redirect could send the data and the session token in plain text.
+        let allows_http = endpoints.first().is_some_and(|endpoint| endpoint.scheme() == "http");
         // A second installation fails, and changes nothing.
         #[allow(deprecated, reason = "see journal/tls-and-roles.md")]
         let _ = rustls::crypto::ring::default_provider().install_default();
@@ -70,8 +66,21 @@ impl Bucket {
             retry_timeout: Duration::from_secs(180),
             ..RetryConfig::default()
         };
-        let store = (builder.with_bucket_name(name).with_retry(retry).build())
-            .map_err(|error| invalid_argument(format!("cannot open {url}: {error}")))?;
+        let builder = (builder.with_bucket_name(name).with_retry(retry))
+            .with_config(ConfigKey::Client(ClientConfigKey::AllowHttp), allows_http.to_string())
+            .with_http_connector(Connector { silence_timeout: SILENCE_TIMEOUT });
+        // The library needs the system's certificates even if it uses none.
+        let key = ConfigKey::Client(ClientConfigKey::NoSystemCertificates);
+        let store = builder.clone().build().or_else(|error| {
+            match builder.with_config(key, "true").build() {
+                Ok(store) if allows_http => Ok(store),
+                Ok(_) => Err(invalid_argument(format!(
+                    "cannot open {url}: the system has no certificate authority; install \
+                     ca-certificates, or set SSL_CERT_FILE"
+                ))),
+                Err(_) => Err(invalid_argument(format!("cannot open {url}: {error}"))),
+            }
+        })?;
         let url = format!("{URL_SCHEME}{name}/{prefix}").trim_end_matches('/').into();
         Ok(Self { store: store.into(), prefix, url })
     }
@@ -88,11 +97,18 @@ impl Bucket {
             Ok((response.bytes().await?, version))
         };
         match read.await {
-            Err(error @ Error::NotFound { .. }) if !error.to_string().contains("NoSuchBucket") => {
+            // A proxy without a backend can answer with status 404 too.
+            Err(error @ Error::NotFound { .. }) if error.to_string().contains("NoSuchKey") => {
                 Ok(None)
             }
             result => result.map(Some).map_err(|error| self.convert_error("read", name, error)),
         }
+    }
+
+    /// Returns up to `byte_count` bytes from the start of the object.
+    pub async fn read_object_start(&self, name: &str, byte_count: u64) -> Result<Bytes> {
+        let result = self.store.get_range(&self.get_path(name), 0..byte_count).await;
+        result.map_err(|error| self.convert_error("read", name, error))
     }
 
     pub async fn write_object(&self, name: &str, contents: Bytes) -> Result<()> {
@@ -172,18 +188,16 @@ fn parse_url(url: &str) -> Result<(&str, Path)> {
 }
 
 /// The library panics at an endpoint that is no URL.
-fn check_endpoint(endpoint: &str) -> Result<()> {
-    let is_valid = |url: reqwest::Url| {
+fn parse_endpoint(endpoint: &str) -> Result<reqwest::Url> {
+    let is_valid = |url: &reqwest::Url| {
         matches!(url.scheme(), "http" | "https")
             && url.username().is_empty()
             && url.password().is_none()
+            && !endpoint.contains(char::is_whitespace)
     };
-    if endpoint.contains(char::is_whitespace) || !endpoint.parse().is_ok_and(is_valid) {
-        return Err(invalid_argument(
-            "AWS_ENDPOINT_URL must be https://HOST[:PORT] or http://HOST[:PORT]",
-        ));
-    }
-    Ok(())
+    endpoint.parse().ok().filter(is_valid).ok_or_else(|| {
+        invalid_argument("AWS_ENDPOINT_URL must be https://HOST[:PORT] or http://HOST[:PORT]")
+    })
 }
 
 /// Keeps only the code and the message of an XML response. Its other elements can quote the access key
@@ -223,7 +237,7 @@ mod tests {
         for endpoint in
             ["localhost:9000", "127.0.0.1:9000", "", "http://id:secret@host", "http://a "]
         {
-            assert!(check_endpoint(endpoint).is_err(), "{endpoint}");
+            assert!(parse_endpoint(endpoint).is_err(), "{endpoint}");
         }
     }
 }

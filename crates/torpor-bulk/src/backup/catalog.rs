@@ -17,6 +17,9 @@ pub(super) struct Catalog {
     pub feeds: Vec<SavedFeed>,
     /// Those that differ from their defaults.
     pub settings: Vec<Setting>,
+    /// The client's role could not read the settings, so `settings` are those of an earlier catalog, if any.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_settings: bool,
     /// The timeline that followed the latest restart of every node.
     pub restart_id: TimelineId,
 }
@@ -43,11 +46,12 @@ impl Catalog {
             client.get_router().check_history(HistoryPosition::default(), client.get_timeout());
         let (feeds, settings, status) =
             tokio::join!(client.list_feeds(), client.update_settings(Vec::new()), history);
-        let settings = match settings {
-            Err(Error::PermissionDenied(_)) => Vec::new(),
-            result => list_changed_settings(result?),
+        let (settings, lacks_settings) = match settings {
+            Err(Error::PermissionDenied(_)) => (Vec::new(), true),
+            result => (list_changed_settings(result?), false),
         };
-        let mut catalog = Self { feeds: Vec::new(), settings, restart_id: status?.restart_id };
+        let restart_id = status?.restart_id;
+        let mut catalog = Self { feeds: Vec::new(), settings, lacks_settings, restart_id };
         for mut feed in feeds?.into_iter().filter(is_user_feed) {
             // A list omits the keys of initial scans.
             if feed.shards.iter().any(|shard| shard.acknowledged.scan_key.is_some()) {

@@ -8,6 +8,7 @@
 
 mod agent;
 mod bucket;
+mod bucket_transport;
 mod catalog;
 mod changes;
 mod chunk;

@@ -16,6 +16,7 @@ use torpor_client::{
 };
 use torpor_proto::TxnId;
 use torpor_proto::feed::TxnIdPrefix;
+pub(super) use torpor_proto::named_feed::RESTORE_ORIGIN;
 use torpor_proto::named_feed::get_feed_poll_interval;
 use torpor_proto::txn::{ReadSet, TxnHeader};
 
@@ -23,7 +24,6 @@ use super::read_feed_events;
 use super::restore::read_marker_owner;
 use crate::writer::{get_key_range, try_commit};
 
-pub(super) const RESTORE_ORIGIN: &str = "restore";
 /// The ID prefixes of all runs of one restore share this many leading bytes.
 pub(super) const SHARED_ID_BYTES: usize = 4;
 

@@ -1,6 +1,6 @@
 //! Divides the [jobs](super::jobs) of one command among the stores, and repeats those of a failed store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,7 +21,8 @@ use crate::Progress;
 
 /// The chunks that a command handles at once by itself.
 pub(super) const LOCAL_PARALLEL_COUNT: usize = 6;
-const JOB_TIMEOUT: Duration = Duration::from_secs(600);
+/// Only a last resort: a job fails by itself when the cluster or the bucket stops answering.
+const JOB_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// A store with a job must answer one probe in each such interval.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// After a failed job, its store gets others only if no store remains.
@@ -29,6 +30,7 @@ const EXCLUSION_DURATION: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// One store can lose its connection to the bucket, so a job fails only after this many such errors.
 const MAX_STORAGE_ERRORS: usize = 3;
+const SILENCE_MESSAGE: &str = "it does not answer";
 
 #[derive(Clone)]
 pub(super) struct StorePool {
@@ -94,12 +96,21 @@ impl StorePool {
     pub async fn run_job(&self, job: Job, preferred_stores: &[NodeId]) -> Result<JobOutput> {
         let request = self.encode_job(job)?;
         let (mut storage_error_count, mut first_failure_time) = (0, None);
+        let mut silent_stores = BTreeSet::new();
         loop {
-            let (store, _guard) = self.choose_store(preferred_stores)?;
+            let (store, _guard) = self.choose_store(preferred_stores, &silent_stores)?;
             let error = match self.call_store(store, request.clone()).await {
                 Ok(output) => return Ok(output),
                 Err(error) => error,
             };
+            // Each store that hangs takes seconds to detect, which is no outage of the cluster.
+            if is_silence(&error)
+                && silent_stores.insert(store)
+                && silent_stores.len() < self.stores.lock().len()
+            {
+                self.client.get_timestamp().await?;
+                continue;
+            }
             let outage = first_failure_time.get_or_insert_with(Instant::now).elapsed();
             storage_error_count += usize::from(matches!(error, JobError::Storage(_)));
             let should_retry = match error {
@@ -120,13 +131,19 @@ impl StorePool {
         Ok(Request::RunBackupJob { job: serde_json::to_vec(&request)?.into(), is_restore })
     }
 
-    fn choose_store(&self, preferred_stores: &[NodeId]) -> Result<(NodeId, Arc<()>)> {
+    fn choose_store(
+        &self,
+        preferred_stores: &[NodeId],
+        silent_stores: &BTreeSet<NodeId>,
+    ) -> Result<(NodeId, Arc<()>)> {
         let mut stores = self.stores.lock();
         let choice = stores.iter_mut().min_by_key(|(store, state)| {
             let failure_time =
                 state.failure_time.filter(|time| time.elapsed() < EXCLUSION_DURATION);
             let job_count = Arc::strong_count(&state.job_guard);
-            (failure_time, !preferred_stores.contains(store), job_count, state.last_job_time)
+            let (is_silent, is_preferred) =
+                (silent_stores.contains(store), preferred_stores.contains(store));
+            (is_silent, failure_time, !is_preferred, job_count, state.last_job_time)
         });
         let (store, state) = choice.context("the cluster has no store")?;
         state.last_job_time = Some(Instant::now());
@@ -154,13 +171,17 @@ impl StorePool {
                     Err(JobError::Storage(format!("malformed reply: {error}")))
                 }),
             Some(Err(error)) => Err(JobError::Cluster(error)),
-            _ => Err(JobError::Cluster(Error::Unavailable("it does not answer".into()))),
+            _ => Err(JobError::Cluster(Error::Unavailable(SILENCE_MESSAGE.into()))),
         };
         if result.as_ref().is_err_and(|it| matches!(it, JobError::Storage(_)) || is_transient(it)) {
             self.stores.lock().entry(store).or_default().failure_time = Some(Instant::now());
         }
         result
     }
+}
+
+fn is_silence(error: &JobError) -> bool {
+    matches!(error, JobError::Cluster(Error::Unavailable(message)) if message == SILENCE_MESSAGE)
 }
 
 fn is_transient(error: &JobError) -> bool {

@@ -9,6 +9,7 @@ use torpor_bulk::{
     BackupKind, BackupOptions, create_backup, start_continuous_backup, stop_continuous_backup,
 };
 use torpor_client::BulkCommand;
+use torpor_proto::named_feed::RESTORE_MARKER_KEY;
 
 use crate::bulk::{format_amount, show_progress};
 use crate::client_args::ClientArgs;
@@ -58,12 +59,30 @@ pub async fn run(args: Args) -> Result<()> {
             "warning: a restore leaves out feed {name:?}, which has not acknowledged changes that precede this backup"
         ));
     }
+    if summary.lacks_settings {
+        print_notice(
+            "warning: the backup lacks the current settings, which only the `backup` and `admin` roles can read",
+        );
+    }
+    if summary.has_reserved_key {
+        print_notice(format!(
+            "warning: a restore leaves out the key \"{}\", which is reserved",
+            RESTORE_MARKER_KEY.escape_ascii()
+        ));
+    }
+    if summary.is_stalled {
+        print_notice(
+            "warning: the change log had stalled, so the backup lacks the changes after its timestamp",
+        );
+    }
     if args.client.json {
         return print_json(&serde_json::json!({
             "kind": kind,
             "resumed": summary.is_resumed,
             "continuous": summary.is_continuous,
             "omitted_feeds": summary.omitted_feeds,
+            "omitted_settings": summary.lacks_settings,
+            "stalled": summary.is_stalled,
             "ts": summary.timestamp.to_string(),
             "rows": summary.row_count,
             "bytes": summary.byte_count,

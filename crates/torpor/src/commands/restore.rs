@@ -86,6 +86,11 @@ pub async fn run(args: Args) -> Result<()> {
         feeds.insert(name.clone(), state.into());
         warning.inspect(|warning| print_notice(format!("warning: feed {name:?} {warning}")));
     }
+    if summary.lacks_settings {
+        print_notice(
+            "warning: the backup was taken without the `backup` role, so its settings are missing or outdated; check `torpor settings`",
+        );
+    }
     if args.client.json {
         return print_json(&serde_json::json!({
             "ts": summary.timestamp.to_string(),

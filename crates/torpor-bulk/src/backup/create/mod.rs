@@ -1,5 +1,6 @@
 //! Writes a full backup, resumes an interrupted one, or appends the changes since the last one.
 
+mod continuous;
 mod holds;
 mod layer_writer;
 
@@ -16,7 +17,7 @@ use super::RESTORE_MARKER_KEY;
 use super::bucket::Bucket;
 use super::catalog::{Catalog, SavedFeed};
 use super::chunk::{Chunk, check_chunk_sizes};
-use super::log::{continue_log, start_log, stop_log};
+use super::log::start_log;
 use super::manifest::{Cursor, Layer, Manifest, ManifestFile, ManifestReplaced};
 use super::storage::Storage;
 use super::store_pool::verify_chunks;
@@ -55,6 +56,12 @@ pub struct BackupSummary {
     pub file_bytes: u64,
     /// The named feeds that a restore leaves out, because the backup lacks changes that they need.
     pub omitted_feeds: Vec<String>,
+    /// The client's role cannot read the settings.
+    pub lacks_settings: bool,
+    /// An earlier release has let an application put the key of a restore's marker, which no restore writes.
+    pub has_reserved_key: bool,
+    /// The stopped log has not reached the present.
+    pub is_stalled: bool,
 }
 
 impl BackupSummary {
@@ -71,6 +78,9 @@ impl BackupSummary {
             byte_count: sum_chunks(|chunk| chunk.byte_count),
             file_bytes: sum_chunks(|chunk| chunk.file_bytes),
             omitted_feeds: Vec::new(),
+            lacks_settings: false,
+            has_reserved_key: false,
+            is_stalled: false,
         }
     }
 }
@@ -97,7 +107,7 @@ pub async fn create_backup(
     options: BackupOptions,
     progress: &Progress,
 ) -> Result<BackupSummary> {
-    Backup::open(client, location).await?.extend(options, false, progress).await
+    extend_backup(client, location, options, false, progress).await
 }
 
 /// Is [`create_backup`] for an `s3://` location, to which the stores then write every later change.
@@ -108,7 +118,7 @@ pub async fn start_continuous_backup(
     progress: &Progress,
 ) -> Result<BackupSummary> {
     require_bucket(&Storage::open(location)?)?;
-    Backup::open(client, location).await?.extend(options, true, progress).await
+    extend_backup(client, location, options, true, progress).await
 }
 
 /// Ends the change log at `location`: at the present, or where it has stalled.
@@ -117,17 +127,48 @@ pub async fn stop_continuous_backup(
     location: &Path,
     options: BackupOptions,
 ) -> Result<BackupSummary> {
-    let bucket = require_bucket(&Storage::open(location)?)?;
-    let Backup { client, storage, mut file, mut manifest } = Backup::open(client, location).await?;
-    let Some(log) = manifest.layers.last().and_then(|layer| layer.log) else {
-        return Err(invalid_argument(format!("{storage} has no running change log")));
-    };
-    stop_log(&client, &bucket, log, &mut file, &mut manifest).await?;
-    let timestamp = manifest.get_last_layer().timestamp;
-    BackupHolds::new(&client, &storage, &manifest)?
-        .set_later_hold(options.keep_history, timestamp)
-        .await?;
-    Ok(BackupSummary::new(BackupKind::Log, timestamp, &[]))
+    require_bucket(&Storage::open(location)?)?;
+    let client = client.with_overload_wait();
+    check_rights(&client, location, &options).await?;
+    Backup::open(client, location).await?.stop_log(options.keep_history).await
+}
+
+async fn extend_backup(
+    client: &Client,
+    location: &Path,
+    options: BackupOptions,
+    is_continuous: bool,
+    progress: &Progress,
+) -> Result<BackupSummary> {
+    let client = client.with_overload_wait();
+    check_rights(&client, location, &options).await?;
+    let marker = client.get(RESTORE_MARKER_KEY).await?;
+    if marker.as_ref().is_some_and(|row| is_restore_marker(&row.value)) {
+        return Err(invalid_argument("a restore into this cluster is incomplete; finish it first"));
+    }
+    let backup = Backup::open(client, location).await?;
+    let summary = backup.extend(options, is_continuous, progress).await?;
+    Ok(BackupSummary { has_reserved_key: marker.is_some(), ..summary })
+}
+
+/// Fails before anything has changed if a later step would be denied.
+async fn check_rights(client: &Client, location: &Path, options: &BackupOptions) -> Result<()> {
+    if Storage::open(location)?.get_bucket().is_none() && options.keep_history.is_none() {
+        return Ok(());
+    }
+    // Reading the settings needs the same role, and has no effect.
+    match client.update_settings(Vec::new()).await {
+        Err(Error::PermissionDenied(cause)) => Err(Error::PermissionDenied(format!(
+            "a backup to a bucket or with --keep-history needs the backup role: {cause}"
+        ))
+        .into()),
+        result => Ok(result.map(drop)?),
+    }
+}
+
+/// The marker of every release is a JSON object with this field.
+fn is_restore_marker(value: &[u8]) -> bool {
+    serde_json::from_slice(value).is_ok_and(|it: serde_json::Value| it["backup_id"].is_string())
 }
 
 fn require_bucket(storage: &Storage) -> Result<Bucket> {
@@ -148,13 +189,7 @@ struct Backup {
 }
 
 impl Backup {
-    async fn open(client: &Client, location: &Path) -> Result<Self> {
-        let client = client.with_overload_wait();
-        if client.get(RESTORE_MARKER_KEY).await?.is_some() {
-            return Err(invalid_argument(
-                "a restore into this cluster is incomplete; finish it first",
-            ));
-        }
+    async fn open(client: Client, location: &Path) -> Result<Self> {
         let storage = Storage::open_for_writing(location).await?;
         let (file, manifest) = ManifestFile::load(&storage).await?;
         let cluster_id = client.get_topology().cluster.to_string();
@@ -184,7 +219,13 @@ impl Backup {
         let hold = holds.create_run_hold(options.keep_history.filter(|_| is_full));
         let mut log = self.manifest.layers.last().and_then(Layer::get_running_log);
         let mut summary = match log {
-            Some(log) => BackupSummary::new(BackupKind::Log, log.start_ts, &[]),
+            Some(log) => {
+                require_bucket(&self.storage)?;
+                self.check_files(progress).await?;
+                let omitted_feeds = self.list_omitted_feeds(&Catalog::read(&self.client).await?);
+                let summary = BackupSummary::new(BackupKind::Log, log.start_ts, &[]);
+                BackupSummary { omitted_feeds, ..summary }
+            }
             None => self.write_layers(&hold, progress).await?,
         };
         if is_continuous && log.is_none() {
@@ -194,13 +235,13 @@ impl Backup {
         let mut later_lease = options.keep_history;
         if let Some(log) = log {
             progress.start_stage("Waiting for the change log", None);
-            let (bucket, max_hold) = (require_bucket(&self.storage)?, options.keep_history);
-            let end_ts = continue_log(&self.client, &bucket, log, max_hold).await;
-            (summary.timestamp, summary.is_continuous) = (end_ts.map_err(explain_error)?, true);
+            summary.timestamp = self.continue_log(log, options.keep_history).await?;
+            summary.is_continuous = true;
             // The log's feed replaces that hold.
             later_lease = Some(Duration::ZERO);
         }
         holds.set_later_hold(later_lease, summary.timestamp).await?;
+        self.drop_feeds_of_ended_logs().await?;
         hold.release_history().await;
         Ok(summary)
     }
@@ -222,12 +263,9 @@ impl Backup {
             Some(Cursor::Timestamp(start_ts)) => (BackupKind::Incremental, start_ts),
             _ => (BackupKind::Full, layers[first_index].timestamp),
         };
-        let old_chunks = Vec::from_iter(self.manifest.list_chunks().cloned());
-        let old_chunk_count = old_chunks.len();
+        let old_chunk_count = self.manifest.list_chunks().count();
         let write = async {
-            let failure =
-                "this directory cannot be restored; repair it, or back up to a new directory";
-            self.check_chunks(old_chunks, progress).await.context(failure)?;
+            self.check_files(progress).await?;
             for layer_index in first_index..self.manifest.layers.len() {
                 LayerWriter::new(self, layer_index)
                     .write_layer(progress)
@@ -246,17 +284,24 @@ impl Backup {
             return Err(error);
         }
         let (layers, last) = (&self.manifest.layers, self.manifest.get_last_layer());
+        let catalog = last.catalog.clone().unwrap_or_default();
+        Ok(BackupSummary {
+            is_resumed,
+            omitted_feeds: self.list_omitted_feeds(&catalog),
+            lacks_settings: catalog.lacks_settings,
+            ..BackupSummary::new(kind, last.timestamp, &layers[first_index..])
+        })
+    }
+
+    fn list_omitted_feeds(&self, catalog: &Catalog) -> Vec<String> {
         let min_ts = self.manifest.get_first_txn_ts();
-        let feeds = last.catalog.iter().flat_map(|catalog| &catalog.feeds);
-        let omitted_feeds =
-            feeds.filter(|it| it.get_min_ts() < min_ts).map(|it| it.name.clone()).collect();
-        let summary = BackupSummary::new(kind, last.timestamp, &layers[first_index..]);
-        Ok(BackupSummary { is_resumed, omitted_feeds, ..summary })
+        let feeds = catalog.feeds.iter().filter(|feed| feed.get_min_ts() < min_ts);
+        feeds.map(|feed| feed.name.clone()).collect()
     }
 
     /// Verifies that this cluster continues the backup, and makes its last layer incomplete.
     async fn begin_layer(&mut self, is_resumed: bool) -> Result<()> {
-        let Self { client, manifest, .. } = self;
+        let Self { client, storage, manifest, .. } = self;
         let (cluster, timestamp) = (client.get_topology().cluster, client.get_timestamp().await?);
         let (checkpoint, cursor) = match manifest.layers.last() {
             Some(layer) => (layer.build_checkpoint(cluster)?, Cursor::Timestamp(layer.timestamp)),
@@ -270,11 +315,18 @@ impl Backup {
             result => result?,
         };
         if !is_resumed {
-            let catalog = Some(Catalog::read(client).await?);
+            let mut catalog = Catalog::read(client).await?;
+            if let Some(layer) = manifest.layers.last().filter(|_| catalog.lacks_settings) {
+                let previous = match layer.log.filter(|log| log.start_ts < layer.timestamp) {
+                    Some(log) => log.read_catalog(storage, layer.timestamp).await?,
+                    None => manifest.layers.iter().rev().find_map(|it| it.catalog.clone()),
+                };
+                catalog.settings = previous.unwrap_or_default().settings;
+            }
             manifest.layers.push(Layer {
                 timestamp,
                 cursor: Some(cursor),
-                catalog,
+                catalog: Some(catalog),
                 ..Layer::default()
             });
         }
@@ -304,6 +356,26 @@ impl Backup {
                 return self.manifest.layers.insert(0, snapshot);
             }
         }
+    }
+
+    /// Fails if a restore would miss a file.
+    async fn check_files(&mut self, progress: &Progress) -> Result<()> {
+        let check = async {
+            self.check_chunks(self.manifest.list_chunks().cloned().collect(), progress).await?;
+            for layer in &mut self.manifest.layers {
+                let Some(log) = &mut layer.log else { continue };
+                progress.start_stage("Verifying the change log", None);
+                let end_ts = match layer.cursor {
+                    Some(_) => log.read_end(&self.storage).await?.timestamp,
+                    None => layer.timestamp,
+                };
+                log.check_segments(&self.storage, end_ts).await?;
+            }
+            anyhow::Ok(())
+        };
+        check
+            .await
+            .context("this directory cannot be restored; repair it, or back up to a new directory")
     }
 
     /// A bucket detects damage by itself, and reading all of it would make each increment cost a full backup.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use torpor_client::{
     Checkpoint, Client, CreateFeedOptions, Error, FeedDefinition, HistoryPosition, KeyRange,
-    NodeRole, ShardBy, TimelineId, Timestamp,
+    NamedFeed, NodeRole, ShardBy, TimelineId, Timestamp,
 };
 use torpor_proto::named_feed::{CHANGE_LOG_NAME_PREFIX, FeedPurpose, MAX_SHARDS};
 
@@ -16,38 +16,16 @@ use crate::backup::bucket::Bucket;
 use crate::backup::chunk::compute_sha256;
 use crate::backup::manifest::{Cursor, Layer, Manifest, ManifestFile};
 use crate::backup::storage::Storage;
+use crate::hold::HistoryHold;
 
 const STORES_PER_SHARD: usize = 8;
 /// For how long the cluster keeps the changes that a log cannot write, unless the backup says otherwise.
-const DEFAULT_MAX_HOLD: Duration = Duration::from_secs(24 * 3600);
+pub const DEFAULT_MAX_HOLD: Duration = Duration::from_secs(24 * 3600);
 /// The further time in which a store notices a shard without a writer, and writes a segment.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-
-impl ChangeLog {
-    fn get_feed_name(self, bucket: &Bucket) -> String {
-        let identity = format!("{} {}", self.start_ts, bucket.get_url());
-        format!("{CHANGE_LOG_NAME_PREFIX}{}", &compute_sha256(identity.as_bytes())[..16])
-    }
-
-    /// Returns the end once that is above `min_ts`, or has stopped advancing.
-    async fn wait_for_end(
-        self,
-        client: &Client,
-        storage: &Storage,
-        min_ts: Timestamp,
-    ) -> Result<HistoryPosition> {
-        let (mut end, mut change_time) = (self.read_end(storage).await?, Instant::now());
-        let timeout = client.get_timeout().saturating_add(TAKEOVER_TIMEOUT);
-        while end.timestamp <= min_ts && change_time.elapsed() < timeout {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            if std::mem::replace(&mut end, self.read_end(storage).await?) != end {
-                change_time = Instant::now();
-            }
-        }
-        Ok(end)
-    }
-}
+/// A feed's `max_hold` includes the age of its start. One that exceeds the requested duration by less is kept.
+const MAX_HOLD_SURPLUS: Duration = Duration::from_secs(60);
 
 /// Refuses a log that this cluster cannot continue. Returns the current timeline.
 pub(super) async fn verify_ends(
@@ -67,7 +45,7 @@ pub(super) async fn verify_ends(
     Ok(try_join_all(ends.iter().map(verify_end)).await?.into_iter().min().unwrap_or_default())
 }
 
-/// Adds a log behind the last layer, which is complete. It runs after [`continue_log`].
+/// Adds a log behind the last layer, which is complete. It runs after [`LogControl::continue_log`].
 pub async fn start_log(
     client: &Client,
     bucket: &Bucket,
@@ -77,7 +55,7 @@ pub async fn start_log(
     let start = manifest.get_last_layer().get_position();
     let store_count = client.get_topology().list_nodes(NodeRole::Store).count();
     let shard_count = MAX_SHARDS.min(store_count.div_ceil(STORES_PER_SHARD) as u32);
-    let log = ChangeLog { start_ts: start.timestamp, shard_count };
+    let log = ChangeLog::new(start.timestamp, shard_count);
     for shard_index in 0..shard_count {
         let head = Segment::create_head(log.get_head_name(shard_index), start);
         bucket.replace_object(&head.name, head.encode_file()?, None).await?;
@@ -90,64 +68,109 @@ pub async fn start_log(
     Ok(log)
 }
 
-/// Creates the feed of a running log if that is missing or has failed, and waits until the log has passed
-/// the present. Returns its end.
-pub async fn continue_log(
-    client: &Client,
-    bucket: &Bucket,
+/// A log, and the named feed from which the stores write it.
+pub struct LogControl {
+    client: Client,
+    url: String,
+    storage: Storage,
     log: ChangeLog,
-    max_hold: Option<Duration>,
-) -> Result<Timestamp> {
-    let (storage, name) = (Storage::Bucket(bucket.clone()), log.get_feed_name(bucket));
-    let ends = log.read_ends(&storage).await?;
-    verify_ends(client, &ends).await?;
-    let now_ts = client.get_timestamp().await?;
-    let mut feed = client.list_feeds().await?.into_iter().find(|feed| feed.name == name);
-    if feed.take_if(|feed| feed.shards.iter().any(|shard| shard.failed_ts.is_some())).is_some() {
-        client.drop_feed(&name).await?;
+    feed_name: String,
+}
+
+impl LogControl {
+    pub fn new(client: &Client, bucket: Bucket, log: ChangeLog) -> Self {
+        let url = bucket.get_url().to_owned();
+        let identity = compute_sha256(format!("{} {url}", log.start_ts).as_bytes());
+        let feed_name = format!("{CHANGE_LOG_NAME_PREFIX}{}", &identity[..16]);
+        Self { client: client.clone(), url, storage: Storage::Bucket(bucket), log, feed_name }
     }
-    if feed.is_none() {
-        let start_ts = ends.iter().map(|end| end.timestamp).min().unwrap_or_default();
-        let age =
-            Duration::from_millis(now_ts.physical_ms().saturating_sub(start_ts.physical_ms()));
+
+    pub async fn find_feed(&self) -> Result<Option<NamedFeed>> {
+        Ok(self.client.list_feeds().await?.into_iter().find(|feed| feed.name == self.feed_name))
+    }
+
+    /// Succeeds if the feed is absent, also if another command has just dropped it.
+    pub async fn drop_feed(&self) -> Result<()> {
+        if self.find_feed().await?.is_some()
+            && let Err(error) = self.client.drop_feed(&self.feed_name).await
+            && self.find_feed().await?.is_some()
+        {
+            return Err(error.into());
+        }
+        Ok(())
+    }
+
+    /// Creates the feed if that is missing or has failed, waits until the log has passed the present, and then
+    /// applies `max_hold`. Returns the log's end.
+    pub async fn continue_log(&self, max_hold: Option<Duration>) -> Result<Timestamp> {
+        let max_hold = max_hold.map(|duration| duration.max(TAKEOVER_TIMEOUT));
+        let ends = self.log.read_ends(&self.storage).await?;
+        verify_ends(&self.client, &ends).await?;
+        let now_ts = self.client.get_timestamp().await?;
+        let feed = self.find_feed().await?;
+        let old_max_hold = feed.as_ref().and_then(|feed| feed.definition.max_hold);
+        let is_working =
+            feed.is_some_and(|feed| feed.shards.iter().all(|shard| shard.failed_ts.is_none()));
+        if !is_working {
+            let start_ts = ends.iter().map(|end| end.timestamp).min().unwrap_or_default();
+            self.replace_feed(start_ts, max_hold.or(old_max_hold).unwrap_or(DEFAULT_MAX_HOLD))
+                .await?;
+        }
+        let end_ts = self.wait_for_end(now_ts).await?.timestamp;
+        (end_ts > now_ts).then_some(()).context(Error::Unavailable(format!(
+            "the change log stays at timestamp {end_ts}; the stores keep trying, and log the cause"
+        )))?;
+        if let (true, Some(new), Some(old)) = (is_working, max_hold, old_max_hold)
+            && old.checked_sub(new).is_none_or(|surplus| surplus > MAX_HOLD_SURPLUS)
+        {
+            self.replace_feed(end_ts, new).await?;
+        }
+        Ok(end_ts)
+    }
+
+    /// A feed's definition cannot change. A hold keeps the history between the two feeds, also after an interruption.
+    async fn replace_feed(&self, start_ts: Timestamp, max_hold: Duration) -> Result<()> {
+        let owner = self.feed_name.replace(CHANGE_LOG_NAME_PREFIX, "log-");
+        let hold = HistoryHold::new(&self.client, &owner, max_hold);
+        if self.find_feed().await?.is_some() {
+            hold.renew_lease(start_ts).await?;
+            self.drop_feed().await?;
+        }
+        let now_ms = self.client.get_timestamp().await?.physical_ms();
+        let age = Duration::from_millis(now_ms.saturating_sub(start_ts.physical_ms()));
+        let purpose = FeedPurpose::ChangeLog { url: self.url.clone(), start_ts: self.log.start_ts };
         let definition = FeedDefinition {
-            shard_count: log.shard_count,
+            shard_count: self.log.shard_count,
             shard_by: Some(ShardBy::Transaction),
-            max_hold: Some(age + max_hold.unwrap_or(DEFAULT_MAX_HOLD).max(TAKEOVER_TIMEOUT)),
-            purpose: Some(FeedPurpose::ChangeLog {
-                url: bucket.get_url().into(),
-                start_ts: log.start_ts,
-            }),
+            max_hold: Some(age.saturating_add(max_hold)),
+            purpose: Some(purpose),
             ..FeedDefinition::default()
         };
         let options =
             CreateFeedOptions { definition, start_ts: Some(start_ts), allows_existing: true };
-        client.create_feed(&name, options).await?;
+        self.client.create_feed(&self.feed_name, options).await?;
+        hold.release_history().await;
+        Ok(())
     }
-    let end_ts = log.wait_for_end(client, &storage, now_ts).await?.timestamp;
-    (end_ts > now_ts).then_some(end_ts).context(Error::Unavailable(format!(
-        "the change log stays at timestamp {end_ts}; the stores keep trying, and log the cause"
-    )))
-}
 
-/// Completes the last layer, which is `log`, at the present, or where it ends if it cannot advance.
-pub async fn stop_log(
-    client: &Client,
-    bucket: &Bucket,
-    log: ChangeLog,
-    file: &mut ManifestFile,
-    manifest: &mut Manifest,
-) -> Result<()> {
-    let (storage, name) = (Storage::Bucket(bucket.clone()), log.get_feed_name(bucket));
-    let has_feed = client.list_feeds().await?.iter().any(|feed| feed.name == name);
-    let layer = manifest.get_last_layer_mut();
-    if layer.cursor.take().is_some() {
-        let min_ts = if has_feed { client.get_timestamp().await? } else { Timestamp::ZERO };
-        layer.set_position(log.wait_for_end(client, &storage, min_ts).await?);
-        file.save(manifest).await?;
+    /// Returns the end once that is above `min_ts`, or has stopped advancing.
+    pub async fn wait_for_end(&self, min_ts: Timestamp) -> Result<HistoryPosition> {
+        let (mut end, mut change_time) = (self.log.read_end(&self.storage).await?, Instant::now());
+        let timeout = self.client.get_timeout().saturating_add(TAKEOVER_TIMEOUT);
+        while end.timestamp <= min_ts && change_time.elapsed() < timeout {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            if std::mem::replace(&mut end, self.log.read_end(&self.storage).await?) != end {
+                change_time = Instant::now();
+            }
+        }
+        Ok(end)
     }
-    if has_feed {
-        client.drop_feed(&name).await?;
+
+    /// Returns whether the cluster has the changes after `end`.
+    pub async fn can_continue(&self, end: HistoryPosition) -> Result<bool> {
+        match verify_ends(&self.client, &[end]).await {
+            Err(Error::InvalidArgument(_) | Error::TooOld(_) | Error::Gap(_)) => Ok(false),
+            result => Ok(result.map(|_| true)?),
+        }
     }
-    Ok(())
 }

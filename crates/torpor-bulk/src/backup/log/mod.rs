@@ -4,16 +4,19 @@
 //! [segments](segment), each of which is named by its start and is created only if absent. So two writers
 //! can never fork it, and the bucket alone says where it continues.
 
+mod check;
 mod control;
 mod reader;
 mod segment;
+mod takeover;
 mod writer;
 
 use serde::{Deserialize, Serialize};
 use torpor_client::Timestamp;
 
-pub(super) use self::control::{continue_log, start_log, stop_log};
-pub(super) use self::writer::{find_neglected_log, take_over_shard};
+use self::check::CheckedSegments;
+pub(super) use self::control::{DEFAULT_MAX_HOLD, LogControl, start_log};
+pub(super) use self::takeover::{LogWriters, find_neglected_log};
 use super::json::decimal;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -22,9 +25,15 @@ pub(super) struct ChangeLog {
     #[serde(with = "decimal")]
     pub start_ts: Timestamp,
     pub shard_count: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    checked: Option<CheckedSegments>,
 }
 
 impl ChangeLog {
+    fn new(start_ts: Timestamp, shard_count: u32) -> Self {
+        Self { start_ts, shard_count, checked: None }
+    }
+
     fn get_shard_directory(self, shard_index: u32) -> String {
         format!("log-{}/{shard_index}", self.start_ts)
     }

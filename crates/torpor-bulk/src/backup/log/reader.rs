@@ -89,18 +89,47 @@ impl ChangeLog {
     }
 
     /// Returns the starts of the segments that should cover `(from_ts, to_ts]`, at least one.
-    async fn list_segments(
+    pub(super) async fn list_segments(
         self,
         storage: &Storage,
         shard_index: u32,
         from_ts: Timestamp,
         to_ts: Timestamp,
     ) -> Result<Vec<Timestamp>> {
-        let names = storage.list_files(&self.get_shard_directory(shard_index)).await?.into_keys();
-        let starts = names.filter_map(|name| name.parse().ok()).map(Timestamp);
+        let starts = self.list_segment_files(storage, shard_index).await?.map(|file| file.0);
         let mut starts = Vec::from_iter(starts.filter(|it| self.start_ts < *it && *it < to_ts));
         starts.insert(0, self.start_ts);
         Ok(starts.split_off(starts.partition_point(|it| *it <= from_ts).saturating_sub(1)))
+    }
+
+    /// Yields the start and the size of each segment, in order.
+    pub(super) async fn list_segment_files(
+        self,
+        storage: &Storage,
+        shard_index: u32,
+    ) -> Result<impl Iterator<Item = (Timestamp, u64)> + use<>> {
+        let files = storage.list_files(&self.get_shard_directory(shard_index)).await?.into_iter();
+        Ok(files.filter_map(|(name, size)| Some((Timestamp(name.parse().ok()?), size))))
+    }
+
+    /// Fails if the segment is missing, or ends below `min_end_ts`, where the next one that exists starts.
+    pub(super) async fn read_linked_segment(
+        self,
+        storage: &Storage,
+        shard_index: u32,
+        from_ts: Timestamp,
+        min_end_ts: Timestamp,
+    ) -> Result<Segment> {
+        let missing_ts =
+            match Segment::find(storage, &self.get_segment_name(shard_index, from_ts)).await? {
+                Some(segment) if segment.end.timestamp >= min_end_ts => return Ok(segment),
+                segment => segment.map_or(from_ts, |it| it.end.timestamp),
+            };
+        Err(anyhow!(
+            "it is missing, as the last segments are in a copy of a running log; `restore --until \
+             {missing_ts}` restores what precedes it"
+        )
+        .context(storage.describe_damage(&self.get_segment_name(shard_index, missing_ts))))
     }
 
     fn read_segments(
@@ -114,14 +143,8 @@ impl ChangeLog {
         let spawn_read = move |(from_ts, min_end_ts): (Timestamp, Timestamp)| {
             let storage = storage.clone();
             AbortOnDropHandle::new(tokio::spawn(async move {
-                let name = self.get_segment_name(shard_index, from_ts);
-                let Segment { end, frame, .. } = Segment::read(&storage, &name).await?;
-                if end.timestamp < min_end_ts {
-                    let next_name = self.get_segment_name(shard_index, end.timestamp);
-                    return Err(
-                        anyhow!("it is missing").context(storage.describe_damage(&next_name))
-                    );
-                }
+                let Segment { name, end, frame, .. } =
+                    self.read_linked_segment(&storage, shard_index, from_ts, min_end_ts).await?;
                 let txns = decode_txns(&frame).with_context(|| storage.describe_damage(&name))?;
                 Ok(ChangeBatch { txns, covered_ts: end.timestamp })
             }))
@@ -170,7 +193,7 @@ mod tests {
     async fn shards_are_merged_in_commit_order_and_any_missing_segment_is_an_error() {
         let directory = tempfile::tempdir().unwrap();
         let storage = Storage::open(directory.path()).unwrap();
-        let log = ChangeLog { start_ts: Timestamp(10), shard_count: 2 };
+        let log = ChangeLog::new(Timestamp(10), 2);
         let shards = [[10, 13, 24, 30], [10, 19, 20, 27]];
         for (shard_index, bounds) in (0..).zip(&shards) {
             write_shard(&storage, log, shard_index, bounds).await;
@@ -194,7 +217,11 @@ mod tests {
                 let name = log.get_segment_name(shard_index, Timestamp(*from_ts));
                 std::fs::remove_file(directory.path().join(&name)).unwrap();
                 assert_eq!(log.read_end(&storage).await.unwrap().timestamp, Timestamp(27));
-                assert!(read_timestamps(10, 27).await.unwrap_err().to_string().ends_with(&name));
+                let error = read_timestamps(10, 27).await.unwrap_err();
+                assert!(error.to_string().ends_with(&name));
+                assert!(format!("{error:#}").contains(&format!("--until {from_ts}`")), "{error:#}");
+                assert!(*from_ts == 10 || read_timestamps(10, *from_ts).await.is_ok());
+                assert!({ log }.check_segments(&storage, Timestamp(27)).await.is_err());
                 write_shard(&storage, log, shard_index, bounds).await;
             }
         }

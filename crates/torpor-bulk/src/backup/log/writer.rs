@@ -1,20 +1,21 @@
-//! How a store finds a shard of a change log that nobody writes, and continues it.
+//! Writes one shard of a change log, for as long as that makes progress.
 
-use std::time::{Duration, Instant};
+use std::pin::pin;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
-use rand::seq::IteratorRandom;
+use anyhow::{Context, Result, anyhow};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout, timeout_at};
 use torpor_client::{
-    Client, Error, FeedEvent, FeedOptions, FeedStart, HistoryPosition, NamedFeed, NamedShard,
-    Timestamp,
+    Client, Error, Feed, FeedEvent, FeedOptions, FeedStart, HistoryPosition, NamedShard, Timestamp,
 };
-use torpor_proto::named_feed::{FeedPurpose, ShardState};
 
 use super::ChangeLog;
 use super::control::verify_ends;
 use super::segment::Segment;
 use crate::backup::bucket::Bucket;
-use crate::backup::catalog::{Catalog, read_feed_state};
+use crate::backup::bucket_transport::MIN_BYTES_PER_SECOND;
+use crate::backup::catalog::Catalog;
 use crate::backup::records::RecordEncoder;
 use crate::backup::storage::Storage;
 
@@ -22,65 +23,40 @@ use crate::backup::storage::Storage;
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(2);
 /// A segment ends at the first resolved timestamp after this size.
 const SEGMENT_BYTES: usize = 16 << 20;
-/// A shard that is this far behind is taken over, unless its consumer has reported within this time.
-const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
+/// After an upload that has used up the interval, the writer reads what has arrived meanwhile for this long.
+const MIN_READ_DURATION: Duration = Duration::from_millis(250);
+const MIN_FEED_TIMEOUT: Duration = Duration::from_secs(8);
+const MIN_APPEND_TIMEOUT: Duration = Duration::from_secs(5);
+/// An append that has given its shard up is canceled after this many timeouts, and the time for its bytes.
+const APPEND_CANCELLATION_FACTOR: u32 = 3;
 
-fn is_neglected(shard: &ShardState, reported_ts: Timestamp, now_ts: Timestamp) -> bool {
-    let active_ts = shard.acknowledged.timestamp.max(shard.session).max(reported_ts);
-    shard.failed_ts.is_none()
-        && (!shard.is_attached || active_ts.saturating_add(TAKEOVER_DELAY) < now_ts)
+/// At least twice the latest duration of each step for one shard, so that a step that is slow at every store still completes.
+#[derive(Default)]
+pub(super) struct StallTimeouts {
+    feed: Mutex<Duration>,
+    append: Mutex<Duration>,
 }
 
-/// Returns the name and the URL of a log that may have a shard without a writer.
-pub fn find_neglected_log(feeds: &[NamedFeed], now_ts: Timestamp) -> Option<(String, String)> {
-    let logs = feeds.iter().filter_map(|feed| {
-        let Some(FeedPurpose::ChangeLog { url, .. }) = &feed.definition.purpose else {
-            return None;
-        };
-        (feed.shards.iter().any(|shard| is_neglected(shard, Timestamp::ZERO, now_ts)))
-            .then(|| (feed.name.clone(), url.clone()))
-    });
-    logs.choose(&mut rand::rng())
-}
-
-/// Writes one shard of the feed `name` that has no writer, if there is one, until another store takes it.
-pub async fn take_over_shard(client: &Client, bucket: Bucket, name: &str) -> Result<()> {
-    let now_ts = client.get_timestamp().await?;
-    let (feed, reports) = read_feed_state(client, name).await?;
-    let Some(FeedPurpose::ChangeLog { start_ts, .. }) = feed.definition.purpose else {
-        return Ok(());
-    };
-    let shards = (0..).zip(feed.shards.iter().zip(reports)).filter(|(_, (shard, report))| {
-        is_neglected(shard, report.map_or(Timestamp::ZERO, |report| report.reported_ts), now_ts)
-    });
-    let Some((shard_index, _)) = shards.choose(&mut rand::rng()) else { return Ok(()) };
-    let log = ChangeLog { start_ts, shard_count: feed.definition.shard_count };
-    let writer = ShardWriter { client, bucket, feed_name: name, log, shard_index };
-    let result = writer.write_segments().await;
-    let is_fenced = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Fenced(_)));
-    if result.as_ref().is_err_and(|error| !is_fenced(error))
-        && client.list_feeds().await?.iter().any(|feed| feed.name == name)
-    {
-        return result;
-    }
-    Ok(())
-}
-
-struct ShardWriter<'a> {
-    client: &'a Client,
-    bucket: Bucket,
-    feed_name: &'a str,
-    log: ChangeLog,
-    shard_index: u32,
+pub(super) struct ShardWriter<'a> {
+    pub client: &'a Client,
+    pub bucket: Bucket,
+    pub feed_name: &'a str,
+    pub log: ChangeLog,
+    pub shard_index: u32,
+    pub timeouts: &'a StallTimeouts,
 }
 
 impl ShardWriter<'_> {
-    async fn write_segments(&self) -> Result<()> {
-        let Self { client, feed_name, log, shard_index, .. } = *self;
+    pub async fn read_verified_end(&self) -> Result<HistoryPosition> {
         // No shard may continue once another one holds a history that a rollback has abandoned.
-        let ends = log.read_ends(&Storage::Bucket(self.bucket.clone())).await?;
-        let timeline = verify_ends(client, &ends).await?;
-        let mut end = HistoryPosition { timeline, ..ends[shard_index as usize] };
+        let ends = self.log.read_ends(&Storage::Bucket(self.bucket.clone())).await?;
+        let timeline = verify_ends(self.client, &ends).await?;
+        Ok(HistoryPosition { timeline, ..ends[self.shard_index as usize] })
+    }
+
+    /// Returns `Ok` after a segment that was so slow that the writer has given the shard up.
+    pub async fn write_segments(&self, mut end: HistoryPosition) -> Result<()> {
+        let Self { client, feed_name, shard_index, .. } = *self;
         let options = FeedOptions {
             start: FeedStart::After(end.timestamp),
             named: Some(NamedShard { name: feed_name.into(), shard_index: Some(shard_index) }),
@@ -90,7 +66,7 @@ impl ShardWriter<'_> {
         tracing::info!(url = self.bucket.get_url(), shard_index, "writing a change log");
         let (mut encoder, mut due_time) = (RecordEncoder::new()?, Instant::now());
         loop {
-            for event in feed.read_events().await? {
+            for event in self.read_events(&mut feed).await? {
                 match event {
                     FeedEvent::Txn(txn) => encoder.add_txn(&txn)?,
                     FeedEvent::Resolved(timestamp)
@@ -99,14 +75,60 @@ impl ShardWriter<'_> {
                                 || Instant::now() >= due_time) =>
                     {
                         let records = std::mem::replace(&mut encoder, RecordEncoder::new()?);
-                        due_time = Instant::now() + SEGMENT_INTERVAL;
-                        end = self.append_segment(end, timestamp, records).await?;
+                        let start_time = Instant::now();
+                        let Some(result) =
+                            self.append_in_time(feed, end, timestamp, records).await?
+                        else {
+                            return Ok(());
+                        };
+                        (feed, end) = result;
                         client.acknowledge_feed(feed_name, &feed.get_checkpoint(timestamp)).await?;
+                        due_time =
+                            (start_time + SEGMENT_INTERVAL).max(Instant::now() + MIN_READ_DURATION);
                     }
                     _ => {}
                 }
             }
         }
+    }
+
+    /// Fails if the feed stalls, as it does at a store that is cut off from the others.
+    async fn read_events(&self, feed: &mut Feed) -> Result<Vec<FeedEvent>> {
+        let (start_time, limit) =
+            (Instant::now(), MIN_FEED_TIMEOUT.max(*self.timeouts.feed.lock()));
+        let events = timeout(limit, feed.read_events()).await;
+        // One quick read does not show that the next will be, so the timeout shrinks only as time passes.
+        let elapsed = start_time.elapsed();
+        *self.timeouts.feed.lock() = limit.saturating_sub(elapsed).max(2 * elapsed);
+        Ok(events.map_err(|_| anyhow!("its feed has not advanced for {limit:.0?}"))??)
+    }
+
+    /// Returns `feed` and the new end. If the append is late, it drops `feed` instead, whose reports keep the other
+    /// stores from taking over. The upload continues meanwhile, and the first segment to arrive counts.
+    async fn append_in_time(
+        &self,
+        feed: Feed,
+        start: HistoryPosition,
+        timestamp: Timestamp,
+        records: RecordEncoder,
+    ) -> Result<Option<(Feed, HistoryPosition)>> {
+        let (start_time, limit) =
+            (Instant::now(), MIN_APPEND_TIMEOUT.max(*self.timeouts.append.lock()));
+        let transfer_time =
+            Duration::from_secs_f64(records.record_bytes as f64 / MIN_BYTES_PER_SECOND);
+        let mut append = pin!(self.append_segment(start, timestamp, records));
+        let result = match timeout(limit, &mut append).await {
+            Ok(result) => result.map(|end| Some((feed, end))),
+            Err(_) => {
+                drop(feed);
+                let limit = limit * APPEND_CANCELLATION_FACTOR + transfer_time;
+                let result = timeout_at(start_time + limit, append).await;
+                let stall = |_| Err(anyhow!("a segment has not been written in {limit:.0?}"));
+                result.unwrap_or_else(stall).map(|_| None)
+            }
+        };
+        *self.timeouts.append.lock() = 2 * start_time.elapsed();
+        result
     }
 
     /// Returns the new end of the shard.

@@ -73,6 +73,8 @@ pub struct RestoreSummary {
     pub byte_count: u64,
     /// The backup's named feeds.
     pub feeds: Vec<(String, FeedOutcome)>,
+    /// The role that took the backup could not read the settings.
+    pub lacks_settings: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -37,6 +37,10 @@ impl RestorePlan {
             (last.timestamp, last.cursor) = (log.read_end(&storage).await?.timestamp, None);
         }
         let timestamp = choose_timestamp(&storage, &manifest.layers, options)?;
+        // A snapshot that was moved back for a feed shares the catalog of the next layer.
+        if let [snapshot @ Layer { catalog: None, .. }, next, ..] = &mut manifest.layers[..] {
+            snapshot.catalog.clone_from(&next.catalog);
+        }
         manifest
             .layers
             .truncate(manifest.layers.partition_point(|it| it.timestamp < timestamp) + 1);
@@ -145,6 +149,7 @@ impl RestorePlan {
             row_count: chunks.iter().map(|chunk| chunk.row_count).sum(),
             byte_count: chunks.iter().map(|chunk| chunk.byte_count).sum(),
             feeds: self.feed_outcomes.clone(),
+            lacks_settings: self.catalog.lacks_settings,
         }
     }
 }
