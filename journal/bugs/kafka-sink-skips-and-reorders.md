@@ -24,7 +24,13 @@ What divides no batch is to pause the partition, queue records within `batch.siz
 consumers, hence one `unsafe` call. Resuming wakes no thread, so a `flush` follows. While the client has no metadata of the topic, records wait in another
 queue, and move one by one. So a partition that has had no acknowledgement for a second first gets a single record.
 
-**Cost.** A partition gets one batch of 256 KiB in each round trip, where librdkafka sent up to five.
+**Cost.** A partition gets one batch of 256 KiB in each round trip, where librdkafka sent up to five. A backlog of 500,000 changes of 100 bytes, to a mock with
+responses after 2 ms, on four cores of a machine at a load average of 165, three alternating runs each:
+
+| Partitions | 0.3.0 | Now | CPU time, 0.3.0 and now |
+| --- | --- | --- | --- |
+| 1 | 2.8 to 3.2 s | 4.1 to 4.6 s | 2.0 to 2.6 s, 1.5 to 1.8 s |
+| 12 | 2.0 to 2.3 s | 2.8 to 3.2 s | 1.4 to 1.5 s, 1.6 to 1.8 s |
 
 **Tests.** `tests/processes/kafka/sink_keeps_order_at_forgetful_broker.py`, `sink_stops_only_at_refused_record.py`, and
 `properties_can_have_comments_and_cannot_weaken_the_guarantees`. Their mock has Kafka's rule. Apache Kafka itself has not been run.
