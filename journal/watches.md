@@ -25,7 +25,7 @@ The feed is unchanged. New prefixes start a small ordered feed, at most twice a 
 log-structured tree: at once if their sizes are similar, and otherwise after 1 ms for each prefix of the larger. A feed has at most
 10,000 ranges, so 100,000 prefixes need ten or more.
 
-A watch registers before it reads its snapshot, and then keeps one timestamp. That drops both the changes that the snapshot has, and those
+A watch [joins a feed after its first page](bugs/unavailable-region-delays-later-watches.md), and then keeps one timestamp. That drops both the changes that the snapshot has, and those
 that a merged feed repeats. A stalled feed is not merged, so it delays no watch that was added later.
 
 Named feeds and backups have a second set of subscriptions at each store. A store counts a feed toward the slow start of writes only

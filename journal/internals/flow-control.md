@@ -89,6 +89,7 @@ Running `Feed` calls and waiting `Batch` messages exceed that eighth, which is a
 | Memory | Limit | Beyond it |
 | --- | --- | --- |
 | Events that `Feed` calls have not sent | A quarter of `--memory`, and at least 80 MiB | Initial scans, and feeds that are over 3 s behind, read 32 KiB at a time. Their reads shrink from a third of it on. Only replays of transactions with over 256 KiB of keys and small values wait |
+| Snapshots and changes that `Watch` calls have not sent | The same budget, and a reserve of 16 MiB for changes | A snapshot's pages shrink, and then wait. A call whose changes are a second late gets `overloaded` |
 | Large values while they are sent | Two fifths of that | A call whose client is slow drops them after 50 ms, and reads them again |
 | The order buffers of `Feed` calls that are over 1 s behind | Half of the first budget | They read a shorter interval at a time |
 | The key ranges of `Feed` calls, and watches | As much as that budget | A `Feed` call that needs over 128 KiB gets `overloaded`, and so does a watch once its connection holds that much |

@@ -17,16 +17,22 @@ use torpor_api::direct::CLUSTER_HEADER;
 use torpor_api::v1::torpor_client::TorporClient;
 use torpor_api::v1::watch_event::Event;
 use torpor_api::v1::{WatchEvent, WatchRequest, WatchResponse, WatchStalled};
+use torpor_proto::limits::{MAX_KEY_BYTES, MAX_RESOLVED_LAG_MS, check_limit};
 use torpor_tls::create_grpc_connector;
 
-use crate::{Client, Error, ErrorCode, Key, NodeRole};
+use crate::{Client, Credentials, Error, ErrorCode, Key, NodeRole};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
-/// An idle call costs its store one ping in this time.
-const PING_INTERVAL: Duration = Duration::from_secs(5);
+/// An idle call costs its store one ping in this time. Together with `PING_TIMEOUT`, it is the 3 s within
+/// which a view must learn that it is out of date.
+const PING_INTERVAL: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
+const _: () =
+    assert!(PING_INTERVAL.as_millis() + PING_TIMEOUT.as_millis() <= MAX_RESOLVED_LAG_MS as u128);
 /// Before a failed snapshot is read again, and on average between two calls.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// After this many calls, the client checks whether the cluster still accepts its certificate.
+const CALLS_PER_REFRESH: usize = 3;
 const PREFIXES_PER_REQUEST: usize = 1000;
 const MAX_BUFFERED_RESPONSES: usize = 16;
 
@@ -69,7 +75,8 @@ impl Client {
         let (change_sender, changes) = mpsc::unbounded_channel();
         let (sender, receiver) = mpsc::channel(MAX_BUFFERED_RESPONSES);
         let prefixes = prefixes.into_iter().map(Into::into).collect();
-        let session = Session { client: self.clone(), prefixes, changes, sender };
+        let session =
+            Session { client: self.clone(), prefixes, changes, sender, is_stall_reported: false };
         Watch {
             prefixes: WatchedPrefixes(change_sender),
             receiver,
@@ -107,6 +114,8 @@ struct Session {
     prefixes: BTreeSet<Key>,
     changes: mpsc::UnboundedReceiver<PrefixChange>,
     sender: mpsc::Sender<Result<Vec<WatchEvent>, Error>>,
+    /// Since the latest call was opened.
+    is_stall_reported: bool,
 }
 
 type RequestSender = request_channel::UnboundedSender<WatchRequest>;
@@ -126,35 +135,59 @@ fn is_final(code: &str) -> bool {
 
 impl Session {
     async fn run_calls(mut self) {
-        let mut is_stall_reported = false;
-        loop {
-            for address in self.list_addresses() {
-                let status = match timeout(OPEN_TIMEOUT, self.open_call(&address)).await {
-                    Ok(Ok((requests, responses))) => {
-                        is_stall_reported = false;
-                        self.follow_call(&requests, responses).await
-                    }
-                    Ok(Err(status)) => status,
-                    Err(_) => Status::unavailable("the store is silent"),
-                };
+        let error = loop {
+            if let Err(error) = self.call_each_store().await {
+                break error;
+            }
+        };
+        let _ = self.sender.send(Err(error)).await;
+    }
+
+    /// Fails only if the cluster refuses the client's certificate or role.
+    async fn call_each_store(&mut self) -> Result<(), Error> {
+        for addresses in self.list_addresses().chunks(CALLS_PER_REFRESH) {
+            for address in addresses {
+                let status = self.run_call(address).await;
                 if status.code() == Code::PermissionDenied {
-                    let error = Error::PermissionDenied(status.message().into());
-                    return drop(self.sender.send(Err(error)).await);
+                    return Err(Error::PermissionDenied(status.message().into()));
                 }
-                if !std::mem::replace(&mut is_stall_reported, true) {
-                    let event = Some(Event::Stalled(WatchStalled {}));
-                    let create_event =
-                        |prefix: &Key| WatchEvent { prefix: prefix.clone(), event: event.clone() };
-                    let _ = self
-                        .sender
-                        .send(Ok(self.prefixes.iter().map(create_event).collect()))
-                        .await;
-                }
+                self.report_stall().await;
                 // The clients of a failed store must not read their snapshots at the same moment.
                 sleep(RETRY_DELAY.mul_f64(rand::random_range(0.0..2.0))).await;
             }
-            // A failure leaves the known stores, which are tried again.
-            let _ = self.client.get_router().refresh_topology(OPEN_TIMEOUT).await;
+            // Any other failure leaves the known stores, which are tried again.
+            let result = self.client.get_router().refresh_topology(OPEN_TIMEOUT).await;
+            if let Err(error @ Error::PermissionDenied(_)) = result {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns why the call has ended. A connection keeps the rights with which it was opened.
+    async fn run_call(&mut self, address: &str) -> Status {
+        let credentials = self.client.config.credentials.as_ref();
+        let principal_changes = credentials.map(Credentials::watch_principal);
+        let principal_change = async { principal_changes?.changed().await.ok() };
+        let (requests, responses) = match timeout(OPEN_TIMEOUT, self.open_call(address)).await {
+            Ok(Ok(call)) => call,
+            Ok(Err(status)) => return status,
+            Err(_) => return Status::unavailable("the store is silent"),
+        };
+        self.is_stall_reported = false;
+        tokio::select! {
+            biased;
+            Some(()) = principal_change => Status::unavailable("the certificate has other rights"),
+            status = self.follow_call(&requests, responses) => status,
+        }
+    }
+
+    async fn report_stall(&mut self) {
+        if !std::mem::replace(&mut self.is_stall_reported, true) {
+            let event = Some(Event::Stalled(WatchStalled {}));
+            let create_event =
+                |prefix: &Key| WatchEvent { prefix: prefix.clone(), event: event.clone() };
+            let _ = self.sender.send(Ok(self.prefixes.iter().map(create_event).collect())).await;
         }
     }
 
@@ -189,25 +222,27 @@ impl Session {
         Ok((requests, TorporClient::new(channel).watch(request).await?.into_inner()))
     }
 
-    /// Returns why the call has ended.
+    /// Returns why the call has ended. It is cancel safe.
     async fn follow_call(
         &mut self,
         requests: &RequestSender,
         mut responses: Streaming<WatchResponse>,
     ) -> Status {
-        send_additions(requests, self.prefixes.iter().cloned());
+        self.add_prefixes(requests, self.prefixes.clone()).await;
         let (mut failed_prefixes, mut retry_timer) = (BTreeSet::new(), interval(RETRY_DELAY));
         retry_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                Some(change) = self.changes.recv() => self.apply_change(change, requests),
+                Some(change) = self.changes.recv() => self.apply_change(change, requests).await,
                 _ = retry_timer.tick(), if !failed_prefixes.is_empty() => {
                     send_additions(requests, &std::mem::take(&mut failed_prefixes) & &self.prefixes);
                 }
                 response = responses.next() => match response {
                     Some(Ok(WatchResponse { mut events })) => {
+                        // A cancellation must not lose the event of a prefix that has been removed.
+                        let Ok(permit) = self.sender.clone().reserve_owned().await else { continue };
                         events.iter_mut().for_each(|it| self.handle_failure(it, &mut failed_prefixes));
-                        let _ = self.sender.send(Ok(events)).await;
+                        permit.send(Ok(events));
                     }
                     Some(Err(status)) => return status,
                     None => return Status::unavailable("the store has ended the call"),
@@ -216,11 +251,22 @@ impl Session {
         }
     }
 
-    fn apply_change(&mut self, change: PrefixChange, requests: &RequestSender) {
+    /// The store's refusal of an oversized prefix repeats it, and could exceed the limit of a response.
+    async fn add_prefixes(&mut self, requests: &RequestSender, mut prefixes: BTreeSet<Key>) {
+        for prefix in Vec::from_iter(prefixes.extract_if(.., |it| it.len() > MAX_KEY_BYTES)) {
+            let result = check_limit("prefix size in bytes", prefix.len(), MAX_KEY_BYTES);
+            let event = result.err().map(|error| Event::Failed(error.into()));
+            let _ = self.sender.send(Ok(vec![WatchEvent { prefix: prefix.clone(), event }])).await;
+            self.prefixes.remove(&prefix);
+        }
+        send_additions(requests, prefixes);
+    }
+
+    async fn apply_change(&mut self, change: PrefixChange, requests: &RequestSender) {
         match change {
             PrefixChange::Add(prefix) => {
                 self.prefixes.insert(prefix.clone());
-                send_additions(requests, [prefix]);
+                self.add_prefixes(requests, [prefix].into()).await;
             }
             PrefixChange::Remove(prefix) => {
                 self.prefixes.remove(&prefix);

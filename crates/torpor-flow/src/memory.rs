@@ -39,6 +39,8 @@ pub struct MemoryAccount {
     has_released: AtomicBool,
     /// Set for the share of one stream, whose bytes its connection holds too.
     parent: Option<Arc<MemoryAccount>>,
+    /// The rest of the connection counts only toward the guarantee.
+    is_independent: bool,
 }
 
 /// The share of one call or buffer, until it is dropped.
@@ -59,22 +61,29 @@ impl MemoryBudget {
     }
 
     pub fn open_account(self: &Arc<Self>) -> Arc<MemoryAccount> {
-        let budget = self.clone();
-        Arc::new(MemoryAccount {
-            budget,
-            used_bytes: 0.into(),
-            has_released: true.into(),
-            parent: None,
-        })
+        MemoryAccount::new(self.clone(), None, false)
     }
 }
 
 impl MemoryAccount {
+    fn new(
+        budget: Arc<MemoryBudget>,
+        parent: Option<Arc<Self>>,
+        is_independent: bool,
+    ) -> Arc<Self> {
+        let (used_bytes, has_released) = (0.into(), true.into());
+        Arc::new(Self { budget, used_bytes, has_released, parent, is_independent })
+    }
+
     /// For a stream, the rest of its connection counts only half. So one that has taken all that it
     /// can get leaves the others room, and together they take at most two thirds of the limit.
     pub fn open_stream_account(self: &Arc<Self>) -> Arc<Self> {
-        let (budget, parent) = (self.budget.clone(), Some(self.clone()));
-        Arc::new(Self { budget, used_bytes: 0.into(), has_released: true.into(), parent })
+        Self::new(self.budget.clone(), Some(self.clone()), false)
+    }
+
+    /// Such a stream may hold as much as is free, like a connection, but has no guarantee of its own.
+    pub fn open_independent_stream_account(self: &Arc<Self>) -> Arc<Self> {
+        Self::new(self.budget.clone(), Some(self.clone()), true)
     }
 
     pub fn count_free_bytes(&self) -> usize {
@@ -100,8 +109,9 @@ impl MemoryAccount {
         let total_bytes = self.budget.used_bytes.load(Relaxed);
         let connection_bytes =
             self.parent.as_ref().map_or(own_bytes, |it| it.used_bytes.load(Relaxed));
-        let own_bytes = own_bytes.midpoint(connection_bytes);
-        if own_bytes + bytes <= GUARANTEED_BYTES
+        let weighted_bytes = own_bytes.midpoint(connection_bytes);
+        let own_bytes = if self.is_independent { own_bytes } else { weighted_bytes };
+        if weighted_bytes + bytes <= GUARANTEED_BYTES
             || own_bytes.saturating_sub(held_bytes) + total_bytes + bytes <= limit_bytes
         {
             return Ok(());
@@ -219,6 +229,17 @@ mod tests {
         assert_eq!(charges.each_ref().map(Vec::len), [32, 8, 2]);
         drop(charges);
         assert!(!connection.exceeds_guarantee());
+    }
+
+    #[test]
+    fn independent_streams_share_only_the_guarantee_of_their_connection() {
+        let connection = MemoryBudget::new(64 * MIB).open_account();
+        let charges = [(); 3].map(|()| fill_account(&connection.open_independent_stream_account()));
+        assert_eq!(charges.each_ref().map(Vec::len), [32, 16, 8]);
+        let _last_charge = connection.create_charge(8 * MIB);
+        connection.open_independent_stream_account().check_capacity(1).unwrap_err();
+        let other_connection = connection.budget.open_account();
+        other_connection.open_independent_stream_account().check_capacity(1).unwrap();
     }
 
     #[test]

@@ -62,6 +62,14 @@ async fn wait_for_suspicion<N: Network>(router: &Router<N>) -> bool {
     }
 }
 
+/// Fails if the latest check has found the store isolated.
+pub fn check_isolation() -> Result<(), Error> {
+    match IS_ISOLATED.load(Ordering::Relaxed) {
+        true => Err(Error::Unavailable(ISOLATION_MESSAGE.into())),
+        false => Ok(()),
+    }
+}
+
 /// Fails `read` once it has stalled at an isolated store. `lag_ms` is that of the feed that waits for it.
 pub async fn run_unless_isolated<T>(
     lag_ms: Option<u64>,

@@ -136,16 +136,16 @@ pub async fn discard_body(
 }
 
 /// Returns `chunk`, whose last slice releases `charge`.
-pub fn attach_charge(chunk: Bytes, charge: MemoryCharge) -> Bytes {
+pub fn attach_charge(chunk: Bytes, charge: impl Send + 'static) -> Bytes {
     Bytes::from_owner(ChargedChunk { chunk, _charge: charge })
 }
 
-struct ChargedChunk {
+struct ChargedChunk<T> {
     chunk: Bytes,
-    _charge: MemoryCharge,
+    _charge: T,
 }
 
-impl AsRef<[u8]> for ChargedChunk {
+impl<T> AsRef<[u8]> for ChargedChunk<T> {
     fn as_ref(&self) -> &[u8] {
         &self.chunk
     }

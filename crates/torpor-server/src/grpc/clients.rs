@@ -28,13 +28,17 @@ const MAX_BULK_WRITE_BYTES: usize = 48 << 20;
 const BUDGET_BYTES_PER_OLD_VALUE_FEED: usize = 2 << 20;
 const BUDGET_BYTES_PER_CHUNK_LEASE: usize = 5 << 20;
 const MAX_MINIMAL_READS: usize = 4;
+/// The largest transaction fits.
+const WATCH_CHANGE_RESERVE_BYTES: usize = 16 << 20;
 /// The largest message fits beside some others.
 const MIN_INPUT_BYTES: usize = MAX_MESSAGE_BYTES / 4 * 5;
 
 pub struct SharedLimits {
     pub memory: Arc<MemoryBudget>,
-    /// The events that `Feed` calls have not sent. No other call uses this budget.
+    /// The events that `Feed` and `Watch` calls have not sent.
     pub feed_event_memory: Arc<MemoryBudget>,
+    /// The changes of watches while `feed_event_memory` is used up.
+    pub watch_change_reserve: Arc<MemoryBudget>,
     /// The requests that `Feed` calls keep for their lifetime, and the watches. Nothing waits for it.
     pub feed_request_memory: Arc<MemoryBudget>,
     /// The messages of `Batch` and `Watch` streams. One stream of the largest messages would leave little
@@ -85,6 +89,8 @@ pub struct ClientConnection {
     pub(super) direct_memory: Arc<MemoryAccount>,
     /// The fixed cost of the calls that stay open.
     pub(super) open_call_memory: Arc<MemoryAccount>,
+    pub watch_request_memory: Arc<MemoryAccount>,
+    pub watch_snapshot_memory: Arc<MemoryAccount>,
     pub(super) window: Arc<ReceiveWindow>,
     pub pinger: Pinger,
     reserving_calls: Semaphore,
@@ -106,6 +112,7 @@ impl SharedLimits {
         Arc::new(Self {
             memory: MemoryBudget::new(memory_bytes),
             feed_event_memory: MemoryBudget::new(memory_bytes.max(options.memory_bytes / 4)),
+            watch_change_reserve: MemoryBudget::new(WATCH_CHANGE_RESERVE_BYTES),
             feed_request_memory: MemoryBudget::new(memory_bytes),
             batch_input_memory: MemoryBudget::new(input_bytes),
             direct_memory: MemoryBudget::new(input_bytes),
@@ -147,6 +154,8 @@ impl SharedLimits {
             batch_input_memory: self.batch_input_memory.open_account(),
             direct_memory: self.direct_memory.open_account(),
             open_call_memory: self.open_call_memory.open_account(),
+            watch_request_memory: self.feed_request_memory.open_account(),
+            watch_snapshot_memory: self.feed_event_memory.open_account(),
             window: ReceiveWindow::new(
                 self.memory.get_limit_bytes(),
                 self.window_memory.open_account(),

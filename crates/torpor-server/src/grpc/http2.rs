@@ -181,6 +181,7 @@ async fn wait_for_stall(client: &ClientConnection) {
         &client.batch_memory,
         &client.batch_input_memory,
         &client.direct_memory,
+        &client.watch_snapshot_memory,
     ];
     let mut stall_counts = accounts.map(|_| 0);
     // Three intervals, so that ending the stalled calls comes first.

@@ -38,7 +38,7 @@ use tower::ServiceExt;
 
 use self::admission::admit_call;
 pub use self::admission::refuse_request;
-pub use self::bodies::encode_prefix;
+pub use self::bodies::{attach_charge, encode_prefix};
 pub use self::clients::{ClientConnection, SharedLimits};
 use self::cluster_check::check_cluster;
 use self::direct::DirectService;

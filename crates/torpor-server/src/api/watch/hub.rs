@@ -7,28 +7,25 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
-use torpor_proto::{Error, ErrorCode, Key};
+use torpor_proto::{Error, ErrorCode, Key, Timestamp};
 use torpor_routing::{FeedEvent, FeedOptions, FeedStart, Network, Router};
 
 use super::groups::{FeedPlan, NoticeSender, WatchGroups, WatchId};
+use super::snapshot::SnapshotReader;
 use crate::api::DEFAULT_TIMEOUT;
-use crate::api::feed_source::hold_until_stall;
 use crate::api::isolation::run_unless_isolated;
 use crate::clock;
 
 const PLAN_INTERVAL: Duration = Duration::from_millis(100);
 const SUBSCRIBE_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// Thousands of calls can start together, and their snapshots must not overload the stores or fill the memory.
-const MAX_CONCURRENT_READS: usize = 64;
 
 pub struct WatchHub<N> {
     router: Router<N>,
     state: Mutex<State>,
     created_watch_count: AtomicU64,
-    read_permits: Semaphore,
+    pub(super) snapshot_reader: Arc<SnapshotReader<N>>,
 }
 
 #[derive(Default)]
@@ -53,39 +50,33 @@ impl<N> Drop for Registration<N> {
 
 impl<N: Network> WatchHub<N> {
     pub fn new(router: Router<N>) -> Arc<Self> {
-        let read_permits = Semaphore::new(MAX_CONCURRENT_READS);
+        let snapshot_reader = SnapshotReader::new(router.clone());
         Arc::new(Self {
             router,
             state: Mutex::default(),
             created_watch_count: 0.into(),
-            read_permits,
+            snapshot_reader,
         })
-    }
-
-    /// Runs the `read` of a snapshot's page in its turn.
-    pub(super) async fn admit_read<T>(&self, read: impl Future<Output = T>) -> T {
-        hold_until_stall(&mut self.read_permits.acquire().await.ok(), read).await
     }
 
     pub(super) fn create_id(&self) -> WatchId {
         WatchId(self.created_watch_count.fetch_add(1, Ordering::Relaxed))
     }
 
-    /// `sender` gets every change above any timestamp that is issued after this has returned.
-    pub(super) async fn register_watch(
-        self: Arc<Self>,
+    /// `sender` gets every change above `snapshot_ts`.
+    pub(super) fn register_watch(
+        self: &Arc<Self>,
         prefix: Key,
         id: WatchId,
         sender: NoticeSender,
-    ) -> Result<Registration<N>, Error> {
-        let issued_ts = self.router.get_timestamp(DEFAULT_TIMEOUT).await?;
+        snapshot_ts: Timestamp,
+    ) -> Registration<N> {
         let mut state = self.state.lock();
-        state.groups.add_watch(prefix.clone(), id, sender, issued_ts);
+        state.groups.add_watch(prefix.clone(), id, sender, snapshot_ts);
         if !std::mem::replace(&mut state.has_planner, true) {
             tokio::spawn(self.clone().run_planner());
         }
-        drop(state);
-        Ok(Registration { hub: self, prefix, id })
+        Registration { hub: self.clone(), prefix, id }
     }
 
     async fn run_planner(self: Arc<Self>) {

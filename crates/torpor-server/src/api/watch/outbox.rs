@@ -1,75 +1,264 @@
-//! The events of one `Watch` call that its client has not read.
+//! The encoded events of one `Watch` call that its client has not read.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
-use torpor_api::v1::{self, watch_event::Event};
+use tokio::time::Instant;
+use torpor_api::v1::watch_event::Event;
 use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::{Error, Key};
 
+use super::change::{ChangeMemory, SharedChange, create_overload_error, wrap_event};
+use super::groups::WatchId;
 use crate::api::streams::TARGET_MESSAGE_BYTES;
-use crate::grpc::encode_message;
+use crate::grpc::encode_prefix;
 
 /// A client that is this far behind gets the current rows sooner from a new call.
 const MAX_UNREAD_BYTES: usize = 64 << 20;
+/// A call copies this much of the shared events at a time. It may also hold it whatever the others hold.
+const CHUNK_BYTES: usize = 16 << 10;
+/// A client that reads promptly takes each event within this time.
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
+
+struct Entry {
+    bytes: Bytes,
+    /// Its share of `change_bytes`, which is 0 for the events of a snapshot.
+    change_bytes: usize,
+    creation_time: Instant,
+    _charge: MemoryCharge,
+}
 
 pub struct Outbox {
-    events: VecDeque<(v1::WatchEvent, MemoryCharge)>,
+    entries: VecDeque<Entry>,
     byte_count: usize,
+    /// The part of `byte_count` that completes the message whose prefix has been taken.
+    message_bytes: usize,
+    /// The events that follow the snapshots that are not complete.
+    held_entries: HashMap<WatchId, Vec<Entry>>,
+    /// Of the events after a snapshot, including the held ones.
+    change_bytes: usize,
+    held_bytes: usize,
     memory: Arc<MemoryAccount>,
+    change_memory: ChangeMemory,
 }
 
 impl Outbox {
-    pub fn new(memory: Arc<MemoryAccount>) -> Self {
-        Self { events: VecDeque::new(), byte_count: 0, memory }
+    pub fn new(memory: Arc<MemoryAccount>, change_memory: ChangeMemory) -> Self {
+        let (entries, byte_count, message_bytes, held_entries, change_bytes, held_bytes) =
+            Default::default();
+        Self {
+            entries,
+            byte_count,
+            message_bytes,
+            held_entries,
+            change_bytes,
+            held_bytes,
+            memory,
+            change_memory,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.events.is_empty()
+        self.entries.is_empty()
     }
 
+    pub fn has_changes(&self) -> bool {
+        self.change_bytes > 0
+    }
+
+    /// Returns whether further events would not join the next chunk's message.
     pub fn has_full_message(&self) -> bool {
-        self.byte_count >= TARGET_MESSAGE_BYTES
+        self.message_bytes > 0 || self.byte_count >= TARGET_MESSAGE_BYTES
     }
 
-    /// Snapshots wait for the client, but a shared feed cannot. So a further change ends a call that is too
-    /// far behind.
-    pub fn check_capacity(&self) -> Result<(), Error> {
-        match self.byte_count < MAX_UNREAD_BYTES && self.memory.check_capacity(0).is_ok() {
-            true => Ok(()),
-            false => Err(Error::Overloaded(
-                "the store has no memory for more unread changes of this call; call again, and \
-                 read faster or watch fewer keys"
-                    .into(),
-            )),
-        }
+    /// Returns whether the call may start work that adds events.
+    pub fn has_room(&self) -> bool {
+        let bytes = self.byte_count + self.entries.len() * size_of::<Entry>();
+        bytes < CHUNK_BYTES || bytes < TARGET_MESSAGE_BYTES && self.memory.check_capacity(0).is_ok()
     }
 
-    /// Charges a change that waits for the end of its watch's snapshot.
-    pub fn charge_held_bytes(&self, bytes: usize) -> Result<MemoryCharge, Error> {
-        self.check_capacity().map(|()| self.memory.create_charge(bytes))
+    /// Snapshots wait for the client, but a shared feed cannot. So a call is ended if it is too far behind,
+    /// or if it keeps more changes waiting than the store has free. `queued_bytes` have not been added yet.
+    pub fn check_backlog(&self, queued_bytes: usize) -> Result<(), Error> {
+        let is_late =
+            || self.entries.front().is_some_and(|it| it.creation_time.elapsed() > READ_TIMEOUT);
+        let max_late_bytes = self.change_memory.account.count_free_bytes().max(CHUNK_BYTES);
+        let is_behind = self.change_bytes + queued_bytes >= MAX_UNREAD_BYTES
+            || self.held_bytes > max_late_bytes
+            || self.change_bytes > max_late_bytes && is_late();
+        if is_behind { Err(create_overload_error()) } else { Ok(()) }
     }
 
+    /// Adds an event of a snapshot, or a failure.
     pub fn add_event(&mut self, prefix: &Key, event: Event) {
-        let event = v1::WatchEvent { prefix: prefix.clone(), event: Some(event) };
-        let bytes = size_of_val(&event) + event.encoded_len();
-        self.byte_count += bytes;
-        self.events.push_back((event, self.memory.create_charge(bytes)));
+        let bytes = Bytes::from(wrap_event(prefix, event).encode_to_vec());
+        let _charge = self.memory.create_charge(size_of::<Entry>() + bytes.len());
+        self.push_entry(Entry { bytes, change_bytes: 0, creation_time: Instant::now(), _charge });
     }
 
-    pub fn take_message(&mut self) -> Bytes {
-        let (mut events, end_count) =
-            (Vec::new(), self.byte_count.saturating_sub(TARGET_MESSAGE_BYTES));
-        while self.byte_count > end_count
-            && let Some((event, charge)) = self.events.pop_front()
-        {
-            self.byte_count -= charge.get_bytes();
-            events.push(event);
+    /// Adds `stalled`, or the `synced` that ends it.
+    pub fn add_status(&mut self, id: WatchId, prefix: &Key, event: Event) {
+        let bytes = wrap_event(prefix, event).encode_to_vec();
+        let unshared_bytes = bytes.len();
+        self.add_later_event(id, bytes.into(), unshared_bytes);
+    }
+
+    pub fn add_change(&mut self, id: WatchId, change: &SharedChange) -> Result<(), Error> {
+        let parts = change.encode_parts(&self.change_memory)?;
+        parts.into_iter().for_each(|part| self.add_later_event(id, part, 0));
+        Ok(())
+    }
+
+    fn add_later_event(&mut self, id: WatchId, bytes: Bytes, unshared_bytes: usize) {
+        let _charge = self.change_memory.account.create_charge(size_of::<Entry>() + unshared_bytes);
+        let change_bytes = size_of::<Entry>() + bytes.len();
+        let entry = Entry { bytes, change_bytes, creation_time: Instant::now(), _charge };
+        self.change_bytes += change_bytes;
+        match self.held_entries.get_mut(&id) {
+            Some(entries) => {
+                self.held_bytes += change_bytes;
+                entries.push(entry);
+            }
+            None => self.push_entry(entry),
         }
+    }
+
+    fn push_entry(&mut self, entry: Entry) {
+        self.byte_count += entry.bytes.len();
+        self.entries.push_back(entry);
+    }
+
+    /// Makes the changes of the watch wait for [`Self::release_changes`].
+    pub fn hold_changes(&mut self, id: WatchId) {
+        self.held_entries.entry(id).or_default();
+    }
+
+    pub fn release_changes(&mut self, id: WatchId) {
+        for entry in self.held_entries.remove(&id).into_iter().flatten() {
+            self.held_bytes -= entry.change_bytes;
+            self.push_entry(Entry { creation_time: Instant::now(), ..entry });
+        }
+    }
+
+    pub fn discard_changes(&mut self, id: WatchId) {
+        for entry in self.held_entries.remove(&id).into_iter().flatten() {
+            self.held_bytes -= entry.change_bytes;
+            self.change_bytes -= entry.change_bytes;
+        }
+    }
+
+    /// Returns the next part of the response's body. It is a copy, so dropping the outbox frees every event.
+    pub fn take_chunk(&mut self) -> Vec<u8> {
+        let mut chunk = Vec::new();
+        if self.message_bytes == 0 {
+            for entry in &self.entries {
+                if self.message_bytes >= TARGET_MESSAGE_BYTES {
+                    break;
+                }
+                self.message_bytes += entry.bytes.len();
+            }
+            chunk.extend(encode_prefix(self.message_bytes));
+        }
+        let byte_count = self.message_bytes.min(CHUNK_BYTES - chunk.len());
+        let length = chunk.len() + byte_count;
+        chunk.reserve_exact(byte_count);
+        while chunk.len() < length {
+            let entry = self.entries.front_mut().expect("the entries hold the message");
+            chunk.put((&mut entry.bytes).take(length - chunk.len()));
+            if entry.bytes.is_empty() {
+                self.change_bytes -= entry.change_bytes;
+                self.entries.pop_front();
+            }
+        }
+        self.message_bytes -= byte_count;
+        self.byte_count -= byte_count;
         // An idle call keeps no capacity from a burst.
-        self.events.shrink_to(2 * self.events.len());
-        encode_message(&v1::WatchResponse { events })
+        if self.entries.capacity() > 4 * self.entries.len() {
+            self.entries.shrink_to(2 * self.entries.len());
+        }
+        chunk
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_api::v1;
+    use torpor_flow::MemoryBudget;
+    use torpor_proto::Timestamp;
+    use torpor_proto::txn::{CommittedWrite, Mutation};
+
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+    const ID: WatchId = WatchId(1);
+
+    fn create_outboxes(budget: &Arc<MemoryBudget>, count: usize) -> Vec<Outbox> {
+        let reserve = MemoryBudget::new(2 * MIB);
+        let create_outbox =
+            |_| Outbox::new(budget.open_account(), ChangeMemory::new(budget, &reserve));
+        (0..count).map(create_outbox).collect()
+    }
+
+    fn create_change(value_bytes: usize) -> Arc<SharedChange> {
+        let put = Mutation::Put { key: "key".into(), value: vec![7; value_bytes].into() };
+        let write = CommittedWrite::new(Timestamp(1), Default::default(), vec![put]);
+        SharedChange::new(write.into(), "k".into())
+    }
+
+    fn take_events(outbox: &mut Outbox) -> Vec<Event> {
+        let chunks = std::iter::from_fn(|| (!outbox.is_empty()).then(|| outbox.take_chunk()));
+        let body = Vec::from_iter(chunks.inspect(|it| assert!(it.len() <= CHUNK_BYTES))).concat();
+        let (mut body, mut events) = (&body[..], Vec::new());
+        while body.has_remaining() {
+            let (_, length) = (body.get_u8(), body.get_u32() as usize);
+            let response = v1::WatchResponse::decode(body.copy_to_bytes(length)).unwrap();
+            events.extend(response.events.into_iter().map(|it| it.event.unwrap()));
+        }
+        events
+    }
+
+    #[test]
+    fn change_is_charged_once_until_the_last_call_has_sent_it() {
+        let budget = MemoryBudget::new(4 * MIB);
+        let (mut outboxes, change) = (create_outboxes(&budget, 100), create_change(MIB));
+        outboxes.iter_mut().for_each(|outbox| outbox.add_change(ID, &change).unwrap());
+        drop(change);
+        for outbox in &mut outboxes {
+            assert_eq!(budget.open_account().count_free_bytes() / MIB, 2);
+            let [Event::Txn(txn)] = &take_events(outbox)[..] else { panic!("no single change") };
+            assert_eq!(txn.changes[0].value.as_deref(), Some(&[7; MIB][..]));
+        }
+        assert_eq!(budget.open_account().count_free_bytes(), 4 * MIB);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn full_budget_ends_only_the_calls_that_do_not_read() {
+        let budget = MemoryBudget::new(4 * MIB);
+        let mut outboxes = create_outboxes(&budget, 6);
+        let results = outboxes.iter_mut().map(|it| it.add_change(ID, &create_change(MIB)).is_ok());
+        assert_eq!(Vec::from_iter(results), [true, true, true, true, false, false]);
+        outboxes[5].add_change(ID, &create_change(100)).unwrap();
+        assert!(outboxes.iter().all(|it| it.check_backlog(0).is_ok()));
+        take_events(&mut outboxes[3]);
+        tokio::time::advance(2 * READ_TIMEOUT).await;
+        let results = outboxes.iter().map(|it| it.check_backlog(0).is_ok());
+        assert_eq!(Vec::from_iter(results), [false, false, false, true, true, true]);
+    }
+
+    #[test]
+    fn held_changes_follow_their_snapshot() {
+        let outbox = &mut create_outboxes(&MemoryBudget::new(4 * MIB), 1)[0];
+        for id in [ID, WatchId(2)] {
+            outbox.hold_changes(id);
+            outbox.add_change(id, &create_change(1)).unwrap();
+        }
+        outbox.add_event(&"k".into(), Event::Synced(Default::default()));
+        outbox.release_changes(ID);
+        outbox.discard_changes(WatchId(2));
+        assert!(matches!(take_events(outbox)[..], [Event::Synced(_), Event::Txn(_)]));
+        assert!(!outbox.has_changes());
     }
 }
