@@ -22,9 +22,8 @@ pub fn check_expiries(ledger: &Ledger, report: &mut Report) {
                 }
             }
             if !txn.commit.adds.contains_key(key) {
-                deadline = txn
-                    .commit
-                    .ttl_ms
+                // The TTL of a commit applies to its puts, and not to its deletes.
+                deadline = (txn.commit.ttl_ms.filter(|_| version.value.is_some()))
                     .map(|ttl_ms| (commit_ms + ttl_ms, txn.start_us + 1000 * ttl_ms));
             }
         }

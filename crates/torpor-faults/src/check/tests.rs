@@ -143,6 +143,22 @@ fn expiry_needs_a_deadline_that_has_passed() {
 }
 
 #[test]
+fn only_a_put_with_a_ttl_must_expire() {
+    for (value, is_overdue) in [(Some("3.0".to_string()), true), (None, false)] {
+        let changes = vec![("b".to_string(), value)];
+        let writes = changes.iter().cloned().collect();
+        let txn = FeedEvent::Txn { txn: Some(3), commit_ts: build_ts(30), changes };
+        let mut history = History::new();
+        let commit = Commit { ttl_ms: Some(5), writes, ..build_puts(3, &[]) };
+        history.add_commit(commit, Reply::Committed(build_ts(30)));
+        history.add_feed(true, &[&build_correct_feed()[..], &[txn]].concat());
+        history.add_event(Event::End { final_ts: build_ts(60_000) });
+        let report = check_history(&history.records, None).unwrap();
+        assert_eq!(report.violations.contains_key(&Checker::Expiry), is_overdue, "{report}");
+    }
+}
+
+#[test]
 fn history_without_an_end_fails() {
     let report = check_history(&History::new().records, None).unwrap();
     assert!(report.violations.contains_key(&Checker::Completeness));
