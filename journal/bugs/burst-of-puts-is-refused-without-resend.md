@@ -10,4 +10,5 @@ store.
 **Fix.** That refusal is `CallError::SendQueueFull`. The call backs off and tries again until its timeout, without counting against the
 store or the retry budget.
 
-**Test.** `tests/processes/clients/burst_of_puts_is_refused_without_resend.py`.
+**Test.** `test_full_send_queue_fails_no_write_before_its_timeout`. A test with running stores failed 1 of 20 times on
+saturated cores, where a store itself refused 25 of the puts after 371 ms. The client sheds those by design.

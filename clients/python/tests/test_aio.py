@@ -5,6 +5,7 @@ import functools
 import gc
 import inspect
 import os
+import time
 
 import pytest
 import torpor
@@ -146,3 +147,23 @@ def test_closed_event_loops_release_their_descriptors(client, prefix):
         asyncio.run(client.get(prefix))
     # The client can open a few more connections.
     assert count_descriptors() < old_count + 25
+
+
+@run_in_event_loop
+async def test_full_send_queue_fails_no_write_before_its_timeout(cluster, prefix):
+    """Paused stores refuse nothing, so an early error is the client's own."""
+    async with torpor.aio.Client(cluster.stores.values(), timeout=2) as client:
+
+        async def measure_failure_time(key):
+            start_time = time.monotonic()
+            with pytest.raises(torpor.TorporError):
+                await client.put(key, bytes(1 << 20))
+            return time.monotonic() - start_time
+
+        while isinstance(
+            (await asyncio.gather(client.delete(prefix), return_exceptions=True))[0], Exception
+        ):
+            pass
+        with cluster.fail_stores():
+            durations_s = await asyncio.gather(*(measure_failure_time(prefix) for _ in range(60)))
+    assert min(durations_s) > 1.9
