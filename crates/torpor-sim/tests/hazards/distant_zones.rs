@@ -7,7 +7,7 @@ use torpor_sim::{ClusterConfig, ConsumerOptions, Fault, Links, NodeSet, filters,
 
 use crate::fixture::*;
 
-fn get_zone(peer: NodeId) -> NodeSet {
+pub fn get_zone(peer: NodeId) -> NodeSet {
     NodeSet::ALL.iter().filter(|node| is_same_zone(*node, peer)).collect()
 }
 

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use torpor_proto::Key;
 use torpor_proto::expiry::Expiry;
-use torpor_proto::txn::Mutation;
+use torpor_proto::txn::{Condition, Expected, Mutation};
 use torpor_routing::Freshness::Fresh;
-use torpor_sim::{Fault, NodeSet, TxnDraft, get_key};
+use torpor_sim::{Fault, Links, NodeSet, TxnDraft, get_key};
 
+use crate::distant_zones::get_zone;
 use crate::fixture::*;
 
 fn put_with_ttl(script: &mut Script, keys: &[Key], ttl: Duration) {
@@ -102,5 +103,54 @@ fn clock_step_deletes_no_key_early() {
         script.advance(9900 * MILLISECOND);
         assert_eq!(script.get_count("expiries"), 0);
         script.wait_for_count("expiries", 2 * SECOND);
+    });
+}
+
+#[test]
+fn store_that_returns_from_a_pause_deletes_the_keys_of_that_time_punctually() {
+    run_script(|script| {
+        // The store gets its first record of elapsed time.
+        put_with_ttl(script, &[get_key(REGION, 1)], SECOND);
+        script.advance(4 * SECOND);
+        let leader = script.leader;
+        let pause = script.inject(Fault::PauseProcess(leader));
+        script.advance(2 * SECOND);
+        put_with_ttl(script, &[get_key(REGION, 1)], 45 * SECOND);
+        script.advance(20 * SECOND);
+        script.repair(pause);
+        script.advance(24 * SECOND);
+        assert_eq!(
+            (script.find_leader(REGION), script.get_count("expiries")),
+            (Some(script.leader), 1)
+        );
+        script.advance(3 * SECOND);
+        assert_eq!(script.get_count("expiries"), 2);
+    });
+}
+
+#[test]
+fn key_expires_although_transactions_of_distant_zones_keep_checking_it() {
+    run_script(|script| {
+        for zone in script.get_stores().iter().map(get_zone) {
+            script.inject(Fault::DelayLinks(
+                Links::one_way(zone, NodeSet::ALL - zone),
+                80 * MILLISECOND,
+            ));
+        }
+        script.advance(3 * SECOND);
+        put_with_ttl(script, &[get_key(NEXT_REGION, 0)], 3 * SECOND);
+        for index in 0..16 {
+            script.advance(50 * MILLISECOND);
+            script.start_loop(script.consumer, async move |session, _| {
+                let condition = Condition {
+                    key: get_key(NEXT_REGION, 0),
+                    expected: Expected::Value("1".into()),
+                };
+                let draft = create_draft(&[get_key(REGION, index)], "other");
+                session.commit(TxnDraft { conditions: vec![condition], ..draft }).await.is_ok()
+            });
+        }
+        script.advance(4200 * MILLISECOND);
+        assert_eq!(script.get_count("expiries"), 1);
     });
 }

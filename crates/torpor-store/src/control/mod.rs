@@ -5,6 +5,7 @@
 //! neighbor. So an idle worker runs once per round, whatever the number of neighbors. If a round is late,
 //! heartbeats show the neighbors that the store still runs.
 
+mod elapsed_time_record;
 mod failure_detector;
 mod latest_report;
 mod placement_client;
@@ -20,7 +21,7 @@ use std::time::Duration;
 
 use torpor_proto::audit::ReplicaAudit;
 use torpor_proto::check::{CheckMessage, Congestion, Health, Probation, SessionNonce};
-use torpor_proto::elapsed_time::{ElapsedTime, OutageObserver};
+use torpor_proto::elapsed_time::OutageObserver;
 use torpor_proto::election::{ElectionList, ElectionStep};
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::NodeMessage;
@@ -104,7 +105,7 @@ pub struct Control {
     new_gc_safe_point: Option<GcSafePoint>,
     outage_observer: OutageObserver,
     /// It can have 100 KB, so only a store with deadlines requests it.
-    elapsed_time: Option<Arc<ElapsedTime>>,
+    elapsed_time: elapsed_time_record::ElapsedTimeRecord,
     has_seen_deadlines: bool,
     new_range_safe_points: Option<RangeSafePoints>,
     range_release_request: RangeReleaseRequest,
@@ -163,7 +164,7 @@ impl Control {
             reporter: Reporter::default(),
             new_gc_safe_point: None,
             outage_observer: OutageObserver::default(),
-            elapsed_time: None,
+            elapsed_time: Default::default(),
             has_seen_deadlines: false,
             new_range_safe_points: None,
             range_release_request: RangeReleaseRequest::default(),
@@ -220,7 +221,7 @@ impl Control {
             silent_neighbors: std::array::from_fn(|_| silent_neighbors.next()),
             outage: self.outage_observer.find_outage(now),
             version: self.config.version.get_node_version(),
-            needs_elapsed_time: self.has_seen_deadlines && self.elapsed_time.is_none(),
+            needs_elapsed_time: self.has_seen_deadlines && self.elapsed_time.get_record().is_none(),
             ..self.latest_report.get_report(now)
         }
     }
@@ -435,7 +436,7 @@ impl Control {
             FromPlacement::Resuming => self.detector.record_resuming_member(),
             FromPlacement::AuditRequest => _ = self.audit_requesters.insert(from),
             FromPlacement::HoldingFeed(name) => self.detector.holding_feed = name,
-            FromPlacement::ElapsedTime(elapsed_time) => self.elapsed_time = Some(elapsed_time),
+            FromPlacement::ElapsedTime(record) => self.elapsed_time.set_record(record, now),
             FromPlacement::RangeSafePoints(points) => self.new_range_safe_points = Some(points),
             FromPlacement::Timestamps { id, first, retry_window } => {
                 let served = self.placement.handle_timestamps(
@@ -512,6 +513,7 @@ impl Control {
         self.output.counters.increment(Counter::CheckRounds);
         // Every timestamp up to this one is already on its way to its worker, ahead of this round.
         let round_ts = self.placement.newest_ts;
+        self.elapsed_time.observe_round(round_ts, now);
         self.detector
             .start_round(round_ts > self.summary.round_ts, self.placement.get_decision_wait(now));
         let elapsed = (now - self.round_time.0).min(2 * self.config.tuning.round_interval);
@@ -532,7 +534,7 @@ impl Control {
                 placement_contact: self.placement_contact,
                 gc_safe_point: self.new_gc_safe_point.take(),
                 range_safe_points: self.new_range_safe_points.take(),
-                elapsed_time: self.elapsed_time.clone(),
+                elapsed_time: self.elapsed_time.get_record(),
                 range_release_request: range_release_request.clone(),
                 is_audit_requested,
                 needs_disk_probe: mem::take(&mut needs_disk_probe),

@@ -30,8 +30,11 @@ struct SteadyPeriod {
 #[derive(Clone, Default)]
 pub(super) struct ExpiryClock {
     periods: VecDeque<SteadyPeriod>,
-    /// The placement service's record, which covers the time before this process, and its arrival.
-    inherited: Option<(Arc<ElapsedTime>, i64)>,
+    /// The placement service's first and latest record, each with its arrival. They cover the time before
+    /// this process, its stalls, and the periods that have been dropped.
+    inherited: [Option<(Arc<ElapsedTime>, i64)>; 2],
+    /// The latest record covers the latest stall.
+    is_record_current: bool,
     monotonic_ms: i64,
 }
 
@@ -45,8 +48,13 @@ impl ExpiryClock {
         let (cluster_ms, monotonic_ms) =
             (round_ts.physical_ms() as i64, (now - MonotonicTime::default()).as_millis() as i64);
         self.monotonic_ms = monotonic_ms;
-        if self.inherited.is_none() {
-            self.inherited = elapsed_time.map(|it| (Arc::clone(it), monotonic_ms));
+        self.is_record_current = elapsed_time.is_some();
+        let [first, latest] = &mut self.inherited;
+        if let Some(record) = elapsed_time
+            && latest.as_ref().is_none_or(|(known, _)| !Arc::ptr_eq(known, record))
+        {
+            first.get_or_insert_with(|| (Arc::clone(record), monotonic_ms));
+            *latest = Some((Arc::clone(record), monotonic_ms));
         }
         if cluster_ms <= self.get_current_ms() as i64 {
             return;
@@ -94,7 +102,7 @@ impl ExpiryClock {
             age_ms if age_ms > ttl_ms => deadline_ms,
             age_ms => match age_ms.max(self.get_inherited_age_ms(start_ms, ttl_ms + 1)) {
                 age_ms if age_ms > ttl_ms => deadline_ms,
-                _ if self.inherited.is_none() => current_ms + INHERITANCE_WAIT_MS,
+                _ if !self.is_record_current => current_ms + INHERITANCE_WAIT_MS,
                 // The cluster's time can run slowly while the rest of the TTL elapses.
                 age_ms => {
                     let remaining = scale_to_slowest_rate(Duration::from_millis(ttl_ms - age_ms));
@@ -116,7 +124,16 @@ impl ExpiryClock {
 
     /// The search ends at `max_age_ms`.
     fn get_inherited_age_ms(&self, cluster_ms: u64, max_age_ms: u64) -> u64 {
-        let Some((elapsed_time, arrival_ms)) = &self.inherited else { return 0 };
+        let records = self.inherited.iter().flatten();
+        records.map(|it| self.get_recorded_age_ms(it, cluster_ms, max_age_ms)).max().unwrap_or(0)
+    }
+
+    fn get_recorded_age_ms(
+        &self,
+        (elapsed_time, arrival_ms): &(Arc<ElapsedTime>, i64),
+        cluster_ms: u64,
+        max_age_ms: u64,
+    ) -> u64 {
         let has_age = |age_ms| {
             elapsed_time.get_cutoff_ts(Timestamp::MAX, Duration::from_millis(age_ms)).physical_ms()
                 >= cluster_ms

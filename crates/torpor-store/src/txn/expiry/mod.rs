@@ -6,7 +6,7 @@
 mod clock;
 mod schedule;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,11 +14,12 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use torpor_engine::Engine;
 use torpor_proto::elapsed_time::ElapsedTime;
+use torpor_proto::limits::MAX_LOCK_WAIT;
 use torpor_proto::txn::{CommittedWrite, Mutation, TxnHeader};
 use torpor_proto::{Epoch, Key, KeyRange, MonotonicTime, RegionId, Term, Timestamp, TxnId};
 
 use self::clock::ExpiryClock;
-use self::schedule::{NEVER_MS, RETRY_INTERVAL_MS, Schedule};
+use self::schedule::{NEVER_MS, Schedule};
 use super::proposer::Proposer;
 use super::{Proposal, Submission};
 use crate::Counter;
@@ -42,6 +43,9 @@ const MAX_RUNNING_SCANS: usize = 2;
 const SCHEDULE_BYTES: usize = 8 << 20;
 const MIN_BYTES_PER_SCHEDULE: usize = 12 << 10;
 const MAX_BYTES_PER_SCHEDULE: usize = 1 << 20;
+/// A region that needs two scans within this time is *busy* for as long. The busy ones share another
+/// `SCHEDULE_BYTES`, so that many idle deadlines do not make them scan for every few keys.
+const BUSY_DURATION_MS: u64 = 30_000;
 
 /// A schedule is valid for one of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +60,8 @@ struct Leadership {
 pub(crate) struct Expiries {
     clock: ExpiryClock,
     schedules: FxHashMap<RegionId, (Leadership, Schedule)>,
+    /// Each with the time of its latest scan.
+    busy_regions: BTreeMap<RegionId, u64>,
     /// When each region needs its next visit, by region and in order.
     visit_times: FxHashMap<RegionId, u64>,
     visits: BTreeSet<(u64, RegionId)>,
@@ -116,6 +122,7 @@ impl Expiries {
     pub fn remove_leader(&mut self, region: RegionId) {
         self.set_visit_time(region, NEVER_MS);
         self.schedules.remove(&region);
+        self.busy_regions.remove(&region);
     }
 
     fn set_visit_time(&mut self, region: RegionId, time_ms: u64) {
@@ -128,9 +135,25 @@ impl Expiries {
         }
     }
 
-    fn get_max_schedule_bytes(&self) -> usize {
-        (SCHEDULE_BYTES / self.schedules.len().max(1))
-            .clamp(MIN_BYTES_PER_SCHEDULE, MAX_BYTES_PER_SCHEDULE)
+    fn get_max_schedule_bytes(&self, region: RegionId) -> usize {
+        let is_busy = self.busy_regions.contains_key(&region);
+        let region_count = if is_busy { self.busy_regions.len() } else { self.schedules.len() };
+        (SCHEDULE_BYTES / region_count.max(1)).clamp(MIN_BYTES_PER_SCHEDULE, MAX_BYTES_PER_SCHEDULE)
+    }
+
+    fn mark_busy(&mut self, region: RegionId, current_ms: u64) {
+        if self.busy_regions.insert(region, current_ms).is_some() {
+            return;
+        }
+        // The new one's share comes from the others, and from those that are no longer busy.
+        let regions = Vec::from_iter(self.busy_regions.keys().copied());
+        self.busy_regions.retain(|_, scan_ms| *scan_ms + BUSY_DURATION_MS >= current_ms);
+        for region in regions {
+            let max_bytes = self.get_max_schedule_bytes(region);
+            if let Some((_, schedule)) = self.schedules.get_mut(&region) {
+                schedule.limit_bytes(2 * max_bytes);
+            }
+        }
     }
 
     /// The leader must have applied every entry of earlier terms.
@@ -155,7 +178,7 @@ impl Expiries {
         if self.schedules.contains_key(&state.descriptor.id)
             || write.mutations.iter().any(|mutation| mutation.get_expiry().is_some())
         {
-            let max_bytes = self.get_max_schedule_bytes();
+            let max_bytes = self.get_max_schedule_bytes(state.descriptor.id);
             self.get_schedule(state, term).record_write(write, max_bytes);
         }
     }
@@ -187,7 +210,7 @@ impl Replica {
         };
         let Context { expiries, random, env, .. } = context;
         let (current_ms, max_bytes) =
-            (expiries.clock.get_current_ms(), expiries.get_max_schedule_bytes());
+            (expiries.clock.get_current_ms(), expiries.get_max_schedule_bytes(region));
         if pending_count >= MAX_PENDING_PROPOSALS {
             return expiries.set_visit_time(region, current_ms + 1);
         }
@@ -203,7 +226,8 @@ impl Replica {
                 token: Token::INTERNAL,
                 client: Default::default(),
                 received_at: env.now,
-                deadline: env.now + Duration::from_millis(RETRY_INTERVAL_MS),
+                // It keeps its position while the key's shared locks drain. A repetition is harmless.
+                deadline: env.now + MAX_LOCK_WAIT,
                 proposal: Proposal::Expire(Box::new((
                     TxnId(random.random()),
                     [Mutation::Expire { key }],
@@ -212,7 +236,9 @@ impl Replica {
                 prefetched: None,
             }));
         }
-        if schedule.try_start_scan(current_ms) {
+        let has_recent_scan = schedule.get_last_scan_ms() + BUSY_DURATION_MS >= current_ms;
+        let needs_scan = schedule.try_start_scan(current_ms);
+        if needs_scan {
             let entries = self.get_pipeline().into_iter().flat_map(|pipeline| &pipeline.unapplied);
             entries
                 .flat_map(|entry| &entry.write)
@@ -222,6 +248,9 @@ impl Replica {
         // A region with more due keys takes its turn after the others.
         let step_ms = schedule.get_next_step_ms().max(current_ms);
         expiries.set_visit_time(region, step_ms);
+        if needs_scan && has_recent_scan {
+            expiries.mark_busy(region, current_ms);
+        }
         submissions.into_iter().for_each(|submission| self.submit(submission, context));
     }
 }
@@ -260,7 +289,7 @@ impl Worker {
             {
                 let (range, clock) =
                     (replica.state.descriptor.range.clone(), expiries.clock.clone());
-                let max_bytes = expiries.get_max_schedule_bytes();
+                let max_bytes = expiries.get_max_schedule_bytes(leadership.region);
                 expiries.running_scan_count += 1;
                 output.counters.increment(Counter::DeadlineScans);
                 output.run_task(
@@ -276,7 +305,7 @@ impl Worker {
         ScannedDeadlines(leadership, scanned): ScannedDeadlines,
     ) {
         let expiries = &mut self.context.expiries;
-        let max_bytes = expiries.get_max_schedule_bytes();
+        let max_bytes = expiries.get_max_schedule_bytes(leadership.region);
         expiries.running_scan_count -= 1;
         if let Some(schedule) = expiries.find_schedule(leadership) {
             schedule.finish_scan(scanned, max_bytes);
@@ -309,5 +338,24 @@ impl Proposer<'_> {
         self.context.output.counters.increment(Counter::Expiries);
         let index = self.append(&Command::Expire { write: Arc::clone(&write), next_expiry_ms });
         self.add_effects(index, Effects::for_commit(commit_ts, Some(write), None));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busy_region_gets_its_memory_beside_many_idle_ones_until_it_is_idle() {
+        let mut expiries = Expiries::default();
+        for region in (0..1000).map(RegionId) {
+            let leadership = Leadership { region, term: Term(1), epoch: Epoch(1) };
+            expiries.schedules.insert(region, (leadership, Schedule::new(NEVER_MS)));
+        }
+        let get_limits = |it: &Expiries| [0, 1].map(|id| it.get_max_schedule_bytes(RegionId(id)));
+        expiries.mark_busy(RegionId(0), 0);
+        assert_eq!(get_limits(&expiries), [MAX_BYTES_PER_SCHEDULE, MIN_BYTES_PER_SCHEDULE]);
+        expiries.mark_busy(RegionId(1), BUSY_DURATION_MS + 1);
+        assert_eq!(get_limits(&expiries), [MIN_BYTES_PER_SCHEDULE, MAX_BYTES_PER_SCHEDULE]);
     }
 }

@@ -17,7 +17,7 @@ use super::clock::ExpiryClock;
 pub(super) const NEVER_MS: u64 = u64::MAX;
 const KEY_OVERHEAD_BYTES: usize = 160;
 /// A proposed deletion that has not been appended by then is proposed again.
-pub(super) const RETRY_INTERVAL_MS: u64 = 500;
+const RETRY_INTERVAL_MS: u64 = 500;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Deadline {
@@ -25,6 +25,7 @@ pub(super) struct Deadline {
     pub expiry: Expiry,
     /// That of the version, so that its deletion reaches the same shard of a feed.
     pub partition_hash: u32,
+    is_proposed: bool,
 }
 
 #[derive(Debug)]
@@ -39,6 +40,8 @@ pub(crate) struct Schedule {
     deadlines: FxHashMap<Key, Deadline>,
     order: BTreeSet<(u64, Key)>,
     byte_count: usize,
+    /// The listed keys whose deletion is in progress.
+    proposed_count: usize,
     /// The keys that are due from then on may be missing.
     horizon_ms: u64,
     scan: Option<Box<RunningScan>>,
@@ -51,6 +54,7 @@ impl Schedule {
             deadlines: FxHashMap::default(),
             order: BTreeSet::new(),
             byte_count: 0,
+            proposed_count: 0,
             horizon_ms,
             scan: None,
             last_scan_ms: 0,
@@ -72,7 +76,11 @@ impl Schedule {
             {
                 let partition_hash =
                     engine.get_partition_hash(&key, version.commit_ts).unwrap_or_default();
-                schedule.insert_key(key, Deadline { due_ms, expiry, partition_hash }, max_bytes);
+                schedule.insert_key(
+                    key,
+                    Deadline { due_ms, expiry, partition_hash, is_proposed: false },
+                    max_bytes,
+                );
             }
             // Once the schedule is full of due keys, another scan follows in any case.
             schedule.horizon_ms > clock.get_current_ms()
@@ -102,7 +110,7 @@ impl Schedule {
     fn get_next_scan_ms(&self) -> u64 {
         match self.scan {
             Some(_) => NEVER_MS,
-            None if self.order.is_empty() => self.horizon_ms,
+            None if self.proposed_count == 0 => self.horizon_ms,
             None => self.horizon_ms.max(self.last_scan_ms + RETRY_INTERVAL_MS),
         }
     }
@@ -114,7 +122,17 @@ impl Schedule {
     fn insert_key(&mut self, key: Key, deadline: Deadline, max_bytes: usize) {
         self.byte_count += KEY_OVERHEAD_BYTES + key.len();
         self.order.insert((deadline.due_ms, key.clone()));
+        self.proposed_count += usize::from(deadline.is_proposed);
         self.deadlines.insert(key, deadline);
+        self.limit_bytes(max_bytes);
+    }
+
+    pub(super) fn get_last_scan_ms(&self) -> u64 {
+        self.last_scan_ms
+    }
+
+    /// Drops the latest keys.
+    pub(super) fn limit_bytes(&mut self, max_bytes: usize) {
         while self.byte_count > max_bytes
             && let Some((due_ms, key)) = self.order.last().cloned()
         {
@@ -126,6 +144,7 @@ impl Schedule {
     fn remove_key(&mut self, key: &Key) -> Option<Deadline> {
         let (key, deadline) = self.deadlines.remove_entry(key)?;
         self.byte_count -= KEY_OVERHEAD_BYTES + key.len();
+        self.proposed_count -= usize::from(deadline.is_proposed);
         self.order.remove(&(deadline.due_ms, key));
         Some(deadline)
     }
@@ -142,7 +161,11 @@ impl Schedule {
                 mutation.get_expiry().filter(|it| it.deadline_ms < self.horizon_ms)
             {
                 let (due_ms, partition_hash) = (expiry.deadline_ms, write.header.partition_hash);
-                self.insert_key(copy_key(), Deadline { due_ms, expiry, partition_hash }, max_bytes);
+                self.insert_key(
+                    copy_key(),
+                    Deadline { due_ms, expiry, partition_hash, is_proposed: false },
+                    max_bytes,
+                );
             }
         }
     }
@@ -155,7 +178,11 @@ impl Schedule {
         let due_ms = clock.estimate_due_ms(deadline.expiry);
         let is_due = due_ms <= current_ms;
         let due_ms = if is_due { current_ms + RETRY_INTERVAL_MS } else { due_ms };
-        self.insert_key(key.clone(), Deadline { due_ms, ..deadline }, usize::MAX);
+        self.insert_key(
+            key.clone(),
+            Deadline { due_ms, is_proposed: is_due, ..deadline },
+            usize::MAX,
+        );
         Some(is_due.then_some(key))
     }
 
@@ -237,5 +264,14 @@ mod tests {
         }
         assert_eq!(deleted_keys, (0..20).filter(|key| *key != 2).collect());
         assert_eq!(schedule.get_next_expiry_ms(), 9000);
+    }
+
+    #[test]
+    fn listed_key_that_is_not_due_delays_no_scan() {
+        let mut schedule = Schedule::new(100);
+        assert!(schedule.try_start_scan(100));
+        schedule.record_write(&create_write(1, 0, Some(9000)), MAX_BYTES);
+        schedule.finish_scan(Schedule::new(150), MAX_BYTES);
+        assert_eq!(schedule.get_next_step_ms(), 150);
     }
 }
