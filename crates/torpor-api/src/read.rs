@@ -14,6 +14,8 @@ use crate::v1;
 use crate::v1::read_options::Consistency;
 
 const DEFAULT_PAGE_ROW_COUNT: u32 = 1000;
+/// Above a token with the longest bounds.
+const MAX_PAGE_TOKEN_BYTES: usize = 16 << 10;
 
 impl From<v1::KeyRange> for KeyRange {
     fn from(range: v1::KeyRange) -> Self {
@@ -97,8 +99,12 @@ pub fn parse_scan_request(
         let range = build_scan_range(&request.prefix, request.start, request.end)?;
         return Ok((Scan { range, is_reverse: request.reverse, row_limit }, options, None));
     }
-    let token = codec::decode(&request.page_token)
-        .map_err(|_| invalid_argument("page_token is malformed; pass next_page_token unchanged"))?;
+    let token = Some(&request.page_token)
+        .filter(|token| token.len() <= MAX_PAGE_TOKEN_BYTES)
+        .and_then(|token| codec::decode(token).ok())
+        .ok_or_else(|| {
+            invalid_argument("page_token is malformed; pass next_page_token unchanged")
+        })?;
     let (range, is_reverse, read_ts, previous) = match token {
         PageToken::V1 { .. } if request.needs_checkpoint => {
             return Err(invalid_argument("needs_checkpoint must be set from the first page on"));
@@ -118,16 +124,21 @@ pub fn build_scan_response(
     is_reverse: bool,
     checkpoint: Option<Checkpoint>,
 ) -> v1::ScanResponse {
-    let (read_ts, checkpoint) = (page.read_ts, checkpoint.map(|it| it.to_string()));
+    let read_ts = page.read_ts;
     let next_page_token = page.remaining.map_or_else(Bytes::new, |remaining| {
-        let token = match checkpoint.clone() {
-            Some(checkpoint) => PageToken::V2 { remaining, is_reverse, checkpoint },
+        let token = match &checkpoint {
+            Some(checkpoint) => {
+                let position = checkpoint.get_history_position();
+                let checkpoint =
+                    Checkpoint::from_position(checkpoint.cluster, position).to_string();
+                PageToken::V2 { remaining, is_reverse, checkpoint }
+            }
             None => PageToken::V1 { remaining, is_reverse, read_ts },
         };
         codec::encode(&token).into()
     });
     let rows = page.rows.into_iter().map(|scanned| v1::Row::from_row(scanned.row, scanned.store));
-    let checkpoint = checkpoint.unwrap_or_default();
+    let checkpoint = checkpoint.map(|it| it.to_string()).unwrap_or_default();
     v1::ScanResponse { rows: rows.collect(), read_ts: read_ts.0, next_page_token, checkpoint }
 }
 

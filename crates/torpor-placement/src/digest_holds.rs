@@ -1,6 +1,7 @@
 //! Keeps the changes that verify a feed's position for as long as that position is within the retention.
 //!
-//! A digest begins a few seconds below its position, so the retention alone would end too early.
+//! A digest begins a few seconds below its position, or at the start of a feed that has just caught up. So
+//! the retention alone would end too early.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::Timestamp;
 use torpor_proto::timeline::Restart;
 
-/// The most history that is kept beyond the retention.
+/// Above the length of a live feed's digest.
 const MAX_EXTENSION: Duration = Duration::from_secs(15);
 /// A feed has sent its next request when its position is this far above the time of a request.
 const MAX_ADVANCE: Duration = Duration::from_millis(1500);
@@ -28,15 +29,22 @@ impl DigestHolds {
     }
 
     /// Lowers `history_ts`, the start of the retention. The last checkpoints before each of `restarts`
-    /// keep their changes without a request.
-    pub fn limit_collection(&mut self, history_ts: Timestamp, restarts: &[Restart]) -> Timestamp {
+    /// keep their changes without a request. It keeps at most `MAX_EXTENSION` plus `max_digest_length`.
+    pub fn limit_collection(
+        &mut self,
+        history_ts: Timestamp,
+        max_digest_length: Duration,
+        restarts: &[Restart],
+    ) -> Timestamp {
         let first_second = history_ts.saturating_sub(MAX_ADVANCE).physical_ms() / 1000;
         self.held_timestamps = self.held_timestamps.split_off(&first_second);
         let ends = restarts.iter().map(|it| it.reached_ts).filter(|end_ts| *end_ts > history_ts);
         let holds = ends
             .map(|end_ts| end_ts.saturating_sub(MAX_EXTENSION))
             .chain(self.held_timestamps.values().copied());
-        holds.fold(history_ts, Timestamp::min).max(history_ts.saturating_sub(MAX_EXTENSION))
+        holds
+            .fold(history_ts, Timestamp::min)
+            .max(history_ts.saturating_sub(MAX_EXTENSION + max_digest_length))
     }
 }
 
@@ -53,7 +61,10 @@ mod tests {
         for (history, expected) in
             [(40, 40), (60, 50), (101, 86), (103, 103), (199, 185), (200, 200)]
         {
-            assert_eq!(holds.limit_collection(create_ts(history), &restarts), create_ts(expected));
+            assert_eq!(
+                holds.limit_collection(create_ts(history), Duration::ZERO, &restarts),
+                create_ts(expected)
+            );
         }
     }
 }

@@ -14,7 +14,7 @@ use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::stamp::Observation;
 use torpor_proto::timeline::{Restart, Timeline, TimelineId};
 use torpor_proto::txn::AttemptId;
-use torpor_proto::version::ClusterVersion;
+use torpor_proto::version::{ClusterVersion, Version};
 use torpor_proto::{Timestamp, codec};
 use torpor_witness::StampRegistry;
 
@@ -72,7 +72,7 @@ pub(crate) enum Command {
     Collect(Timestamp),
     /// Is `StartStrictTimeline` for a timeline that follows a [`Restart`].
     StartTimelineAfterRestart(Timeline),
-    /// Is `UpdateFeedInOrder` for an acknowledgement whose checkpoint has a digest.
+    /// Is `UpdateFeedInOrder` for an update whose checkpoint has a digest.
     AcknowledgeFeed {
         name: String,
         update: FeedUpdate,
@@ -261,8 +261,13 @@ impl State {
     }
 
     fn raise_store_point(&mut self, point: GcSafePoint, current_ts: Timestamp) {
+        let max_digest_length = match self.directory.version.active >= Version::V6 {
+            true => self.directory.settings.history_retention,
+            false => Duration::ZERO,
+        };
+        let restarts = &self.timelines.restarts;
         let history_ts =
-            self.digest_holds.limit_collection(point.history_ts, &self.timelines.restarts);
+            self.digest_holds.limit_collection(point.history_ts, max_digest_length, restarts);
         let point = GcSafePoint { history_ts, ..point };
         let held_point =
             self.feeds.limit_collection(point, &History { current_ts, ..self.get_history() });
@@ -277,6 +282,7 @@ impl State {
             range_safe_points: self.range_safe_points.clone(),
             current_ts: self.timestamp_bound,
             elapsed_time: self.elapsed_time.clone(),
+            version: self.directory.version.active,
         }
     }
 

@@ -6,13 +6,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use torpor_proto::check::Health;
 use torpor_proto::named_feed::{NamedFeed, is_hold_name};
 use torpor_proto::placement::{FeedSummary, GcSafePoint, RegionCounts, StoreReport};
+use torpor_proto::recovery_hold::is_recovery_hold;
 use torpor_proto::version::NodeVersion;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use crate::clock::{Clock, PeerSamples, RunningTime};
 use crate::config::MemberConfig;
 use crate::directory::{Directory, NodeRecord, StoreState};
-use crate::feeds::is_recovery_hold;
 use crate::log::LogWriter;
 use crate::scheduler::find_replica_defect;
 

@@ -28,6 +28,7 @@ pub mod placement;
 pub mod raft;
 pub mod range_safe_points;
 pub mod read;
+pub mod recovery_hold;
 pub mod region;
 pub mod request;
 mod retry_record;

@@ -201,13 +201,15 @@ pub enum FeedRequest {
     },
     /// Gives `Shard`.
     GetShard { name: String, shard_index: u32, readable_ranges: Option<Vec<KeyRange>> },
+    /// From version 6 on. Gives `Feed` to a caller that may consume it.
+    Describe { name: String, readable_ranges: Option<Vec<KeyRange>> },
 }
 
 /// Describes the checkpoint whose position an update stores. The default stands for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UpdateSource {
     pub position: HistoryPosition,
-    /// Only for an acknowledgement. See [`ChangeTotal`].
+    /// See [`ChangeTotal`].
     pub total_hash: Option<u32>,
 }
 
@@ -304,7 +306,7 @@ pub enum FeedResponse {
     Deferred,
     /// The update has had no effect, because its source precedes a restart. Verify that checkpoint first.
     Unproven,
-    /// Holds the total of the shard's latest acknowledgement.
+    /// Holds the total of the latest checkpoint that the shard has stored.
     Shard((Arc<FeedDefinition>, Option<ChangeTotal>)),
 }
 
@@ -313,7 +315,10 @@ impl FeedRequest {
     pub fn validate(&self) -> Result<(), Error> {
         let (name, update) = match self {
             Self::List => return Ok(()),
-            Self::GetStatus { name } | Self::Report { name, .. } | Self::GetShard { name, .. } => {
+            Self::GetStatus { name }
+            | Self::Report { name, .. }
+            | Self::GetShard { name, .. }
+            | Self::Describe { name, .. } => {
                 return check_feed_name(name);
             }
             Self::Consume { name, request } => (name, &request.build_attachment()),

@@ -7,10 +7,10 @@ use torpor_client::{
     TimelineId, Timestamp,
 };
 use torpor_proto::named_feed::{
-    ConsumerProgress, FeedPosition, FeedPurpose, FeedRequest, FeedResponse, RECOVERY_FEED_NAME,
-    is_hold_name,
+    ConsumerProgress, FeedPosition, FeedPurpose, FeedRequest, FeedResponse, is_hold_name,
 };
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::recovery_hold::is_recovery_hold;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Catalog {
@@ -73,7 +73,7 @@ impl Catalog {
 
 fn is_user_feed(feed: &NamedFeed) -> bool {
     !is_hold_name(&feed.name)
-        && feed.name != RECOVERY_FEED_NAME
+        && !is_recovery_hold(feed)
         && !matches!(feed.definition.purpose, Some(FeedPurpose::ChangeLog { .. }))
 }
 

@@ -21,17 +21,17 @@ use torpor_proto::named_feed::{
     NamedFeed, ShardState, check_feed_end, is_hold_name,
 };
 use torpor_proto::placement::GcSafePoint;
+use torpor_proto::recovery_hold::{self, choose_hold_name, is_recovery_hold};
+use torpor_proto::version::Version;
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
 pub(crate) use self::order::FeedUsage;
 pub(crate) use self::range_safe_points::LazyRangeSafePoints;
 use self::range_safe_points::SpanCollection;
-pub(crate) use self::recovery_hold::{choose_hold_name, is_recovery_hold};
 pub(crate) use self::totals::ChangeTotals;
 
 mod order;
 mod range_safe_points;
-mod recovery_hold;
 #[cfg(test)]
 mod tests;
 mod totals;
@@ -46,6 +46,8 @@ pub(crate) struct History {
     /// At least every issued timestamp, and replicated.
     pub current_ts: Timestamp,
     pub elapsed_time: Option<Arc<ElapsedTime>>,
+    /// The active one. Every member applies an entry by the same rules.
+    pub version: Version,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -171,6 +173,12 @@ impl FeedTable {
             FeedUpdate::Drop { request_ts } if self.is_dropped_since(name, *request_ts) => {
                 return Ok(None);
             }
+            // A create can still be on its way.
+            FeedUpdate::Drop { request_ts }
+                if history.version >= Version::V6 && !self.feeds.contains_key(name) =>
+            {
+                return history.check_issued(*request_ts).map(|()| Some(Change::Drop(*request_ts)));
+            }
             FeedUpdate::Drop { request_ts } => {
                 let feed = self.get_feed_as_of(name, *request_ts);
                 return feed.map(|_| Some(Change::Drop(*request_ts)));
@@ -247,6 +255,27 @@ impl FeedTable {
         let definition = Arc::new(recovery_hold::build_definition(history_ts, recovery_ts));
         let feed = new_feed(&name, recovery_ts, &definition, history_ts);
         self.feeds.insert(name, Arc::new(feed));
+    }
+
+    /// Moves the shards of a stale table up to the stores' history. The stores have collected only what
+    /// the feeds had released, so no change is skipped. A shard beyond its `max_hold` may have failed
+    /// instead, so it stays, and fails again.
+    pub fn raise_stale_positions(&mut self, history: &History) {
+        for feed in self.feeds.values_mut().filter(|feed| !is_hold_name(&feed.name)) {
+            let NamedFeed { definition, shards, .. } = Arc::make_mut(feed);
+            let ranges = list_held_ranges(definition);
+            let points = ranges.iter().map(|it| history.range_safe_points.get_range_ts(it));
+            let history_ts = points.fold(history.gc_safe_point.history_ts, Timestamp::max);
+            let limit_ts = history.get_hold_limit(definition);
+            for shard in shards.iter_mut().filter(|shard| shard.failed_ts.is_none()) {
+                if (limit_ts..history_ts).contains(&shard.retained_ts) {
+                    shard.retained_ts = history_ts;
+                    if shard.acknowledged.timestamp < history_ts {
+                        shard.acknowledged = history_ts.into();
+                    }
+                }
+            }
+        }
     }
 
     /// A consumer that creates its feed on demand would silently skip the changes of a lost one.

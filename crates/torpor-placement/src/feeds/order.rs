@@ -81,6 +81,7 @@ impl FeedTable {
             {
                 return Err(Error::InvalidArgument(describe_event("was created again")));
             }
+            FeedUpdate::Drop { .. } if !self.feeds.contains_key(name) => return Ok(()),
             FeedUpdate::Drop { request_ts } => (request_ts, None),
             FeedUpdate::Seek { request_ts, shard_index, .. } => (request_ts, shard_index),
             _ => return Ok(()),

@@ -5,6 +5,7 @@ use crate::state::{Command, State};
 
 mod late_requests;
 mod limits;
+mod stored_positions;
 
 const NAME: &str = "billing";
 

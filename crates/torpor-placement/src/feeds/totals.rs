@@ -1,4 +1,4 @@
-//! The change total of each shard's latest acknowledgement.
+//! The change total of the latest checkpoint that each shard has stored.
 //!
 //! The digest of a later checkpoint can begin below the acknowledged one, where the history may have been
 //! collected. With this total, only the changes that the feed still holds are needed to verify it.
@@ -13,14 +13,29 @@ use super::{FeedTable, check_consumer};
 pub(crate) type ChangeTotals = BTreeMap<u32, ChangeTotal>;
 
 impl FeedTable {
-    /// Does nothing unless `update` is the acknowledgement that its shard now reflects.
+    /// Records `total_hash` for the shards that now have the position of `update`.
     pub fn record_total(&mut self, name: String, update: &FeedUpdate, total_hash: u32) {
-        if let FeedUpdate::Acknowledge { consumer, position } = update
-            && let Ok(shard) = self.get_feed(&name).and_then(|it| check_consumer(it, *consumer))
-            && shard.acknowledged == *position
-        {
-            let total = ChangeTotal { timestamp: position.timestamp, total_hash };
-            self.totals.entry(name).or_default().insert(consumer.shard.index, total);
+        let Some(feed) = self.feeds.get(&name) else { return };
+        for (index, shard) in (0..).zip(&feed.shards) {
+            let timestamp = shard.acknowledged.timestamp;
+            let is_stored = match update {
+                FeedUpdate::Acknowledge { consumer, position } => {
+                    consumer.shard.index == index
+                        && check_consumer(feed, *consumer).is_ok()
+                        && shard.acknowledged == *position
+                }
+                FeedUpdate::Create { request_ts, start_ts, .. } => {
+                    shard.seek_ts == *request_ts && timestamp == *start_ts
+                }
+                FeedUpdate::Seek { request_ts, target, .. } => {
+                    shard.seek_ts == *request_ts && shard.acknowledged == target.position
+                }
+                FeedUpdate::Drop { .. } | FeedUpdate::Attach { .. } => false,
+            };
+            if is_stored {
+                let total = ChangeTotal { timestamp, total_hash };
+                self.totals.entry(name.clone()).or_default().insert(index, total);
+            }
         }
     }
 

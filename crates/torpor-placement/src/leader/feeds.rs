@@ -24,8 +24,8 @@ const MAX_REQUEST_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct FeedPipeline {
-    /// Each request with the log index that it waits for.
-    queue: JobQueue<(FeedRequest, LogIndex)>,
+    /// Each request with the log index that it waits for, and the refusal that follows that entry.
+    queue: JobQueue<(FeedRequest, LogIndex, Option<Error>)>,
     /// By feed name and shard index.
     progress: BTreeMap<(String, u32), ConsumerProgress>,
     /// By feed name and the request's shard index: until when consumers wait for its repetition.
@@ -34,7 +34,7 @@ pub(super) struct FeedPipeline {
 
 impl FeedPipeline {
     pub fn add_request(&mut self, origin: Origin, request: FeedRequest) {
-        self.queue.push_job(origin, (request, LogIndex::default()));
+        self.queue.push_job(origin, (request, LogIndex::default(), None));
     }
 
     /// An update is answered from a state that reflects it, and that state is committed.
@@ -47,10 +47,10 @@ impl FeedPipeline {
     ) {
         self.deferrals.retain(|_, end_ts| last_issued < *end_ts);
         let mut waiting = VecDeque::new();
-        while let Some((origin, (request, mut index))) = self.queue.0.pop_front() {
+        while let Some((origin, (request, mut index, mut refusal))) = self.queue.0.pop_front() {
             if index <= raft.get_applied().index {
                 if let Some(result) = self.try_answer(&request, state, last_issued).transpose() {
-                    let result = result.map(PlacementResponse::Feed);
+                    let result = refusal.map_or(result, Err).map(PlacementResponse::Feed);
                     answers.push((origin, BatchResult::Directory(result)));
                     continue;
                 }
@@ -63,6 +63,9 @@ impl FeedPipeline {
                     }
                     request => unreachable!("{request:?} needs no log entry"),
                 };
+                // The drop of an absent feed is recorded only to refuse a late create.
+                refusal = (state.feeds.get_feed(&name).err())
+                    .filter(|_| matches!(update, FeedUpdate::Drop { .. }));
                 // A new leader may not have issued a timestamp yet.
                 let received_ts = match last_issued {
                     Timestamp::ZERO => state.timestamp_bound,
@@ -76,7 +79,7 @@ impl FeedPipeline {
                 };
                 index = raft.propose(command.encode());
             }
-            waiting.push_back((origin, (request, index)));
+            waiting.push_back((origin, (request, index, refusal)));
         }
         self.queue.0 = waiting;
     }
@@ -121,6 +124,10 @@ impl FeedPipeline {
                 feeds.check_read_access(name, readable_ranges.as_deref())?;
                 let definition = feeds.get_feed(name)?.definition.clone();
                 FeedResponse::Shard((definition, feeds.find_total(name, *shard_index)))
+            }
+            FeedRequest::Describe { name, readable_ranges } => {
+                feeds.check_read_access(name, readable_ranges.as_deref())?;
+                FeedResponse::Feed(feeds.get_feed(name)?.clone())
             }
             FeedRequest::Update { name, update, readable_ranges, source } => {
                 if state.timelines.check_position(source.position, last_issued)?.is_some() {

@@ -27,6 +27,7 @@ pub use self::rollback::{RollbackPlan, plan_rollback};
 use crate::config::Tuning;
 use crate::decisions::DecisionRecord;
 use crate::directory::StoreState;
+use crate::feeds::History;
 use crate::log::Record;
 use crate::state::State;
 use crate::timelines::Timelines;
@@ -77,7 +78,7 @@ pub struct RebuildReport {
 impl RebuildReport {
     /// Returns the name of the feed that holds the history above `history_ts`.
     pub fn get_hold_name(&self) -> String {
-        crate::feeds::choose_hold_name(&self.feeds)
+        torpor_proto::recovery_hold::choose_hold_name(&self.feeds)
     }
 }
 
@@ -177,6 +178,7 @@ impl Rebuild {
         let mut earlier_gaps = self.losses.gaps;
         state.directory.gaps = Vec::from_iter(earlier_gaps.iter().chain(&gap).cloned()).into();
         earlier_gaps.retain(|gap| gap.to_ts > history_ts);
+        state.feeds.raise_stale_positions(&History { current_ts: end_ts, ..state.get_history() });
         let feeds = state.feeds.list_feeds().cloned().collect();
         state.feeds.adopt_recovery(history_ts, end_ts);
         let (id, previous_end_ts) = (TimelineId(end_ts), state.timestamp_bound);

@@ -6,16 +6,20 @@ use std::str::FromStr;
 use bytes::Bytes;
 use torpor_proto::feed::Shard;
 use torpor_proto::keys::get_successor;
+use torpor_proto::limits::{MAX_KEY_BYTES, MAX_ORIGIN_BYTES, MAX_SKIPPED_ORIGINS};
 use torpor_proto::named_feed::{ConsumerId, FeedPosition, FeedTarget};
 use torpor_proto::timeline::{HistoryPosition, TimelineId};
 use torpor_proto::{ClusterId, Error, Key, KeyRange, Timestamp};
 
+use super::delivered::{MAX_CHECKPOINT_BYTES, count_span_bytes};
 use super::{ChangeDigest, DeliveredSpan};
 
 /// The second is that of a checkpoint with a bound, and the third that of a digest with a total.
 const FORMAT_PREFIXES: [&str; 3] = ["cp1-", "cp2-", "cp3-"];
 /// An error message quotes at most this many characters of a malformed checkpoint.
 const MAX_QUOTED_LENGTH: usize = 120;
+/// Above the text form of the most spans and origins, with the longest scan key.
+const MAX_TEXT_BYTES: usize = 192 << 10;
 
 /// A position in the history of one cluster. Its text form is opaque, and has a checksum.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +32,8 @@ pub struct Checkpoint {
     pub bound_ts: Timestamp,
     /// Set during an initial scan: the rows from this key on are still to come.
     pub scan_key: Option<Key>,
+    /// Set while a reverse scan has rows left. No feed can continue that.
+    pub is_in_reverse_scan: bool,
     /// In a named feed, the consumer that received the checkpoint.
     pub consumer: Option<ConsumerId>,
     /// What per-region delivery has delivered above `timestamp`, while a region had stalled.
@@ -46,6 +52,7 @@ impl Checkpoint {
             timestamp,
             bound_ts: Timestamp::ZERO,
             scan_key: None,
+            is_in_reverse_scan: false,
             consumer: None,
             delivered_spans: Vec::new(),
             digest: None,
@@ -106,8 +113,24 @@ impl Checkpoint {
                 self.cluster
             )));
         }
+        if self.is_in_reverse_scan {
+            return Err(Error::InvalidArgument(
+                "the checkpoint is from an unfinished reverse scan, so a feed would skip the remaining \
+                 rows; use the checkpoint of the last page of a scan without a limit"
+                    .into(),
+            ));
+        }
         let position = FeedPosition { timestamp: self.timestamp, scan_key: self.scan_key.clone() };
         Ok(FeedTarget { position, shard: self.consumer.map(|consumer| consumer.shard) })
+    }
+
+    /// Holds for every checkpoint that a feed or a scan issues.
+    fn is_within_limits(&self) -> bool {
+        count_span_bytes(&self.delivered_spans) <= MAX_CHECKPOINT_BYTES
+            && self.skipped_origins.len() <= MAX_SKIPPED_ORIGINS
+            && self.skipped_origins.iter().all(|origin| origin.len() <= MAX_ORIGIN_BYTES)
+            // It can be the successor of the longest key.
+            && self.scan_key.as_ref().is_none_or(|key| key.len() <= MAX_KEY_BYTES + 1)
     }
 
     /// Leaves the checksum and any surplus to the caller, which formats the result again.
@@ -152,6 +175,7 @@ impl Checkpoint {
             let span = DeliveredSpan { first_key: parse_key()?, last_key: parse_key()?, timestamp };
             checkpoint.delivered_spans.push(span);
         }
+        checkpoint.is_in_reverse_scan = fields.next_if_eq(&"u").is_some();
         if let Some(digits) = fields.next()?.strip_prefix('k') {
             checkpoint.scan_key = Some(hex::decode(digits).ok()?.into());
         }
@@ -197,6 +221,9 @@ impl fmt::Display for Checkpoint {
                 hex::encode(last_key)
             )?;
         }
+        if self.is_in_reverse_scan {
+            fields.push_str("-u");
+        }
         if let Some(scan_key) = scan_key {
             write!(fields, "-k{}", hex::encode(scan_key))?;
         }
@@ -208,9 +235,11 @@ impl FromStr for Checkpoint {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let normalized = text.trim().to_ascii_lowercase();
-        let checkpoint = Self::parse_fields(&normalized);
-        checkpoint.filter(|checkpoint| checkpoint.to_string() == normalized).ok_or_else(|| {
+        let normalized = (text.len() <= MAX_TEXT_BYTES).then(|| text.trim().to_ascii_lowercase());
+        let checkpoint = normalized.and_then(|text| {
+            Self::parse_fields(&text).filter(|it| it.is_within_limits() && it.to_string() == text)
+        });
+        checkpoint.ok_or_else(|| {
             let text = String::from_iter(text.chars().take(MAX_QUOTED_LENGTH));
             Error::InvalidArgument(format!(
                 "{text:?} is not a checkpoint, or is incomplete; copy one from a resolved event"
@@ -252,7 +281,10 @@ mod tests {
             skipped_origins: vec!["a-b".into(), "c".into()],
             ..plain.clone()
         };
-        variants.chain([bounded, Checkpoint { delivered_spans: vec![span; 2], ..plain }]).collect()
+        let reverse = Checkpoint { is_in_reverse_scan: true, ..plain.clone() };
+        variants
+            .chain([bounded, reverse, Checkpoint { delivered_spans: vec![span; 2], ..plain }])
+            .collect()
     }
 
     #[test]
@@ -267,6 +299,33 @@ mod tests {
         for text in list_checkpoints().iter().map(Checkpoint::to_string) {
             assert!((0..text.len()).all(|length| text[..length].parse::<Checkpoint>().is_err()));
             assert!(text.replace("-123-", "-124-").parse::<Checkpoint>().is_err());
+        }
+    }
+
+    #[test]
+    fn largest_checkpoint_is_accepted_and_each_larger_one_is_refused() {
+        let span = DeliveredSpan {
+            first_key: Key::new(),
+            last_key: Key::new(),
+            timestamp: Timestamp::MAX,
+        };
+        let largest = Checkpoint {
+            delivered_spans: vec![span; MAX_CHECKPOINT_BYTES / 10],
+            skipped_origins: vec![vec![1; MAX_ORIGIN_BYTES].into(); MAX_SKIPPED_ORIGINS],
+            scan_key: Some(vec![1; MAX_KEY_BYTES + 1].into()),
+            ..Checkpoint::new(ClusterId(u64::MAX), Timestamp(1 << 62))
+        };
+        assert_eq!(largest.to_string().parse().as_ref(), Ok(&largest));
+        let extensions: [fn(&mut Checkpoint); 4] = [
+            |it| it.delivered_spans.push(it.delivered_spans[0].clone()),
+            |it| it.skipped_origins.push("a".into()),
+            |it| it.skipped_origins[0] = vec![1; MAX_ORIGIN_BYTES + 1].into(),
+            |it| it.scan_key = Some(vec![1; MAX_KEY_BYTES + 2].into()),
+        ];
+        for extend_checkpoint in extensions {
+            let mut checkpoint = largest.clone();
+            extend_checkpoint(&mut checkpoint);
+            assert!(checkpoint.to_string().parse::<Checkpoint>().is_err());
         }
     }
 

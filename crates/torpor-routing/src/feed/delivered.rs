@@ -9,10 +9,11 @@ use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Key, Timestamp};
 
 use super::change_digest::{ChangeDigest, DigestTable};
+use super::progress::Progress;
 use super::{Checkpoint, FeedEvent};
 
 /// The text form has twice as many bytes, and must fit in one command-line argument of 128 KiB.
-const MAX_CHECKPOINT_BYTES: usize = 56 << 10;
+pub(super) const MAX_CHECKPOINT_BYTES: usize = 56 << 10;
 const MAX_TABLE_BYTES: usize = 16 << 20;
 /// The table keeps this many checkpoints before the latest one that was requested.
 const KEPT_CHECKPOINT_COUNT: usize = 256;
@@ -26,7 +27,7 @@ pub struct DeliveredSpan {
     pub timestamp: Timestamp,
 }
 
-fn count_span_bytes(spans: &[DeliveredSpan]) -> usize {
+pub(super) fn count_span_bytes(spans: &[DeliveredSpan]) -> usize {
     spans.iter().map(|span| span.first_key.len() + span.last_key.len() + 10).sum()
 }
 
@@ -34,6 +35,8 @@ fn count_span_bytes(spans: &[DeliveredSpan]) -> usize {
 #[derive(Clone)]
 pub struct CheckpointTable {
     start: Checkpoint,
+    /// What `start` covers.
+    progress: Arc<Progress>,
     entries: Arc<Mutex<Entries>>,
 }
 
@@ -50,7 +53,8 @@ struct Entries {
 
 impl CheckpointTable {
     pub fn new(start: Checkpoint) -> Self {
-        Self { start, entries: Arc::default() }
+        let progress = Progress::new(start.timestamp, start.list_progress()).into();
+        Self { start, progress, entries: Arc::default() }
     }
 
     pub(super) fn add_digest(&self, digest: ChangeDigest) {
@@ -70,7 +74,7 @@ impl CheckpointTable {
         write
             .mutations
             .iter()
-            .filter(|it| !self.start.contains_change(it.key(), write.commit_ts))
+            .filter(|it| !self.progress.contains_change(it.key(), write.commit_ts))
             .count()
     }
 
@@ -126,14 +130,14 @@ impl CheckpointTable {
 
     /// Removes what preceded the subscription's start from the events after the first `kept_count`.
     pub(super) fn remove_delivered_changes(&self, events: &mut Vec<FeedEvent>, kept_count: usize) {
-        let Some(max_ts) = self.start.delivered_spans.iter().map(|it| it.timestamp).max() else {
+        if self.start.delivered_spans.is_empty() {
             return;
-        };
+        }
         let is_delivered = |event: &mut FeedEvent| match event {
-            FeedEvent::Txn(write) if write.commit_ts <= max_ts => {
+            FeedEvent::Txn(write) if write.commit_ts <= self.progress.max_ts => {
                 let CommittedWrite { commit_ts, mutations, old_values, .. } = Arc::make_mut(write);
-                old_values.retain(|(key, _)| !self.start.contains_change(key, *commit_ts));
-                mutations.retain(|it| !self.start.contains_change(it.key(), *commit_ts));
+                old_values.retain(|(key, _)| !self.progress.contains_change(key, *commit_ts));
+                mutations.retain(|it| !self.progress.contains_change(it.key(), *commit_ts));
                 mutations.is_empty()
             }
             _ => false,

@@ -10,7 +10,7 @@ use torpor_proto::timeline::{Restart, TimelineId, TimelineStatus};
 use torpor_proto::{Error, MonotonicTime, NodeId, Timestamp};
 
 use super::connection::Connection;
-use super::replay::Progress;
+use super::progress::Progress;
 use super::verification::{FeedKeys, Verification};
 use super::{Checkpoint, Completion, Feed};
 use crate::Network;

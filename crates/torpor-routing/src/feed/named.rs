@@ -300,8 +300,7 @@ impl<N: Network> Router<N> {
         deadline: MonotonicTime,
     ) -> Result<FeedResponse, Error> {
         let mut position = checkpoint.map(Checkpoint::get_history_position).unwrap_or_default();
-        let total_hash = (checkpoint.and_then(|it| it.get_digest()?.total_hash))
-            .filter(|_| matches!(update, FeedUpdate::Acknowledge { .. }));
+        let total_hash = checkpoint.and_then(|it| it.get_digest()?.total_hash);
         loop {
             let request = FeedRequest::Update {
                 name: name.into(),

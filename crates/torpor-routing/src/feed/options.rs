@@ -23,6 +23,8 @@ use crate::{Network, Router};
 const MAX_RANGE_BYTES: usize = 32 << 20;
 /// A consumer whose runs are too short to get a bound would otherwise lengthen its digest for ever.
 const MAX_INHERITED_DIGEST_AGE: Duration = Duration::from_secs(10);
+/// An unnamed feed that starts further back holds the history of its digest at once.
+const MAX_UNHELD_DIGEST_AGE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FeedOptions {
@@ -144,6 +146,7 @@ impl Subscription {
 
 impl FeedOptions {
     fn validate(&self) -> Result<(), Error> {
+        check_limit("accepted gap count", self.accepted_gaps.len(), MAX_READ_KEYS)?;
         check_limit("skipped origin count", self.skipped_origins.len(), MAX_SKIPPED_ORIGINS)?;
         for origin in &self.skipped_origins {
             check_limit("skipped origin size in bytes", origin.len(), MAX_ORIGIN_BYTES)?;
@@ -198,6 +201,9 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<Feed<N>, Error> {
         options.validate()?;
+        let cluster = self.get_topology().cluster;
+        let is_translated =
+            matches!(&options.start, FeedStart::Checkpoint(it) if it.cluster != cluster);
         if let Some(NamedShard { name, shard_index }) = &options.named {
             let (ranges, start) = (readable_ranges.clone(), &mut options.start);
             Box::pin(self.translate_start(name, *shard_index, ranges, start, timeout)).await?;
@@ -224,6 +230,17 @@ impl<N: Network> Router<N> {
                 let status =
                     self.verify_checkpoint(checkpoint, keys, filter.clone(), step_timeout).await?;
                 deadline = self.compute_deadline(step_timeout);
+                // The attachment checks a resumed session, and so its checkpoints.
+                let is_resumed = checkpoint
+                    .consumer
+                    .is_some_and(|it| Some(it.session) == options.resumed_session);
+                if let Some(named) =
+                    options.named.as_ref().filter(|_| !is_resumed && !is_translated)
+                {
+                    let ranges = readable_ranges.clone();
+                    Box::pin(self.check_named_start(named, checkpoint, &filter, ranges, deadline))
+                        .await?;
+                }
                 (Some(checkpoint), status)
             }
             FeedStart::Now | FeedStart::After(_) => {
@@ -268,6 +285,13 @@ impl<N: Network> Router<N> {
                 deadline,
             )
             .await?;
+        }
+        // A call can end before its first periodic bound, with a digest that begins at its start.
+        let from_ts = subscription.digest.from_ts;
+        if subscription.session.is_none()
+            && from_ts < fresh_ts.saturating_sub(MAX_UNHELD_DIGEST_AGE)
+        {
+            self.raise_bound(Some(from_ts), deadline - self.get_network().now()).await?;
         }
         Ok(Feed::new(self.clone(), subscription))
     }

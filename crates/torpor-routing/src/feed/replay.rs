@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use futures::channel::mpsc::UnboundedSender;
+use torpor_proto::Error;
 use torpor_proto::txn::CommittedWrite;
-use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
 use super::Feed;
 use super::change_digest::hash_changes;
 use super::options::Subscription;
+use super::progress::Progress;
 use crate::network::run_until;
 use crate::{Network, Router};
 
@@ -18,47 +19,6 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const STALL_MESSAGE: &str = "the checkpoint precedes a restart of every node, and can be verified only once \
     each of its regions has a majority; start their stores or run `torpor recover --lost`, and \
     repeat the request";
-
-/// The timestamp up to which a feed has the changes of each key.
-#[derive(Clone)]
-pub(super) struct Progress {
-    /// Applies to every key.
-    min_ts: Timestamp,
-    pub max_ts: Timestamp,
-    /// Each is sorted and disjoint.
-    layers: Vec<Vec<(KeyRange, Timestamp)>>,
-}
-
-impl Progress {
-    /// `spans` may overlap.
-    pub fn new(min_ts: Timestamp, spans: impl Iterator<Item = (KeyRange, Timestamp)>) -> Self {
-        let mut spans = Vec::from_iter(spans.filter(|(_, timestamp)| *timestamp > min_ts));
-        spans.sort_unstable_by(|left, right| left.0.start.cmp(&right.0.start));
-        let mut progress = Self { min_ts, max_ts: min_ts, layers: Vec::new() };
-        for span in spans {
-            progress.max_ts = progress.max_ts.max(span.1);
-            match progress
-                .layers
-                .iter_mut()
-                .find(|it| !it[it.len() - 1].0.ends_after(&span.0.start))
-            {
-                Some(layer) => layer.push(span),
-                None => progress.layers.push(vec![span]),
-            }
-        }
-        progress
-    }
-
-    fn contains_change(&self, key: &Key, commit_ts: Timestamp) -> bool {
-        commit_ts <= self.min_ts
-            || self.layers.iter().any(|layer| {
-                let span = layer.get(layer.partition_point(|(range, _)| !range.ends_after(key)));
-                span.is_some_and(|(range, timestamp)| {
-                    commit_ts <= *timestamp && range.contains(key)
-                })
-            })
-    }
-}
 
 /// Takes the changes of a feed, which then delivers none.
 pub(super) struct Replay {
@@ -105,21 +65,5 @@ impl<N: Network> Router<N> {
             }
         }
         Ok(feed.replay.expect("it was set above").change_hash)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn each_key_has_the_highest_timestamp_of_its_spans() {
-        let spans = [("d", "", 20), ("b", "f", 30), ("c", "d", 40), ("a", "b", 5)];
-        let spans = spans.map(|(start, end, ts)| (KeyRange::new(start, end), Timestamp(ts)));
-        let progress = Progress::new(Timestamp(10), spans.into_iter());
-        for (key, expected_ts) in [("a", 10), ("b", 30), ("c", 40), ("e", 30), ("z", 20)] {
-            let contains = |ts| progress.contains_change(&key.into(), Timestamp(ts));
-            assert!(contains(expected_ts) && !contains(expected_ts + 1), "key {key}");
-        }
     }
 }

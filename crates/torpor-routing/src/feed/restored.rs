@@ -31,6 +31,7 @@ pub(super) fn list_consumed_ranges(definition: &FeedDefinition) -> Result<Vec<Ke
 fn find_search_start(
     restored: &RestoredFeed,
     checkpoint: &Checkpoint,
+    has_same_keys: bool,
     shard_index: u32,
 ) -> Result<Timestamp, Error> {
     let (timestamp, restored_ts) = (checkpoint.timestamp, restored.restored_ts);
@@ -43,6 +44,8 @@ fn find_search_start(
         )
     } else if timestamp < acknowledged_ts {
         format!("is below the acknowledged timestamp {acknowledged_ts} in the restored backup")
+    } else if timestamp > acknowledged_ts && !has_same_keys {
+        "is from a feed with other keys, so this one would skip changes".into()
     } else if timestamp > acknowledged_ts && checkpoint.timeline < restored.source_restart_id {
         "precedes a restart of every node of the old cluster, so it may be from an abandoned history".into()
     } else {
@@ -76,9 +79,14 @@ impl<N: Network> Router<N> {
             Some(FeedPurpose::Restored(it)) if it.source_cluster == checkpoint.cluster => it,
             _ => return Ok(()),
         };
-        let mut timestamp = find_search_start(restored, checkpoint, shard_index)?;
+        let ranges = list_consumed_ranges(&definition)?;
+        // The old feed can have been a restored one too.
+        let has_same_keys = [&normalize_ranges(definition.ranges.clone())?, &ranges]
+            .into_iter()
+            .any(|ranges| checkpoint.matches_ranges(ranges, &FeedFilter::default()));
+        let mut timestamp = find_search_start(restored, checkpoint, has_same_keys, shard_index)?;
         let status = self.check_history(HistoryPosition::default(), timeout).await?;
-        let (ranges, timeline) = (list_consumed_ranges(&definition)?, status.timeline);
+        let timeline = status.timeline;
         let subscription = Subscription::new(ranges, FeedFilter::default(), timestamp, status);
         let mut feed = Feed::new(self.clone(), subscription);
         'search: loop {

@@ -14,7 +14,7 @@ use torpor_proto::{Error, KeyRange};
 
 use super::change_digest::hash_selection;
 use super::options::Subscription;
-use super::replay::Progress;
+use super::progress::Progress;
 use super::restored::list_consumed_ranges;
 use super::{ChangeDigest, Checkpoint};
 use crate::network::expect_response;
@@ -50,26 +50,12 @@ impl Verification {
         Self { checkpoint: checkpoint.clone(), progress, keys, filter, stall_sender: None }
     }
 
-    fn get_shard(&self) -> Shard {
-        self.checkpoint.consumer.map_or(Shard::ALL, |consumer| consumer.shard)
-    }
-
-    /// Lists the filters that the checkpoint's feed may have had.
-    fn list_filters(&self) -> [FeedFilter; 2] {
-        let filter =
-            FeedFilter { shard: self.get_shard(), has_old_values: false, ..self.filter.clone() };
-        [
-            filter.clone(),
-            FeedFilter { skipped_origins: self.checkpoint.skipped_origins.clone(), ..filter },
-        ]
-    }
-
     /// Release 0.2.0 left the digest out if a feed had delivered no recent change.
     fn infer_legacy_digest(&self, restart: Restart, ranges: &[KeyRange]) -> Option<ChangeDigest> {
         let Checkpoint { timestamp, scan_key, delivered_spans, .. } = &self.checkpoint;
         let from_ts = (timestamp.saturating_sub(LEGACY_DIGEST_INTERVAL))
             .max(restart.reached_ts.saturating_sub(LEGACY_IDLE_INTERVAL));
-        let selection_hash = hash_selection(ranges, &self.list_filters()[0]);
+        let selection_hash = hash_selection(ranges, &self.checkpoint.list_filters(&self.filter)[0]);
         let digest =
             ChangeDigest::new(from_ts, from_ts.max(self.checkpoint.bound_ts), selection_hash);
         (scan_key.is_none() && delivered_spans.is_empty())
@@ -155,10 +141,14 @@ impl<N: Network> Router<N> {
                 .await?;
                 break 'proof create_doubt("no disk shows that the cluster had reached it");
             };
-            if progress.max_ts <= digest.from_ts {
+            // The feed has stored this very position, possibly from a feed with other keys.
+            let is_stored = acknowledged.is_some_and(|total| {
+                total.timestamp == progress.max_ts && Some(total.total_hash) == digest.total_hash
+            });
+            if progress.max_ts <= digest.from_ts || is_stored {
                 return Ok(status);
             }
-            let mut filters = verification.list_filters().into_iter();
+            let mut filters = checkpoint.list_filters(&verification.filter).into_iter();
             let Some(filter) =
                 filters.find(|it| hash_selection(&ranges, it) == digest.selection_hash)
             else {
@@ -210,7 +200,7 @@ impl<N: Network> Router<N> {
             FeedKeys::Ranges(ranges) => return Ok((ranges, None)),
             FeedKeys::Named { name, readable_ranges } => (name, readable_ranges),
         };
-        let shard_index = verification.get_shard().index;
+        let shard_index = verification.checkpoint.get_shard().index;
         let request = FeedRequest::GetShard { name, shard_index, readable_ranges };
         let response = self.call_feeds(request, self.compute_deadline(timeout)).await?;
         let (definition, total) = expect_response!(response, FeedResponse::Shard)?;

@@ -150,7 +150,7 @@ impl<N: Network> Router<N> {
     }
 
     /// Is [`Router::scan`] with a checkpoint from which a feed continues the rows of this page, and those
-    /// of the `previous` checkpoint of the same snapshot.
+    /// of the `previous` checkpoint of the same snapshot. That feed begins with the remaining rows.
     pub async fn scan_with_checkpoint(
         &self,
         scan: Scan,
@@ -161,9 +161,15 @@ impl<N: Network> Router<N> {
         let (cluster, deadline) = (self.get_topology().cluster, self.compute_deadline(timeout));
         let get_timeout = || deadline - self.get_network().now();
         let timeline = match previous {
-            Some(previous) => self.verify_snapshot(previous, timeout).await?,
+            Some(previous) => {
+                // A page token is input, and a digest in it would start a replay of every key.
+                let position = previous.get_history_position();
+                let previous = Checkpoint::from_position(previous.cluster, position);
+                self.verify_snapshot(&previous, timeout).await?
+            }
             None => self.get_current_position(timeout).await?.timeline,
         };
+        let is_reverse = scan.is_reverse;
         let page = self.scan(scan, options, get_timeout()).await?;
         let start = HistoryPosition {
             timeline,
@@ -174,7 +180,12 @@ impl<N: Network> Router<N> {
             timestamp: page.read_ts,
             ..self.extend_history(start, get_timeout()).await?
         };
-        Ok((page, Checkpoint::from_position(cluster, position)))
+        let checkpoint = Checkpoint {
+            scan_key: page.remaining.as_ref().filter(|_| !is_reverse).map(|it| it.start.clone()),
+            is_in_reverse_scan: is_reverse && page.remaining.is_some(),
+            ..Checkpoint::from_position(cluster, position)
+        };
+        Ok((page, checkpoint))
     }
 
     /// Like [`Router::scan`], for the rows in `selected_ranges` whose visible version was written by

@@ -283,6 +283,7 @@ impl Caller {
                 self.check_every_key(Role::ReadOnly)
             }
             FeedRequest::Report { name, consumer: _, sent_ts: _, readable_ranges }
+            | FeedRequest::Describe { name, readable_ranges }
             | FeedRequest::GetShard { name, shard_index: _, readable_ranges } => {
                 self.authorize_consumer(name, readable_ranges)
             }

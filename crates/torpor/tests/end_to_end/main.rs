@@ -7,6 +7,7 @@ mod bad_input;
 mod benchmark_commands;
 mod bulk_commands;
 mod bulk_support;
+mod checkpoints;
 mod cluster_commands;
 mod cluster_identity;
 mod command_endings;

@@ -107,3 +107,14 @@ fn consumer_that_would_end_before_its_start_is_not_admitted() {
     request.start = Some(build_target(99));
     assert_eq!(admit_consumer(&fixture, &request), Ok(()));
 }
+
+#[test]
+fn create_does_not_follow_a_later_drop_of_the_absent_feed() {
+    let mut fixture = Fixture::new();
+    fixture.state.directory.version.active = Version::V6;
+    let late_create = fixture.build_create(900, FeedDefinition::default());
+    let request_ts = fixture.issue_request_ts();
+    fixture.apply_update(&FeedUpdate::Drop { request_ts }).unwrap();
+    assert_eq!(fixture.apply_update(&late_create), Err(ErrorCode::InvalidArgument));
+    assert_eq!(fixture.create_feed(900, FeedDefinition::default()), Ok(()));
+}

@@ -4,15 +4,15 @@
 
 use std::time::Duration;
 
-use torpor_proto::Timestamp;
-use torpor_proto::named_feed::{FeedDefinition, NamedFeed, RECOVERY_FEED_NAME};
+use crate::Timestamp;
+use crate::named_feed::{FeedDefinition, NamedFeed, RECOVERY_FEED_NAME};
 
 /// How long a recovery holds the history, unless its feed is dropped.
 const RECOVERY_HOLD: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The part of a hold's `max_hold` below one millisecond. The API has only whole milliseconds.
 const MARKER_NANOS: u32 = 1;
 
-pub(super) fn build_definition(history_ts: Timestamp, recovery_ts: Timestamp) -> FeedDefinition {
+pub fn build_definition(history_ts: Timestamp, recovery_ts: Timestamp) -> FeedDefinition {
     let marker = Duration::new(0, MARKER_NANOS);
     let max_hold = Some(compute_max_hold(history_ts, recovery_ts) + marker);
     FeedDefinition { max_hold, ..Default::default() }
@@ -23,7 +23,7 @@ fn compute_max_hold(history_ts: Timestamp, recovery_ts: Timestamp) -> Duration {
     Duration::from_millis(age_ms) + RECOVERY_HOLD
 }
 
-pub(crate) fn is_recovery_hold(feed: &NamedFeed) -> bool {
+pub fn is_recovery_hold(feed: &NamedFeed) -> bool {
     let Some(max_hold) = feed.definition.max_hold else { return false };
     // An earlier version's hold has no marker. It starts before its creation, by exactly the
     // milliseconds that `max_hold` has beyond `RECOVERY_HOLD`.
@@ -36,7 +36,7 @@ pub(crate) fn is_recovery_hold(feed: &NamedFeed) -> bool {
 }
 
 /// Returns the name of an earlier recovery's hold, or else a name that none of `feeds` has.
-pub(crate) fn choose_hold_name(feeds: &[NamedFeed]) -> String {
+pub fn choose_hold_name(feeds: &[NamedFeed]) -> String {
     if let Some(hold) = feeds.iter().find(|feed| is_recovery_hold(feed)) {
         return hold.name.clone();
     }

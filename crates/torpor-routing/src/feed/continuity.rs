@@ -1,0 +1,183 @@
+//! Refuses a checkpoint from which the consumer of a named feed would skip what that feed owes.
+//!
+//! A checkpoint names no feed. But its session shows whether it can be from this one, and its digest has a
+//! hash of the keys and the shard.
+
+use torpor_proto::feed::{FeedFilter, Shard};
+use torpor_proto::named_feed::{FeedPosition, FeedRequest, FeedResponse, NamedFeed};
+use torpor_proto::version::Version;
+use torpor_proto::{Error, KeyRange, MonotonicTime};
+
+use super::change_digest::hash_selection;
+use super::restored::list_consumed_ranges;
+use super::{Checkpoint, NamedShard};
+use crate::{Network, Router};
+
+impl Checkpoint {
+    /// Lists the filters that this checkpoint's feed may have had, if a feed with `filter` continues it.
+    pub(super) fn list_filters(&self, filter: &FeedFilter) -> [FeedFilter; 2] {
+        let filter =
+            FeedFilter { shard: self.get_shard(), has_old_values: false, ..filter.clone() };
+        [filter.clone(), FeedFilter { skipped_origins: self.skipped_origins.clone(), ..filter }]
+    }
+
+    pub(super) fn get_shard(&self) -> Shard {
+        self.consumer.map_or(Shard::ALL, |consumer| consumer.shard)
+    }
+
+    /// Returns false if its digest is from a feed with other keys than the normalized `ranges`.
+    pub(super) fn matches_ranges(&self, ranges: &[KeyRange], filter: &FeedFilter) -> bool {
+        self.get_digest().is_none_or(|digest| {
+            let mut filters = self.list_filters(filter).into_iter();
+            filters.any(|filter| hash_selection(ranges, &filter) == digest.selection_hash)
+        })
+    }
+}
+
+/// Leaves a wrong `shard_index`, and the checkpoint of another shard, to the placement service.
+fn check_continuity(
+    feed: &NamedFeed,
+    shard_index: Option<u32>,
+    checkpoint: &Checkpoint,
+    filter: &FeedFilter,
+) -> Result<(), Error> {
+    let index = shard_index.or((feed.shards.len() == 1).then_some(0)).unwrap_or(u32::MAX);
+    let (Some(state), shard) = (feed.shards.get(index as usize), feed.definition.get_shard(index))
+    else {
+        return Ok(());
+    };
+    let session = checkpoint.consumer.map(|consumer| consumer.session);
+    // The checkpoint's feed has delivered every change above this timestamp.
+    let covered_ts = checkpoint.get_digest().map(|it| it.from_ts).into_iter().chain(session).min();
+    // That of a scan has neither, and stands for a snapshot.
+    let Some(covered_ts) = covered_ts else { return Ok(()) };
+    if ![Shard::ALL, shard].contains(&checkpoint.get_shard()) {
+        return Ok(());
+    }
+    let has_same_selection = checkpoint.get_shard() == shard
+        && checkpoint.matches_ranges(&list_consumed_ranges(&feed.definition)?, filter);
+    let (stored, timestamp) = (&state.acknowledged, checkpoint.timestamp);
+    let is_continuous = if has_same_selection {
+        session.is_some_and(|session| feed.created_ts < session && session <= state.session)
+            || timestamp == stored.timestamp
+            || stored.scan_key.is_none() && covered_ts.min(timestamp) <= stored.timestamp
+    } else {
+        let position = FeedPosition { timestamp, scan_key: checkpoint.scan_key.clone() };
+        position == *stored || position < *stored && !feed.definition.has_initial_scan
+    };
+    if is_continuous {
+        return Ok(());
+    }
+    Err(Error::InvalidArgument(format!(
+        "the checkpoint, at {timestamp}, is from another or a dropped feed, so shard {index} of feed \
+         {0:?} would skip rows or changes from its stored position at {1}; start without the \
+         checkpoint, or first run `torpor feed seek {0} --shard {index} --to CHECKPOINT` to skip them",
+        feed.name, stored.timestamp
+    )))
+}
+
+impl<N: Network> Router<N> {
+    /// It precedes the attachment, so a refusal fences nobody.
+    pub(super) async fn check_named_start(
+        &self,
+        named: &NamedShard,
+        checkpoint: &Checkpoint,
+        filter: &FeedFilter,
+        readable_ranges: Option<Vec<KeyRange>>,
+        deadline: MonotonicTime,
+    ) -> Result<(), Error> {
+        let (name, timeout) = (named.name.clone(), deadline - self.get_network().now());
+        // Version 5 shows a feed only to a caller that may read every key.
+        let request = match self.get_status(timeout).await?.version.active >= Version::V6 {
+            true => FeedRequest::Describe { name, readable_ranges },
+            false if readable_ranges.is_none() => FeedRequest::GetStatus { name },
+            false => return Ok(()),
+        };
+        match self.call_feeds(request, deadline).await {
+            Ok(FeedResponse::Feed(feed) | FeedResponse::Status { feed, .. }) => {
+                check_continuity(&feed, named.shard_index, checkpoint, filter)
+            }
+            Ok(_) => Err(Error::Unavailable("a node's response is not the expected Feed".into())),
+            // The attachment checks the rights of a consumer.
+            Err(Error::PermissionDenied(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_proto::feed::ShardBy;
+    use torpor_proto::named_feed::{ConsumerId, FeedDefinition, ShardState};
+    use torpor_proto::{ClusterId, Key, Timestamp};
+
+    use super::*;
+    use crate::ChangeDigest;
+
+    /// Returns a feed that was created at 100, whose latest consumer has started at 200.
+    fn create_feed(prefix: &str, stored_ts: u64, has_initial_scan: bool) -> NamedFeed {
+        let (timestamp, scan_key) = (Timestamp(stored_ts), has_initial_scan.then(Key::new));
+        let shard = ShardState {
+            acknowledged: FeedPosition { timestamp, scan_key },
+            retained_ts: timestamp,
+            session: Timestamp(200),
+            is_attached: true,
+            seek_ts: Timestamp(100),
+            failed_ts: None,
+        };
+        let ranges = vec![KeyRange::from_prefix(prefix.as_bytes())];
+        let definition = FeedDefinition { ranges, has_initial_scan, ..Default::default() }.into();
+        NamedFeed { name: "f".into(), created_ts: Timestamp(100), definition, shards: vec![shard] }
+    }
+
+    /// Returns the checkpoint of a consumer of the prefix `a`.
+    fn create_checkpoint(session: u64, timestamp: u64) -> Checkpoint {
+        let selection_hash = hash_selection(&[KeyRange::from_prefix(b"a")], &FeedFilter::default());
+        Checkpoint {
+            consumer: Some(ConsumerId { shard: Shard::ALL, session: Timestamp(session) }),
+            digest: Some(ChangeDigest::new(Timestamp(timestamp), Timestamp::ZERO, selection_hash)),
+            ..Checkpoint::new(ClusterId(1), Timestamp(timestamp))
+        }
+    }
+
+    #[test]
+    fn checkpoint_of_another_feed_is_accepted_only_if_nothing_is_skipped() {
+        for (prefix, stored_ts, has_initial_scan, session, timestamp, expected) in [
+            // Its own consumer is ahead of the acknowledgements.
+            ("a", 100, true, 150, 300, true),
+            // A concurrent feed has other keys, or a later consumer.
+            ("b", 100, false, 150, 300, false),
+            ("a", 100, false, 250, 300, false),
+            // It was created again with an initial scan, or at an earlier timestamp.
+            ("a", 100, true, 50, 60, false),
+            ("b", 100, true, 50, 60, false),
+            ("b", 60, true, 50, 60, false),
+            ("a", 40, false, 50, 60, false),
+            ("b", 55, false, 50, 60, false),
+            // It was created at the checkpoint, after it, or within that consumer's run.
+            ("a", 60, true, 50, 60, true),
+            ("b", 60, false, 50, 60, true),
+            ("b", 100, false, 50, 60, true),
+            ("a", 55, false, 50, 60, true),
+        ] {
+            let feed = create_feed(prefix, stored_ts, has_initial_scan);
+            let checkpoint = create_checkpoint(session, timestamp);
+            let result = check_continuity(&feed, None, &checkpoint, &FeedFilter::default());
+            assert_eq!(result.is_ok(), expected, "{feed:?}, {checkpoint:?}");
+        }
+    }
+
+    #[test]
+    fn unsharded_checkpoint_skips_no_initial_scan_of_a_shard() {
+        let mut feed = create_feed("a", 100, true);
+        let (shard_count, shard_by) = (2, Some(ShardBy::Key));
+        feed.definition =
+            FeedDefinition { shard_count, shard_by, ..(*feed.definition).clone() }.into();
+        feed.shards.push(feed.shards[0].clone());
+        feed.shards[1].acknowledged.scan_key = None;
+        for index in 0..2 {
+            let (checkpoint, filter) = (create_checkpoint(50, 60), FeedFilter::default());
+            assert!(check_continuity(&feed, Some(index), &checkpoint, &filter).is_err());
+        }
+    }
+}

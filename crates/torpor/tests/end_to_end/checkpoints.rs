@@ -1,0 +1,48 @@
+//! A start from a checkpoint delivers everything that the feed owes, or is refused.
+
+use serde_json::Value;
+
+use crate::harness::TestCluster;
+use crate::named_feeds::get_checkpoint;
+
+fn list_row_keys(lines: &[Value]) -> Vec<&str> {
+    lines.iter().filter_map(|line| line["key"].as_str()).collect()
+}
+
+#[tokio::test]
+async fn recreated_feed_refuses_the_old_checkpoint_until_a_seek_to_it() {
+    let cluster = TestCluster::start().await;
+    cluster.run_json("feed create billing --prefix a").await;
+    let end_ts = cluster.put("b", "1").await;
+    let lines = cluster.run_json(&format!("feed --name billing --until {end_ts}")).await;
+    let checkpoint = get_checkpoint(&lines);
+    cluster.run_json("feed drop billing").await;
+    cluster.run("feed drop billing").await.assert_error(&["there is no feed"]);
+    cluster.run_json("feed create billing --initial-scan").await;
+    let consume = format!("feed --name billing --until {}", cluster.put("c", "1").await);
+    let lines = cluster.run_json(&consume).await;
+    assert_eq!(list_row_keys(&lines), ["b"]);
+    let resume = format!("{consume} --from {checkpoint}");
+    cluster.run(&resume).await.assert_error(&["another or a dropped feed"]);
+    // The refusal has fenced nobody.
+    cluster.run_json(&format!("feed ack billing {}", get_checkpoint(&lines))).await;
+    cluster.run_json(&format!("feed seek billing --to {checkpoint}")).await;
+    cluster.run_json(&resume).await;
+}
+
+#[tokio::test]
+async fn feed_delivers_the_rest_of_a_limited_scan_and_refuses_a_reverse_one() {
+    let cluster = TestCluster::start().await;
+    for key in ["a1", "a2", "b1", "c1"] {
+        cluster.put(key, "1").await;
+    }
+    let mut commands = Vec::new();
+    for flags in ["--limit 1", "--reverse", "--reverse --limit 1"] {
+        let lines = cluster.run_json(&format!("scan --checkpoint {flags}")).await;
+        let read_ts = lines.last().unwrap()["read_ts"].as_str().unwrap();
+        commands.push(format!("feed --from {} --until {read_ts}", get_checkpoint(&lines)));
+    }
+    assert_eq!(list_row_keys(&cluster.run_json(&commands[0]).await), ["a2", "b1", "c1"]);
+    assert_eq!(list_row_keys(&cluster.run_json(&commands[1]).await), [""; 0]);
+    cluster.run(&commands[2]).await.assert_error(&["unfinished reverse scan"]);
+}
