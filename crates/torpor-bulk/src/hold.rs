@@ -7,6 +7,7 @@
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -65,16 +66,14 @@ impl HistoryHold {
         operation: impl Future<Output = T>,
     ) -> T {
         let _ = self.renew_lease(get_held_ts()).await;
+        let end = CancellationToken::new();
+        // A renewal is never abandoned, since its feed could then follow the release.
         let renewals = async {
-            loop {
-                tokio::time::sleep(RENEWAL_INTERVAL).await;
+            while end.run_until_cancelled(tokio::time::sleep(RENEWAL_INTERVAL)).await.is_some() {
                 let _ = self.renew_lease(get_held_ts()).await;
             }
         };
-        tokio::select! {
-            output = operation => output,
-            never = renewals => never,
-        }
+        tokio::join!(operation.inspect(|_| end.cancel()), renewals).0
     }
 
     /// Holds the history at `held_ts` for one lease from now.
@@ -132,7 +131,21 @@ impl HistoryHold {
 
     /// Ends the leases that began after `min_ts`, and fails if one of them remains.
     pub async fn end_leases_after(&self, min_ts: Timestamp) -> Result<(), Error> {
-        for feed in self.list_feeds().await?.iter().filter(|feed| feed.created_ts > min_ts) {
+        self.end_leases(|feed| feed.created_ts > min_ts).await
+    }
+
+    /// The same for those that began before `max_ts`. A role without the right to do so has no lease.
+    pub async fn end_leases_before(&self, max_ts: Timestamp) -> Result<(), Error> {
+        match self.end_leases(|feed| feed.created_ts < max_ts).await {
+            Err(Error::PermissionDenied(_)) => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn end_leases(&self, is_selected: impl Fn(&NamedFeed) -> bool) -> Result<(), Error> {
+        let mut feeds = self.list_feeds().await?;
+        feeds.retain(is_selected);
+        for feed in feeds {
             if let Err(error) = self.client.drop_feed(&feed.name).await
                 && self.list_feeds().await?.iter().any(|other| other.name == feed.name)
             {

@@ -3,6 +3,7 @@
 //! One region applies its writes on one thread. Input in key order would keep only the last region
 //! busy, so each large window gets a region of its own, and several windows are written at once.
 
+use std::borrow::Borrow;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -120,12 +121,12 @@ impl<F: Fn() -> Writer> Loader<F> {
 
 /// Starts a region at the first of `mutations`, which are ascending by key, if they would add much
 /// data to its region. A failure costs only time: the region then splits by size.
-pub(crate) async fn split_before(client: &Client, mutations: &[Mutation]) {
-    let Some(key) = mutations.first().map(Mutation::key) else { return };
+pub(crate) async fn split_before(client: &Client, rows: &[impl Borrow<Mutation> + Sync]) {
+    let Some(key) = rows.first().map(|row| row.borrow().key()) else { return };
     let split_region = async {
         let range = client.get_router().get_region_range(key, SPLIT_TIMEOUT).await?;
-        let region_part = mutations.iter().take_while(|mutation| range.ends_after(mutation.key()));
-        if region_part.map(Mutation::count_bytes).sum::<usize>() < MIN_SPLIT_BYTES {
+        let region_part = rows.iter().take_while(|&row| range.ends_after(row.borrow().key()));
+        if region_part.map(|row| row.borrow().count_bytes()).sum::<usize>() < MIN_SPLIT_BYTES {
             return Ok(());
         }
         // `Split` of an existing boundary would exempt it from automatic merges.

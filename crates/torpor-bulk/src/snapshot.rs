@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 
 use anyhow::Result;
+use bytes::Buf;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
-use torpor_client::{Client, Freshness, KeyRange, ReadOptions, Scan, ScanRow, Timestamp};
+use torpor_client::{Client, Freshness, KeyRange, ReadOptions, Scan, ScanRow, Timestamp, Version};
 use torpor_proto::limits::MAX_READ_KEYS;
 
 use crate::Progress;
@@ -23,7 +24,12 @@ const MAX_SEGMENT_REGIONS: u64 = 4096;
 
 /// Turns the rows of one segment into bytes, on the task that reads them.
 pub(crate) trait RowEncoder: Send + 'static {
+    const NEEDS_PARTITION_HASHES: bool = false;
+
     fn encode_rows(&mut self, rows: &[ScanRow]) -> Result<()>;
+
+    /// Is called for each row, unless the cluster's active version is below 6.
+    fn add_partition_hash(&mut self, _partition_hash: u32) {}
 }
 
 /// Every row of `range`.
@@ -161,12 +167,19 @@ pub(crate) async fn scan_segment<E: RowEncoder>(
     progress: Progress,
 ) -> Result<Segment<E>> {
     let options = ReadOptions { freshness: Freshness::At(read_ts), store: None };
+    let reads_hashes =
+        E::NEEDS_PARTITION_HASHES && client.get_status().await?.version.active >= Version::V6;
+    let router = client.get_router();
+    let router = if reads_hashes { router.with_partition_hashes() } else { router.clone() };
     let mut remaining = Some(range.clone());
     let mut segment =
         Segment { range, remaining: None, contents: encoder, row_count: 0, byte_count: 0 };
     while let Some(range) = remaining.take_if(|_| segment.byte_count < MAX_SEGMENT_BYTES) {
         let scan = Scan { range, is_reverse: false, row_limit: MAX_READ_KEYS as u32 };
-        let page = client.get_router().scan(scan, options, client.get_timeout()).await?;
+        let mut page = router.scan(scan, options, client.get_timeout()).await?;
+        for ScanRow { row, .. } in page.rows.iter_mut().filter(|_| reads_hashes) {
+            segment.contents.add_partition_hash(row.value.try_get_u32_le()?);
+        }
         segment.contents.encode_rows(&page.rows)?;
         let row_sizes = page.rows.iter().map(|ScanRow { row, .. }| row.key.len() + row.value.len());
         let (row_count, byte_count) = (page.rows.len() as u64, row_sizes.sum::<usize>() as u64);

@@ -1,9 +1,11 @@
 //! Commits a sequence of mutations as concurrent one-region transactions, in order for each key.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use torpor_client::{Client, CommitRequest, Error, Key, KeyRange, Mutation, Outcome, Timestamp};
 use torpor_proto::keys::get_successor;
@@ -20,16 +22,41 @@ const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
 const MAX_IN_FLIGHT_ROWS: usize = 16_384;
 const MAX_IN_FLIGHT_BATCHES: usize = 512;
 
+/// A put or a delete of a backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RestoredRow {
+    pub mutation: Mutation,
+    /// `None` if the backup lacks it.
+    pub partition_hash: Option<u32>,
+}
+
+impl RestoredRow {
+    pub fn get_key(&self) -> &Key {
+        self.mutation.key()
+    }
+}
+
+impl Borrow<Mutation> for RestoredRow {
+    fn borrow(&self) -> &Mutation {
+        &self.mutation
+    }
+}
+
 /// Consecutive mutations, which are written or stored together.
-#[derive(Default)]
-pub(crate) struct Window {
-    mutations: Vec<Mutation>,
+pub(crate) struct Window<T = Mutation> {
+    mutations: Vec<T>,
     memory_bytes: usize,
 }
 
-impl Window {
-    pub fn push(&mut self, mutation: Mutation) {
-        self.memory_bytes += size_of::<Mutation>() + mutation.count_bytes();
+impl<T> Default for Window<T> {
+    fn default() -> Self {
+        Self { mutations: Vec::new(), memory_bytes: 0 }
+    }
+}
+
+impl<T: Borrow<Mutation>> Window<T> {
+    pub fn push(&mut self, mutation: T) {
+        self.memory_bytes += size_of::<T>() + mutation.borrow().count_bytes();
         self.mutations.push(mutation);
     }
 
@@ -38,12 +65,12 @@ impl Window {
     }
 
     /// Empties the window, and returns the last mutation of each key, ascending by key.
-    pub fn take_sorted(&mut self) -> Vec<Mutation> {
+    pub fn take_sorted(&mut self) -> Vec<T> {
         let mut mutations = std::mem::take(self).mutations;
         // The sort is stable and `dedup_by` keeps the first element, which was pushed last.
         mutations.reverse();
-        mutations.sort_by(|left, right| left.key().cmp(right.key()));
-        mutations.dedup_by(|left, right| left.key() == right.key());
+        mutations.sort_by(|left, right| left.borrow().key().cmp(right.borrow().key()));
+        mutations.dedup_by(|left, right| T::borrow(left).key() == T::borrow(right).key());
         mutations
     }
 }
@@ -80,21 +107,41 @@ impl Writer {
         }
     }
 
-    /// Commits `mutations`, which are strictly ascending by key.
+    /// Commits `rows`, which are strictly ascending by key.
     pub async fn write_all(
         committer: &Arc<Committer>,
-        mutations: Vec<Mutation>,
+        rows: Vec<RestoredRow>,
         progress: &Progress,
     ) -> Result<()> {
         let mut writer = Self::new(committer, progress);
-        writer.write_sorted(mutations).await?;
-        writer.flush().await.map(drop)
+        let (mutations, hashes) =
+            rows.into_iter().map(|it| (it.mutation, it.partition_hash)).unzip();
+        let result = match writer.start_batches(mutations, hashes).await {
+            Ok(()) => writer.flush().await.map(drop),
+            result => result,
+        };
+        // An abandoned batch would conflict with the repetition.
+        if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::Conflict)))
+        {
+            writer.tasks.join_all().await;
+        }
+        result
     }
 
     /// Starts the transactions of `mutations`, which are strictly ascending by key.
     pub async fn write_sorted(&mut self, mutations: Vec<Mutation>) -> Result<()> {
+        self.start_batches(mutations, Vec::new()).await
+    }
+
+    /// Only a restore has `partition_hashes`, one for each mutation.
+    async fn start_batches(
+        &mut self,
+        mutations: Vec<Mutation>,
+        partition_hashes: Vec<Option<u32>>,
+    ) -> Result<()> {
         let client = self.committer.client.clone();
-        let mut mutations = mutations.into_iter();
+        let (mut mutations, mut partition_hashes) =
+            (mutations.into_iter(), partition_hashes.into_iter());
         while mutations.len() > 0 {
             let batch =
                 client.get_router().take_batch(&mut mutations, client.get_timeout()).await?;
@@ -113,8 +160,9 @@ impl Writer {
             self.in_flight_rows += row_count;
             self.in_flight_keys.insert(first_key.clone(), last_key.clone());
             let committer = self.committer.clone();
+            let hashes = Vec::from_iter(partition_hashes.by_ref().take(row_count));
             self.tasks.spawn(async move {
-                let written_count = committer.commit_batch(batch).await?;
+                let written_count = committer.commit_batch(batch, &hashes).await?;
                 committer.pacer.wait_for_replicas(&committer.client, &first_key).await;
                 Ok(BatchResult { first_key, row_count, byte_count, written_count })
             });
@@ -172,11 +220,15 @@ impl Committer {
     }
 
     /// Returns the number of mutations that were committed.
-    async fn commit_batch(&self, mutations: Vec<Mutation>) -> Result<usize, Error> {
+    async fn commit_batch(
+        &self,
+        mutations: Vec<Mutation>,
+        partition_hashes: &[Option<u32>],
+    ) -> Result<usize, Error> {
         match &self.run {
             Run::Import(run) => run.commit_batch(mutations).await,
-            Run::Restore(run) => run.commit_batch(mutations).await,
-            Run::Fixed(run) => run.commit_batch(&self.client, mutations).await,
+            Run::Restore(run) => run.commit_batch(mutations, partition_hashes).await,
+            Run::Fixed(run) => run.commit_batch(&self.client, mutations, partition_hashes).await,
         }
     }
 }

@@ -92,7 +92,8 @@ pub fn classify_operation(operation: &RegionOperation) -> Option<(WorkClass, Cos
     let (class, cost) = match operation {
         RegionOperation::Read(read) => match &read.target {
             ReadTarget::Keys(keys) => (WorkClass::Read, estimate_get_cost(keys.len())),
-            ReadTarget::Scan { row_limit, .. } => {
+            ReadTarget::Scan { row_limit, .. }
+            | ReadTarget::ScanWithPartitionHashes { row_limit, .. } => {
                 (WorkClass::BulkRead, MAX_SCAN_COST.min(2 * REQUEST_COST + u64::from(*row_limit)))
             }
         },

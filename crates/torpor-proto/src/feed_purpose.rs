@@ -15,17 +15,17 @@ pub const RESTORE_MARKER_KEY: &[u8] = b"\xff\xfftorpor/restore";
 pub const RESTORE_ORIGIN: &str = "restore";
 
 /// Follows [`HOLD_NAME_PREFIX`] in the name of the hold of a restore into an empty cluster.
-pub const RESTORE_HOLD_OWNER: &str = "restore-";
+pub const RESTORE_HOLD_OWNER: &str = "restore";
 
-/// No key expires during such a restore. Its later changes may replace the deadline, and its feeds must
-/// deliver the deletion.
-pub fn is_expiry_paused(feeds: &[NamedFeed]) -> bool {
-    feeds.iter().any(|feed| {
-        feed.name
-            .strip_prefix(HOLD_NAME_PREFIX)
-            .is_some_and(|it| it.starts_with(RESTORE_HOLD_OWNER))
-            && feed.shards.iter().all(|shard| shard.failed_ts.is_none())
-    })
+pub fn is_restore_hold_name(name: &str) -> bool {
+    let owner = name.strip_prefix(HOLD_NAME_PREFIX).and_then(|it| it.split_once('-'));
+    owner.is_some_and(|(owner, _)| owner == RESTORE_HOLD_OWNER)
+}
+
+/// No key expires while both such a hold and [`RESTORE_MARKER_KEY`] exist. The restore's later changes may
+/// replace the deadline, and its feeds must deliver the deletion.
+pub fn is_restore_hold(feed: &NamedFeed) -> bool {
+    is_restore_hold_name(&feed.name) && feed.shards.iter().all(|shard| shard.failed_ts.is_none())
 }
 
 /// Returns the longest time between two listings of the feeds by one store. The polls of a large cluster

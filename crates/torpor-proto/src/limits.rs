@@ -7,6 +7,8 @@ use crate::{Error, KeyRange};
 pub const MAX_KEY_BYTES: usize = 4 << 10;
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
 pub const MAX_TXN_BYTES: usize = 8 << 20;
+/// A restore repeats a transaction with the results of its adds, of up to 20 bytes each, and with a fence.
+pub const MAX_REPLAYED_TXN_BYTES: usize = MAX_TXN_BYTES + 20 * MAX_TXN_KEYS + 4 * MAX_KEY_BYTES;
 pub const MAX_TXN_KEYS: usize = 10_000;
 pub const MAX_ORIGIN_BYTES: usize = 256;
 pub const MAX_SKIPPED_ORIGINS: usize = 64;

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::feed::{Shard, ShardBy};
 pub use crate::feed_purpose::{
     FeedPurpose, RESTORE_HOLD_OWNER, RESTORE_MARKER_KEY, RESTORE_ORIGIN, RestoredFeed,
-    get_feed_poll_interval, get_original_ts, is_expiry_paused, set_original_ts,
+    get_feed_poll_interval, get_original_ts, is_restore_hold, is_restore_hold_name,
+    set_original_ts,
 };
 use crate::limits::{check_limit, check_range};
 use crate::timeline::HistoryPosition;

@@ -438,7 +438,7 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     pub regions: RegionCounts,
     pub feeds: FeedSummary,
-    /// The named feed that holds the GC safe point back.
+    /// The hold of an unfinished restore, or else the named feed that holds the GC safe point back.
     pub holding_feed: Option<Box<str>>,
     /// By how much each live member's wall clock is ahead of the timestamps. Empty without a leader.
     pub clock_offsets_ms: Vec<(NodeId, i64)>,

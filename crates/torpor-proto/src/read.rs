@@ -27,6 +27,9 @@ pub enum ReadTarget {
         /// Selects rows by the transaction that wrote their visible version.
         shard: Shard,
     },
+    /// From version 6 on. A forward `Scan` in which each value begins with the partition hash of its
+    /// version, in 4 little-endian bytes.
+    ScanWithPartitionHashes { range: KeyRange, row_limit: u32 },
 }
 
 /// Reserves keys in the leader's memory, so that other writers wait for `owner`.
@@ -92,24 +95,31 @@ impl ReadTarget {
     pub fn validate(&self) -> Result<(), Error> {
         match self {
             Self::Keys(keys) => check_sorted_keys(keys),
-            Self::Scan { row_limit: 0, .. } => {
+            Self::Scan { row_limit: 0, .. }
+            | Self::ScanWithPartitionHashes { row_limit: 0, .. } => {
                 Err(Error::InvalidArgument("row_limit is 0; it must be at least 1".into()))
             }
-            Self::Scan { range, .. } => check_range(range),
+            Self::Scan { range, .. } | Self::ScanWithPartitionHashes { range, .. } => {
+                check_range(range)
+            }
         }
     }
 
     pub fn contains(&self, key: &Key) -> bool {
         match self {
             Self::Keys(keys) => keys.binary_search(key).is_ok(),
-            Self::Scan { range, .. } => range.contains(key),
+            Self::Scan { range, .. } | Self::ScanWithPartitionHashes { range, .. } => {
+                range.contains(key)
+            }
         }
     }
 
     pub fn is_within(&self, bounds: &KeyRange) -> bool {
         match self {
             Self::Keys(keys) => keys.iter().all(|key| bounds.contains(key)),
-            Self::Scan { range, .. } => bounds.contains_range(range),
+            Self::Scan { range, .. } | Self::ScanWithPartitionHashes { range, .. } => {
+                bounds.contains_range(range)
+            }
         }
     }
 }

@@ -9,8 +9,8 @@ use crate::add::{AddFailure, Increment};
 use crate::codec::deserialize_shared;
 use crate::expiry::Expiry;
 use crate::limits::{
-    MAX_ORIGIN_BYTES, MAX_TXN_BYTES, MAX_TXN_KEYS, MAX_VALUE_BYTES, check_key, check_limit,
-    check_range,
+    MAX_ORIGIN_BYTES, MAX_REPLAYED_TXN_BYTES, MAX_TXN_BYTES, MAX_TXN_KEYS, MAX_VALUE_BYTES,
+    check_key, check_limit, check_range,
 };
 use crate::named_feed::{RESTORE_MARKER_KEY, RESTORE_ORIGIN};
 use crate::request::ClientId;
@@ -316,7 +316,13 @@ impl Txn {
         check_limit("written key count of the transaction", self.mutations.len(), MAX_TXN_KEYS)?;
         let read_count = self.conditions.len() + self.read_set.spans.len();
         check_limit("condition and read count of the transaction", read_count, MAX_TXN_KEYS)?;
-        check_limit("transaction size in bytes", self.count_bytes(), MAX_TXN_BYTES)
+        // Such a transaction commits only during a restore.
+        let is_replayed = self.conditions.first().is_some_and(|condition| {
+            condition.key == RESTORE_MARKER_KEY
+                && matches!(condition.expected, Expected::CommitTs(_))
+        });
+        let max_bytes = if is_replayed { MAX_REPLAYED_TXN_BYTES } else { MAX_TXN_BYTES };
+        check_limit("transaction size in bytes", self.count_bytes(), max_bytes)
     }
 }
 

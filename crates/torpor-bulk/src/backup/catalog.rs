@@ -109,3 +109,23 @@ pub(super) async fn read_feed_state(
         _ => Err(Error::Unavailable("a node's response is not the expected Status".into()).into()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use torpor_proto::recovery_hold::build_definition;
+
+    use super::*;
+
+    #[test]
+    fn recovery_hold_is_identified_by_its_definition() {
+        let create_feed = |name: &str, definition: FeedDefinition| NamedFeed {
+            name: name.into(),
+            created_ts: Timestamp(1),
+            definition: definition.into(),
+            shards: Vec::new(),
+        };
+        assert!(is_user_feed(&create_feed("placement-recovery", FeedDefinition::default())));
+        let definition = build_definition(Timestamp(1), Timestamp(1));
+        assert!(!is_user_feed(&create_feed("placement-recovery-2", definition)));
+    }
+}

@@ -10,6 +10,7 @@ use super::chunk::Chunk;
 use super::manifest::Layer;
 use super::records::{decode_rows, decode_txns};
 use super::storage::Storage;
+use crate::writer::RestoredRow;
 
 const PARALLEL_CHUNKS: usize = 2;
 
@@ -74,6 +75,15 @@ pub(super) async fn read_layer(
 }
 
 impl ChangeBatch {
+    pub fn into_rows(self) -> impl Iterator<Item = RestoredRow> {
+        self.txns.into_iter().flat_map(|txn| {
+            // The changes of format 1 have no header.
+            let partition_hash =
+                (txn.header != Default::default()).then_some(txn.header.partition_hash);
+            txn.mutations.into_iter().map(move |mutation| RestoredRow { mutation, partition_hash })
+        })
+    }
+
     pub fn count_rows_and_bytes(&self) -> (u64, u64) {
         let mutations = self.txns.iter().flat_map(|txn| &txn.mutations);
         mutations.fold((0, 0), |(rows, bytes), it| (rows + 1, bytes + it.count_bytes() as u64))

@@ -29,6 +29,9 @@ pub(super) struct Chunk {
     /// order. In an increment of format 1, those are the last changes of an unknown interval.
     #[serde(default, with = "optional_decimal", skip_serializing_if = "Option::is_none")]
     pub end_ts: Option<Timestamp>,
+    /// Only in a snapshot, from cluster version 6 on. Each transaction of another chunk has its hash.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_partition_hashes: bool,
 }
 
 pub(super) fn compute_sha256(contents: &[u8]) -> String {
@@ -43,10 +46,19 @@ impl Chunk {
     ) -> Result<Self> {
         let (chunk, contents) = spawn_blocking(move || {
             let (row_count, byte_count) = (encoder.row_count, encoder.byte_count);
+            let has_partition_hashes = encoder.has_partition_hashes();
             let (first_key, contents) = (encoder.first_key.clone(), encoder.finish_frame()?);
             let (sha256, file_bytes) = (compute_sha256(&contents), contents.len() as u64);
-            let chunk =
-                Self { number, sha256, file_bytes, row_count, byte_count, first_key, end_ts: None };
+            let chunk = Self {
+                number,
+                sha256,
+                file_bytes,
+                row_count,
+                byte_count,
+                first_key,
+                end_ts: None,
+                has_partition_hashes,
+            };
             anyhow::Ok((chunk, contents))
         })
         .await??;

@@ -4,19 +4,24 @@
 //! `u32::MAX`. A transaction is its commit timestamp (64 bits), its partition hash, the length of its
 //! origin, its row count, the origin and the rows. Numbers are little-endian, and otherwise have 32 bits.
 //! If the highest bit of a key's length is set, the lengths are followed by its deadline (64 bits, Unix ms).
+//!
+//! A frame of rows can follow a skippable frame, which earlier releases ignore. That holds a zstd frame with the
+//! partition hash of each row.
 
 use std::io::Write;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
 use torpor_client::{CommittedWrite, Expiry, Key, Mutation, ScanRow, Timestamp};
 use torpor_proto::txn::TxnHeader;
 
 use crate::snapshot::RowEncoder;
+use crate::writer::RestoredRow;
 
 const COMPRESSION_LEVEL: i32 = 1;
 const DELETE_LENGTH: u32 = u32::MAX;
 const DEADLINE_FLAG: u32 = 1 << 31;
+const SKIPPABLE_FRAME_MAGIC: [u8; 4] = 0x184D_2A50_u32.to_le_bytes();
 /// Each call of the compressor has a cost, so small records are collected first.
 const BUFFER_BYTES: usize = 128 << 10;
 
@@ -25,6 +30,7 @@ pub(super) struct RecordEncoder {
     buffer: Vec<u8>,
     /// Only for the rows of a snapshot.
     pub first_key: Option<Key>,
+    partition_hashes: Vec<u8>,
     pub row_count: u64,
     /// The bytes of keys and values.
     pub byte_count: u64,
@@ -38,6 +44,7 @@ impl RecordEncoder {
             compressor: zstd::Encoder::new(Vec::new(), COMPRESSION_LEVEL)?,
             buffer: Vec::new(),
             first_key: None,
+            partition_hashes: Vec::new(),
             row_count: 0,
             byte_count: 0,
             record_bytes: 0,
@@ -87,13 +94,29 @@ impl RecordEncoder {
         Ok(())
     }
 
+    pub fn has_partition_hashes(&self) -> bool {
+        !self.partition_hashes.is_empty()
+    }
+
     pub fn finish_frame(mut self) -> Result<Bytes> {
         self.compressor.write_all(&self.buffer)?;
-        Ok(self.compressor.finish()?.into())
+        let frame = self.compressor.finish()?;
+        if self.partition_hashes.is_empty() {
+            return Ok(frame.into());
+        }
+        let hashes = zstd::encode_all(&self.partition_hashes[..], COMPRESSION_LEVEL)?;
+        let length = (hashes.len() as u32).to_le_bytes();
+        Ok([&SKIPPABLE_FRAME_MAGIC[..], &length, &hashes, &frame].concat().into())
     }
 }
 
 impl RowEncoder for RecordEncoder {
+    const NEEDS_PARTITION_HASHES: bool = true;
+
+    fn add_partition_hash(&mut self, partition_hash: u32) {
+        self.partition_hashes.extend(partition_hash.to_le_bytes());
+    }
+
     fn encode_rows(&mut self, rows: &[ScanRow]) -> Result<()> {
         if let (None, Some(ScanRow { row, .. })) = (&self.first_key, rows.first()) {
             self.first_key = Some(Key::copy_from_slice(&row.key));
@@ -108,6 +131,19 @@ pub(super) fn decode_rows(frame: &[u8]) -> Result<Vec<Mutation>> {
     decode_frame(frame, decode_row)
 }
 
+pub(super) fn decode_snapshot_rows(contents: &[u8]) -> Result<Vec<RestoredRow>> {
+    let mut hashes = None;
+    if let Some(mut rest) = contents.strip_prefix(&SKIPPABLE_FRAME_MAGIC) {
+        let length = rest.try_get_u32_le()? as usize;
+        let frame = rest.get(..length).context("the frame of the partition hashes is truncated")?;
+        hashes = Some(Bytes::from(zstd::decode_all(frame)?));
+    }
+    decode_frame(contents, |records| {
+        let partition_hash = hashes.as_mut().map(Bytes::try_get_u32_le).transpose()?;
+        Ok(RestoredRow { mutation: decode_row(records)?, partition_hash })
+    })
+}
+
 /// The transactions have no IDs.
 pub(super) fn decode_txns(frame: &[u8]) -> Result<Vec<CommittedWrite>> {
     decode_frame(frame, |records| {
@@ -120,7 +156,10 @@ pub(super) fn decode_txns(frame: &[u8]) -> Result<Vec<CommittedWrite>> {
     })
 }
 
-fn decode_frame<T>(frame: &[u8], decode: impl Fn(&mut Bytes) -> Result<T>) -> Result<Vec<T>> {
+fn decode_frame<T>(
+    frame: &[u8],
+    mut decode: impl FnMut(&mut Bytes) -> Result<T>,
+) -> Result<Vec<T>> {
     let (mut records, mut items) = (Bytes::from(zstd::decode_all(frame)?), Vec::new());
     while !records.is_empty() {
         items.push(decode(&mut records)?);
@@ -142,4 +181,24 @@ fn decode_row(records: &mut Bytes) -> Result<Mutation> {
 fn take_bytes(records: &mut Bytes, length: u32) -> Result<Bytes> {
     ensure!(length as usize <= records.len(), "a record ends after the end of its frame");
     Ok(records.split_to(length as usize))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn partition_hashes_are_optional_and_leave_the_frame_of_format_2_readable() {
+        let contents = [None, Some(7)].map(|partition_hash| {
+            let mut encoder = RecordEncoder::new().unwrap();
+            encoder.add_row(b"a", Some(b"1"), None).unwrap();
+            partition_hash.inspect(|hash| encoder.add_partition_hash(*hash));
+            let contents = encoder.finish_frame().unwrap();
+            let mutation = Mutation::Put { key: "a".into(), value: "1".into() };
+            let expected = [RestoredRow { mutation, partition_hash }];
+            assert_eq!(decode_snapshot_rows(&contents).unwrap(), expected);
+            zstd::decode_all(&contents[..]).unwrap()
+        });
+        assert_eq!(contents[0], contents[1]);
+    }
 }

@@ -8,24 +8,28 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use torpor_client::{
-    Client, CommitRequest, CommittedWrite, Error, Feed, FeedEvent, Mutation, Timestamp,
+    Client, CommitRequest, CommittedWrite, Error, Feed, FeedEvent, KeyRange, Mutation, Outcome,
+    Timestamp,
 };
 use torpor_proto::TxnId;
 use torpor_proto::feed::TxnIdPrefix;
 pub(super) use torpor_proto::named_feed::RESTORE_ORIGIN;
 use torpor_proto::named_feed::get_feed_poll_interval;
-use torpor_proto::txn::{ReadSet, TxnHeader};
+use torpor_proto::txn::{ReadSet, Txn, TxnHeader};
 
 use super::read_feed_events;
 use super::restore::read_marker_owner;
-use crate::writer::{get_key_range, try_commit};
+use crate::writer::get_key_range;
 
 /// The ID prefixes of all runs of one restore share this many leading bytes.
 pub(super) const SHARED_ID_BYTES: usize = 4;
+const MAX_PARALLEL_TXNS_PER_BATCH: usize = 128;
 
 pub(crate) struct RestoreRun {
     client: Client,
@@ -61,18 +65,60 @@ impl FixedRun {
         Ok(())
     }
 
-    /// `mutations` is ascending by key, and not empty. Gives `Conflict` after any write to their range.
+    /// `mutations` is ascending by key, and not empty. A transaction has one partition hash, so each
+    /// distinct one takes its own. Gives `Conflict` after any write to their keys.
     pub async fn commit_batch(
         self,
         client: &Client,
         mutations: Vec<Mutation>,
+        partition_hashes: &[Option<u32>],
     ) -> Result<usize, Error> {
         self.wait_for_expiry_pause(client, &mutations).await?;
-        let read_set = ReadSet { read_ts: self.read_ts, spans: vec![get_key_range(&mutations)] };
         let row_count = mutations.len();
-        let request = CommitRequest { read_set, ..build_request(self.id_prefix, mutations) };
-        try_commit(client, request).await?.map(|_| row_count).ok_or(Error::Conflict)
+        let groups = partition_hashes.iter().copied().zip_eq(mutations).into_group_map();
+        let is_whole_batch = groups.len() == 1;
+        let mut commits = groups.into_iter().map(|(partition_hash, mutations)| {
+            self.commit_group(client, mutations, partition_hash, is_whole_batch)
+        });
+        let mut running =
+            FuturesUnordered::from_iter(commits.by_ref().take(MAX_PARALLEL_TXNS_PER_BATCH));
+        let mut has_conflict = false;
+        // A commit that was abandoned at a conflict would cause the next one.
+        while let Some(outcome) = running.next().await {
+            has_conflict |= !matches!(outcome?, Outcome::Committed(_));
+            running.extend(commits.next().filter(|_| !has_conflict));
+        }
+        if has_conflict { Err(Error::Conflict) } else { Ok(row_count) }
     }
+
+    async fn commit_group(
+        self,
+        client: &Client,
+        mutations: Vec<Mutation>,
+        partition_hash: Option<u32>,
+        is_whole_batch: bool,
+    ) -> Result<Outcome, Error> {
+        // The ranges of a batch's groups overlap.
+        let spans = match is_whole_batch {
+            true => vec![get_key_range(&mutations)],
+            false => mutations.iter().map(|it| KeyRange::from_key(it.key())).collect(),
+        };
+        let read_set = ReadSet { read_ts: self.read_ts, spans };
+        let request = CommitRequest { read_set, ..build_request(self.id_prefix, mutations) };
+        let mut txn = client.get_router().prepare_dated_txn(request, client.get_timeout()).await?;
+        txn.header.partition_hash = partition_hash.unwrap_or(txn.header.partition_hash);
+        commit_prepared_txn(client, &mut txn).await
+    }
+}
+
+/// Like [`Client::commit_request`], it starts again with the cluster's time after `Expired`.
+pub(super) async fn commit_prepared_txn(client: &Client, txn: &mut Txn) -> Result<Outcome, Error> {
+    let (router, timeout) = (client.get_router(), client.get_timeout());
+    match router.commit_txn(txn, timeout).await {
+        Err(Error::Expired(_)) => txn.first_try_ms = client.get_timestamp().await?.physical_ms(),
+        result => return result,
+    }
+    router.commit_txn(txn, timeout).await
 }
 
 fn build_request(id_prefix: TxnIdPrefix, mutations: Vec<Mutation>) -> CommitRequest {
@@ -109,10 +155,18 @@ impl RestoreRun {
         }
     }
 
-    /// `mutations` is ascending by key, and not empty.
-    pub async fn commit_batch(&self, mutations: Vec<Mutation>) -> Result<usize, Error> {
+    /// See [`FixedRun::commit_batch`].
+    pub async fn commit_batch(
+        &self,
+        mutations: Vec<Mutation>,
+        partition_hashes: &[Option<u32>],
+    ) -> Result<usize, Error> {
         loop {
-            match self.fix_read_ts().commit_batch(&self.client, mutations.clone()).await {
+            match self
+                .fix_read_ts()
+                .commit_batch(&self.client, mutations.clone(), partition_hashes)
+                .await
+            {
                 // The batch is repeated only if it has conflicted with this same restore.
                 Err(Error::Conflict) => self.raise_read_ts().await?,
                 result => return result,
@@ -123,6 +177,20 @@ impl RestoreRun {
     pub(super) fn fix_read_ts(&self) -> FixedRun {
         let Timestamps { owned_ts, checked_ts, expiry_pause_ts, .. } = *self.timestamps.lock();
         FixedRun { id_prefix: self.id_prefix, read_ts: owned_ts.min(checked_ts), expiry_pause_ts }
+    }
+
+    /// Gives `request` a `request_ts` at which this run had the marker. A later run's requests, and those
+    /// of the cluster's users, then override it.
+    pub(super) async fn send_fenced_request<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        request: impl Fn(Timestamp) -> F,
+    ) -> Result<T, Error> {
+        loop {
+            match request(self.confirm_ownership().await?).await {
+                Err(Error::Superseded(_)) => {}
+                result => return result,
+            }
+        }
     }
 
     /// Raises it to the present. Fails if another run has taken over, or another writer has changed a key.

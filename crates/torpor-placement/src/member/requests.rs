@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torpor_proto::named_feed::NamedFeed;
+use torpor_proto::named_feed::is_restore_hold;
 use torpor_proto::placement::{
     BatchId, ClusterStatus, FeedSummary, FromPlacement, MAX_BATCH_LENGTH, NodeStatus,
     PlacementRequest, PlacementResponse, RegionReport, StoreReport, ToPlacement, Topology,
@@ -282,7 +283,9 @@ impl Member {
             nodes: nodes.collect(),
             regions: liveness.count_regions(directory),
             feeds: summarize_feeds(self.list_feeds(), current_ts),
-            holding_feed: find_holding_feed(self.list_feeds(), self.state.store_gc_safe_point),
+            holding_feed: (self.list_feeds().find(|feed| is_restore_hold(feed)))
+                .map(|feed| feed.name.as_str().into())
+                .or_else(|| find_holding_feed(self.list_feeds(), self.state.store_gc_safe_point)),
             clock_offsets_ms: clocks.map(|(id, unix_ms)| (id, get_offset_ms(unix_ms))).collect(),
             diverged_nodes: (self.divergence_deadlines.iter())
                 .filter_map(|(node, deadline)| (self.clock.monotonic < *deadline).then_some(*node))

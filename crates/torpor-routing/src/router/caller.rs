@@ -22,6 +22,7 @@ pub(super) struct CallerSettings {
     memory: Option<Arc<MemoryCharge>>,
     /// A local caller needs none, since it drops the calls that it abandons.
     pub command_ts: Option<Timestamp>,
+    pub reads_partition_hashes: bool,
     liveness_check: Option<LivenessCheck>,
     pub required_grant: Option<GrantId>,
     /// If set, overload fails no call, and a call has this long after each refusal.
@@ -67,6 +68,14 @@ impl<N: Network> Router<N> {
     pub fn with_command_ts(&self, request_ts: Timestamp) -> Self {
         let mut router = self.clone();
         router.caller.command_ts = Some(request_ts);
+        router
+    }
+
+    /// Returns a router whose scans, which must be forward, are
+    /// [`ScanWithPartitionHashes`](torpor_proto::read::ReadTarget::ScanWithPartitionHashes).
+    pub fn with_partition_hashes(&self) -> Self {
+        let mut router = self.clone();
+        router.caller.reads_partition_hashes = true;
         router
     }
 

@@ -1,6 +1,7 @@
 //! Decides whether a cluster is healthy. `status`, its gRPC call and the status page all show this.
 
 use torpor_proto::limits::MAX_RESOLVED_LAG_MS;
+use torpor_proto::named_feed::is_restore_hold_name;
 use torpor_proto::placement::describe_holding_feed;
 
 use super::ClusterOverview;
@@ -70,6 +71,7 @@ impl ClusterOverview {
         });
         let has_full_disk =
             status.nodes.iter().any(|node| node.report.is_some_and(|it| it.is_disk_full));
+        let restore_hold = status.holding_feed.as_deref().filter(|it| is_restore_hold_name(it));
         let holding_feed = status.holding_feed.as_deref().filter(|_| has_full_disk);
         let clocks = status.clock_offsets_ms.iter().filter_map(|&(id, offset_ms)| {
             let direction = if offset_ms > 0 { "ahead of" } else { "behind" };
@@ -98,6 +100,7 @@ impl ClusterOverview {
             ("leaderless", describe_count(regions.leaderless, "regions without a leader")),
             ("broken_link", join_messages(links)),
             ("feed_holds_disk", holding_feed.map(describe_holding_feed)),
+            ("restore_unfinished", restore_hold.map(describe_restore_hold)),
             ("resolved_lag", join_messages(lags)),
             (
                 "under_replicated",
@@ -123,6 +126,13 @@ fn join_messages(mut messages: impl Iterator<Item = String>) -> Option<String> {
         listed.push(format!("and {remaining_count} more"));
     }
     (!listed.is_empty()).then(|| listed.join(", "))
+}
+
+fn describe_restore_hold(name: &str) -> String {
+    format!(
+        "a restore is running or was interrupted, which holds the history and can pause expiry; let \
+         it finish, run it again, or abandon it with `torpor feed drop {name}`"
+    )
 }
 
 #[cfg(test)]

@@ -298,7 +298,10 @@ impl<N: Network> Router<N> {
             let position = scan.get_first_position(&scan.range);
             let (route, region_range) = self.locate_region(position, retry.deadline).await?;
             let range = scan.range.intersect(&region_range).expect("the region holds the position");
-            let target = ReadTarget::Scan { range: range.clone(), is_reverse, row_limit, shard };
+            let target = match self.caller.reads_partition_hashes {
+                true => ReadTarget::ScanWithPartitionHashes { range: range.clone(), row_limit },
+                false => ReadTarget::Scan { range: range.clone(), is_reverse, row_limit, shard },
+            };
             let store = options.store;
             match self
                 .read_route(&range.start, route, &target, consistency, store, &mut retry)

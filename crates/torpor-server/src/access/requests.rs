@@ -8,7 +8,9 @@ use torpor_proto::disaster::RecoveryStep;
 use torpor_proto::error::abbreviate_key;
 use torpor_proto::feed::{FeedPoll, SubscriptionId};
 use torpor_proto::inspection::{Inspection, KeySearch};
-use torpor_proto::named_feed::{CHANGE_LOG_NAME_PREFIX, FeedRequest, FeedUpdate, is_hold_name};
+use torpor_proto::named_feed::{
+    CHANGE_LOG_NAME_PREFIX, FeedRequest, FeedUpdate, is_hold_name, is_restore_hold_name,
+};
 use torpor_proto::operator::{BulkCommand, OperatorRequest};
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::read::{ReadRequest, ReadTarget};
@@ -98,7 +100,8 @@ impl Caller {
                 ReadTarget::Keys(keys) => {
                     keys.iter().try_for_each(|key| self.check_key(Role::ReadOnly, key))
                 }
-                ReadTarget::Scan { range, is_reverse: _, row_limit: _, shard: _ } => {
+                ReadTarget::Scan { range, is_reverse: _, row_limit: _, shard: _ }
+                | ReadTarget::ScanWithPartitionHashes { range, row_limit: _ } => {
                     self.check_range(Role::ReadOnly, range)
                 }
             },
@@ -315,7 +318,9 @@ impl Caller {
         request_ts: Timestamp,
     ) -> Result<(), Error> {
         let is_backup_feed = is_hold_name(name) || name.starts_with(CHANGE_LOG_NAME_PREFIX);
-        let role = if is_backup_feed { Role::Backup } else { Role::Admin };
+        // The hold of a restore also pauses expiry.
+        let role =
+            if is_backup_feed && !is_restore_hold_name(name) { Role::Backup } else { Role::Admin };
         self.check_audited_action(role, format!("{verb} feed {name:?} at {request_ts}"))
     }
 

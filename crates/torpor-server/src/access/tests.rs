@@ -250,3 +250,10 @@ fn backup_role_keeps_its_reserved_subscription() {
         );
     }
 }
+
+#[test]
+fn only_an_admin_changes_the_hold_that_pauses_expiry() {
+    let (caller, request_ts) = (create_caller("torpor:backup"), Timestamp(1));
+    assert!(caller.authorize_feed_change("create", "torpor-hold-export-1", request_ts).is_ok());
+    assert!(caller.authorize_feed_change("create", "torpor-hold-restore-1", request_ts).is_err());
+}

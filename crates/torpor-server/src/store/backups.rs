@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use torpor_proto::named_feed::{NamedFeed, get_feed_poll_interval, is_expiry_paused};
+use torpor_proto::named_feed::{
+    NamedFeed, RESTORE_MARKER_KEY, get_feed_poll_interval, is_restore_hold,
+};
 use torpor_proto::{ClusterId, Timestamp};
-use torpor_routing::{Network, Router};
+use torpor_routing::{Network, ReadOptions, Router};
 use torpor_store::WorkerInput;
 use torpor_tls::Credentials;
 
@@ -45,10 +47,11 @@ impl Store {
         loop {
             let interval = match router.list_feeds(POLL_TIMEOUT).await {
                 Ok(feeds) => {
-                    if std::mem::replace(&mut is_paused, is_expiry_paused(&feeds)) != is_paused {
+                    self.backup_service.handle_feeds(&feeds, self.control.get_newest_timestamp());
+                    let is_restoring = is_restore_unfinished(&router, &feeds).await;
+                    if std::mem::replace(&mut is_paused, is_restoring) != is_paused {
                         self.set_expiry_paused(is_paused);
                     }
-                    self.backup_service.handle_feeds(&feeds, self.control.get_newest_timestamp());
                     get_feed_poll_interval(router.get_topology().nodes.len())
                 }
                 Err(_) => POLL_TIMEOUT,
@@ -57,4 +60,10 @@ impl Store {
             tokio::time::sleep(interval.mul_f64(rand::random_range(0.5..1.0))).await;
         }
     }
+}
+
+/// Only an `admin` can create the hold, and it can outlast the marker.
+async fn is_restore_unfinished(router: &Router<impl Network>, feeds: &[NamedFeed]) -> bool {
+    let get_marker = || router.get(RESTORE_MARKER_KEY.into(), ReadOptions::default(), POLL_TIMEOUT);
+    feeds.iter().any(is_restore_hold) && !get_marker().await.is_ok_and(|it| it.row.is_none())
 }

@@ -105,7 +105,10 @@ impl TrafficSampler {
         let (is_write, key, key_count) = match &request.operation {
             RegionOperation::Read(ReadRequest { target, .. }) => match target {
                 ReadTarget::Keys(keys) => (false, keys.choose(random), keys.len()),
-                ReadTarget::Scan { range, .. } => (false, Some(&range.start), 1),
+                ReadTarget::Scan { range, .. }
+                | ReadTarget::ScanWithPartitionHashes { range, .. } => {
+                    (false, Some(&range.start), 1)
+                }
             },
             RegionOperation::Reserve(it) => (false, it.keys.choose(random), it.keys.len()),
             RegionOperation::Commit(txn) => {

@@ -294,6 +294,27 @@ fn named_feed_verifies_a_checkpoint_without_the_history_below_its_acknowledgemen
 }
 
 #[test]
+fn feed_resumes_from_the_checkpoint_of_its_creation_without_earlier_history() {
+    let script = &mut Script::new(create_collection_config());
+    let other_keys =
+        FeedOptions { ranges: vec![KeyRange::from_key(&script.key)], ..FeedOptions::default() };
+    let consumer = Consumer::start(script, other_keys, FeedStart::Now);
+    script.advance(SECOND);
+    let (commit_ts, client) = (script.put_value("delivered"), script.consumer);
+    let checkpoint = consumer.wait_for_checkpoint(script, commit_ts).unwrap();
+    consumer.task.cancel();
+    let start = checkpoint.clone();
+    let creation = script.execute(client, async move |it| {
+        it.get_router().create_feed_from(FEED_NAME, Default::default(), &start, None, TIMEOUT).await
+    });
+    creation.unwrap();
+    restart_every_node(script, None, NodeSet::default());
+    script.advance(30 * SECOND);
+    let named = Some(NamedShard { name: FEED_NAME.into(), shard_index: None });
+    resume_feed(script, &FeedOptions { named, ..Default::default() }, &checkpoint).unwrap();
+}
+
+#[test]
 fn position_needs_no_verification_if_a_running_member_or_store_links_the_timelines() {
     for restarts_every_member in [false, true] {
         let script = &mut Script::new(ClusterConfig::default());

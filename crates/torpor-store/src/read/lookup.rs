@@ -119,7 +119,7 @@ impl Lookup {
     fn get_shard(&self) -> Shard {
         match self.target {
             ReadTarget::Scan { shard, .. } => shard,
-            ReadTarget::Keys(_) => Shard::ALL,
+            ReadTarget::Keys(_) | ReadTarget::ScanWithPartitionHashes { .. } => Shard::ALL,
         }
     }
 
@@ -188,8 +188,31 @@ impl Lookup {
             ReadTarget::Scan { range, is_reverse, row_limit, .. } => {
                 self.scan(engine, range, *is_reverse, *row_limit as usize)
             }
+            ReadTarget::ScanWithPartitionHashes { range, row_limit } => {
+                let (mut response, skipped_count) =
+                    self.scan(engine, range, false, *row_limit as usize);
+                let lookup_count = self.prepend_partition_hashes(engine, &mut response.rows);
+                (response, skipped_count + lookup_count * SHARD_LOOKUP_COST)
+            }
         };
         (self.check_response(response, engine), skipped_count)
+    }
+
+    /// A collected version has no hash, and `check_response` then refuses the read.
+    fn get_partition_hash(&self, engine: &dyn Engine, key: &Key, commit_ts: Timestamp) -> u32 {
+        let hash = self.partition_hashes.get(&commit_ts).copied();
+        hash.or_else(|| engine.get_partition_hash(key, commit_ts)).unwrap_or_default()
+    }
+
+    /// Returns the number of lookups, one for each transaction.
+    fn prepend_partition_hashes(&self, engine: &dyn Engine, rows: &mut [Row]) -> usize {
+        let mut hashes = BTreeMap::new();
+        for Row { key, value, commit_ts, .. } in rows {
+            let get_hash = || self.get_partition_hash(engine, key, *commit_ts);
+            let hash = hashes.entry(*commit_ts).or_insert_with(get_hash);
+            *value = [&hash.to_le_bytes()[..], value].concat().into();
+        }
+        hashes.len()
     }
 
     fn check_response(
@@ -202,7 +225,9 @@ impl Lookup {
             ReadTarget::Keys(keys) => {
                 check_history(engine, read_ts, keys.iter().map(|key| KeyRange::from_key(key)))?
             }
-            ReadTarget::Scan { range, .. } => check_history(engine, read_ts, [range])?,
+            ReadTarget::Scan { range, .. } | ReadTarget::ScanWithPartitionHashes { range, .. } => {
+                check_history(engine, read_ts, [range])?
+            }
         }
         Ok(response)
     }
@@ -249,9 +274,7 @@ impl Lookup {
             {
                 let get_hash = || {
                     page.visited_count += SHARD_LOOKUP_COST;
-                    let hash = self.partition_hashes.get(commit_ts).copied();
-                    // A collected version has no hash, and `check_response` then refuses the read.
-                    hash.or_else(|| engine.get_partition_hash(&key, *commit_ts)).unwrap_or_default()
+                    self.get_partition_hash(engine, &key, *commit_ts)
                 };
                 value.take_if(|_| !shard.contains_change(|| &key, get_hash));
             }

@@ -128,7 +128,7 @@ impl Reader<'_> {
             ids.iter().take(cpu_cache::BATCH_LENGTH).filter_map(|id| self.reads.pending.get(id));
         self.env.engine.prefetch_keys(&mut reads.filter_map(|read| match &read.lookup.target {
             ReadTarget::Keys(keys) => Some(&keys.first()?[..]),
-            ReadTarget::Scan { .. } => None,
+            ReadTarget::Scan { .. } | ReadTarget::ScanWithPartitionHashes { .. } => None,
         }));
     }
 
@@ -379,7 +379,7 @@ impl Reader<'_> {
 fn select_mutations<'a>(mutations: &'a [Mutation], target: &ReadTarget) -> Vec<&'a Mutation> {
     let keys = match target {
         ReadTarget::Keys(keys) => &keys[..],
-        ReadTarget::Scan { range, .. } => {
+        ReadTarget::Scan { range, .. } | ReadTarget::ScanWithPartitionHashes { range, .. } => {
             return slice_mutations(mutations, range).iter().collect();
         }
     };

@@ -66,6 +66,13 @@ pub async fn run(args: Args) -> Result<()> {
         .await
     })
     .await?;
+    if !summary.has_partition_hashes {
+        print_notice(
+            "warning: this backup lacks the partition hashes of its rows, so a feed with --shard-by \
+             transaction has their expiries and its initial scan in other shards, and refuses old \
+             checkpoints if that scan is unfinished",
+        );
+    }
     let mut feeds = serde_json::Map::new();
     for (name, outcome) in &summary.feeds {
         let (state, warning) = match outcome {
@@ -79,7 +86,8 @@ pub async fn run(args: Args) -> Result<()> {
             FeedOutcome::Omitted => (
                 "omitted",
                 Some(
-                    "is not restored, because it needs changes that precede this backup or its --max-hold",
+                    "is not restored, because it needs changes that precede this backup or its --max-hold, \
+                     or partition hashes that this backup lacks",
                 ),
             ),
         };

@@ -31,6 +31,8 @@ mod object_storage;
 mod placement_recovery;
 mod region_commands;
 mod restore_commands;
+mod restore_contents;
+mod restore_interruptions;
 mod rollback;
 mod rust_client;
 mod security;

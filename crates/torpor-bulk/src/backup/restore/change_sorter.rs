@@ -8,16 +8,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
-use torpor_client::Mutation;
 use torpor_proto::codec;
 
-use crate::writer::Window;
+use crate::writer::{RestoredRow, Window};
 
 /// The merge holds one block of each run.
 const BLOCK_BYTES: usize = 64 << 10;
 
 pub(super) struct ChangeSorter {
-    window: Window,
+    window: Window<RestoredRow>,
     file: Arc<File>,
     file_bytes: u64,
     /// The blocks of each run, the oldest run first.
@@ -30,7 +29,7 @@ impl ChangeSorter {
         Ok(Self { window: Window::default(), file, file_bytes: 0, runs: Vec::new() })
     }
 
-    pub fn add_change(&mut self, change: Mutation) -> Result<()> {
+    pub fn add_change(&mut self, change: RestoredRow) -> Result<()> {
         self.window.push(change);
         if self.window.is_full() { self.write_run() } else { Ok(()) }
     }
@@ -43,7 +42,7 @@ impl ChangeSorter {
             let mut block_bytes = 0;
             let block =
                 codec::encode(&Vec::from_iter(changes.by_ref().take_while_inclusive(|change| {
-                    block_bytes += size_of::<Mutation>() + change.count_bytes();
+                    block_bytes += size_of::<RestoredRow>() + change.mutation.count_bytes();
                     block_bytes < BLOCK_BYTES
                 })));
             self.file.write_all(&block).context("cannot write to TMPDIR")?;
@@ -55,19 +54,19 @@ impl ChangeSorter {
     }
 
     /// Yields the last change of each key, ascending by key. An error precedes every change that it affects.
-    pub fn into_sorted(mut self) -> Result<impl Iterator<Item = Result<Mutation>> + Send> {
+    pub fn into_sorted(mut self) -> Result<impl Iterator<Item = Result<RestoredRow>> + Send> {
         self.write_run()?;
         let runs = self.runs.into_iter().rev().enumerate().map(move |(age, blocks)| {
             let file = self.file.clone();
             let read_block = move |offsets: Range<u64>| {
                 let mut block = vec![0; (offsets.end - offsets.start) as usize];
                 file.read_exact_at(&mut block, offsets.start).context("cannot read from TMPDIR")?;
-                anyhow::Ok(codec::decode::<Vec<Mutation>>(&block)?)
+                anyhow::Ok(codec::decode::<Vec<RestoredRow>>(&block)?)
             };
             blocks.into_iter().map(read_block).flatten_ok().map(move |change| (change, age))
         });
-        let get_key: fn(&Result<Mutation>) -> Option<&[u8]> =
-            |change| Some(change.as_ref().ok()?.key());
+        let get_key: fn(&Result<RestoredRow>) -> Option<&[u8]> =
+            |change| Some(change.as_ref().ok()?.get_key());
         let changes = runs.kmerge_by(move |left, right| {
             (get_key(&left.0), left.1) < (get_key(&right.0), right.1)
         });
@@ -81,6 +80,8 @@ impl ChangeSorter {
 mod tests {
     use std::collections::BTreeMap;
 
+    use torpor_client::Mutation;
+
     use super::*;
 
     #[test]
@@ -88,11 +89,12 @@ mod tests {
         let (mut sorter, mut expected) = (ChangeSorter::new().unwrap(), BTreeMap::new());
         for index in 0..20_000_u32 {
             let key = (index * 7919 % 6007).to_string().into();
-            let change = match index % 5 {
+            let mutation = match index % 5 {
                 0 => Mutation::Delete { key },
                 _ => Mutation::Put { key, value: index.to_string().into() },
             };
-            expected.insert(change.key().clone(), change.clone());
+            let change = RestoredRow { mutation, partition_hash: Some(index) };
+            expected.insert(change.get_key().clone(), change.clone());
             sorter.add_change(change).unwrap();
             if index % 7000 == 0 {
                 sorter.write_run().unwrap();

@@ -90,6 +90,7 @@ mod tests {
                 byte_count,
                 first_key: has_keys.then(|| vec![number as u8].into()),
                 end_ts: None,
+                has_partition_hashes: false,
             }));
             let lanes = Lanes::divide_chunks(vec![vec![NodeId(4)], vec![NodeId(5); 3]], &chunks);
             Vec::from_iter(lanes.list_chunks().into_iter().filter_map(|chunk| chunk.number))

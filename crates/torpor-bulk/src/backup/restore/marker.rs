@@ -65,9 +65,11 @@ struct MarkerState {
 }
 
 /// What other writers did while a restore was interrupted.
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum ForeignWrites {
     None,
+    /// Only expiries, which start again once the marker is gone.
+    Expiries,
     /// Writing every chunk again undoes these.
     Deletes,
     /// The cluster may hold rows that a restore would overwrite or leave behind.
@@ -116,7 +118,7 @@ impl Marker {
                     state.stages = previous.stages;
                 }
                 // Starting over would not remove the rows that the replay has added.
-                ForeignWrites::Deletes if replay_start_ts.is_some() => {
+                ForeignWrites::Expiries | ForeignWrites::Deletes if replay_start_ts.is_some() => {
                     writes = ForeignWrites::Arbitrary
                 }
                 _ => {}
@@ -150,6 +152,12 @@ impl Marker {
         self.commit_ts.is_some()
     }
 
+    /// Holds until this run saves its progress again, or another one takes over.
+    pub fn build_condition(&self) -> Condition {
+        let expected = self.commit_ts.map_or(Expected::Absent, Expected::CommitTs);
+        Condition { key: RESTORE_MARKER_KEY.into(), expected }
+    }
+
     pub fn get_run(&self) -> Arc<RestoreRun> {
         self.run.clone()
     }
@@ -175,8 +183,7 @@ impl Marker {
 
     async fn commit_mutation(&self, mutation: Mutation) -> Result<Timestamp> {
         let mut request = self.run.build_request(vec![mutation]);
-        let expected = self.commit_ts.map_or(Expected::Absent, Expected::CommitTs);
-        request.conditions = vec![Condition { key: RESTORE_MARKER_KEY.into(), expected }];
+        request.conditions = vec![self.build_condition()];
         if self.commit_ts.is_none() {
             // The marker is absent again once another run has completed.
             let spans = vec![KeyRange::from_key(RESTORE_MARKER_KEY)];
@@ -250,6 +257,11 @@ impl MarkerState {
             for event in events {
                 match event {
                     FeedEvent::Txn(txn) if self.is_from_same_restore(&txn.header) => {}
+                    FeedEvent::Txn(txn)
+                        if matches!(txn.mutations[..], [Mutation::Expire { .. }]) =>
+                    {
+                        writes = writes.max(ForeignWrites::Expiries);
+                    }
                     FeedEvent::Txn(txn) if txn.mutations.iter().all(|it| it.value().is_none()) => {
                         writes = ForeignWrites::Deletes;
                     }
@@ -280,7 +292,7 @@ pub(super) async fn is_restore_complete(
         state.classify_foreign_writes(client, state.checked_ts, client.get_timestamp().await?);
     Ok(state.backup_id == plan.manifest.id
         && state.timestamp == plan.timestamp.to_string()
-        && writes.await? == ForeignWrites::None)
+        && writes.await? <= ForeignWrites::Expiries)
 }
 
 /// Returns the ID prefix of the run that holds the marker.

@@ -18,7 +18,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio_util::task::AbortOnDropHandle;
-use torpor_client::{Client, Error, Key, KeyRange, Timestamp};
+use torpor_client::{Client, Error, Key, KeyRange, Timestamp, Version};
 use torpor_proto::named_feed::RESTORE_HOLD_OWNER;
 
 use self::lanes::Lanes;
@@ -26,10 +26,10 @@ pub(super) use self::marker::read_marker_owner;
 use self::marker::{Marker, is_restore_complete};
 use self::plan::RestorePlan;
 use super::RESTORE_MARKER_KEY;
-use super::changes::read_layer;
+use super::changes::{ChangeBatch, read_layer};
 use super::chunk::Chunk;
 use super::jobs::Job;
-use super::records::decode_rows;
+use super::records::decode_snapshot_rows;
 use super::run::RestoreRun;
 use super::storage::Storage;
 use super::store_pool::{LOCAL_PARALLEL_COUNT, StorePool};
@@ -40,6 +40,8 @@ use crate::writer::{Committer, Run, Window, Writer};
 
 /// For this long after an interruption, the cluster keeps the history that resuming examines.
 const RESUME_LEASE: Duration = Duration::from_secs(30 * 24 * 3600);
+const UNRELEASED_HOLD: &str =
+    "every row is restored, but the restore still holds the history; run it again to release that";
 
 /// By default a restore takes the last timestamp of the backup, which must be complete.
 #[derive(Clone, Debug, Default)]
@@ -75,6 +77,9 @@ pub struct RestoreSummary {
     pub feeds: Vec<(String, FeedOutcome)>,
     /// The role that took the backup could not read the settings.
     pub lacks_settings: bool,
+    /// Without them, a feed that is sharded by transaction has a row's expiry, and the row in an initial
+    /// scan, in another shard than before.
+    pub has_partition_hashes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,7 +88,8 @@ pub enum FeedOutcome {
     Restored,
     /// It had acknowledged changes that are not restored, and continues at the restored timestamp.
     Rewound,
-    /// It needs changes that the backup lacks, or that are older than its `max_hold`, so it is not restored.
+    /// It needs changes or partition hashes that the backup lacks, or changes that are older than its
+    /// `max_hold`, so it is not restored.
     Omitted,
 }
 
@@ -114,17 +120,31 @@ pub async fn restore_backup(
     }
     let hold = HistoryHold::new(
         client,
-        &format!("{RESTORE_HOLD_OWNER}{}", plan.manifest.id),
+        &format!("{RESTORE_HOLD_OWNER}-{}", plan.manifest.id),
         RESUME_LEASE,
     );
     let result = run_restore(client, &plan, &hold, progress).await;
     // Without a marker there is nothing to resume, whichever run has left the hold. But after an
     // outage, the next run needs the hold to recognize a complete restore.
-    let is_final = !result.as_ref().is_err_and(is_transient);
-    if result.is_ok() || is_final && matches!(client.get(RESTORE_MARKER_KEY).await, Ok(None)) {
-        hold.release_history().await;
+    match &result {
+        Ok(_) => {
+            // This includes those of abandoned restores of other backups.
+            let every_hold = HistoryHold::new(client, RESTORE_HOLD_OWNER, RESUME_LEASE);
+            release_unused_hold(client, &every_hold).await.context(UNRELEASED_HOLD)?;
+        }
+        Err(error) if is_transient(error) => {}
+        Err(_) => _ = release_unused_hold(client, &hold).await,
     }
     result
+}
+
+/// Leaves the leases of a restore that starts meanwhile.
+async fn release_unused_hold(client: &Client, hold: &HistoryHold) -> Result<(), Error> {
+    let timestamp = client.get_timestamp().await?;
+    match client.get(RESTORE_MARKER_KEY).await? {
+        None => hold.end_leases_before(timestamp).await,
+        Some(_) => Ok(()),
+    }
 }
 
 fn is_transient(error: &anyhow::Error) -> bool {
@@ -162,6 +182,10 @@ async fn run_restore(
     replay::check_catalog(client, plan).await?;
     let pool = StorePool::connect(client, &plan.storage).await?;
     let mut summary = plan.verify_files(&all_keys, pool.as_ref(), progress).await?;
+    // A store of release 0.3.0 would ignore the partition hashes.
+    let has_hashes = chunks.iter().any(|chunk| chunk.has_partition_hashes);
+    let is_loadable = !has_hashes || client.get_status().await?.version.active >= Version::V6;
+    let pool = pool.filter(|_| is_loadable);
     let mut marker = Marker::read(client, plan, &chunks).await?;
     let (is_resumed, run) = (marker.is_stored(), marker.get_run());
     // The hold follows the stored marker, which the next run starts from.
@@ -246,8 +270,8 @@ pub(super) async fn load_chunk(
     committer: &Arc<Committer>,
     progress: &Progress,
 ) -> Result<()> {
-    let mut rows = chunk.read(storage, decode_rows).await?;
-    rows.retain(|row| row.key() != RESTORE_MARKER_KEY);
+    let mut rows = chunk.read(storage, decode_snapshot_rows).await?;
+    rows.retain(|row| row.get_key() != RESTORE_MARKER_KEY);
     split_before(client, &rows).await;
     Writer::write_all(committer, rows, progress).await
 }
@@ -268,9 +292,8 @@ async fn write_changes(
         while !is_last {
             let batch = batches.try_next().await?;
             is_last = batch.is_none();
-            let (txns, covered_ts) =
-                batch.map_or((Vec::new(), to_ts), |it| (it.txns, it.covered_ts));
-            txns.into_iter().flat_map(|txn| txn.mutations).for_each(|change| window.push(change));
+            let covered_ts = batch.as_ref().map_or(to_ts, |it| it.covered_ts);
+            batch.into_iter().flat_map(ChangeBatch::into_rows).for_each(|row| window.push(row));
             if is_last || window.is_full() {
                 Writer::write_all(&committer, window.take_sorted(), progress).await?;
                 marker.stages.changes_ts = covered_ts;

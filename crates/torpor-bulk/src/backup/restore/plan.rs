@@ -5,10 +5,12 @@ use std::path::Path;
 use anyhow::Result;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use torpor_client::{KeyRange, Timestamp};
+use torpor_proto::feed::ShardBy;
 
 use super::{FeedOutcome, RestoreOptions, RestoreSummary};
-use crate::backup::catalog::Catalog;
+use crate::backup::catalog::{Catalog, SavedFeed};
 use crate::backup::changes::{ChangeBatch, read_layer, select_chunks};
 use crate::backup::chunk::Chunk;
 use crate::backup::manifest::{Layer, Manifest, ManifestFile};
@@ -52,19 +54,30 @@ impl RestorePlan {
         };
         let mut catalog = catalog.unwrap_or_default();
         let (min_ts, mut feed_outcomes) = (manifest.get_first_txn_ts(), Vec::new());
+        let has_partition_hashes = has_partition_hashes(&manifest);
         catalog.feeds.retain(|feed| feed.created_ts <= timestamp);
         catalog.feeds.retain_mut(|feed| {
             let mut outcome = FeedOutcome::Restored;
             for position in feed.positions.iter_mut().filter(|it| it.timestamp > timestamp) {
                 (position.timestamp, outcome) = (timestamp, FeedOutcome::Rewound);
             }
-            if feed.get_min_ts() < min_ts {
+            // A row that moves to a shard which has passed its key would be skipped.
+            let would_skip_rows = !has_partition_hashes
+                && is_scanning_by_txn(feed)
+                && !feed.positions.iter().all_equal();
+            if feed.get_min_ts() < min_ts || would_skip_rows {
                 outcome = FeedOutcome::Omitted;
             }
             feed_outcomes.push((feed.name.clone(), outcome));
             outcome != FeedOutcome::Omitted
         });
         Ok(Self { storage, manifest, timestamp, catalog, feed_outcomes })
+    }
+
+    /// Returns whether the rows that remain of the initial scan of `feed` go to other shards than before.
+    /// Its consumers' own checkpoints can be ahead of the stored ones, and would then skip rows.
+    pub fn has_moved_scan_rows(&self, feed: &SavedFeed) -> bool {
+        !has_partition_hashes(&self.manifest) && is_scanning_by_txn(feed)
     }
 
     pub fn get_snapshot(&self) -> &Layer {
@@ -150,8 +163,18 @@ impl RestorePlan {
             byte_count: chunks.iter().map(|chunk| chunk.byte_count).sum(),
             feeds: self.feed_outcomes.clone(),
             lacks_settings: self.catalog.lacks_settings,
+            has_partition_hashes: has_partition_hashes(&self.manifest),
         }
     }
+}
+
+fn has_partition_hashes(manifest: &Manifest) -> bool {
+    manifest.list_chunks().all(|chunk| chunk.has_partition_hashes || chunk.end_ts.is_some())
+}
+
+fn is_scanning_by_txn(feed: &SavedFeed) -> bool {
+    feed.definition.shard_by == Some(ShardBy::Transaction)
+        && feed.positions.iter().any(|position| position.scan_key.is_some())
 }
 
 fn choose_timestamp(
@@ -209,7 +232,40 @@ fn list_restorable_intervals(layers: &[Layer]) -> Vec<(Timestamp, Timestamp)> {
 
 #[cfg(test)]
 mod tests {
+    use torpor_proto::named_feed::{FeedDefinition, FeedPosition};
+
     use super::*;
+
+    #[tokio::test]
+    async fn scan_by_transaction_is_omitted_if_its_shards_differ_and_rows_lack_their_hashes() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = Storage::open(directory.path()).unwrap();
+        let (mut file, _) = ManifestFile::load(&storage).await.unwrap();
+        for (has_hashes, scan_key, expected) in [
+            (true, None, (FeedOutcome::Restored, false)),
+            (false, Some(""), (FeedOutcome::Restored, true)),
+            (false, None, (FeedOutcome::Omitted, true)),
+        ] {
+            let chunk = r#"{"sha256":"","file_bytes":1,"row_count":1,"byte_count":1}"#;
+            let chunk =
+                Chunk { has_partition_hashes: has_hashes, ..serde_json::from_str(chunk).unwrap() };
+            let (timestamp, shard_by) = (Timestamp(10), Some(ShardBy::Transaction));
+            let positions = [Some(""), scan_key]
+                .map(|key| FeedPosition { timestamp, scan_key: key.map(Into::into) });
+            let feed = SavedFeed {
+                name: "mirror".into(),
+                created_ts: timestamp,
+                definition: FeedDefinition { shard_count: 2, shard_by, ..Default::default() },
+                positions: positions.into(),
+            };
+            let catalog = Some(Catalog { feeds: vec![feed.clone()], ..Default::default() });
+            let layers =
+                vec![Layer { timestamp, chunks: vec![chunk], catalog, ..Default::default() }];
+            file.save(&Manifest { id: "1".into(), cluster_id: "2".into(), layers }).await.unwrap();
+            let plan = RestorePlan::load(directory.path(), &Default::default()).await.unwrap();
+            assert_eq!((plan.feed_outcomes[0].1, plan.has_moved_scan_rows(&feed)), expected);
+        }
+    }
 
     #[test]
     fn increment_of_format_1_restores_only_its_own_timestamp() {

@@ -2,9 +2,10 @@
 //!
 //! Feeds see these writes, so each row is written once, with its final value, and no deleted row at all.
 //! Each window of rows first reads its range, and commits the absent rows with that read as its read set.
-//! So it overwrites nothing, and an interrupted restore needs no stored progress.
+//! So it overwrites nothing, and an interrupted restore needs no stored progress. The history since the prefix
+//! was empty, which the restore holds, tells an unwritten row from one that has been deleted since.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
 use std::pin::pin;
 use std::time::Duration;
@@ -14,22 +15,23 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::{EitherOrBoth, Itertools};
 use tokio_util::task::AbortOnDropHandle;
 use torpor_client::{
-    Client, Freshness, Key, KeyRange, Mutation, ReadOptions, ScanOptions, ScanRow, Timestamp,
+    Client, Error, FeedEvent, FeedOptions, FeedStart, Freshness, Key, KeyRange, Mutation,
+    ReadOptions, ScanOptions, ScanRow, Timestamp,
 };
 use torpor_proto::keys::get_successor;
 
 use super::change_sorter::ChangeSorter;
 use super::plan::RestorePlan;
-use super::{PrefixOptions, RestoreSummary, is_conflict};
-use crate::backup::RESTORE_MARKER_KEY;
+use super::{PrefixOptions, RestoreSummary, UNRELEASED_HOLD, is_conflict};
 use crate::backup::chunk::compute_sha256;
-use crate::backup::records::decode_rows;
-use crate::backup::run::FixedRun;
+use crate::backup::records::decode_snapshot_rows;
+use crate::backup::run::{FixedRun, RESTORE_ORIGIN};
 use crate::backup::store_pool::StorePool;
+use crate::backup::{RESTORE_MARKER_KEY, read_feed_events};
 use crate::hold::HistoryHold;
 use crate::loader::split_before;
 use crate::pacer::ReplicaPacer;
-use crate::writer::{Committer, Run, Writer};
+use crate::writer::{Committer, RestoredRow, Run, Writer};
 use crate::{Progress, invalid_argument};
 
 /// For this long after an interruption, the same restore accepts a prefix that is not empty.
@@ -56,14 +58,28 @@ pub(super) async fn restore_prefix(
     let identity = format!("{} {} {source:?} {target:?}", plan.manifest.id, plan.timestamp);
     let owner = format!("prefix-{}", &compute_sha256(identity.as_bytes())[..16]);
     let hold = HistoryHold::new(client, &owner, RESUME_LEASE).limit_to_range(target_range.clone());
-    let is_resumed = !hold.list_feeds().await?.is_empty();
-    if !is_resumed {
-        check_empty(client, target_range.clone()).await?;
+    let leases = hold.list_feeds().await?;
+    let leased_ts = leases.iter().map(|feed| feed.shards[0].acknowledged.timestamp).min();
+    let (is_resumed, mut empty_ts) = (leased_ts.is_some(), client.get_timestamp().await?);
+    // A restore into an empty prefix starts again, whatever an earlier run has written.
+    let first_key = find_first_key(client, target_range.clone()).await?;
+    if let Some(key) = &first_key {
+        empty_ts = leased_ts.ok_or_else(|| create_occupied_error(key))?;
     }
     let pool = StorePool::connect(client, &plan.storage).await?;
     let summary = plan.verify_files(&source_range, pool.as_ref(), progress).await?;
     let changes = sort_changes(plan, &source_range, progress).await?.into_sorted()?;
+    let mut renewal = hold.renew_lease(empty_ts).await;
+    // The verification can outlast the history retention.
+    if first_key.is_none() && matches!(renewal, Err(Error::TooOld(_))) {
+        empty_ts = client.get_timestamp().await?;
+        if let Some(key) = find_first_key(client, target_range.clone()).await? {
+            return Err(create_occupied_error(&key));
+        }
+        renewal = hold.renew_lease(empty_ts).await;
+    }
     let mut writer = PrefixWriter {
+        empty_ts: (first_key.is_some() || renewal.is_ok()).then_some(empty_ts),
         client,
         prefixes,
         progress,
@@ -75,24 +91,17 @@ pub(super) async fn restore_prefix(
         summary: RestoreSummary { is_resumed, row_count: 0, byte_count: 0, ..summary },
     };
     progress.start_stage("Restoring", None);
-    let held_ts = client.get_timestamp().await?;
     let write = writer.write_rows(plan, source_range, changes.peekable());
-    hold.run_held(|| held_ts, write).await.with_context(|| {
+    hold.run_held(|| empty_ts, write).await.with_context(|| {
         format!("the restore is incomplete; run it again with --at {} to resume", plan.timestamp)
     })?;
-    hold.release_history().await;
+    hold.end_leases_before(Timestamp::MAX).await.context(UNRELEASED_HOLD)?;
     Ok(writer.summary)
 }
 
-async fn check_empty(client: &Client, range: KeyRange) -> Result<()> {
-    match client
-        .scan(range, ScanOptions { limit: Some(1), ..ScanOptions::default() })
-        .await?
-        .first()
-    {
-        Some(row) => Err(create_occupied_error(&row.key)),
-        None => Ok(()),
-    }
+async fn find_first_key(client: &Client, range: KeyRange) -> Result<Option<Key>> {
+    let rows = client.scan(range, ScanOptions { limit: Some(1), ..ScanOptions::default() }).await?;
+    Ok(rows.into_iter().next().map(|row| row.key))
 }
 
 fn create_occupied_error(key: &Key) -> anyhow::Error {
@@ -114,9 +123,9 @@ async fn sort_changes(
     while let Some(batch) = batches.try_next().await? {
         let (row_count, byte_count) = batch.count_rows_and_bytes();
         progress.add_rows(row_count, byte_count);
-        let changes = batch.txns.into_iter().flat_map(|txn| txn.mutations);
-        changes
-            .filter(|change| range.contains(change.key()))
+        batch
+            .into_rows()
+            .filter(|change| range.contains(change.get_key()))
             .try_for_each(|it| sorter.add_change(it))?;
         unsorted_bytes += byte_count;
         if unsorted_bytes >= MAX_UNSORTED_BYTES {
@@ -132,10 +141,12 @@ struct PrefixWriter<'a> {
     prefixes: &'a PrefixOptions,
     progress: &'a Progress,
     pacer: std::sync::Arc<ReplicaPacer>,
+    /// When the prefix was empty. `None` if the history is not held.
+    empty_ts: Option<Timestamp>,
     /// The target keys that no started window covers.
     range: KeyRange,
     /// Of the next window.
-    rows: Vec<Mutation>,
+    rows: Vec<RestoredRow>,
     window_bytes: usize,
     tasks: VecDeque<AbortOnDropHandle<Result<()>>>,
     summary: RestoreSummary,
@@ -146,20 +157,20 @@ impl PrefixWriter<'_> {
         &mut self,
         plan: &RestorePlan,
         range: KeyRange,
-        mut changes: Peekable<impl Iterator<Item = Result<Mutation>>>,
+        mut changes: Peekable<impl Iterator<Item = Result<RestoredRow>>>,
     ) -> Result<()> {
         let reads = stream::iter(plan.list_snapshot_chunks(&range))
-            .map(|chunk| async move { chunk.read(&plan.storage, decode_rows).await });
+            .map(|chunk| async move { chunk.read(&plan.storage, decode_snapshot_rows).await });
         let mut chunks = pin!(reads.buffered(PARALLEL_CHUNKS));
         while let Some(mut rows) = chunks.try_next().await? {
-            rows.retain(|row| range.contains(row.key()));
+            rows.retain(|row| range.contains(row.get_key()));
             for row in rows {
                 let mut is_replaced = false;
                 while let Some(change) =
-                    changes.next_if(|it| !it.as_ref().is_ok_and(|it| it.key() > row.key()))
+                    changes.next_if(|it| !it.as_ref().is_ok_and(|it| it.get_key() > row.get_key()))
                 {
                     let change = change?;
-                    is_replaced = change.key() == row.key();
+                    is_replaced = change.get_key() == row.get_key();
                     self.add_row(change).await?;
                 }
                 if !is_replaced {
@@ -177,17 +188,12 @@ impl PrefixWriter<'_> {
         Ok(())
     }
 
-    async fn add_row(&mut self, row: Mutation) -> Result<()> {
-        let (key, Some(value)) = (row.key(), row.value().cloned()) else { return Ok(()) };
-        let PrefixOptions { source, target } = self.prefixes;
-        let row = Mutation::create_put(
-            [target, &key[source.len()..]].concat().into(),
-            value,
-            row.get_expiry(),
-        );
+    async fn add_row(&mut self, row: RestoredRow) -> Result<()> {
+        let RestoredRow { mutation, partition_hash } = row;
+        let Some(row) = rename_put(&mutation, self.prefixes) else { return Ok(()) };
         row.validate()?;
         if self.window_bytes >= WINDOW_BYTES {
-            let end = get_successor(self.rows.last().expect("the window is full").key());
+            let end = get_successor(self.rows.last().expect("the window is full").get_key());
             let start = std::mem::replace(&mut self.range.start, end.clone());
             self.start_window(KeyRange::new(start, end));
             if self.tasks.len() >= PARALLEL_WINDOWS {
@@ -196,15 +202,15 @@ impl PrefixWriter<'_> {
         }
         self.summary.row_count += 1;
         self.summary.byte_count += row.count_bytes() as u64;
-        self.window_bytes += size_of::<Mutation>() + row.count_bytes();
-        self.rows.push(row);
+        self.window_bytes += size_of::<RestoredRow>() + row.count_bytes();
+        self.rows.push(RestoredRow { mutation: row, partition_hash });
         Ok(())
     }
 
     fn start_window(&mut self, range: KeyRange) {
         let (client, pacer, progress) =
             (self.client.clone(), self.pacer.clone(), self.progress.clone());
-        let rows = std::mem::take(&mut self.rows);
+        let (rows, mut empty_ts) = (std::mem::take(&mut self.rows), self.empty_ts);
         self.window_bytes = 0;
         self.tasks.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
             split_before(&client, &rows).await;
@@ -216,6 +222,9 @@ impl PrefixWriter<'_> {
                     read_ts: client.get_timestamp().await?,
                 };
                 let absent_rows = list_absent_rows(&client, range.clone(), &rows, run).await?;
+                let interval = (*empty_ts.get_or_insert(run.read_ts), run.read_ts);
+                let absent_rows =
+                    remove_written_rows(&client, range.clone(), absent_rows, interval).await?;
                 let committer = Committer::with_pacer(&client, Run::Fixed(run), pacer.clone());
                 attempt_count += 1;
                 match Writer::write_all(&committer, absent_rows, &progress).await {
@@ -227,13 +236,20 @@ impl PrefixWriter<'_> {
     }
 }
 
+/// Returns `None` for a delete. It copies the value, since a slice would keep its whole chunk in memory.
+fn rename_put(row: &Mutation, prefixes: &PrefixOptions) -> Option<Mutation> {
+    let value = Key::copy_from_slice(row.value()?);
+    let key = [&prefixes.target, &row.key()[prefixes.source.len()..]].concat();
+    Some(Mutation::create_put(key.into(), value, row.get_expiry()))
+}
+
 /// Fails if `range` has a row that is not one of `rows`.
 async fn list_absent_rows(
     client: &Client,
     range: KeyRange,
-    rows: &[Mutation],
+    rows: &[RestoredRow],
     run: FixedRun,
-) -> Result<Vec<Mutation>> {
+) -> Result<Vec<RestoredRow>> {
     let read = ReadOptions { freshness: Freshness::At(run.read_ts), store: None };
     let mut pages = pin!(client.scan_pages(range, ScanOptions { read, ..ScanOptions::default() }));
     let (mut remaining, mut absent_rows) = (rows, Vec::new());
@@ -241,13 +257,15 @@ async fn list_absent_rows(
         let Some(ScanRow { row: last, .. }) = page.rows.last() else { continue };
         let covered;
         (covered, remaining) =
-            remaining.split_at(remaining.partition_point(|it| *it.key() <= last.key));
-        for pair in
-            covered.iter().merge_join_by(&page.rows, |row, stored| row.key().cmp(&stored.row.key))
+            remaining.split_at(remaining.partition_point(|it| *it.get_key() <= last.key));
+        for pair in covered
+            .iter()
+            .merge_join_by(&page.rows, |row, stored| row.get_key().cmp(&stored.row.key))
         {
             match pair {
                 EitherOrBoth::Left(row) => absent_rows.push(row.clone()),
-                EitherOrBoth::Both(row, stored) if row.value() == Some(&stored.row.value) => {}
+                EitherOrBoth::Both(row, stored)
+                    if row.mutation.value() == Some(&stored.row.value) => {}
                 EitherOrBoth::Both(_, stored) | EitherOrBoth::Right(stored) => {
                     return Err(create_occupied_error(&stored.row.key));
                 }
@@ -255,8 +273,59 @@ async fn list_absent_rows(
         }
     }
     absent_rows.extend_from_slice(remaining);
-    // An earlier attempt may have written such a row, and the cluster has deleted it since.
-    absent_rows
-        .retain(|row| row.get_expiry().is_none_or(|it| it.deadline_ms > run.read_ts.physical_ms()));
+    absent_rows.retain(|row| {
+        row.mutation.get_expiry().is_none_or(|it| it.deadline_ms > run.read_ts.physical_ms())
+    });
     Ok(absent_rows)
+}
+
+/// Removes the `rows` of `range` that a restore has written in `(from_ts, to_ts]`.
+async fn remove_written_rows(
+    client: &Client,
+    range: KeyRange,
+    rows: Vec<RestoredRow>,
+    (from_ts, to_ts): (Timestamp, Timestamp),
+) -> Result<Vec<RestoredRow>> {
+    if rows.is_empty() || from_ts == to_ts {
+        return Ok(rows);
+    }
+    let options = FeedOptions {
+        ranges: vec![range],
+        start: FeedStart::After(from_ts),
+        uses_reserved_capacity: true,
+        ..FeedOptions::default()
+    };
+    let mut feed = client.subscribe(options).await?;
+    let mut rows = BTreeMap::from_iter(rows.into_iter().map(|row| (row.get_key().clone(), row)));
+    loop {
+        for event in read_feed_events(client, &mut feed).await? {
+            match event {
+                FeedEvent::Txn(txn) if txn.header.origin == RESTORE_ORIGIN => {
+                    for change in &txn.mutations {
+                        let row = rows.get(change.key());
+                        if row.is_some_and(|row| row.mutation.value() == change.value()) {
+                            rows.remove(change.key());
+                        }
+                    }
+                }
+                FeedEvent::Resolved(ts) if ts >= to_ts => return Ok(rows.into_values().collect()),
+                _ => {}
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn renamed_row_does_not_keep_its_chunk() {
+        let chunk = Key::from(b"a/1value".to_vec());
+        let prefixes = PrefixOptions { source: "a/".into(), target: "old/".into() };
+        let row =
+            rename_put(&Mutation::create_put(chunk.slice(..3), chunk.slice(3..), None), &prefixes);
+        assert!(chunk.is_unique());
+        assert_eq!(row, Some(Mutation::create_put("old/1".into(), "value".into(), None)));
+    }
 }

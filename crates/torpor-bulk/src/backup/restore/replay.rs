@@ -4,8 +4,9 @@
 //! acknowledged position are committed singly and in order, and each ID ends with the original commit
 //! timestamp. That maps every position of the old cluster to one of the new.
 //!
-//! Each such transaction requires that its keys are as its predecessors have left them. So whichever runs send
-//! it, however late, it commits once, and it overwrites no other writer's change.
+//! Each such transaction requires its run's version of the marker, so a replaced run commits none, however late.
+//! It also requires that its keys are as its predecessors have left them, so it overwrites no other writer's
+//! change. Each change of a feed or a setting is dated before its run was replaced, so it undoes no later one.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -13,23 +14,26 @@ use std::pin::pin;
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use torpor_client::{
-    Checkpoint, Client, ClusterId, CommittedWrite, Condition, CreateFeedOptions, Error, Expected,
-    FeedDefinition, FeedEvent, FeedOptions, FeedStart, HistoryPosition, Key, KeyRange, Mutation,
-    Outcome, Timestamp,
+    Checkpoint, Client, ClusterId, CommitRequest, CommittedWrite, Condition, CreateFeedOptions,
+    Error, Expected, FeedDefinition, FeedEvent, FeedOptions, FeedStart, HistoryPosition, Key,
+    KeyRange, Mutation, Outcome, Timestamp,
 };
+use torpor_proto::limits::MAX_TXN_BYTES;
 use torpor_proto::named_feed::{FeedPurpose, RestoredFeed, get_original_ts, set_original_ts};
 
 use super::marker::Marker;
 use super::plan::RestorePlan;
 use crate::backup::catalog::SavedFeed;
-use crate::backup::run::RestoreRun;
+use crate::backup::run::{RestoreRun, commit_prepared_txn};
 use crate::backup::{RESTORE_MARKER_KEY, read_feed_events};
+use crate::writer::get_key_range;
 use crate::{Progress, invalid_argument};
 
 /// How far the replay has come.
 struct Replay<'a> {
     client: &'a Client,
     run: &'a RestoreRun,
+    marker_condition: Condition,
     /// Of the last committed transaction, in the old cluster and in this one.
     original_ts: Timestamp,
     commit_ts: Timestamp,
@@ -73,13 +77,13 @@ pub(super) async fn restore_catalog(
         let mut replay = Replay {
             client,
             run: &marker.get_run(),
+            marker_condition: marker.build_condition(),
             original_ts: plan.get_replay_ts(),
             commit_ts: marker.stages.replay_start_ts.expect("it was just set"),
             recent_writes: BTreeMap::new(),
             positions: positions.map(|position| (position.timestamp, None)).collect(),
         };
         replay.commit_txns(plan, progress).await?;
-        // A replaced run must not drop a feed of its successor.
         replay.run.raise_read_ts().await?;
         for feed in &plan.catalog.feeds {
             match replay.create_feed(plan, feed).await {
@@ -91,13 +95,20 @@ pub(super) async fn restore_catalog(
         }
     }
     if !plan.catalog.settings.is_empty() {
-        client.update_settings(plan.catalog.settings.clone()).await?;
+        let (settings, timeout) = (&plan.catalog.settings, client.get_timeout());
+        let update_settings = |request_ts| async move {
+            let router = client.get_router().with_command_ts(request_ts);
+            router.update_settings(settings.clone(), timeout).await
+        };
+        marker.get_run().send_fenced_request(update_settings).await?;
     }
     Ok(omitted_feeds)
 }
 
 impl Replay<'_> {
     async fn commit_txns(&mut self, plan: &RestorePlan, progress: &Progress) -> Result<()> {
+        // The read sets must follow the run's own batches.
+        self.run.raise_read_ts().await?;
         self.find_committed_txns().await?;
         let mut batches = pin!(plan.read_changes(self.original_ts));
         while let Some(batch) = batches.try_next().await? {
@@ -116,8 +127,11 @@ impl Replay<'_> {
         self.run.fix_read_ts().wait_for_expiry_pause(self.client, &original.mutations).await?;
         let read_ts = self.run.check_foreign_writes(Timestamp::ZERO).await?.min(self.commit_ts);
         self.recent_writes.retain(|_, (commit_ts, _)| *commit_ts > read_ts);
-        let mut txn =
-            self.client.prepare_txn(self.run.build_request(original.mutations.clone()))?;
+        let request = CommitRequest {
+            conditions: vec![self.marker_condition.clone()],
+            ..self.run.build_request(original.mutations.clone())
+        };
+        let mut txn = self.client.get_router().prepare_txn(request)?;
         txn.read_set.read_ts = read_ts;
         for key in original.mutations.iter().map(Mutation::key) {
             match self.recent_writes.get(key).cloned() {
@@ -127,15 +141,17 @@ impl Replay<'_> {
                 None => txn.read_set.spans.push(KeyRange::from_key(key)),
             }
         }
-        // The original can leave no room for all of these. One of them still prevents a second commit.
-        if txn.validate().is_err() {
-            txn.read_set.spans.truncate(1);
-            txn.conditions.truncate(1 - txn.read_set.spans.len());
+        // The original can leave no room for all of these. One span is as strict, once the feed has caught up.
+        if txn.count_bytes() > MAX_TXN_BYTES || txn.validate().is_err() {
+            self.run.raise_read_ts().await?;
+            txn.conditions.truncate(1);
+            txn.read_set.read_ts = self.run.fix_read_ts().read_ts;
+            txn.read_set.spans = vec![get_key_range(&txn.mutations)];
         }
         txn.header.origin = original.header.origin.clone();
         txn.header.partition_hash = original.header.partition_hash;
         set_original_ts(&mut txn.header.id, original.commit_ts);
-        match self.client.get_router().commit_txn(&txn, self.client.get_timeout()).await? {
+        match commit_prepared_txn(self.client, &mut txn).await? {
             Outcome::Committed(commit_ts) => {
                 self.record_commit(original.commit_ts, commit_ts, &txn.mutations)
             }
@@ -199,9 +215,14 @@ impl Replay<'_> {
 
     async fn create_feed(&self, plan: &RestorePlan, feed: &SavedFeed) -> Result<()> {
         let client = self.client;
+        let (router, name, timeout) = (client.get_router(), &feed.name, client.get_timeout());
         let map_timestamp = |original_ts| self.positions[&original_ts].unwrap_or(self.commit_ts);
         let restored = RestoredFeed {
-            source_cluster: ClusterId(plan.manifest.cluster_id.parse()?),
+            // No cluster has this ID, so every old checkpoint is refused.
+            source_cluster: match plan.has_moved_scan_rows(feed) {
+                true => ClusterId(0),
+                false => ClusterId(plan.manifest.cluster_id.parse()?),
+            },
             source_restart_id: plan.catalog.restart_id,
             restored_ts: plan.timestamp,
             end_ts: self.commit_ts,
@@ -220,15 +241,12 @@ impl Replay<'_> {
             .iter()
             .any(|it| it.name == feed.name && *it.definition != definition)
         {
-            client.drop_feed(&feed.name).await?;
+            self.run.send_fenced_request(|ts| router.drop_feed(name, Some(ts), timeout)).await?;
         }
         let start_ts = Some(map_timestamp(feed.get_min_ts()));
-        client
-            .create_feed(
-                &feed.name,
-                CreateFeedOptions { definition, start_ts, allows_existing: true },
-            )
-            .await?;
+        let options = CreateFeedOptions { definition, start_ts, allows_existing: true };
+        let create_feed = |ts| router.create_feed(name, options.clone(), Some(ts), timeout);
+        self.run.send_fenced_request(create_feed).await?;
         let timeline = client.check_history(HistoryPosition::default()).await?;
         for (shard_index, position) in (0..).zip(&feed.positions) {
             let checkpoint = Checkpoint {
@@ -236,9 +254,10 @@ impl Replay<'_> {
                 scan_key: position.scan_key.clone(),
                 ..Checkpoint::new(client.get_topology().cluster, map_timestamp(position.timestamp))
             };
-            client
-                .seek_feed(&feed.name, Some(shard_index), FeedStart::Checkpoint(checkpoint))
-                .await?;
+            let target = FeedStart::Checkpoint(checkpoint);
+            let seek_shard =
+                |ts| router.seek_feed(name, Some(shard_index), target.clone(), Some(ts), timeout);
+            self.run.send_fenced_request(seek_shard).await?;
         }
         Ok(())
     }

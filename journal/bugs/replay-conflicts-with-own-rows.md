@@ -1,0 +1,11 @@
+# The replay of a restore could conflict with its own rows
+
+**Found by** a model's review of the code.
+
+**Symptom.** None was seen. The first replayed transaction would fail with `conflict` if it wrote a row of the last batches.
+
+**Cause.** Its read timestamp came from the run's feed of other writers, which can be one frame behind those batches.
+
+**Fix.** The replay first raises that timestamp to the present.
+
+**Test.** None forces this race between two subscriptions of one process.
