@@ -149,7 +149,8 @@ impl Pulls {
             {
                 return None;
             }
-            pull.reserved_cost = urgency.get_cost(MAX_LEARNER_CHUNK_BYTES / divisor, tuning);
+            let chunk_bytes = tuning.snapshot_chunk_bytes.min(MAX_LEARNER_CHUNK_BYTES);
+            pull.reserved_cost = urgency.get_cost(chunk_bytes / divisor, tuning);
             self.rate_limit.take_tokens(pull.reserved_cost);
             self.in_flight_count += 1;
             return self.pulls.get_mut(&queue.pop_front()?);
