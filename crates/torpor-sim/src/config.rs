@@ -163,13 +163,13 @@ impl ClusterConfig {
         let scheduling = SchedulerTuning::from_split_bytes(self.store_tuning.split_bytes);
         let member = &mut self.member_tuning;
         member.scheduling.merge_bytes = scheduling.merge_bytes;
-        member.decision_retention = random.draw_log_uniform_ms(3000, 48_000);
+        member.decision_retention = random.draw_log_uniform_ms(3000, 6000);
         member.checkpoint_log_bytes = random.draw_log_uniform(1000, 64_000) as usize;
         member.log_tail_bytes = random.draw_log_uniform(64, 16_384) as usize;
         member.chunk_bytes = random.draw_log_uniform(200, 6400) as usize;
         member.collection_interval = random.draw_log_uniform_ms(250, 2000);
         let retention = &mut self.settings.history_retention;
-        *retention = random.draw_log_uniform_ms(1000, 16_000).min(*retention);
+        *retention = random.draw_log_uniform_ms(1000, 4000).min(*retention);
         self
     }
 
@@ -246,17 +246,17 @@ fn redraw_store_tuning(random: &mut Random, tuning: torpor_store::Tuning) -> tor
         max_stored_log_bytes: draw_bytes(512, 65_536),
         recent_write_bytes: draw_bytes(64, 65_536),
         unsent_write_bytes: draw_bytes(128, 8192),
-        snapshot_chunk_bytes: draw_bytes(32, 4096),
+        snapshot_chunk_bytes: draw_bytes(32, 512),
         feed_frame_bytes: draw_bytes(500, 16_000),
-        min_table_bytes: draw_bytes(split_bytes / 16, split_bytes) as u64,
+        min_table_bytes: draw_bytes(16, 512) as u64,
         split_bytes,
         split_write_rate: random.draw_log_uniform(8, 512) as u32,
         hibernation_delay: random.draw_log_uniform_ms(50, 1000),
         leader_return_delay: random.draw_log_uniform_ms(1000, 5000),
         round_slice_length: random.draw_log_uniform(1, 32) as usize,
-        // Each request reserves a chunk of the production size, so lower rates would stop all pulls.
         snapshot_bytes_per_second: random.draw_log_uniform(8 << 20, 256 << 20),
-        rebalance_bytes_per_second: random.draw_log_uniform(2 << 20, 64 << 20),
+        // A move then lasts for several rounds, during which the GC safe point rises.
+        rebalance_bytes_per_second: random.draw_log_uniform(4000, 32_000),
         // P4 is stated for these timeouts and rates.
         round_interval: tuning.round_interval,
         leader_timeout: tuning.leader_timeout,
