@@ -12,13 +12,14 @@ use crate::patch::SWITCH_VARIABLE;
 use crate::workspace::{Executables, SIMULATOR_PACKAGE};
 
 /// The names of the simulator's checkers, as its reports print them.
-const SAFETY_PROPERTIES: [&str; 6] = [
+const SAFETY_PROPERTIES: [&str; 7] = [
     "P1 durability",
     "P2 fresh reads",
     "P3 resolved timestamp safety",
     "strict serializability",
     "feed completeness and order",
     "expiry",
+    "complete transfers",
 ];
 const LIVENESS_PROPERTIES: [&str; 3] =
     ["P4 resolved timestamp freshness", "P5 silence", "recovery"];
