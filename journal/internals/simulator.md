@@ -37,7 +37,7 @@ number in violation messages.
 | --- | --- |
 | Cluster | 3 to 7 stores with 1 to 3 workers each, 2 to 36 regions, 3 placement members, 6 clients |
 | Delays | Up to 10 ms between zones, 15 ms per disk operation, and 3 ms (rarely 30 ms) until a thread runs |
-| Tuning | Log tails, chunks, frames, queues, and claim and campaign limits are each tiny, small or the default. Store timeouts keep their defaults, except that hibernation can be early |
+| Tuning | Log tails, chunks, frames, queues, and claim and campaign limits are each tiny, small or the default. Store timeouts keep their defaults, except that hibernation can be early. A third of the seeds redraw each size and delay from the range of the simulated data, so that runs cross the thresholds |
 | Operations | Gets at any replica, multi-key gets, paged scans in both directions, past and bounded-staleness reads, blind and conditional writes, and interactive transactions in one or several regions. A commit can be sent up to three times, up to 4 s apart. Clients and stores both issue them, in bursts, on a few hot keys, with idle phases |
 | Contention | In half of the seeds, bursts of up to 64 transactions on one to three keys: blind writes, and read-modify-writes through the runner, which reserves. Every one must end. The first burst precedes all faults, and each of its transactions must commit, be refused as contended, or outlast a retry window of 5 s |
 | Consumers | One per-region consumer of all keys, and usually a second one: ordered or not, slow or not, on ranges that end inside regions. They die and resume from their checkpoints. Some read a named feed, which may neither lose an acknowledgement nor fall below the collection point |
