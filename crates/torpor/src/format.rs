@@ -176,7 +176,21 @@ pub fn describe_move(change: &v1::ReplicaMove) -> String {
 
 /// Returns a timestamp with its time, or `none` for 0.
 pub fn describe_timestamp(timestamp: u64) -> String {
-    match jiff::Timestamp::from_millisecond(Timestamp(timestamp).physical_ms() as i64) {
+    append_time(timestamp, Timestamp(timestamp).physical_ms())
+}
+
+/// A time in a flag means the first timestamp of its millisecond. So this rounds up, and a read at the
+/// printed time includes the commit.
+pub fn describe_commit_timestamp(commit_ts: Timestamp) -> String {
+    let physical_ms = commit_ts.physical_ms();
+    append_time(
+        commit_ts.0,
+        physical_ms + u64::from(commit_ts > Timestamp::from_physical_ms(physical_ms)),
+    )
+}
+
+fn append_time(timestamp: u64, unix_ms: u64) -> String {
+    match jiff::Timestamp::from_millisecond(unix_ms as i64) {
         Ok(time) if timestamp != 0 => format!("{timestamp} ({time:.3})"),
         _ => "none".into(),
     }
@@ -226,6 +240,20 @@ mod tests {
     #[test]
     fn text_output_escapes_separators_and_terminal_controls() {
         assert_eq!(escape_bytes(b"caf\xc3\xa9\t\n\\\x1b\xff\""), r#"café\t\n\\\u{1b}\xff""#);
+    }
+
+    #[test]
+    fn printed_time_of_a_commit_is_not_below_its_timestamp() {
+        let first_ts = Timestamp::from_physical_ms(1_800_000_000_000);
+        for commit_ts in [first_ts, Timestamp(first_ts.0 + 1)] {
+            let text = describe_commit_timestamp(commit_ts);
+            let read_ts =
+                crate::parse::parse_timestamp(text.split(['(', ')']).nth(1).unwrap()).unwrap();
+            assert!(
+                read_ts >= commit_ts && read_ts.physical_ms() <= commit_ts.physical_ms() + 1,
+                "{text}"
+            );
+        }
     }
 
     #[test]

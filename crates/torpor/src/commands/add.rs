@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use torpor_client::{AddOutcome, CommitRequest, Increment, Key, Mutation};
 
 use crate::client_args::{ClientArgs, WriteArgs};
-use crate::format::{JsonObject, describe_timestamp};
+use crate::format::{JsonObject, describe_commit_timestamp};
 use crate::output::{print_json, print_line};
 use crate::parse::create_bytes_parser;
 
@@ -46,7 +46,7 @@ pub async fn run(args: Args) -> Result<()> {
             ),
             false => print_line(format_args!(
                 "{value}, committed at {}",
-                describe_timestamp(commit_ts.0)
+                describe_commit_timestamp(commit_ts)
             )),
         }
         .with_context(|| format!("the add has committed at {commit_ts}")),

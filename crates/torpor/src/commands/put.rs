@@ -9,7 +9,7 @@ use torpor_client::{Expiry, Key, Mutation, Timestamp, Value};
 use torpor_proto::limits::{MAX_VALUE_BYTES, check_key};
 
 use crate::client_args::{ClientArgs, WriteArgs};
-use crate::format::{JsonObject, describe_timestamp};
+use crate::format::{JsonObject, describe_commit_timestamp};
 use crate::output::{print_json, print_line};
 use crate::parse::{create_bytes_parser, parse_duration, read_bounded};
 
@@ -55,7 +55,7 @@ pub(super) fn print_commit(commit_ts: Timestamp, is_json: bool) -> Result<()> {
     let result = if is_json {
         print_json(&JsonObject::default().add_timestamp("commit_ts", commit_ts.0))
     } else {
-        print_line(format_args!("committed at {}", describe_timestamp(commit_ts.0)))
+        print_line(format_args!("committed at {}", describe_commit_timestamp(commit_ts)))
     };
     result.with_context(|| format!("the write has committed at {commit_ts}"))
 }
