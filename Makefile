@@ -11,7 +11,7 @@ PYTHON_PACKAGE_ROOT := clients/python/src
 
 .PHONY: build dist demo test fault-test mutation-test fuzz upgrade-fixture schemas lint prerequisites clean
 .PHONY: python-environment python-stubs python-lint python-test python-installation-test process-test monitoring-test
-.PHONY: audit-test audit-self-test power-loss-test upgrade-test
+.PHONY: audit-test audit-self-test power-loss-test upgrade-test stress-test
 
 # Leaves the optimized binary at target/release/torpor. The Python client's extension module is part of the
 # same command, because by itself it would compile the shared dependencies again with other features.
@@ -93,6 +93,11 @@ python-installation-test: build python-stubs
 process-test: build python-stubs
 	@scripts/install-prerequisites.sh --process-test
 	$(PYTHON_BIN)/pytest tests/processes -rxX --durations 10 --maxschedchunk 1 -n $$(( ($$(nproc) + 3) / 4 ))
+
+# Measures the lag on saturated stores. It needs root and nine idle cores.
+stress-test: build python-stubs
+	@scripts/install-prerequisites.sh --process-test
+	TMPDIR=/dev/shm $(PYTHON_BIN)/pytest tests/processes -rxX -k stress/
 
 # Checks what gRPC clients observe under load and faults, for about 30 minutes. See tests/audit/README.md.
 audit-test: build python-environment

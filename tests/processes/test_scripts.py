@@ -13,6 +13,7 @@ import pytest
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 SOURCE_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
 SCRIPT_TIMEOUT_S = 600
+STRESS_CORE_COUNT = 9
 OPEN_BUGS = tomllib.loads((SCRIPT_DIRECTORY / "open_bugs.toml").read_text())
 
 
@@ -28,8 +29,9 @@ def list_scripts():
 def create_parameter(name):
     if name not in OPEN_BUGS:
         return name
-    # Not strict, because a script that depends on a race can miss an open bug.
-    mark = pytest.mark.xfail(reason=OPEN_BUGS[name]["reason"], raises=OpenBugError)
+    # A script that depends on a race can miss an open bug.
+    reason, is_strict = OPEN_BUGS[name]["reason"], OPEN_BUGS[name].get("is_deterministic", False)
+    mark = pytest.mark.xfail(reason=reason, raises=OpenBugError, strict=is_strict)
     return pytest.param(name, marks=mark)
 
 
@@ -49,6 +51,8 @@ def test_each_open_bug_has_a_script():
 @pytest.mark.skipif(os.geteuid() != 0, reason="network and mount namespaces need root")
 @pytest.mark.parametrize("name", [create_parameter(name) for name in list_scripts()])
 def test_script(name, tmp_path):
+    if name.startswith("stress/") and len(os.sched_getaffinity(0)) < STRESS_CORE_COUNT:
+        pytest.skip(f"it needs {STRESS_CORE_COUNT} cores of its own; run `make stress-test`")
     environment = {
         "TORPOR_BINARY": str(SOURCE_DIRECTORY / "target/release/torpor"),
         **os.environ,
