@@ -11,8 +11,14 @@ use walkdir::WalkDir;
 
 pub const SIMULATOR_PACKAGE: &str = "torpor-sim";
 /// The packages whose own tests also run for the mutations of their code.
-pub const TESTED_PACKAGES: [&str; 5] =
-    ["torpor-log", "torpor-placement", "torpor-routing", "torpor-store", "torpor-witness"];
+pub const TESTED_PACKAGES: [&str; 6] = [
+    "torpor-log",
+    "torpor-placement",
+    "torpor-raft",
+    "torpor-routing",
+    "torpor-store",
+    "torpor-witness",
+];
 /// The simulator's test targets that hold scripted scenarios.
 const SCRIPT_TARGETS: [&str; 2] = ["hazards", "scripts"];
 

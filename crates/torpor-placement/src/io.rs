@@ -33,6 +33,8 @@ pub enum Input {
     LogSynced { sequence: u64 },
     /// The result of an [`Action::CertifyLog`] of `member` that names this member as the leader.
     LogCertified { member: NodeId, position: LogPosition, epoch: WitnessEpoch },
+    /// Another result of this member's [`Action::CertifyLog`]: `member` has logged the witness sets of `epoch`.
+    SetsLogged { member: NodeId, epoch: WitnessEpoch },
     /// Gives [`Action::StoreRegistered`], unless no leader answers in time.
     RegisterStore(StoreRegistration),
     /// The new log segment that [`Action::RequestCheckpoint`] asked for has been started.
@@ -84,6 +86,8 @@ pub enum Action {
     StoreRegistered { store: NodeId, incarnation: Incarnation, result: CertificationResult },
     /// The driver passes these to the witness.
     PublishWitnesses(Arc<WitnessSets>),
+    /// A message of `peer` contradicts a committed entry, and was dropped. The driver tells the witness.
+    ReportDivergence { peer: NodeId },
     /// The driver starts a new log segment, which takes every later append, and then gives
     /// [`Input::Checkpoint`].
     RequestCheckpoint,

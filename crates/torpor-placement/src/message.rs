@@ -133,11 +133,26 @@ pub(crate) enum Body {
 }
 
 impl Body {
-    /// Returns whether the receiver would put something of the sender's log into its own.
+    /// Returns whether the receiver would put something of the sender's log into its own. No other body may rest on
+    /// an uncertified stamp, unless it stays true without that stamp.
     pub fn is_replication(&self) -> bool {
         match self {
             Self::Raft(message) => !message.body.is_election_message(),
-            _ => matches!(self, Self::SnapshotChunk(_)),
+            Self::SnapshotChunk(_) => true,
+            // The leader holds each until the state that it depends on is safe.
+            Self::BatchResult { .. } | Self::ToStore { .. } => false,
+            // A replacement commits only safe entries, and epochs check the routes.
+            Self::Removal | Self::ReadResult { .. } => false,
+            // They say nothing about a commit.
+            Self::Heartbeat { .. }
+            | Self::HeartbeatAck { .. }
+            | Self::Presence
+            | Self::Resignation { .. }
+            | Self::Batch { .. }
+            | Self::SnapshotAck { .. }
+            | Self::SnapshotAbandoned(_)
+            | Self::Read { .. }
+            | Self::VoteSynced(_) => false,
         }
     }
 

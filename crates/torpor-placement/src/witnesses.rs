@@ -46,6 +46,8 @@ pub(crate) struct WitnessPlanner {
     change_index: LogIndex,
     published_epoch: WitnessEpoch,
     certified_epoch: WitnessEpoch,
+    /// The newest epoch that each other member has logged.
+    logged_epochs: BTreeMap<NodeId, WitnessEpoch>,
     check_time: RunningTime,
     /// When each failed witness leaves the set. Its delay began when another store of its zone ran.
     removal_times: BTreeMap<NodeId, RunningTime>,
@@ -65,6 +67,7 @@ impl WitnessPlanner {
             change_index: raft.get_last_index(),
             published_epoch: WitnessEpoch::default(),
             certified_epoch: WitnessEpoch::default(),
+            logged_epochs: BTreeMap::new(),
             check_time: RunningTime::ZERO,
             removal_times: BTreeMap::new(),
         }
@@ -77,6 +80,19 @@ impl WitnessPlanner {
             (self.certified_epoch, self.check_time) = (epoch, RunningTime::ZERO);
         }
         epoch >= self.change.previous.epoch
+    }
+
+    pub fn record_logged_sets(&mut self, member: NodeId, epoch: WitnessEpoch) {
+        let logged_epoch = self.logged_epochs.entry(member).or_default();
+        *logged_epoch = epoch.max(*logged_epoch);
+    }
+
+    fn is_change_logged_by_every_member(&self, context: &Context) -> bool {
+        let membership = context.directory.membership;
+        let mut others = membership
+            .list_members()
+            .filter(|it| *it != context.config.id && membership.can_lead(*it));
+        others.all(|member| self.logged_epochs.get(&member) >= Some(&self.change.sets.epoch))
     }
 
     /// Returns whether the replaced set has yet to learn of a change, even if every member has its entry.
@@ -94,7 +110,7 @@ impl WitnessPlanner {
         // Nothing can certify the entry of the first sets.
         let is_first = self.change.previous.epoch == WitnessEpoch::default();
         let is_safe =
-            self.change_index <= if is_first { raft.get_applied().index } else { safe_index };
+            self.change_index <= if is_first { raft.get_majority_index() } else { safe_index };
         let sets = if is_safe { &self.change.sets } else { &self.change.previous }.clone();
         if is_safe
             && self.change_index <= raft.get_applied().index
@@ -149,11 +165,13 @@ impl WitnessPlanner {
             last_node: directory.get_last_node_id(),
             ..sets.clone()
         };
-        // A removed store never answers, so such a set can neither learn of a change nor register a start.
-        if !sets.current.can_certify(|store| next.stores.contains(&store)) {
+        // A set of removed stores cannot learn of its replacement, and may still answer a start.
+        let is_removed = !sets.current.can_certify(|store| next.stores.contains(&store));
+        let is_change_known = !self.needs_certification()
+            || (is_removed && self.is_change_logged_by_every_member(context));
+        if sets.current.find_last_store().is_none() {
             (next.current, next.incoming) = (target, None);
-        } else if let Some(incoming) = next.incoming.take().filter(|_| !self.needs_certification())
-        {
+        } else if let Some(incoming) = next.incoming.take().filter(|_| is_change_known) {
             next.current = incoming;
         } else if target != sets.current {
             next.incoming = Some(target);

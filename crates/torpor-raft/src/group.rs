@@ -1,6 +1,7 @@
 //! One replica's Raft state machine.
 
 mod commit_hold;
+mod divergence;
 mod stored_entries;
 
 use bytes::Bytes;
@@ -9,7 +10,8 @@ use raft::{INVALID_ID, Progress, ProgressState, Raft, StateRole};
 use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage, WonElection};
 use torpor_proto::{LogIndex, ReplicaId, Term, cpu_cache};
 
-use self::commit_hold::CommitHold;
+use self::commit_hold::{CommitHold, restrict_message};
+pub use self::divergence::contradicts_commit;
 use crate::convert::{
     take_library_entry, take_library_message, to_library_entry, to_library_message,
 };
@@ -57,6 +59,7 @@ pub struct RaftGroup {
     commit_hold: CommitHold,
     /// The unanswered probes of followers that awaited a snapshot, the oldest first.
     snapshot_probes: Vec<(ReplicaId, LogIndex)>,
+    diverged_leader: Option<ReplicaId>,
 }
 
 impl RaftGroup {
@@ -92,6 +95,7 @@ impl RaftGroup {
             unconfirmed_entry: None,
             commit_hold: CommitHold::default(),
             snapshot_probes: Vec::new(),
+            diverged_leader: None,
         }
     }
 
@@ -161,6 +165,13 @@ impl RaftGroup {
         LogPosition { index: self.get_last_index(), term: Term(self.raft.raft_log.last_term()) }
     }
 
+    /// Returns the end of the durable log, or `None` while a snapshot that has replaced it is not durable.
+    pub fn find_persisted_position(&self) -> Option<LogPosition> {
+        let log = &self.raft.raft_log;
+        let term = log.term(log.persisted).ok().filter(|term| *term > 0)?;
+        Some(LogPosition { index: LogIndex(log.persisted), term: Term(term) })
+    }
+
     pub fn get_commit(&self) -> LogPosition {
         let (index, term) = self.raft.raft_log.commit_info();
         LogPosition { index: LogIndex(index), term: Term(term) }
@@ -213,7 +224,7 @@ impl RaftGroup {
             return;
         }
         if !is_transfer || self.can_campaign() {
-            self.step(to_library_message(from, message));
+            self.step_unless_diverged(to_library_message(from, message));
         }
     }
 
@@ -476,7 +487,7 @@ impl RaftGroup {
         let mut message = Message { from: from.0.into(), term: term.0, ..Default::default() };
         message.msg_type = MessageType::MsgSnapshot;
         message.set_snapshot(make_snapshot(position, &configuration));
-        self.step(message);
+        self.step_unless_diverged(message);
         if self.raft.snap().is_none() {
             return false;
         }
@@ -615,12 +626,15 @@ impl RaftGroup {
             (is_leader && message.term == term)
                 || !matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
         });
-        self.raft.msgs.drain(..).map(|mut library_message| {
+        let safe_index = if is_leader { self.get_safe_index() } else { LogIndex(0) };
+        let learners = &self.raft.r.raft_log.store.configuration.learners;
+        self.raft.msgs.drain(..).map(move |mut library_message| {
             let to = ReplicaId(library_message.to as u32);
             if library_message.msg_type == MessageType::MsgSnapshot {
                 return Outgoing::Snapshot { to };
             }
-            let message = take_library_message(&mut library_message);
+            let mut message = take_library_message(&mut library_message);
+            restrict_message(&mut message, learners.contains(&to), safe_index);
             let needs_sync = !matches!(
                 message.body,
                 RaftBody::Append { .. }

@@ -17,6 +17,6 @@ mod stored_prefix;
 
 pub use configuration::Configuration;
 pub use gate::{Admission, Receiver};
-pub use group::{Outgoing, RaftGroup};
+pub use group::{Outgoing, RaftGroup, contradicts_commit};
 pub use log_tail::{AppliedEntries, DurableState, HardState, LogAppend, LogGap};
 pub use stored_prefix::ReadRequest;

@@ -80,6 +80,9 @@ pub trait Core: Send + Sync {
     ) {
     }
 
+    /// Also answers [`Node::certify_member_log`]: `member` has logged the witness sets of `epoch`.
+    fn handle_logged_sets(&self, _member: NodeId, _epoch: WitnessEpoch) {}
+
     /// A store answers with [`Node::handle_certified_stamps`].
     fn certify_stamps(&self, _request: CertificationRequest) {}
 
@@ -335,6 +338,10 @@ impl Node {
         self.update_witness(|it| it.handle_registered_store(store, incarnation, result));
     }
 
+    pub fn record_divergence(&self, peer: NodeId) {
+        self.update_witness(|witness| witness.record_divergence(peer));
+    }
+
     pub fn publish_witnesses(&self, sets: Arc<WitnessSets>) {
         self.update_witness(|witness| witness.adopt_sets(sets));
     }
@@ -414,6 +421,7 @@ impl Node {
                     self.get_core().inspect(|core| core.handle_witnessed_positions(position));
                 }
                 Action::MemberWitnessed { .. }
+                | Action::SetsLogged { .. }
                 | Action::CertifyStamps(_)
                 | Action::RegisterStore(_) => {
                     core_actions.push(action);
@@ -450,6 +458,7 @@ impl Node {
                 Action::MemberWitnessed { member, position, epoch } => {
                     core.handle_witnessed_member(member, position, epoch);
                 }
+                Action::SetsLogged { member, epoch } => core.handle_logged_sets(member, epoch),
                 Action::CertifyStamps(request) => core.certify_stamps(request),
                 Action::RegisterStore(registration) => core.register_store(registration),
                 action => unreachable!("{action:?} was performed under the lock"),

@@ -341,6 +341,7 @@ impl MemberDriver {
                     self.node.handle_registered_store(store, incarnation, result);
                 }
                 Action::PublishWitnesses(sets) => self.node.publish_witnesses(sets),
+                Action::ReportDivergence { peer } => self.node.record_divergence(peer),
                 Action::RequestCheckpoint => {
                     self.node.start_log_segment();
                     is_segment_started = true;
@@ -397,6 +398,12 @@ impl Core for MemberDriver {
                 unix_ms,
                 Input::LogCertified { member, position, epoch },
             );
+        });
+    }
+
+    fn handle_logged_sets(&self, member: NodeId, epoch: WitnessEpoch) {
+        self.run_member(|state, (now, unix_ms)| {
+            state.member.handle_input(now, unix_ms, Input::SetsLogged { member, epoch });
         });
     }
 

@@ -100,6 +100,11 @@ pub enum WorkerAction {
         sequence: u64,
         stores: Vec<NodeId>,
     },
+    /// A message of `peer` contradicts a committed entry of `region`, and was dropped. The driver tells the witness.
+    ReportDivergence {
+        region: RegionId,
+        peer: NodeId,
+    },
     /// Runs [`Task::run`] on a thread that may block.
     RunTask(Box<Task>),
     /// Asks for a checkpoint soon: the data of removed replicas is deleted only after one.

@@ -20,7 +20,7 @@
 //! | Node | A stamp is certified by | An incarnation is registered by |
 //! | --- | --- | --- |
 //! | Store | The placement log ([`StampRegistry`]), and another store | That log, or every other store |
-//! | Member | A member of another zone, and a quorum of the [`WitnessSets`] | All such members, or a quorum of those sets |
+//! | Member | A member of another zone, and a quorum of the [`WitnessSets`] | All such members, or a quorum of those sets and the answer of one such member |
 //!
 //! A witness in the node's own zone may have been restored together with it. So it counts for a store only
 //! while it serves, and for a member only once it has also heard that member serve since its own start.
@@ -141,10 +141,10 @@ pub enum StaleReason {
     UnknownIncarnation { witness: NodeId, incarnation: Incarnation },
     #[error("the log has been written to, but has no list of incarnations")]
     MissingHistory,
-    /// Only in logs of earlier releases. This node's own disk is current, and may hold the only copy of acknowledged writes.
+    /// This node's own disk is current, and may hold the only copy of acknowledged writes.
     #[error(
-        "node {peer} has served from an old disk, without log records that this node saw it sync, \
-         so the data of this node may have diverged from that of its peers"
+        "this node has committed entries that node {peer} may lack, as if another node had served \
+         from an old disk, so the data of this node may have diverged from that of its peers"
     )]
     Diverged { peer: NodeId },
     #[error(
@@ -189,6 +189,8 @@ pub enum Action {
     PositionsWitnessed { writer_index: usize, sequence: u64 },
     /// Answers [`RollbackDetector::certify_member_log`] of `member`, at the placement leader.
     MemberWitnessed { member: NodeId, position: LogPosition, epoch: WitnessEpoch },
+    /// During a change of the witness sets: `member` has synced those of `epoch`, and names them to a starting member.
+    SetsLogged { member: NodeId, epoch: WitnessEpoch },
     /// Joins the store's next batch for the placement service. [`RollbackDetector::handle_certified_stamps`]
     /// takes the result, if there is one.
     CertifyStamps(CertificationRequest),

@@ -47,6 +47,9 @@ pub(crate) struct Startup {
     registrars: BTreeSet<NodeId>,
     /// Without such an answer, every store that has answered may be on an old disk too.
     has_answer_of_member_or_serving_store: bool,
+    /// A member of another zone has answered, with its sets. Stores alone cannot confirm a member, since they may
+    /// have been removed and replaced without learning of it.
+    has_answer_of_other_member: bool,
     has_requested_registration: bool,
     /// The stores that this disk lists. One that has been removed since may have certified a later stamp.
     recorded_stores: BTreeSet<NodeId>,
@@ -196,6 +199,10 @@ impl Startup {
         self.approvers.extend(answer.can_register.then_some(node));
     }
 
+    pub fn record_other_member(&mut self) {
+        self.has_answer_of_other_member = true;
+    }
+
     pub fn record_registration(&mut self, node: NodeId) {
         self.approvers.insert(node);
         self.registrars.insert(node);
@@ -219,7 +226,8 @@ impl Startup {
         if config.is_member(config.node) {
             let mut members = config.placement_members.iter();
             return members.all(|(member, zone)| *zone == config.zone || nodes.contains(member))
-                || sets.is_some_and(|sets| sets.can_register(|store| nodes.contains(&store)));
+                || (self.has_answer_of_other_member
+                    && sets.is_some_and(|sets| sets.can_register(|store| nodes.contains(&store))));
         }
         // The sets lack a store that joined after the copy of a rolled-back cluster.
         let has_every_store = |sets: &WitnessSets| sets.stores.difference(nodes).eq([&config.node]);

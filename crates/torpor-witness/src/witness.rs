@@ -17,6 +17,7 @@ use torpor_proto::stamp::{Observation, SyncPosition, WitnessEpoch};
 use torpor_proto::{MonotonicTime, NodeId};
 
 use self::certification::Certification;
+use self::divergence::Contradiction;
 use self::member_certification::MemberCertification;
 use crate::history::History;
 use crate::message::{Answer, Body, MemberLogEnd, Message, Probe};
@@ -64,6 +65,7 @@ pub struct RollbackDetector {
     unsynced_answers: BTreeMap<(NodeId, Route), Body>,
     certification: Certification,
     member_certification: MemberCertification,
+    contradictions: BTreeMap<NodeId, Contradiction>,
     actions: Vec<Action>,
 }
 
@@ -93,6 +95,7 @@ impl RollbackDetector {
             unsynced_answers: BTreeMap::new(),
             certification: Default::default(),
             member_certification: Default::default(),
+            contradictions: BTreeMap::new(),
             actions: Vec::new(),
         }
     }
@@ -215,6 +218,9 @@ impl RollbackDetector {
         // An answer counts only with the sets of its sender, which may require further answers.
         let has_senders_sets = message.epoch <= self.sets.epoch;
         let answer = message.answer.filter(|answer| answer.incarnation == self.history.current);
+        if let Some(remembered) = answer.and(message.remembered) {
+            self.confirm_contradiction(&sender, remembered);
+        }
 
         let peer = self.peers.get_or_insert(node);
         (peer.epoch, peer.zone) = (message.epoch, Some(message.zone));
@@ -255,6 +261,9 @@ impl RollbackDetector {
         if let Some(startup) = &mut self.startup {
             match answer {
                 Some(answer) => {
+                    if sender.is_member && sender.zone != self.config.zone && has_senders_sets {
+                        startup.record_other_member();
+                    }
                     startup.record_answer(&self.config, node, stamp, sender.route, answer)
                 }
                 // A member's disk may name no store. The answer of this one brings the sets.
@@ -442,6 +451,7 @@ impl RollbackDetector {
             }
             if self.get_status() == Status::Serving {
                 self.send_heartbeats(now);
+                self.probe_contradicting_peers();
                 if !self.is_member() {
                     self.certify_in_background(now);
                 }

@@ -76,7 +76,8 @@ impl WitnessSet {
 /// One epoch of the witnesses. The placement leader publishes it only once no old disk can lose it.
 ///
 /// A change has two steps, as in joint consensus. The second is proposed once a stamp has been certified in
-/// the first. Every start quorum of the replaced set then includes a store that names the change.
+/// the first. Every start quorum of the replaced set then includes a store that names the change. If that
+/// set has been removed, the second step instead waits until every member has logged the first: a start asks one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WitnessSets {
     pub epoch: WitnessEpoch,

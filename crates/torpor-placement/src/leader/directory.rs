@@ -1,24 +1,39 @@
 //! The leader's changes to the directory: its own, and those that requests ask for.
 
-use std::time::Duration;
-
-use torpor_proto::LogIndex;
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::region::MovePhase;
+use torpor_proto::{LogIndex, codec};
 use torpor_raft::RaftGroup;
 
 use super::Leadership;
 use crate::clock::RunningTime;
-use crate::config::to_replica_id;
 use crate::directory::{DirectoryCommand, DirectoryRequest, Step};
 use crate::message::BatchResult;
 use crate::scheduler::Context;
-use crate::state::Command;
+use crate::state::{Command, State};
 use crate::upgrade::continue_finalization;
 
-const PHASE_CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Returns the last unapplied entry that changes the membership, or 0.
+pub(super) fn find_unapplied_membership_index(raft: &RaftGroup) -> LogIndex {
+    let append = raft.get_unapplied_append();
+    let offset = append.entries.iter().rposition(|entry| {
+        matches!(
+            codec::decode(&entry.data),
+            Ok(Command::Directory(DirectoryCommand::SetMembership { .. }))
+        )
+    });
+    offset.map_or(LogIndex(0), |offset| LogIndex(append.first_index.0 + offset as u64))
+}
 
 impl Leadership {
+    /// Of three voters, each may apply an unsafe entry, since every election needs it or the leader. That is false
+    /// during a replacement, so an entry then commits only once it is safe.
+    pub fn update_commit_hold(&self, raft: &mut RaftGroup, state: &State) {
+        let is_replacing = state.directory.membership.replacement.is_some()
+            || raft.get_applied().index < self.membership_index;
+        raft.hold_commits(if is_replacing { |_| true } else { |_| false });
+    }
+
     /// Does a bounded amount of work.
     pub fn run_directory(&mut self, raft: &mut RaftGroup, context: &mut Context) {
         let applied_index = raft.get_applied().index;
@@ -30,8 +45,11 @@ impl Leadership {
             && let Some(command) = (self.continue_replacement(raft, context))
                 .or_else(|| continue_finalization(context))
                 .or_else(|| self.scheduler.take_directory_command(context))
-                .or_else(|| self.run_requests(raft, context))
+                .or_else(|| self.run_requests(context))
         {
+            if matches!(command, DirectoryCommand::SetMembership { .. }) {
+                self.membership_index = raft.get_last_index().next();
+            }
             self.directory_index = raft.propose(Command::Directory(command).encode());
         }
         self.scheduler.run_due_work(context);
@@ -58,28 +76,23 @@ impl Leadership {
             MovePhase::Learning => {
                 self.followers.is_caught_up(context.now, change.to, raft.get_commit().index)
             }
-            _ => self.confirm_phase(raft, context),
+            _ => self.confirm_phase(raft),
         };
         let membership = membership.advance_replacement();
         is_ready.then_some(DirectoryCommand::SetMembership { membership, joined: None })
     }
 
     /// Returns `true` once, when no old disk can take a majority back before the current phase. The old
-    /// voters could otherwise elect a leader beside that of the new ones.
-    fn confirm_phase(&mut self, raft: &RaftGroup, context: &Context) -> bool {
-        let next_entry = (raft.get_last_index().next(), context.now);
-        let (index, start_time) = *self.phase_confirmation.get_or_insert(next_entry);
-        let is_confirmed = self.held_outputs.get_safe_index() >= index
-            || is_predecessor_lost(index, start_time, raft, context);
+    /// voters could otherwise elect a leader beside that of the new ones. No timeout ends this wait, since the
+    /// predecessor can return.
+    fn confirm_phase(&mut self, raft: &RaftGroup) -> bool {
+        let index = *self.phase_confirmation.get_or_insert(raft.get_last_index().next());
+        let is_confirmed = self.held_outputs.get_safe_index() >= index;
         self.phase_confirmation.take_if(|_| is_confirmed).is_some()
     }
 
     /// Answers requests until one needs a command.
-    fn run_requests(
-        &mut self,
-        raft: &RaftGroup,
-        context: &mut Context,
-    ) -> Option<DirectoryCommand> {
+    fn run_requests(&mut self, context: &mut Context) -> Option<DirectoryCommand> {
         let (directory, config, liveness) = (context.directory, context.config, context.liveness);
         while let Some((origin, (request, matched_key_count))) = self.directory_queue.0.front_mut()
         {
@@ -108,16 +121,9 @@ impl Leadership {
                 Ok(Step::Respond(response)) => Ok(response),
                 Err(error) => Err(error),
             };
-            let is_held = match result {
-                // An old disk could otherwise lose the join, and the successor's ID would be issued again.
-                Ok(PlacementResponse::JoinedMember { .. }) => {
-                    let index = raft.get_applied().index;
-                    !(self.held_outputs.find_wait_start())
-                        .is_some_and(|start| is_predecessor_lost(index, start, raft, context))
-                }
-                _ => request.needs_safe_state(),
-            };
-            let answers = match is_held {
+            // An old disk could otherwise lose the join, and the successor's ID would be issued again.
+            let is_join = matches!(result, Ok(PlacementResponse::JoinedMember { .. }));
+            let answers = match is_join || request.needs_safe_state() {
                 true => &mut self.answers,
                 false => &mut self.safe_answers,
             };
@@ -128,22 +134,4 @@ impl Leadership {
         }
         None
     }
-}
-
-/// Without the predecessor, an entry becomes safe only through stores of two zones. If the entry at `index`
-/// has waited for that since `start_time` and the predecessor stays down, its replacement declares it lost.
-fn is_predecessor_lost(
-    index: LogIndex,
-    start_time: RunningTime,
-    raft: &RaftGroup,
-    context: &Context,
-) -> bool {
-    let membership = context.directory.membership;
-    membership.replacement.is_some_and(|change| {
-        let mut other_voters =
-            membership.list_members().filter(|it| *it != change.from && membership.can_lead(*it));
-        context.now >= start_time + PHASE_CERTIFICATION_TIMEOUT
-            && context.liveness.is_down(change.from)
-            && other_voters.all(|it| raft.get_matched_index(to_replica_id(it)) >= index)
-    })
 }

@@ -12,7 +12,6 @@ use torpor_raft::RaftGroup;
 
 use super::Answer;
 use crate::clock::RunningTime;
-use crate::config::to_replica_id;
 use crate::scheduler::CommandPath;
 use crate::state::State;
 
@@ -54,7 +53,7 @@ pub(crate) struct HeldOutputs {
     certified_indexes: BTreeMap<NodeId, LogIndex>,
     /// The slowest voter keeps up, so no certification is needed. A new leader does not assume that.
     has_prompt_voters: bool,
-    /// An applied index that is not safe, and the time at which a voter without it is late.
+    /// An index that a majority has and that is not safe, and the time at which a voter without it is late.
     awaited_index: Option<(LogIndex, RunningTime)>,
     /// No store runs before the regions exist, so none can certify the entries up to their creation.
     is_bootstrapping: bool,
@@ -69,9 +68,7 @@ impl HeldOutputs {
 
     pub fn advance_safe_index(&mut self, now: RunningTime, raft: &RaftGroup, state: &State) {
         let (membership, applied_index) = (state.directory.membership, raft.get_applied().index);
-        let voters = membership.list_members().filter(|id| membership.can_lead(*id));
-        let replicated_index =
-            voters.map(|id| raft.get_matched_index(to_replica_id(id))).min().unwrap_or_default();
+        let (replicated_index, majority_index) = (raft.get_safe_index(), raft.get_majority_index());
         let is_certified = |index: &&LogIndex| {
             membership.has_quorum(|id| self.certified_indexes.get(&id) >= Some(index))
         };
@@ -82,12 +79,12 @@ impl HeldOutputs {
         }
         let has_regions = state.directory.count_regions() > 0;
         if std::mem::replace(&mut self.is_bootstrapping, !has_regions) {
-            self.safe_index = self.safe_index.max(applied_index);
+            self.safe_index = self.safe_index.max(majority_index);
         }
 
         self.awaited_index.take_if(|(index, _)| *index <= self.safe_index);
-        if applied_index > self.safe_index {
-            let awaited = (applied_index, now + CERTIFICATION_DELAY);
+        if majority_index > self.safe_index {
+            let awaited = (majority_index, now + CERTIFICATION_DELAY);
             self.has_prompt_voters &= now < self.awaited_index.get_or_insert(awaited).1;
         }
 
@@ -106,11 +103,6 @@ impl HeldOutputs {
     pub(super) fn get_deadline(&self) -> RunningTime {
         let awaited_index = self.awaited_index.filter(|_| self.has_prompt_voters);
         awaited_index.map_or(RunningTime::MAX, |(_, deadline)| deadline)
-    }
-
-    /// Returns since when an applied entry has been overdue to become safe.
-    pub(super) fn find_wait_start(&self) -> Option<RunningTime> {
-        self.awaited_index.map(|(_, deadline)| deadline)
     }
 
     pub fn get_safe_index(&self) -> LogIndex {

@@ -106,8 +106,10 @@ pub(crate) struct Leadership {
     /// The latest directory entry. One is in flight at a time, so each applies to the state that it
     /// was validated against, and little data is ever ahead of a renewal of the timestamp bound.
     directory_index: LogIndex,
-    /// The first entry that announces the commit of a replacement's current phase, and since when it is awaited.
-    phase_confirmation: Option<(LogIndex, RunningTime)>,
+    /// No later entry of the log changes the membership.
+    membership_index: LogIndex,
+    /// The first entry that announces the commit of a replacement's current phase.
+    phase_confirmation: Option<LogIndex>,
     /// The results of this flush that depend on the applied state.
     answers: Vec<Answer>,
     /// Results that wait only for the confirmation of the term.
@@ -138,6 +140,7 @@ impl Leadership {
             collector: Collector::default(),
             directory_queue: JobQueue::default(),
             directory_index: LogIndex::default(),
+            membership_index: directory::find_unapplied_membership_index(raft),
             phase_confirmation: None,
             answers: Vec::new(),
             safe_answers: Vec::new(),

@@ -54,6 +54,8 @@ pub struct Member {
     synced_index: LogIndex,
     /// That end, until it has been sent to the witnesses.
     uncertified_position: Option<LogPosition>,
+    /// When to send the end of the log to the witnesses again, unless the log has grown.
+    certification_retry_time: RunningTime,
     /// The leader that waits for the certification of this follower's syncs.
     certification_leader: Option<NodeId>,
     /// The entries up to this one have been dropped from memory.
@@ -123,6 +125,7 @@ impl Member {
             log: LogWriter::default(),
             synced_index: discarded_index,
             uncertified_position: None,
+            certification_retry_time: RunningTime::ZERO,
             certification_leader: None,
             discarded_index,
             unsynced_messages: VecDeque::new(),
@@ -177,6 +180,11 @@ impl Member {
             Input::LogCertified { member, position, epoch } => {
                 self.handle_certification(member, position, epoch)
             }
+            Input::SetsLogged { member, epoch } => {
+                if let Some(leadership) = &mut self.leadership {
+                    leadership.witnesses.record_logged_sets(member, epoch);
+                }
+            }
             Input::RegisterStore(registration) => self.handle_registration(registration),
             Input::Checkpoint => self.start_checkpoint(),
             Input::ConnectionRefused(peer) => {
@@ -196,9 +204,12 @@ impl Member {
     }
 
     fn run_step(&mut self) {
+        if let Some(peer) = self.raft.take_divergence() {
+            self.actions.push(Action::ReportDivergence { peer: NodeId(peer.0) });
+        }
         self.check_leadership();
         self.write_raft_log();
-        let has_unapplied_entries = self.apply_committed_entries();
+        self.apply_committed_entries();
         if self.requested_version.is_behind(self.state.directory.version) {
             self.requested_version = self.requested_version.merge(self.state.directory.version);
             self.actions.push(Action::StoreVersion(self.requested_version));
@@ -224,6 +235,7 @@ impl Member {
         self.advance_images();
         self.discard_log_tail();
         let has_garbage = self.state.decisions.collect_garbage();
+        let has_unapplied_entries = self.raft.get_applied().index < self.raft.get_commit().index;
         self.has_unfinished_work = has_unapplied_entries || has_garbage;
     }
 
@@ -327,6 +339,10 @@ impl Member {
         let reading = ClockReading { monotonic: self.clock.monotonic, median_ms };
         leadership.has_seen_live_timeline = self.has_seen_live_timeline;
         leadership.held_outputs.advance_safe_index(now, raft, &self.state);
+        raft.handle_certified(LogPosition {
+            index: leadership.held_outputs.get_safe_index(),
+            term: raft.get_term(),
+        });
         leadership.update_gate(&self.state);
         let applied_index = raft.get_applied().index;
         leadership.run_batches(raft, &self.state, reading, &self.config, &mut self.counters);
@@ -350,6 +366,7 @@ impl Member {
             counters: &mut self.counters,
         };
         leadership.run_directory(raft, &mut context);
+        leadership.update_commit_hold(raft, &self.state);
         let safe_index = leadership.held_outputs.get_safe_index();
         let sets = leadership.witnesses.advance_change(raft, safe_index, &context);
         self.actions.extend(sets.map(Action::PublishWitnesses));

@@ -1,5 +1,7 @@
 //! Writes the Raft log, sends Raft's messages, and applies committed entries.
 
+use std::time::Duration;
+
 use torpor_proto::raft::LogPosition;
 use torpor_proto::stamp::WitnessEpoch;
 use torpor_proto::{NodeId, codec};
@@ -16,6 +18,8 @@ use crate::state::Command;
 const MAX_APPLIED_BYTES_PER_FLUSH: usize = 128 << 10;
 /// What an entry of region updates counts toward that bound, since it is slow to apply for its size.
 const REGION_ENTRY_BYTES: usize = 64 << 10;
+/// The log grows more often, except while the leader holds its commits.
+const CERTIFICATION_RETRY_INTERVAL: Duration = Duration::from_millis(150);
 const MAX_UNSYNCED_MESSAGES: usize = 4096;
 const MAX_LOG_TAIL_ENTRIES: u64 = 1 << 16;
 /// How much the tail may exceed its limit for a reachable follower that is catching up.
@@ -52,9 +56,12 @@ impl Member {
             Some(it) => it.needs_certification().then_some(self.config.id),
             None => self.certification_leader,
         };
+        let is_retry_due = self.clock.running >= self.certification_retry_time;
         if let Some(leader) = leader
-            && let Some(position) = self.uncertified_position.take()
+            && let Some(position) = (self.uncertified_position.take())
+                .or_else(|| self.raft.find_persisted_position().filter(|_| is_retry_due))
         {
+            self.certification_retry_time = self.clock.running + CERTIFICATION_RETRY_INTERVAL;
             self.actions.push(Action::CertifyLog { leader, position });
         }
     }
@@ -96,6 +103,9 @@ impl Member {
                 Outgoing::Message { to, message, needs_sync: false } => {
                     self.outbox.push((NodeId(to.0), Body::Raft(message)));
                 }
+                // The commit of the applied entry may rest on a later one, which the receiver would lack.
+                Outgoing::Snapshot { .. }
+                    if self.raft.get_applied().term < self.raft.get_commit().term => {}
                 Outgoing::Snapshot { to } => {
                     let Some(leadership) = &mut self.leadership else { continue };
                     let (now, to) = (self.clock.running, NodeId(to.0));

@@ -390,6 +390,7 @@ impl Cluster {
                     ),
                 );
             }
+            Action::ReportDivergence { peer } => panic!("member {from} has diverged from {peer}"),
             Action::StoreVersion(version) => node.version.record_stored(version),
             Action::RequestCheckpoint => node.segment_start = node.records.len(),
             Action::CheckpointReady => _ = node.records.drain(..node.segment_start),

@@ -1,7 +1,5 @@
 //! What two members withhold while no store certifies their positions.
 
-use std::time::Duration;
-
 use torpor_placement::{Member, Tuning};
 use torpor_proto::NodeId;
 use torpor_proto::placement::{FromPlacement, StoreReport, ToPlacement};
@@ -44,27 +42,38 @@ fn leader_that_is_elected_during_a_replacement_replicates_once_the_votes_are_cer
 }
 
 #[test]
-fn uncertified_join_is_answered_only_if_the_predecessor_stays_down() {
-    for can_certify in [true, false] {
-        let (mut cluster, [leader, _, lost]) = start_without_third_member();
+fn uncertified_join_is_not_answered_although_the_predecessor_stays_down() {
+    let (mut cluster, [leader, _, lost]) = start_without_third_member();
+    for can_certify in [false, true] {
         cluster.can_certify = can_certify;
-        let start_time = cluster.now;
-        let mut results = (0..10).map(|_| join_member(&mut cluster, leader, 1000, lost, None));
-        assert!(results.any(|result| result.is_ok()));
-        assert_eq!(cluster.now < start_time + Duration::from_secs(3), can_certify);
+        let mut results = (0..30).map(|_| join_member(&mut cluster, leader, 1000, lost, None));
+        assert_eq!(results.any(|result| result.is_ok()), can_certify);
     }
 }
 
 #[test]
-fn uncertified_joint_configuration_ends_only_if_the_predecessor_stays_down() {
+fn uncertified_replacement_does_not_end_although_the_predecessor_stays_down() {
     let (mut cluster, [leader, _, lost]) = start_without_third_member();
     let successor = join_member(&mut cluster, leader, 1000, lost, None).unwrap();
     cluster.can_certify = false;
     cluster.restart_member(successor);
-    for is_joining in [true, false] {
-        cluster.run_for_ms(2500);
-        assert_eq!(get_member(&mut cluster, successor).is_joining(), is_joining);
+    for can_certify in [false, true] {
+        cluster.can_certify = can_certify;
+        cluster.run_for_ms(30_000);
+        assert_eq!(get_member(&mut cluster, successor).is_joining(), !can_certify);
     }
+}
+
+#[test]
+fn successor_applies_no_uncertified_entry() {
+    let (mut cluster, [leader, _, lost]) = start_without_third_member();
+    let successor = join_member(&mut cluster, leader, 1000, lost, None).unwrap();
+    cluster.can_certify = false;
+    cluster.run_for_ms(10);
+    let safe_ts = get_member(&mut cluster, leader).estimate_current_ts();
+    cluster.restart_member(successor);
+    cluster.run_for_ms(3000);
+    assert_eq!(get_member(&mut cluster, successor).estimate_current_ts(), safe_ts);
 }
 
 #[test]

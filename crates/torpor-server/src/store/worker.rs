@@ -282,6 +282,10 @@ impl WorkerDriver {
                 WorkerAction::WitnessPositions { sequence, stores } => {
                     store.node.request_certification(self.index, sequence, stores)
                 }
+                WorkerAction::ReportDivergence { region, peer } => {
+                    tracing::warn!(%region, %peer, "a message contradicts a committed entry");
+                    store.node.record_divergence(peer)
+                }
                 WorkerAction::RunTask(task) => tasks.push(*task),
                 WorkerAction::RequestCheckpoint => store.checkpointer.request_checkpoint(),
                 WorkerAction::CheckpointReady => store.checkpointer.report_worker_ready(),

@@ -128,6 +128,10 @@ impl Context<'_> {
     }
 
     /// The log reports `sequence` to the writer with this index once the record is durable.
+    pub fn report_divergence(&mut self, peer: NodeId) {
+        self.get_server().get_rollback_detector().record_divergence(peer);
+    }
+
     pub fn append_log(&mut self, writer_index: usize, sequence: u64, record: Vec<u8>) {
         let position = AppendPosition { writer_index, sequence };
         self.get_server().log_writer.push_command(LogCommand::AppendData { position, record });

@@ -149,6 +149,7 @@ impl MemberDriver {
                     context.get_server().get_rollback_detector().adopt_sets(sets);
                     context.schedule_at(now, LocalEvent::DriveWitness);
                 }
+                Action::ReportDivergence { peer } => context.report_divergence(peer),
                 Action::RequestCheckpoint => {
                     context.get_server().log_writer.request_segment();
                     self.thread.push_input(context, Input::Checkpoint);

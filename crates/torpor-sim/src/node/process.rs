@@ -374,6 +374,11 @@ impl Process {
                         );
                     }
                 }
+                Action::SetsLogged { member, epoch } => {
+                    if let Role::Member(driver) = &mut self.role {
+                        driver.handle_witness_input(context, Input::SetsLogged { member, epoch });
+                    }
+                }
                 Action::RegisterStore(registration) => {
                     if let Role::Member(driver) = &mut self.role {
                         driver.handle_witness_input(context, Input::RegisterStore(registration));
@@ -403,7 +408,8 @@ impl Process {
             && !matches!(self.role, Role::Exiting)
         {
             let node = context.machine.node;
-            let is_superseded = matches!(reason, StaleReason::Superseded { .. });
+            let is_superseded =
+                matches!(reason, StaleReason::Superseded { .. } | StaleReason::Diverged { .. });
             let now = context.environment.now;
             context
                 .environment
@@ -414,7 +420,7 @@ impl Process {
                     || context.machine.is_disk_old
                     || matches!(reason, StaleReason::Superseded { peer }
                         if context.environment.old_disk_nodes.contains(peer)),
-                "node {node} took its current disk for an old one"
+                "node {node} took its current disk for an old one: {reason:?}"
             );
             context.environment.count_branch(if is_superseded {
                 "superseded_peers_stopped"

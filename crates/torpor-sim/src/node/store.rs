@@ -441,6 +441,7 @@ impl StoreDriver {
                         LocalEvent::WitnessPositions { worker_index, sequence, stores },
                     );
                 }
+                WorkerAction::ReportDivergence { peer, .. } => context.report_divergence(peer),
                 WorkerAction::RunTask(task) => {
                     context.schedule_disk_operation(LocalEvent::RunTask { worker_index, task });
                 }

@@ -59,6 +59,7 @@ mod stored_log;
 mod timestamp_service;
 mod transfers;
 mod unapplied_splits;
+mod uncertified_stamps;
 mod verification;
 mod witness_sets;
 mod zone_relays;

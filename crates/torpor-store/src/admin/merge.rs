@@ -3,17 +3,19 @@
 //! 1. The target's log prepares the merge. Each target replica asks the source replica on its store.
 //! 2. The source's leader, which is on one of those stores, appends a freeze.
 //! 3. Each store that has durably applied both tells the target's leader.
-//! 4. With all three, the target's log commits the merge. Every store then already holds all of the
-//!    source's data, so the entry carries none. After a timeout or an election it rolls back.
+//! 4. With all three, that leader has their stamps certified, so that no old disk can lack the source's data.
+//! 5. The target's log commits the merge, in an entry that carries no data. After a timeout or an election it
+//!    rolls back.
 //!
 //! Only the target's log decides. The two leaders need not reach each other, because every replica
 //! repeats its part in every round until the merge has ended.
 
 use std::time::Duration;
 
-use torpor_proto::message::{RegionBody, SourceStatus};
+use smallvec::SmallVec;
+use torpor_proto::message::{DataSummary, RegionBody, SourceStatus};
 use torpor_proto::region::{Peer, RegionDescriptor};
-use torpor_proto::{Epoch, RegionId, ReplicaId};
+use torpor_proto::{Epoch, MonotonicTime, RegionId, ReplicaId};
 
 use crate::Counter;
 use crate::internal::LocalMessage;
@@ -22,8 +24,8 @@ use crate::replica::{Activity, Replica};
 use crate::worker::{Context, Worker};
 
 /// The source's resolved timestamp stalls for at most this long, plus an election. It is granted once
-/// more for long round trips, of which a merge takes 3.5, and once more after a rollback, since the
-/// source may have needed that time to release its locks.
+/// more for long round trips, of which the reports take 3.5. It is granted once more for their
+/// certification, or after a rollback, since the source may have needed that time to release its locks.
 const MERGE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A query is repeated in every round.
 const LOCK_REFUSAL_ROUNDS: u32 = 2;
@@ -36,6 +38,17 @@ pub(crate) struct MergeQuery {
     /// The source's replica on this store in that epoch.
     source_replica: ReplicaId,
     is_rolled_back: bool,
+}
+
+/// What the target's leader keeps about a merge that it has prepared.
+pub(super) struct PreparedMerge {
+    deadline: MonotonicTime,
+    /// Replaces `deadline` when the certification begins.
+    certification_deadline: MonotonicTime,
+    /// The voters whose stores hold the source frozen.
+    ready_voters: SmallVec<[ReplicaId; 3]>,
+    /// The sequence of the request that certifies their reports, and the source's summary.
+    certification: Option<(u64, DataSummary)>,
 }
 
 impl Replica {
@@ -59,9 +72,13 @@ impl Replica {
         let has_slow_link = self.has_slow_link(context);
         if let Some(administration) = self.get_administration() {
             let is_retry = std::mem::take(&mut administration.has_rolled_back_merge);
-            let timeout = MERGE_TIMEOUT * (1 + u32::from(has_slow_link) + u32::from(is_retry));
-            administration.merge_deadline = Some(context.env.now + timeout);
-            administration.merge_ready_voters.clear();
+            let deadline = context.env.now + MERGE_TIMEOUT * (1 + u32::from(has_slow_link));
+            administration.prepared_merge = Some(Box::new(PreparedMerge {
+                deadline: deadline + MERGE_TIMEOUT * u32::from(is_retry),
+                certification_deadline: deadline + MERGE_TIMEOUT,
+                ready_voters: SmallVec::new(),
+                certification: None,
+            }));
         }
     }
 
@@ -81,7 +98,7 @@ impl Replica {
                 context.output.send_local_after_sync(target, LocalMessage::SourceFrozen);
             }
             Some(MergeState::Prepared(_)) => {
-                let deadline = self.get_administration().and_then(|it| it.merge_deadline);
+                let deadline = self.find_prepared_merge().map(|it| it.deadline);
                 if deadline.is_none_or(|deadline| context.env.now >= deadline) && self.can_append()
                 {
                     self.roll_back_merge(context);
@@ -109,7 +126,8 @@ impl Replica {
 
     fn roll_back_merge(&mut self, context: &mut Context) {
         context.output.counters.increment(Counter::MergeRollbacks);
-        self.get_administration().expect("a leader rolls back").has_rolled_back_merge = true;
+        let administration = self.get_administration().expect("a leader rolls back");
+        (administration.has_rolled_back_merge, administration.prepared_merge) = (true, None);
         self.propose_admin(AdminCommand::RollBackMerge, context);
     }
 
@@ -214,7 +232,6 @@ impl Replica {
             Some(MergeState::RolledBack(source)) if (source.id, source.epoch) == merge => false,
             _ => return,
         };
-        let voter_count = self.state.descriptor.voters.len();
         if !self.can_append() || !self.state.descriptor.has_voter(from) {
             return;
         }
@@ -225,15 +242,37 @@ impl Replica {
             }
             (SourceStatus::Frozen(_), false) => {}
             (SourceStatus::Frozen(summary), true) => {
-                let Some(administration) = self.get_administration() else { return };
-                if !administration.merge_ready_voters.contains(&from) {
-                    administration.merge_ready_voters.push(from);
+                let voters = self.state.descriptor.voters.clone();
+                let (region, id) = (self.get_region_id(), self.id);
+                let Some(merge) = self.find_prepared_merge() else { return };
+                if !merge.ready_voters.contains(&from) {
+                    merge.ready_voters.push(from);
                 }
-                if administration.merge_ready_voters.len() == voter_count {
-                    self.propose_admin(AdminCommand::CommitMerge(summary), context);
+                if merge.ready_voters.len() == voters.len() && merge.certification.is_none() {
+                    let stores = voters.iter().filter(|it| it.replica != id).map(|it| it.store);
+                    let sequence =
+                        context.output.held_replies.request_merge_certification(region, stores);
+                    (merge.certification, merge.deadline) =
+                        (Some((sequence, summary)), merge.certification_deadline);
                 }
             }
         }
+    }
+
+    /// Holding the entry's commit would not do: a later leader can commit it, and has not seen the reports' stamps.
+    pub(crate) fn commit_certified_merge(&mut self, sequence: u64, context: &mut Context) {
+        let certification = self
+            .find_prepared_merge()
+            .and_then(|it| it.certification.take_if(|it| it.0 <= sequence));
+        // Otherwise the next report repeats the request.
+        if let Some((_, summary)) = certification.filter(|_| self.can_append()) {
+            self.get_administration().expect("it can append").prepared_merge = None;
+            self.propose_admin(AdminCommand::CommitMerge(summary), context);
+        }
+    }
+
+    fn find_prepared_merge(&mut self) -> Option<&mut PreparedMerge> {
+        self.get_administration()?.prepared_merge.as_deref_mut()
     }
 }
 

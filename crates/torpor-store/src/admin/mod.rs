@@ -10,15 +10,15 @@ mod sizing;
 mod split_confirmation;
 mod transfer;
 
-use smallvec::SmallVec;
 use torpor_proto::message::RegionBody;
 use torpor_proto::region::{Peer, RegionAction, RegionCommand};
-use torpor_proto::{LogIndex, MonotonicTime, ReplicaId, codec};
+use torpor_proto::{LogIndex, MonotonicTime, codec};
 
 pub(crate) use self::history_expiry::HistoryEnds;
 pub(crate) use self::inherited_deletions::InheritedDeletions;
 pub(crate) use self::measurement::{MeasureJob, MeasureResult};
 pub(crate) use self::merge::MergeQuery;
+use self::merge::PreparedMerge;
 use self::sizing::Sizing;
 use self::transfer::Transfer;
 use crate::Counter;
@@ -46,12 +46,10 @@ pub(crate) struct Administration {
     /// Of the latest transfer that timed out.
     failed_successor: Option<Peer>,
     /// `None` for a merge that an earlier leader prepared.
-    merge_deadline: Option<MonotonicTime>,
+    prepared_merge: Option<Box<PreparedMerge>>,
     has_rolled_back_merge: bool,
     /// The source of a merge grants no lock until then.
     lock_refusal_end: MonotonicTime,
-    /// The voters whose stores hold the prepared merge's source frozen.
-    merge_ready_voters: SmallVec<[ReplicaId; 3]>,
     sizing: Sizing,
 }
 
@@ -62,10 +60,9 @@ impl Administration {
             joint_entry_index: None,
             transfer: None,
             failed_successor: None,
-            merge_deadline: None,
+            prepared_merge: None,
             has_rolled_back_merge: false,
             lock_refusal_end: now,
-            merge_ready_voters: SmallVec::new(),
             sizing: Sizing::new(state, applied_index, now),
         }
     }

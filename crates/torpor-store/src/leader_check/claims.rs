@@ -110,7 +110,10 @@ impl Replica {
         }
         let leader = Peer { replica: claim.leader, store: from };
         let election = WonElection { term: claim.term, last: claim.election_position };
-        if !self.admit_leader(leader, election, context) {
+        let commit = claim.indexes.map(|it| LogPosition { index: it.commit, term: claim.term });
+        if !self.admit_leader(leader, election, context)
+            || commit.is_some_and(|commit| self.detect_divergence(leader, commit, context))
+        {
             return;
         }
         let is_new = self.get_claim().is_none();

@@ -93,9 +93,10 @@ impl Replica {
         context.sessions.send_claim(to.store, self.get_region_id(), claim);
     }
 
-    /// Returns `None` if the gate drops the message.
+    /// Returns `None` if the gate or [`Self::restrict_body`] drops the message.
     pub fn address_message(&self, to: Peer, body: RegionBody) -> Option<RegionMessage> {
-        let HardState { term, vote } = self.get_hard_state();
+        let (HardState { term, vote }, body) =
+            (self.get_hard_state(), self.restrict_body(to, body)?);
         let message = RegionMessage::new(self.get_region_id(), self.id, to.replica, body);
         if vote != Some(HardState::WINNER_VOTE) || is_independent_of_log(&message.body) {
             return Some(message);

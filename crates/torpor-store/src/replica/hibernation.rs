@@ -123,6 +123,7 @@ impl Replica {
             uncommitted_rounds: Default::default(),
             deferred_transfer: None,
             catch_up: None,
+            held_offer: None,
             rejecting_voters: ThinVec::new(),
             empty_entry_count: self.get_empty_entry_count(),
             empty_prefix,

@@ -7,6 +7,7 @@ mod gate;
 mod hibernation;
 mod replication;
 mod status;
+mod unsafe_commits;
 
 use std::num::NonZeroU32;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use torpor_proto::{Epoch, LogIndex, MonotonicTime, NodeId, RegionId, ReplicaId, 
 use torpor_raft::{Configuration, HardState, RaftGroup};
 
 use self::catch_up::CatchUp;
+use self::unsafe_commits::HeldOffer;
 use crate::election::{ListPhase, UncommittedRounds};
 use crate::feed::RecentWrites;
 use crate::leader_check::Barriers;
@@ -165,6 +167,7 @@ pub(crate) struct Awake {
     /// The voters that have called the current campaign outdated.
     pub rejecting_voters: ThinVec<Peer>,
     pub catch_up: Option<CatchUp>,
+    pub held_offer: Option<Box<HeldOffer>>,
     /// As in [`Hibernated`].
     pub empty_entry_count: u8,
     /// An index, and a number of consecutive empty entries that end there.

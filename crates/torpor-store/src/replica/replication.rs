@@ -105,6 +105,9 @@ impl Replica {
         let previous = (group.get_term(), group.get_leader());
         let result = update(group);
         let (term, leader) = (group.get_term(), group.get_leader());
+        if let Some(peer) = group.take_divergence().and_then(|it| self.find_replica(it)) {
+            self.report_divergence(peer, context);
+        }
         if (term, leader) == previous {
             return result;
         }
@@ -229,6 +232,7 @@ impl Replica {
                 .extend(append.get_last_position().map(|last| (region, last)));
             context.output.log.items.push(LogItem::Append { region, append });
         }
+        self.release_safe_offer(context);
         self.send_outgoing(context);
         self.apply_committed(context);
         if let Activity::Awake(awake) = &mut self.activity
@@ -272,11 +276,14 @@ impl Replica {
         }
     }
 
-    pub fn send_offer(&self, to: Peer, context: &mut Context) {
+    pub fn send_offer(&mut self, to: Peer, context: &mut Context) {
         let is_urgent = is_offer_urgent(self, to.replica, &context.sessions, &context.env);
         let log_only_follower = context.log_only_followers.find_follower(self.get_region_id());
         let is_data_needed = log_only_follower.is_some_and(|follower| follower != to.replica);
         let offer = build_offer(self, is_urgent, is_data_needed, &context.env);
+        let Some(offer) = self.hold_unsafe_offer(to, offer) else {
+            return self.request_certification(context);
+        };
         match self.has_unconfirmed_recovery() {
             true => self.send_message_after_sync(to, offer, &mut context.output),
             false => self.send_message(to, offer, &mut context.output),

@@ -324,6 +324,9 @@ impl Replica {
                 let chunk = build_lock_chunk(&self.state, range_epoch, attempts);
                 self.send_message(from, chunk, &mut context.output);
             }
+            RegionBody::CommitNotice(commit)
+            | RegionBody::ReadIndexReply { commit: Some(commit), .. }
+                if self.detect_divergence(from, commit, context) => {}
             RegionBody::CommitNotice(commit) => self.handle_commit_notice(commit, context),
             RegionBody::ReadIndexRequest { id, term, scope } => {
                 // Only an awake leader brings the follower up to the read index.

@@ -69,6 +69,8 @@ pub(crate) struct HeldReplies {
     queues: FxHashMap<RegionId, RegionQueue>,
     /// The next flush requests their certification, with or without a held reply.
     requested_stores: BTreeSet<NodeId>,
+    /// The targets of the merges that await a certification, each after its sequence.
+    merges: VecDeque<(u64, RegionId)>,
     next_sequence: u64,
     check_time: MonotonicTime,
     /// The stores that were later than a certification with their last held entry, and when that expires.
@@ -87,6 +89,21 @@ impl HeldReplies {
     pub fn request_store_certification(&mut self, store: NodeId) -> u64 {
         self.requested_stores.insert(store);
         self.next_sequence
+    }
+
+    /// Is [`Self::request_store_certification`] for the `stores` of a merge into `target`.
+    pub fn request_merge_certification(
+        &mut self,
+        target: RegionId,
+        stores: impl Iterator<Item = NodeId>,
+    ) -> u64 {
+        self.requested_stores.extend(stores);
+        self.merges.push_back((self.next_sequence, target));
+        self.next_sequence
+    }
+
+    pub fn take_certified_merge(&mut self, sequence: u64) -> Option<RegionId> {
+        Some(self.merges.pop_front_if(|it| it.0 <= sequence)?.1)
     }
 
     /// Returns the last certified entry of each region.
@@ -198,13 +215,15 @@ impl Replica {
         );
     }
 
-    /// Queues the entries whose commit the Raft group has begun to hold, and an election with a gated follower.
+    /// Queues the entries whose commit the Raft group has begun to hold, those of a held offer, and an election with
+    /// a gated follower.
     pub(crate) fn request_certification(&self, context: &mut Context) {
         let Some(awake) = self.get_awake() else { return };
         let index = awake.group.get_majority_index();
         let queue = context.output.held_replies.queues.get(&self.get_region_id());
         let last = queue.and_then(|it| it.replies.iter().rfind(|it| it.reply.is_none()));
-        if (awake.group.needs_certification()
+        let has_held_offer = awake.held_offer.is_some() && awake.group.is_term_safe();
+        if ((awake.group.needs_certification() || has_held_offer)
             && last.is_none_or(|it| (it.term, it.index) < (self.get_term(), index)))
             || (self.has_gated_follower() && last.is_none_or(|it| it.term < self.get_term()))
         {

@@ -171,6 +171,13 @@ impl Worker {
             WorkerInput::LogSynced { sequence } => self.handle_log_synced(sequence),
             WorkerInput::PositionsWitnessed { sequence } => {
                 self.finish_certified_elections(sequence);
+                while let Some(region) =
+                    self.context.output.held_replies.take_certified_merge(sequence)
+                {
+                    self.with_replica(region, |replica, context| {
+                        replica.commit_certified_merge(sequence, context)
+                    });
+                }
                 let output = &mut self.context.output;
                 for (region, position) in
                     output.held_replies.release_witnessed(now, sequence, &mut output.actions)

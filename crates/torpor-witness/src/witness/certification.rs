@@ -35,8 +35,9 @@ const BACKGROUND_NUMBER: u64 = 0;
 struct WriterRequests {
     /// The number of the first certification after each request, and the request's sequence.
     sequences: VecDeque<(u64, u64)>,
-    /// Those of the latest request, which include those of the unanswered ones.
-    stores: Vec<NodeId>,
+    /// The stores of the unanswered requests, each with the number of the latest one that names it. An answer
+    /// also covers the earlier requests, which may have been lost, so every certification includes all of them.
+    stores: BTreeMap<NodeId, u64>,
     /// The latest certification in which the placement log has accepted the stamps of `stores`.
     accepted_number: u64,
 }
@@ -74,21 +75,24 @@ impl Certification {
     }
 
     fn list_stores(&self) -> BTreeSet<NodeId> {
-        self.writers.values().flat_map(|writer| &writer.stores).copied().collect()
+        self.writers.values().flat_map(|writer| writer.stores.keys()).copied().collect()
     }
 
     fn release_writers(&mut self, actions: &mut Vec<Action>) {
         let synced_number = self.own_synced_number.min(self.peer_synced_number);
-        self.writers.retain(|&writer_index, WriterRequests { sequences, accepted_number, .. }| {
-            let is_certified =
-                |(number, _): &mut (u64, u64)| *number <= synced_number.min(*accepted_number);
-            if let Some((_, sequence)) =
-                std::iter::from_fn(|| sequences.pop_front_if(is_certified)).last()
-            {
-                actions.push(Action::PositionsWitnessed { writer_index, sequence });
-            }
-            !sequences.is_empty()
-        });
+        self.writers.retain(
+            |&writer_index, WriterRequests { sequences, stores, accepted_number }| {
+                let certified_number = synced_number.min(*accepted_number);
+                stores.retain(|_, number| *number > certified_number);
+                let is_certified = |(number, _): &mut (u64, u64)| *number <= certified_number;
+                if let Some((_, sequence)) =
+                    std::iter::from_fn(|| sequences.pop_front_if(is_certified)).last()
+                {
+                    actions.push(Action::PositionsWitnessed { writer_index, sequence });
+                }
+                !sequences.is_empty()
+            },
+        );
     }
 }
 
@@ -108,7 +112,8 @@ impl RollbackDetector {
         let is_full = writer.sequences.len() >= MAX_REQUEST_COUNT;
         writer.sequences.pop_back_if(|(number, _)| is_full || *number == next_number);
         writer.sequences.push_back((next_number, sequence));
-        (writer.stores, state.has_unsent_request) = (stores, true);
+        writer.stores.extend(stores.into_iter().map(|store| (store, next_number)));
+        state.has_unsent_request = true;
         self.flush_certification(now);
     }
 
@@ -226,7 +231,9 @@ impl RollbackDetector {
             }
         }
         for WriterRequests { stores, accepted_number, .. } in state.writers.values_mut() {
-            if !refused_nodes.iter().any(|node| *node == self.config.node || stores.contains(node))
+            if !refused_nodes
+                .iter()
+                .any(|node| *node == self.config.node || stores.contains_key(node))
             {
                 *accepted_number = request.number.max(*accepted_number);
             }

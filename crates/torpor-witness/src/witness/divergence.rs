@@ -1,7 +1,7 @@
 //! Spreads the lineages of serving nodes, and stops this node if one lacks a stamp that it has seen.
 
 use bytes::Bytes;
-use torpor_proto::stamp::{Observation, Stamp};
+use torpor_proto::stamp::{Observation, Stamp, SyncPosition};
 use torpor_proto::{NodeId, codec};
 
 use super::{RollbackDetector, Sender};
@@ -11,7 +11,46 @@ use crate::{Action, StaleReason};
 /// Bounds a handshake to about 8 KB. The members have the other lineages.
 const MAX_HANDSHAKE_LINEAGE_COUNT: usize = 32;
 
+/// A leader that still runs repeats its contradiction.
+const MAX_CONTRADICTION_PROBE_COUNT: u32 = 5;
+
+#[derive(Debug)]
+pub(super) struct Contradiction {
+    /// This node's position at the time. An answer that names a later one is no delayed message.
+    position: SyncPosition,
+    probe_count: u32,
+}
+
 impl RollbackDetector {
+    /// Takes a message of `peer` that contradicts a committed Raft entry of this node. It can be a delayed one of a
+    /// superseded leader. So this node stops only if `peer` still serves after it has received the lineages.
+    pub fn record_divergence(&mut self, peer: NodeId) {
+        let contradiction = Contradiction { position: self.synced_position, probe_count: 0 };
+        self.contradictions.entry(peer).or_insert(contradiction);
+    }
+
+    /// Once a second.
+    pub(super) fn probe_contradicting_peers(&mut self) {
+        self.contradictions.retain(|_, it| {
+            it.probe_count += 1;
+            it.probe_count <= MAX_CONTRADICTION_PROBE_COUNT
+        });
+        for peer in Vec::from_iter(self.contradictions.keys().copied()) {
+            self.send_probe(&[], peer, self.create_handshake_body(peer));
+        }
+    }
+
+    /// `sender` has answered a probe of this incarnation, after it had seen the stamp `remembered`.
+    pub(super) fn confirm_contradiction(&mut self, sender: &Sender, remembered: Stamp) {
+        let contradiction = self.contradictions.get(&sender.node);
+        if sender.stamp.is_serving()
+            && remembered.incarnation == self.history.current
+            && contradiction.is_some_and(|it| it.position < remembered.position)
+        {
+            self.become_stale(StaleReason::Diverged { peer: sender.node });
+        }
+    }
+
     /// Stops this node if a peer has served without log records that this node saw it sync. The two
     /// may have committed entries that the peer and a third replica have replaced since. Raft does
     /// not notice that: it never compares committed entries, and their terms can even be equal.

@@ -103,7 +103,7 @@ impl MemberCertification {
 
 impl RollbackDetector {
     /// Leads to [`Action::MemberWitnessed`] at `leader`. This member must have synced its Raft log up to
-    /// `position`. A request is repeated only once, through relays, since the log grows ten times a second.
+    /// `position`. A request is repeated only once, through relays, since the member soon sends the next.
     pub fn certify_member_log(
         &mut self,
         now: MonotonicTime,
@@ -246,6 +246,9 @@ impl RollbackDetector {
         end: MemberLogEnd,
     ) {
         let (state, is_own) = (&mut self.member_certification, end.member == self.config.node);
+        if is_own && self.sets.incoming.is_some() && self.config.is_member(witness) {
+            self.actions.push(Action::SetsLogged { member: witness, epoch: end.epoch });
+        }
         let record_answer =
             |ends: &mut LoggedEnds| ends.record_answer(witness, end, &self.config, &self.sets);
         if is_own && route.is_empty() && record_answer(&mut state.direct_ends).is_some() {

@@ -21,7 +21,12 @@ impl RollbackDetector {
     /// more requests. If it is in another zone, this member's disk is current, since only one zone has old disks.
     pub fn record_old_disk(&mut self, now: MonotonicTime, node: NodeId, zone: ZoneId) {
         if zone != self.config.zone && self.is_member() {
-            self.startup.iter_mut().for_each(|startup| startup.record_registration(node));
+            if let Some(startup) = &mut self.startup {
+                startup.record_registration(node);
+                if self.config.is_member(node) {
+                    startup.record_other_member();
+                }
+            }
             self.advance_startup(now);
         }
     }

@@ -62,6 +62,18 @@ fn write_at_isolated_follower(cluster: &mut Cluster) -> MemoryDisk {
 }
 
 #[test]
+fn answer_to_a_later_request_covers_the_store_of_a_lost_one() {
+    let mut cluster = Cluster::create_serving(0);
+    let old_disk = write_at_isolated_follower(&mut cluster);
+    cluster.cut_links(STORES[1], MEMBERS);
+    assert!(!cluster.certify_follower(STORES[1], STORES[0], LATENCY_MS));
+    cluster.heal_links();
+    assert!(cluster.certify_follower(STORES[1], STORES[2], 10 * LATENCY_MS));
+    cluster.crash_node(STORES[1]);
+    assert_detected(&mut cluster, STORES[0], old_disk);
+}
+
+#[test]
 fn leader_certifies_the_stamp_of_a_follower_that_reaches_no_member() {
     for failed_nodes in [&[STORES[1]][..], &MEMBERS] {
         let mut cluster = Cluster::create_serving(0);
@@ -216,4 +228,26 @@ fn member_reaches_its_witnesses_through_a_store_outside_the_set() {
     cluster.run_for(2000);
     STORES.into_iter().for_each(|store| cluster.send_frame(store, COORDINATOR, None));
     assert!(cluster.certify_position(MEMBERS[0]));
+}
+
+#[test]
+fn contradiction_stops_a_node_unless_its_sender_is_superseded() {
+    for is_disk_old in [false, true] {
+        let (mut cluster, [restored, leader, third]) = (Cluster::create_serving(0), STORES);
+        let old_disk = write_at_isolated_follower(&mut cluster);
+        cluster.cut_links(leader, get_all_nodes());
+        let disk = if is_disk_old { old_disk } else { cluster.copy_disk(restored) };
+        cluster.start_with_disk(restored, disk);
+        cluster.run_for(3000);
+
+        cluster.record_divergence(third, leader);
+        cluster.heal_links();
+        cluster.cut_links(leader, get_all_nodes().filter(|node| *node != third));
+        cluster.run_for(3000);
+        let expected = match is_disk_old {
+            true => [Status::Stale(StaleReason::Superseded { peer: restored }), Status::Serving],
+            false => [Status::Serving, Status::Stale(StaleReason::Diverged { peer: leader })],
+        };
+        assert_eq!([leader, third].map(|node| cluster.get_status(node)), expected);
+    }
 }

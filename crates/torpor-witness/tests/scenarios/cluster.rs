@@ -166,6 +166,10 @@ impl Cluster {
         self.get_rollback_detector_mut(member).attest_disk(now);
     }
 
+    pub fn record_divergence(&mut self, node: NodeId, peer: NodeId) {
+        self.get_rollback_detector_mut(node).record_divergence(peer);
+    }
+
     fn get_rollback_detector_mut(&mut self, node: NodeId) -> &mut RollbackDetector {
         &mut self.processes.get_mut(&node).unwrap().witness
     }
@@ -269,6 +273,16 @@ impl Cluster {
         process.witness.handle_log_synced(process.log.sync().unwrap());
         process.witness.handle_batch_synced();
         self.perform_actions(node);
+    }
+
+    /// Requests the certification of `follower` at `leader`, and returns whether that is answered within `duration_ms`.
+    pub fn certify_follower(&mut self, leader: NodeId, follower: NodeId, duration_ms: u64) -> bool {
+        let now = self.now;
+        self.certified_nodes.remove(&leader);
+        self.get_rollback_detector_mut(leader).request_certification(now, 0, now.0, vec![follower]);
+        self.perform_actions(leader);
+        self.run_for(duration_ms);
+        self.certified_nodes.contains(&leader)
     }
 
     /// Runs until a leader could acknowledge the writes of `node`. Returns false after 1 s without that.
@@ -406,6 +420,7 @@ impl Cluster {
                         );
                     }
                 }
+                Action::SetsLogged { .. } => {}
                 Action::Restart => return self.start_node(node),
                 Action::AppendLog { record } => {
                     let Process { witness, log, .. } = self.processes.get_mut(&node).unwrap();

@@ -51,3 +51,28 @@ fn witnesses_on_an_old_disk_name_their_successors() {
     cluster.run_for(200);
     cluster.assert_stale_without_serving(MEMBERS[1]);
 }
+
+#[test]
+fn removed_witnesses_alone_do_not_confirm_an_old_disk() {
+    let (mut cluster, (removed, later)) = (Cluster::new(0), STORES.split_at(3));
+    start_members_and_stores(&mut cluster, &STORES);
+    change_witnesses(&mut cluster, &STORES, removed);
+    let others = [later, &MEMBERS[1..]].concat();
+    removed.iter().for_each(|store| cluster.cut_links(*store, [later, &MEMBERS].concat()));
+    let old_disk = cluster.copy_disk(MEMBERS[0]);
+    cluster.publish_sets(later, later, None);
+    cluster.run_for(3000);
+
+    cluster.crash_node(MEMBERS[0]);
+    cluster.heal_links();
+    [removed, &MEMBERS[..1]]
+        .concat()
+        .into_iter()
+        .for_each(|it| cluster.cut_links(it, others.clone()));
+    cluster.start_with_disk(MEMBERS[0], old_disk);
+    cluster.run_for(10_000);
+    cluster.heal_links();
+    cluster.run_for(3000);
+    cluster.assert_stale_without_serving(MEMBERS[0]);
+    MEMBERS[1..].iter().for_each(|member| assert_eq!(cluster.get_status(*member), Status::Serving));
+}

@@ -207,6 +207,27 @@ async fn regions_that_lose_their_majority_are_reported_first_and_a_repetition_is
 }
 
 #[tokio::test]
+async fn two_members_are_recovered_once_their_witnesses_are_named_as_lost() {
+    let mut cluster = TestCluster::start().await;
+    let [first_id, second_id] = [0, 1].map(|index| cluster.get_node_id(STORES[index]));
+    let line = build_recovery_line(&cluster);
+    destroy_nodes(&cluster, &[STORES[0], STORES[1], MEMBERS[0]]).await;
+    start_nodes(&mut cluster, &MEMBERS[..1]);
+
+    cluster
+        .run(&format!("{line} --lost {first_id} --yes"))
+        .await
+        .assert_error(&["has its majority"]);
+    cluster.run(&format!("{line} --lost {first_id},{second_id} --yes")).await.assert_success();
+    let store = &cluster.local.get_node(STORES[2]).unwrap().address;
+    wait_until("the new members accept a change", async || {
+        let output = cluster.run(&format!("settings --balancing off --endpoints {store}")).await;
+        output.stdout.contains("off")
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn replaced_zones_that_reach_only_the_surviving_member_exit() {
     let cluster = TestCluster::start().await;
     let replaced_nodes = [&MEMBERS[..2], &STORES[..2]].concat();

@@ -48,7 +48,7 @@ pub async fn survey_cluster(options: &PlacementRecoveryOptions) -> Result<Survey
     survivors.retain(|report| report.topology.is_some());
     match options.is_restored {
         true => check_rollback_is_needed(&reports, &known)?,
-        false => check_majority_is_lost(&reports, &known)?,
+        false => check_majority_is_lost(&reports, &known, &options.lost_stores)?,
     }
 
     let survivor_addresses = survivors.iter().map(|it| it.addresses.client.clone()).collect();
@@ -86,16 +86,29 @@ fn find_cluster_version(reports: &Reports) -> Result<ClusterVersion, Error> {
     Ok(version)
 }
 
-fn check_majority_is_lost(reports: &Reports, known: &Topology) -> Result<(), Error> {
+/// Without one member, the others need witness stores in two zones, even to replace it. Only this recovery may
+/// declare that those stores and that member never return.
+fn check_majority_is_lost(
+    reports: &Reports,
+    known: &Topology,
+    lost_stores: &[NodeId],
+) -> Result<(), Error> {
+    let mut intact_zones =
+        BTreeSet::from_iter(known.list_nodes(NodeRole::Store).map(|it| &it.zone));
+    for store in lost_stores.iter().filter_map(|id| known.find_node(*id)) {
+        intact_zones.remove(&store.zone);
+    }
     let members = Vec::from_iter(known.list_nodes(NodeRole::Placement));
     let member_reports = members.iter().filter_map(|member| find_report(reports, member.id));
     let running_count = member_reports.filter(|report| !report.has_old_disk).count();
-    if 2 * running_count > members.len() {
+    let lacks_witnesses = running_count < members.len() && intact_zones.len() < 2;
+    if 2 * running_count > members.len() && !lacks_witnesses {
         let conclusion = match (running_count == members.len(), known.get_generation()) {
             (true, 0) => "no recovery is needed",
             (true, _) => "its latest recovery is complete, and needs no repetition",
             (false, _) => {
-                "start the other member, or if its data is lost a new one with --replaces"
+                "start the other member, or if its data is lost a new one with --replaces; if stores of two \
+                 zones are lost too, name them in --lost"
             }
         };
         return Err(Error::InvalidArgument(format!(
@@ -119,7 +132,7 @@ fn check_rollback_is_needed(reports: &Reports, known: &Topology) -> Result<(), E
     if answers.clone().any(|report| report.has_old_disk) {
         return Ok(());
     }
-    check_majority_is_lost(reports, known).map_err(|error| {
+    check_majority_is_lost(reports, known, &[]).map_err(|error| {
         match answers.find(|it| !it.is_serving) {
             // The members are gone, and a store has not noticed that yet.
             _ if error.is_retryable() => error,

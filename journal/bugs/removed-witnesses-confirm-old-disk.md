@@ -1,0 +1,27 @@
+# Removed stores confirmed a member's old disk
+
+**Found by** a model's independent test of the placement service, on real processes in 2 of 2 runs. The model of witness sets had
+shown it earlier, and had been given an assumption instead.
+
+**Symptom.** The only witnesses of two zones are cut off, and are removed with `node remove`. A member starts from a copy from before
+that, and reaches only them. They register it, both current members stop as superseded, and the service stays down.
+
+**Cause.** A set of removed stores cannot learn of its replacement, so the leader replaced it in one step. That treated a removal as the
+declaration that those stores never run again.
+
+**Fix.** Two rules.
+
+- A starting member needs the answer of a member of another zone, with that member's sets, besides the stores' quorum. It could do
+  nothing without a second member anyway. So the two other members can no longer both be superseded by one start.
+- A set of removed stores is retired through a joint epoch too. Instead of a certification, every member must have logged that epoch.
+
+| Option | Result |
+| --- | --- |
+| Refuse the removal until the stores answer | Rejected: a dead store is the usual reason for a removal |
+| Keep the joint epoch for ever | Rejected: the service would never again tolerate a member's failure. It also leaves the first symptom |
+| Let the members' answers retire any set | Not built. It would also heal a set whose stores are only down, but a member of release 0.3.0 starts without asking another |
+
+**Cost.** A member that restarts while both others are down waits for one of them, and answers no `status` until then.
+
+**Tests.** `removed_witnesses_alone_do_not_confirm_an_old_disk` and `removed_witnesses_are_replaced_once_every_member_has_logged_that`.
+Three scenarios had expected a single member to serve. They now start or attest one.
