@@ -68,6 +68,8 @@ fn all_stores_confirm_a_store_without_a_placement_majority() {
             |cluster| crash_nodes(cluster, &MEMBERS),
             |cluster| {
                 cluster.start_node(MEMBERS[0]);
+                // No other member runs to answer it.
+                cluster.attest_disk(MEMBERS[0]);
                 crash_nodes(cluster, down_members);
             },
         );
