@@ -9,6 +9,8 @@ use crate::time::VirtualTime;
 #[derive(Default)]
 pub(crate) struct RestoreRecord {
     pub restored_nodes: NodeSet,
+    /// Those that may have seen a lost stamp. If a lossy link drops the proof of that, a leader's log stops them.
+    pub partners: NodeSet,
     pub stopped_nodes: NodeSet,
     pub last_time: Option<VirtualTime>,
 }
@@ -16,8 +18,12 @@ pub(crate) struct RestoreRecord {
 impl RestoreRecord {
     /// Returns whether a restore explains that `node` has stopped with `reason`, and records it if so.
     pub fn record_stop(&mut self, node: NodeId, reason: StaleReason) -> bool {
-        let cause = if let StaleReason::Superseded { peer } = reason { peer } else { node };
-        if self.restored_nodes.contains(cause) {
+        let is_explained = match reason {
+            StaleReason::Superseded { peer } => self.restored_nodes.contains(peer),
+            StaleReason::Diverged { .. } => self.partners.contains(node),
+            _ => self.restored_nodes.contains(node),
+        };
+        if is_explained {
             self.stopped_nodes = self.stopped_nodes | node;
         }
         self.stopped_nodes.contains(node)
