@@ -8,6 +8,7 @@ mod lineage;
 pub mod member_starts;
 mod rules;
 pub mod store_starts;
+pub mod uncertified_stamps;
 pub mod witness_sets;
 
 use std::fmt::Debug;

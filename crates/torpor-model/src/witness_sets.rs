@@ -33,8 +33,10 @@ pub enum Rule {
     /// The leader ignores a certification that is more than one epoch behind its log.
     OutdatedCertificationIsIgnored,
     VoteIsCertified,
-    /// An assumption of the fault model: stores that an operator has declared lost never answer again.
-    LostStoresStaySilent,
+    /// Every member has synced the joint epoch before the leader leaves a removed set, whose stores may still answer.
+    MembersSyncJointEpoch,
+    /// A start adopts the epoch of another member.
+    StartAsksMember,
 }
 
 pub struct WitnessSets {
@@ -101,7 +103,6 @@ impl Leader {
 struct Store {
     remembered: Stamp,
     epoch_number: u8,
-    is_silent: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -115,6 +116,8 @@ pub struct State {
     stores: [Store; MAX_SET_COUNT],
     /// Any node may have learned any of these.
     published_epochs: Vec<Epoch>,
+    /// Members 1 and 2 have both synced this epoch.
+    member_epoch_number: u8,
     newest_set: u8,
     entry_count: u8,
     restart_count: u8,
@@ -186,8 +189,8 @@ pub enum Command {
     /// Enters a joint epoch, or replaces its incoming set.
     AddSet,
     RetireSet,
-    /// Replaces an outgoing set whose stores are declared lost, without a joint epoch.
-    ReplaceLostSet,
+    /// Retires an outgoing set whose stores have been removed, and never learn of that.
+    RetireRemovedSet,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -234,7 +237,7 @@ impl WitnessSets {
         let rules = [Rule::CertificationNeedsOutgoingSet, Rule::CertificationNeedsIncomingSet];
         for set in self.list_required_sets(epoch, rules) {
             let store = &mut state.stores[set];
-            (!store.is_silent && store.remembered.merge_stamp(stamp)).then_some(())?;
+            store.remembered.merge_stamp(stamp).then_some(())?;
         }
         Some(())
     }
@@ -255,17 +258,14 @@ impl WitnessSets {
                 epoch.incoming_set = state.newest_set;
                 state.publish_epoch(previous);
             }
-            Command::ReplaceLostSet => {
-                state.stores[usize::from(previous.outgoing_set)].is_silent =
-                    self.rules.has_rule(Rule::LostStoresStaySilent);
-                state.newest_set += 1;
-                (epoch.outgoing_set, epoch.incoming_set) = (state.newest_set, state.newest_set);
-                state.publish_epoch(previous);
-            }
-            Command::RetireSet => {
+            Command::RetireSet | Command::RetireRemovedSet => {
                 (previous.is_joint() && state.published_epochs.contains(&previous)).then_some(())?;
                 epoch.outgoing_set = epoch.incoming_set;
-                if self.rules.has_rule(Rule::OutgoingSetSyncsJointEpoch) {
+                if command == Command::RetireRemovedSet {
+                    if self.rules.has_rule(Rule::MembersSyncJointEpoch) {
+                        state.member_epoch_number = state.member_epoch_number.max(previous.number);
+                    }
+                } else if self.rules.has_rule(Rule::OutgoingSetSyncsJointEpoch) {
                     let store = &mut state.stores[usize::from(previous.outgoing_set)];
                     store.epoch_number = store.epoch_number.max(previous.number);
                 }
@@ -302,6 +302,7 @@ impl WitnessSets {
     }
 
     fn restart_member(&self, state: &mut State, disk_index: usize, epoch: Epoch) -> Option<()> {
+        self.rules.check_rule(Rule::StartAsksMember, state.member_epoch_number <= epoch.number)?;
         state.restart_count += 1;
         state.stop_leader(RESTORED_ZONE);
         state.members[RESTORED_ZONE] = state.disks[disk_index].member.clone();
@@ -312,8 +313,7 @@ impl WitnessSets {
             let store = &mut state.stores[set];
             self.rules
                 .check_rule(Rule::StartAdoptsNewerEpoch, store.epoch_number <= epoch.number)?;
-            store.remembered =
-                (!store.is_silent && lineage.covers_stamp(store.remembered)).then_some(lineage)?;
+            store.remembered = lineage.covers_stamp(store.remembered).then_some(lineage)?;
         }
         Some(())
     }
@@ -322,9 +322,8 @@ impl WitnessSets {
         let leader = &state.leaders[usize::from(term)];
         if state.entry_count < self.max_entry_count {
             let has_unused_set = usize::from(state.newest_set) + 1 < MAX_SET_COUNT;
-            let commands = [Command::Write, Command::RetireSet].into_iter().chain(
-                [Command::AddSet, Command::ReplaceLostSet].into_iter().filter(|_| has_unused_set),
-            );
+            let commands = [Command::Write, Command::RetireSet, Command::RetireRemovedSet];
+            let commands = commands.into_iter().chain(has_unused_set.then_some(Command::AddSet));
             actions.extend(commands.map(|command| Action::Propose { term, command }));
         }
         let followers = (0..ZONE_COUNT).filter(|it| state.members[*it].term <= term);
@@ -399,11 +398,8 @@ impl Model for WitnessSets {
                 let epochs = state.published_epochs.iter().map(|it| it.number);
                 let returned =
                     epochs.max().filter(|_| self.rules.has_rule(Rule::RegistrationReturnsEpoch));
-                let restored = Store {
-                    remembered: state.get_stamp(),
-                    epoch_number: returned.unwrap_or(0),
-                    ..state.stores[usize::from(set)]
-                };
+                let restored =
+                    Store { remembered: state.get_stamp(), epoch_number: returned.unwrap_or(0) };
                 let replaced = std::mem::replace(&mut state.stores[usize::from(set)], restored);
                 // A store that only knows more than before permits nothing new.
                 let has_forgotten = restored.epoch_number < replaced.epoch_number

@@ -7,6 +7,7 @@ use stateright::{Checker, Expectation, Model};
 use strum::IntoEnumIterator;
 use torpor_model::member_starts::MemberStarts;
 use torpor_model::store_starts::StoreStarts;
+use torpor_model::uncertified_stamps::{Command, Rule, UncertifiedStamps};
 use torpor_model::witness_sets::WitnessSets;
 use torpor_model::{Rules, explore_states};
 
@@ -65,5 +66,39 @@ fn changes_of_the_witness_set_need_each_rule() {
         max_entry_count: 3,
         max_restart_count: 1,
         max_term: 1,
+    });
+}
+
+/// The models for a learner, a merge and inherited entries.
+fn list_stamp_models(rules: Rules<Rule>) -> [UncertifiedStamps; 3] {
+    let commands = &[Command::Replaceable, Command::Write];
+    [
+        UncertifiedStamps { rules, commands: &commands[..1], max_term: 1, has_learner: true },
+        UncertifiedStamps {
+            rules,
+            commands: &[Command::CommitMerge],
+            max_term: 1,
+            has_learner: false,
+        },
+        UncertifiedStamps { rules, commands, max_term: 2, has_learner: false },
+    ]
+}
+
+#[test]
+fn no_replica_relies_on_a_lost_stamp() {
+    for model in list_stamp_models(Rules { omitted: None }) {
+        explore_states(model).assert_properties();
+    }
+}
+
+#[test]
+fn uncertified_stamps_need_each_rule() {
+    assert_each_omission_has_counterexample(|rules| {
+        let [learner_model, merge_model, inheritance_model] = list_stamp_models(rules);
+        match rules.omitted {
+            Some(Rule::AppendToLearnerHasSafeCommit | Rule::OfferToLearnerIsSafe) => learner_model,
+            Some(Rule::MergeAwaitsCertifiedReport) => merge_model,
+            _ => inheritance_model,
+        }
     });
 }
