@@ -24,6 +24,9 @@ What divides no batch is to pause the partition, queue records within `batch.siz
 consumers, hence one `unsafe` call. Resuming wakes no thread, so a `flush` follows. While the client has no metadata of the topic, records wait in another
 queue, and move one by one. So a partition that has had no acknowledgement for a second first gets a single record.
 
+The first version waited for every batch before it replaced a failed client. After a fatal error, librdkafka can leave a batch without a report, so
+the sink hung in most runs of the test on a busy machine. It now polls for that error, and waits at most 2 s after any other.
+
 **Cost.** A partition gets one batch of 256 KiB in each round trip, where librdkafka sent up to five. A backlog of 500,000 changes of 100 bytes, to a mock with
 responses after 2 ms, on four cores of a machine at a load average of 165, three alternating runs each:
 

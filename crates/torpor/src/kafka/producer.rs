@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
@@ -26,10 +26,14 @@ use crate::output::print_notice;
 /// The shortest time between two rounds of batches, in which the next ones fill.
 const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 const SESSION_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// For how long the other batches can complete before a failed one replaces the client, which repeats them.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 /// A partition without an acknowledgement for this long gets a single record first. The client may lack the topic's
 /// metadata by then, and could divide a longer batch when that arrives.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
+
+const REMEDY: &str = "nothing was skipped, so correct the cause and start the sink again";
 
 /// Each record holds a reference until Kafka has acknowledged it, so dropping the last one completes the group.
 pub struct RecordGroup {
@@ -166,14 +170,19 @@ impl Producer {
     /// Returns `Ok` if a new client must repeat the batches that were in progress.
     async fn run_client(&self, session: &Session) -> Result<()> {
         let client = TopicClient::create(&self.config.properties, &self.topic)?;
-        let (mut results, mut needs_new_client) = (FuturesUnordered::new(), false);
+        let (mut results, mut failure_time) = (FuturesUnordered::new(), None::<Instant>);
         loop {
+            // After such an error, librdkafka can leave a batch without a report.
+            if let Some((code, reason)) = client.get_fatal_error() {
+                ensure!(is_retryable(code), "the Kafka producer has failed: {reason}; {REMEDY}");
+                return Ok(());
+            }
             if !session.is_confirmed() {
                 // The client would resend them, possibly after the records of this sink's successor.
                 if !results.is_empty() {
                     return Ok(());
                 }
-            } else if !needs_new_client {
+            } else if failure_time.is_none() {
                 let mut partitions = self.lock_partitions();
                 let batches = (0..).zip(partitions.iter_mut());
                 let batches = Vec::from_iter(
@@ -182,7 +191,9 @@ impl Producer {
                 for (&(index, _), outcome) in batches.iter().zip(client.send_batches(&batches)) {
                     results.push(outcome.wait_for_result().map(move |result| (index, result)));
                 }
-            } else if results.is_empty() {
+            } else if results.is_empty()
+                || failure_time.is_some_and(|it| it.elapsed() > DRAIN_TIMEOUT)
+            {
                 return Ok(());
             }
             let interval = sleep(BATCH_INTERVAL);
@@ -197,9 +208,10 @@ impl Producer {
             {
                 match result {
                     Ok(()) => self.finish_batch(index),
+                    Err(_) if client.get_fatal_error().is_some() => {}
                     Err(error) => {
-                        self.check_retryable(&client, index, &error)?;
-                        needs_new_client = true;
+                        self.handle_failure(index, &error)?;
+                        failure_time.get_or_insert_with(Instant::now);
                     }
                 }
             }
@@ -214,19 +226,10 @@ impl Producer {
         partition.acknowledgement_time = Some(Instant::now());
     }
 
-    /// librdkafka retries most errors itself. These remain: a broker that has just started can deny that the topic
-    /// exists, a client can be unaware of a new partition, and an old broker refuses a producer that it has forgotten.
-    fn check_retryable(&self, client: &TopicClient, index: u32, error: &KafkaError) -> Result<()> {
-        use RDKafkaErrorCode::{
-            UnknownPartition, UnknownProducerId, UnknownTopic, UnknownTopicOrPartition,
-        };
-        let (code, reason) = client.get_fatal_error().unwrap_or_else(|| {
-            let code = error.rdkafka_error_code().unwrap_or(RDKafkaErrorCode::Unknown);
-            (code, code.to_string())
-        });
-        if let UnknownTopic | UnknownPartition | UnknownTopicOrPartition | UnknownProducerId = code
-        {
-            print_notice(format_args!("kafka: partition {index}: {reason}; retrying"));
+    fn handle_failure(&self, index: u32, error: &KafkaError) -> Result<()> {
+        let code = error.rdkafka_error_code().unwrap_or(RDKafkaErrorCode::Unknown);
+        if is_retryable(code) {
+            print_notice(format_args!("kafka: partition {index}: {code}; retrying"));
             return Ok(());
         }
         let partitions = self.lock_partitions();
@@ -235,8 +238,7 @@ impl Producer {
             .max_by_key(|it| it.estimate_max_bytes())
             .expect("a batch has a record");
         Err(anyhow!(
-            "Kafka has refused the record of key \"{}\" ({} bytes): {reason}; nothing was skipped, so correct the \
-             cause and start the sink again",
+            "Kafka has refused the record of key \"{}\" ({} bytes): {code}; {REMEDY}",
             abbreviate_key(&record.key),
             record.value.as_ref().map_or(0, Vec::len),
         ))
@@ -245,4 +247,13 @@ impl Producer {
     fn lock_partitions(&self) -> MutexGuard<'_, Vec<Partition>> {
         self.partitions.lock().expect("no holder panics")
     }
+}
+
+/// librdkafka retries most errors itself. These remain: a broker that has just started can deny that the topic
+/// exists, a client can be unaware of a new partition, and an old broker refuses a producer that it has forgotten.
+fn is_retryable(code: RDKafkaErrorCode) -> bool {
+    use RDKafkaErrorCode::{
+        UnknownPartition, UnknownProducerId, UnknownTopic, UnknownTopicOrPartition,
+    };
+    matches!(code, UnknownTopic | UnknownPartition | UnknownTopicOrPartition | UnknownProducerId)
 }
