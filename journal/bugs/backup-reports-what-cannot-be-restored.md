@@ -13,6 +13,7 @@ The tests are in `tests/processes/change_log`.
 | A denied `--stop` ended the backup | The first request that needs the role followed the save | Each command that needs the role first reads the settings, which needs it too | `denied_backup_changes_nothing.py` |
 | A backup without that role silently reset the settings | A denial was stored as "all defaults" | The layer keeps the previous settings, and both commands warn | The same |
 | The first timestamp restored no feed and no setting | A snapshot that is moved back for a feed has no catalog | The restore takes the next layer's, which also repairs existing backups | `backup_names_what_it_leaves_out.py` |
+| After an outage of the bucket, a restore lacked a feed that was dropped later, and had a later setting | A segment's catalog is read at its upload | A late catalog is merged with the last one before the timestamp, with a warning if they differ. The cluster keeps no history of either, so the exact state is unknown | `restore_keeps_feed_dropped_during_outage.py` |
 | A running log named no omitted feed | Only a new layer computed them | It and `--stop` read the catalog | The same |
 | An application's put of the restore's marker key blocked every backup | Any value counted as a marker | The key is refused without the origin `restore`. An existing value that is no marker gives a warning | The same |
 | A copy of a running log was refused as damaged | Its head is newer than its listing | The error names the `--until` that restores it | `backup_refuses_missing_files.py` |

@@ -62,9 +62,7 @@ impl BackupAgent {
                 self.log_writers.take_over_shard(client, bucket, &name).await
             };
             if let Err(error) = write_log.await {
-                // It can quote the URL, which a client has chosen.
-                let cause = format!("{error:#}").replace(char::is_control, " ");
-                tracing::warn!(url, "this store has stopped writing a change log: {cause}");
+                tracing::warn!(url, "this store has stopped writing a change log: {error:#}");
             }
         });
     }

@@ -22,6 +22,12 @@ pub(super) struct Catalog {
     pub lacks_settings: bool,
     /// The timeline that followed the latest restart of every node.
     pub restart_id: TimelineId,
+    /// When it was read. Zero in a catalog of release 0.3.0.
+    #[serde(default)]
+    pub read_ts: Timestamp,
+    /// See [`Self::merge_earlier`].
+    #[serde(skip)]
+    pub is_uncertain: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,14 +50,19 @@ impl Catalog {
     pub async fn read(client: &Client) -> Result<Self> {
         let history =
             client.get_router().check_history(HistoryPosition::default(), client.get_timeout());
-        let (feeds, settings, status) =
-            tokio::join!(client.list_feeds(), client.update_settings(Vec::new()), history);
+        let (feeds, settings, status, read_ts) = tokio::join!(
+            client.list_feeds(),
+            client.update_settings(Vec::new()),
+            history,
+            client.get_timestamp()
+        );
         let (settings, lacks_settings) = match settings {
             Err(Error::PermissionDenied(_)) => (Vec::new(), true),
             result => (list_changed_settings(result?), false),
         };
         let restart_id = status?.restart_id;
-        let mut catalog = Self { feeds: Vec::new(), settings, lacks_settings, restart_id };
+        let mut catalog =
+            Self { settings, lacks_settings, restart_id, read_ts: read_ts?, ..Self::default() };
         for mut feed in feeds?.into_iter().filter(is_user_feed) {
             // A list omits the keys of initial scans.
             if feed.shards.iter().any(|shard| shard.acknowledged.scan_key.is_some()) {
@@ -68,6 +79,22 @@ impl Catalog {
             });
         }
         Ok(catalog)
+    }
+
+    /// Estimates the catalog at `timestamp`, which lies between the reads of `earlier` and of this one. A feed that
+    /// was dropped in between may have existed then, so it is kept. The settings are those of the nearer read.
+    pub fn merge_earlier(&mut self, earlier: Self, timestamp: Timestamp) {
+        self.feeds.retain(|feed| feed.created_ts <= timestamp);
+        for feed in earlier.feeds {
+            if self.feeds.iter().all(|other| other.name != feed.name) {
+                self.feeds.push(feed);
+                self.is_uncertain = true;
+            }
+        }
+        self.is_uncertain |= earlier.settings != self.settings;
+        if timestamp.0.abs_diff(earlier.read_ts.0) < timestamp.0.abs_diff(self.read_ts.0) {
+            (self.settings, self.lacks_settings) = (earlier.settings, earlier.lacks_settings);
+        }
     }
 }
 

@@ -94,6 +94,11 @@ pub async fn run(args: Args) -> Result<()> {
         feeds.insert(name.clone(), state.into());
         warning.inspect(|warning| print_notice(format!("warning: feed {name:?} {warning}")));
     }
+    if summary.is_catalog_uncertain {
+        print_notice(
+            "warning: a feed was dropped or a setting changed around this timestamp, while the change log was behind; check `torpor feed list` and `torpor settings`",
+        );
+    }
     if summary.lacks_settings {
         print_notice(
             "warning: the backup was taken without the `backup` role, so its settings are missing or outdated; check `torpor settings`",

@@ -318,7 +318,7 @@ impl Backup {
             let mut catalog = Catalog::read(client).await?;
             if let Some(layer) = manifest.layers.last().filter(|_| catalog.lacks_settings) {
                 let previous = match layer.log.filter(|log| log.start_ts < layer.timestamp) {
-                    Some(log) => log.read_catalog(storage, layer.timestamp).await?,
+                    Some(log) => log.read_catalog(storage, layer.timestamp, None).await?,
                     None => manifest.layers.iter().rev().find_map(|it| it.catalog.clone()),
                 };
                 catalog.settings = previous.unwrap_or_default().settings;

@@ -1,6 +1,7 @@
 //! Reads a change log: its end, and the transactions of all its shards in commit order.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use futures::future::try_join_all;
@@ -18,6 +19,9 @@ use crate::backup::storage::Storage;
 
 /// Of all shards together. Most segments are small, so their round trips limit the rate.
 const PARALLEL_SEGMENTS: usize = 16;
+
+/// A log that keeps up reads its catalog at most this long after each timestamp of the segment.
+const MAX_CATALOG_DELAY: Duration = Duration::from_secs(5);
 
 struct ShardReader {
     batches: BoxStream<'static, Result<ChangeBatch>>,
@@ -46,14 +50,32 @@ impl ChangeLog {
         ends.min_by_key(|end| end.timestamp).context("the change log has no shard")
     }
 
-    /// Returns the first catalog that was read after `timestamp`, which is above the start.
+    /// Returns the catalog of the segment that holds `timestamp`, which is above the start. If the log was behind,
+    /// that is merged with the last one that was read before `timestamp`, or else with `start_catalog`.
     pub async fn read_catalog(
         self,
         storage: &Storage,
         timestamp: Timestamp,
+        start_catalog: Option<&Catalog>,
     ) -> Result<Option<Catalog>> {
-        let starts = self.list_segments(storage, 0, timestamp.previous(), timestamp).await?;
-        Ok(Segment::read(storage, &self.get_segment_name(0, starts[0])).await?.catalog)
+        let read_catalog = async |start_ts| {
+            anyhow::Ok(Segment::read(storage, &self.get_segment_name(0, start_ts)).await?.catalog)
+        };
+        let starts = self.list_segments(storage, 0, self.start_ts, timestamp).await?;
+        let (mut low, mut high) = (0, starts.len() - 1);
+        let Some(mut catalog) = read_catalog(starts[high]).await? else { return Ok(None) };
+        if catalog.read_ts > timestamp.saturating_add(MAX_CATALOG_DELAY) {
+            let mut earlier = start_catalog.cloned();
+            while low < high {
+                let middle = low.midpoint(high);
+                match read_catalog(starts[middle]).await?.filter(|it| it.read_ts <= timestamp) {
+                    None => high = middle,
+                    candidate => (earlier, low) = (candidate, middle + 1),
+                }
+            }
+            earlier.into_iter().for_each(|earlier| catalog.merge_earlier(earlier, timestamp));
+        }
+        Ok(Some(catalog))
     }
 
     /// Yields at least the transactions in `(from_ts, to_ts]`. Fails at a missing segment.

@@ -80,6 +80,8 @@ pub struct RestoreSummary {
     /// Without them, a feed that is sharded by transaction has a row's expiry, and the row in an initial
     /// scan, in another shard than before.
     pub has_partition_hashes: bool,
+    /// A feed was dropped or a setting changed while the change log was behind, before or after `timestamp`.
+    pub is_catalog_uncertain: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -49,7 +49,10 @@ impl RestorePlan {
         let last = manifest.get_last_layer();
         let catalog = match last.log {
             _ if options.skips_catalog || options.prefix.is_some() => None,
-            Some(log) => log.read_catalog(&storage, timestamp).await?,
+            Some(log) => {
+                let start_catalog = manifest.layers.iter().rev().find_map(|it| it.catalog.as_ref());
+                log.read_catalog(&storage, timestamp, start_catalog).await?
+            }
             None => last.catalog.clone(),
         };
         let mut catalog = catalog.unwrap_or_default();
@@ -164,6 +167,7 @@ impl RestorePlan {
             feeds: self.feed_outcomes.clone(),
             lacks_settings: self.catalog.lacks_settings,
             has_partition_hashes: has_partition_hashes(&self.manifest),
+            is_catalog_uncertain: self.catalog.is_uncertain,
         }
     }
 }
