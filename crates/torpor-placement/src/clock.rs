@@ -81,6 +81,7 @@ pub(crate) struct PeerSample {
     pub unix_ms: u64,
     pub sync_latency: Duration,
     pub version: NodeVersion,
+    pub is_stopping: bool,
 }
 
 impl PeerSample {

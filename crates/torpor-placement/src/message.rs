@@ -40,7 +40,8 @@ pub(crate) struct Envelope {
     pub sync_latency: Duration,
     pub link: LinkReport,
     pub outage: Option<TimestampAge>,
-    /// The stores that have reported to a follower since its previous message to the leader.
+    /// The stores that have reported to a follower since its previous message to the leader. A sender that is
+    /// stopping adds its own ID to every message, which release 0.3.0 accepts and ignores.
     pub heard_stores: BTreeSet<NodeId>,
     pub forwarded_messages: Vec<ForwardedMessage>,
     /// The sender leads, and asks the receiver to have each of its syncs certified.

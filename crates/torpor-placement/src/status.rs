@@ -145,6 +145,7 @@ pub(crate) struct Liveness<'a> {
     reports: &'a StoreReports,
     members: &'a PeerSamples,
     own_sync_latency: Duration,
+    is_observer_stopping: bool,
 }
 
 impl<'a> Liveness<'a> {
@@ -154,10 +155,20 @@ impl<'a> Liveness<'a> {
         reports: &'a StoreReports,
         members: &'a PeerSamples,
         log: &LogWriter,
+        is_observer_stopping: bool,
     ) -> Self {
         let Clock { monotonic: now, running: running_time, resumed_at, .. } = *clock;
         let own_sync_latency = log.get_sync_latency(running_time);
-        Self { now, running_time, resumed_at, observer, reports, members, own_sync_latency }
+        Self {
+            now,
+            running_time,
+            resumed_at,
+            observer,
+            reports,
+            members,
+            own_sync_latency,
+            is_observer_stopping,
+        }
     }
 
     /// Returns `false` for a store, which reports its own health.
@@ -167,6 +178,15 @@ impl<'a> Liveness<'a> {
             false => self.members.get(member).map(|sample| sample.sync_latency),
         };
         sync_latency >= Some(NODE_TIMEOUT)
+    }
+
+    /// Returns whether a store or a member has said that it can exit at any time.
+    pub fn is_stopping(self, node: NodeId) -> bool {
+        match self.reports.stores.get(&node) {
+            _ if node == self.observer => self.is_observer_stopping,
+            Some(store) => store.report.health == Health::Stopping,
+            None => self.members.get(node).is_some_and(|sample| sample.is_stopping),
+        }
     }
 
     /// Returns `None` for a node that this process has never heard.
@@ -264,6 +284,14 @@ impl<'a> Liveness<'a> {
         };
         let silent_neighbors = reported.report.silent_neighbors.map(|it| it.filter(is_link_broken));
         Some(StoreReport { silent_neighbors, ..reported.report })
+    }
+
+    /// A member has a report only while it is stopping, which holds just that health.
+    pub fn get_status_report(self, node: NodeId) -> Option<StoreReport> {
+        self.get_latest_report(node).or_else(|| {
+            (self.is_up(node) && self.is_stopping(node))
+                .then(|| StoreReport { health: Health::Stopping, ..StoreReport::default() })
+        })
     }
 
     /// Returns the latest report of a store or a member, however old it is.

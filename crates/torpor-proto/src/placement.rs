@@ -457,7 +457,7 @@ pub struct NodeStatus {
     pub is_log_stalled: bool,
     /// The reports do not show that this store holds the data of all its voters.
     pub is_incomplete: bool,
-    /// A store's latest report.
+    /// A store's latest report. That of a stopping member has only its health, and other members have none.
     pub report: Option<StoreReport>,
     /// `None` if the node has not been heard.
     pub version: Option<NodeVersion>,

@@ -361,6 +361,7 @@ impl Member {
                 &self.store_reports,
                 &self.peer_samples,
                 &self.log,
+                self.hand_over_at.is_some(),
             ),
             config: &self.config,
             counters: &mut self.counters,

@@ -38,7 +38,7 @@ impl Member {
             sync_latency,
             link,
             outage,
-            heard_stores,
+            mut heard_stores,
             forwarded_messages,
             needs_certification,
             has_seen_live_timeline,
@@ -51,8 +51,8 @@ impl Member {
         } else if self.state.directory.is_member_removed(from) {
             return self.outbox.push((from, Body::Removal));
         }
-        let sample =
-            PeerSample { received_at: self.clock.monotonic, unix_ms, sync_latency, version };
+        let (received_at, is_stopping) = (self.clock.monotonic, heard_stores.remove(&from));
+        let sample = PeerSample { received_at, unix_ms, sync_latency, version, is_stopping };
         self.peer_samples.record(from, sample);
         if let Some((voter, unix_ms)) = third_clock {
             self.peer_samples.record_relayed(voter, PeerSample { unix_ms, ..sample });
@@ -342,12 +342,13 @@ impl Member {
             if !self.pass_gate(to, &body) {
                 continue;
             }
-            let (heard_stores, forwarded_messages) = match Some(to) == next_peer {
+            let (mut heard_stores, forwarded_messages) = match Some(to) == next_peer {
                 true => {
                     (mem::take(&mut self.heard_stores), mem::take(&mut self.forwarded_messages))
                 }
                 false => Default::default(),
             };
+            heard_stores.extend(self.hand_over_at.map(|_| self.config.id));
             let third_clock = self.peer_samples.find_third_clock(to, &self.clock, MAX_SAMPLE_AGE);
             let lane = body.get_lane();
             let link = self.links.create_report(now, to, self.peer_samples.voters);

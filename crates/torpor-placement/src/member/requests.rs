@@ -254,6 +254,7 @@ impl Member {
             &self.store_reports,
             &self.peer_samples,
             &self.log,
+            self.hand_over_at.is_some(),
         );
         let nodes = directory.list_nodes(&self.config).map(|node| NodeStatus {
             info: node.clone(),
@@ -261,7 +262,7 @@ impl Member {
             is_unknown: liveness.is_unknown(node.id),
             is_log_stalled: liveness.is_log_stalled(node.id),
             is_incomplete: liveness.is_incomplete(node.id, directory),
-            report: liveness.get_latest_report(node.id),
+            report: liveness.get_status_report(node.id),
             version: liveness.find_version(node.id, &self.config),
         });
         let current_ts = self.estimate_current_ts();

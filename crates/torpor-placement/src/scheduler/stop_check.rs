@@ -114,8 +114,14 @@ fn find_member_loss(
     context: &Context,
 ) -> Option<MajorityLoss> {
     let Context { now, current_ts, directory, liveness, .. } = *context;
+    let members = &add_stopping_nodes(members, directory.membership.list_members(), context);
+    let stores = &add_stopping_nodes(stores, directory.list_stores().map(|it| it.info.id), context);
     if !directory.membership.has_quorum(|it| !members.contains(&it) && liveness.is_up(it)) {
-        let reason = "fewer than 2 of the 3 placement members would be running".into();
+        let mut reason = String::from("fewer than 2 of the 3 placement members would be running");
+        for member in members.iter().filter(|it| liveness.is_up(**it) && liveness.is_stopping(**it))
+        {
+            reason += &format!("; member {member} is stopping");
+        }
         return Some(MajorityLoss { reason, is_pending: false });
     }
     let age =
@@ -138,6 +144,17 @@ fn find_member_loss(
         }
     };
     Some(MajorityLoss { reason, is_pending: age < EVIDENCE_TIMEOUT })
+}
+
+/// Returns `named` and those `candidates` that are stopping. Such a node answers normally until it exits.
+fn add_stopping_nodes(
+    named: &BTreeSet<NodeId>,
+    candidates: impl Iterator<Item = NodeId>,
+    context: &Context,
+) -> BTreeSet<NodeId> {
+    let liveness = context.liveness;
+    let stopping = candidates.filter(|node| liveness.is_up(*node) && liveness.is_stopping(*node));
+    stopping.chain(named.iter().copied()).collect()
 }
 
 /// Since `min_time`, the remaining members must have synced an entry and completed a round trip with

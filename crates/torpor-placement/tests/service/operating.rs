@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use torpor_placement::Tuning;
+use torpor_placement::{Input, Tuning};
+use torpor_proto::check::Health;
 use torpor_proto::operator::{
     ClusterSettings, NodeState, OperatorRequest, OperatorResponse, Setting,
 };
@@ -128,6 +129,43 @@ fn member_may_stop_only_if_the_other_two_answer_each_other_after_the_request() {
             };
             assert_eq!(reasons.len(), 1, "stopped_index {stopped_index}, is_crash {is_crash}");
         }
+    }
+}
+
+#[test]
+fn stopping_member_does_not_count_toward_the_majority_until_it_has_restarted() {
+    for stopping_index in 0..3 {
+        let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+        let mut members = mock.cluster.get_roles();
+        members.rotate_left(stopping_index);
+        let [stopping, first, second] = members;
+        mock.cluster.step_member(stopping, vec![Input::HandOver]);
+        for _ in 0..3 {
+            let approvals = [stopping, first, second].map(|it| can_stop(&mut mock, &[it.0]));
+            assert_eq!(approvals[1..], [false; 2], "stopping_index {stopping_index}");
+            mock.run_for_seconds(4);
+        }
+        assert!(can_stop(&mut mock, &[stopping.0]) && can_stop(&mut mock, &[4]));
+        for observer in members {
+            let status = mock.cluster.get_node(observer).member.as_ref().unwrap().get_status();
+            for node in status.nodes {
+                let expected = if node.info.id == stopping { "stopping" } else { "up" };
+                assert_eq!(node.describe_state(), expected, "observer {observer}");
+            }
+        }
+        mock.cluster.restart_member(stopping);
+        mock.run_for_seconds(1);
+        assert!(can_stop(&mut mock, &[first.0]));
+    }
+}
+
+#[test]
+fn stopping_stores_are_no_witnesses_for_two_members() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    for (store, expected) in [(4, true), (5, false)] {
+        mock.get_store(store).report.health = Health::Stopping;
+        mock.run_for_seconds(2);
+        assert_eq!(can_stop(&mut mock, &[1]), expected, "after store {store}");
     }
 }
 

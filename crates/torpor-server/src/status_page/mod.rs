@@ -19,7 +19,9 @@ use futures::future::{join_all, join4};
 use tokio::sync::Mutex;
 use torpor_proto::inspection::{Inspection, RegionSpan};
 use torpor_proto::limits::MAX_RESOLVED_LAG_MS;
-use torpor_proto::placement::{ClusterStatus, PlacementRequest, PlacementResponse};
+use torpor_proto::placement::{
+    ClusterStatus, NodeRole, NodeStatus, PlacementRequest, PlacementResponse,
+};
 use torpor_proto::traffic::Grouping;
 use torpor_proto::{Error, NodeId, request};
 use torpor_routing::{Router, collect_traffic};
@@ -115,7 +117,7 @@ impl PageState {
         if let Ok(PlacementResponse::RegionSpans(spans)) = spans {
             self.spans = spans;
         }
-        let live_stores = overview.status.nodes.iter().filter(|it| it.is_up && it.report.is_some());
+        let live_stores = overview.status.nodes.iter().filter(|it| is_live_store(it));
         let silent_store_count = live_stores.count() - activities.len();
         let cluster_ms = clock::get_cluster_ms();
         let feeds = feeds.ok().map(|feeds| {
@@ -139,12 +141,16 @@ impl PageState {
     }
 }
 
+fn is_live_store(node: &NodeStatus) -> bool {
+    node.is_up && node.info.role == NodeRole::Store
+}
+
 async fn collect_activities(
     router: &Router<PeerNetwork>,
     status: &ClusterStatus,
 ) -> Vec<(NodeId, TimedActivity)> {
     let deadline = clock::get_time() + DETAIL_TIMEOUT;
-    let stores = status.nodes.iter().filter(|node| node.is_up && node.report.is_some());
+    let stores = status.nodes.iter().filter(|node| is_live_store(node));
     let calls = stores.map(|store| async move {
         match router.inspect_store(store.info.id, Inspection::GetActivity, deadline).await? {
             request::Response::Activity(activity) => {
