@@ -49,7 +49,8 @@ pub(crate) struct ReportedStore {
     has_been_absent: bool,
     /// Of the process's last reports, the newest first.
     recent_counts: [CountSample; 3],
-    pub sent_gc_safe_point: GcSafePoint,
+    /// The latest point that this member has sent, with the time of its range safe points.
+    pub sent_safe_point: (GcSafePoint, u64),
 }
 
 /// Not replicated: every store reports to every member, and the followers forward that to the leader.
@@ -110,7 +111,7 @@ impl StoreReports {
             report,
             healthy_since: (report.health == Health::Healthy).then_some(healthy_since),
             lagged_at: previous.and_then(|it| it.lagged_at),
-            sent_gc_safe_point: previous.map(|it| it.sent_gc_safe_point).unwrap_or_default(),
+            sent_safe_point: previous.map(|it| it.sent_safe_point).unwrap_or_default(),
         };
         self.stores.entry(store).insert_entry(reported).into_mut()
     }

@@ -57,21 +57,28 @@ impl LazyRangeSafePoints {
         RangeSafePoints::merge(self, other).into()
     }
 
-    /// Returns the points to send with the step of `store` from `sent_point` to `point`. Many points
-    /// go to many stores less often, and to each at another time, which only delays their collection.
+    /// Returns whether no collection, recovery or snapshot lies between `self` and `other`.
+    pub fn is_clone_of(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.collection, &other.collection)
+    }
+
+    /// Returns the points to send to `store` with `point`, which is of the cluster time `current_ms`. Its previous
+    /// one was of `sent_ms`. Many points go to many stores less often, and to each at another time, which only
+    /// delays their collection.
     pub fn select_for_store(
         &self,
         store: NodeId,
         node_count: usize,
-        sent_point: GcSafePoint,
+        sent_ms: u64,
+        current_ms: u64,
         point: GcSafePoint,
     ) -> Option<RangeSafePoints> {
         let slot_ms = self.list_steps().len() as u64 / SENT_STEPS_PER_MS;
-        let get_period = |point: GcSafePoint| {
-            (point.first_try_ms + u64::from(store.0) * slot_ms)
-                .checked_div(node_count as u64 * slot_ms)
+        let get_period = |time_ms: u64| {
+            (time_ms + u64::from(store.0) * slot_ms).checked_div(node_count as u64 * slot_ms)
         };
-        let is_due = get_period(point).is_none() || get_period(point) != get_period(sent_point);
+        let is_due =
+            get_period(current_ms).is_none() || get_period(current_ms) != get_period(sent_ms);
         (is_due && self.get_max_ts() > point.history_ts).then(|| RangeSafePoints::clone(self))
     }
 

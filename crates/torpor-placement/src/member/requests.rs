@@ -108,13 +108,15 @@ impl Member {
         if report.version.stored.is_behind(version) {
             self.send_to_store(store, FromPlacement::ClusterVersion(version), false);
         }
-        let point = self.safe_points.get_gc_safe_point();
+        let (point, time_ms) =
+            (self.safe_points.get_gc_safe_point(), self.safe_points.get_time_ms());
         let reported = self.store_reports.record(&self.clock, store, report, &self.state.directory);
-        let sent_point = std::mem::replace(&mut reported.sent_gc_safe_point, point);
-        if sent_point != point {
+        let (sent_point, sent_ms) =
+            std::mem::replace(&mut reported.sent_safe_point, (point, time_ms));
+        if (sent_point, sent_ms) != (point, time_ms) {
             let node_count = self.state.directory.list_nodes(&self.config).count();
             let span_message = (self.safe_points.get_range_safe_points())
-                .select_for_store(store, node_count, sent_point, point)
+                .select_for_store(store, node_count, sent_ms, time_ms, point)
                 .map(FromPlacement::RangeSafePoints);
             let holding_feed =
                 FromPlacement::HoldingFeed(find_holding_feed(self.list_feeds(), point));

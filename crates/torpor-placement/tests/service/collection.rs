@@ -6,16 +6,24 @@ use torpor_placement::{MEMBER_IDS, Tuning};
 use torpor_proto::named_feed::{FeedDefinition, FeedRequest, FeedResponse, FeedUpdate};
 use torpor_proto::operator::{OperatorRequest, Setting};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
-use torpor_proto::{Error, Timestamp};
+use torpor_proto::{Error, KeyRange, Timestamp};
 
 use crate::mock_stores::MockCluster;
 use crate::timestamps::get_timestamp;
 
 /// The feed has a `max_hold` of 90 s.
 fn create_feed(mock: &mut MockCluster, start_ts: Timestamp) -> Result<PlacementResponse, Error> {
-    let request_ts = get_timestamp(&mut mock.cluster, MEMBER_IDS[0]);
     let max_hold = Some(Duration::from_secs(90));
-    let definition = FeedDefinition { max_hold, ..Default::default() }.into();
+    create_defined_feed(mock, FeedDefinition { max_hold, ..Default::default() }, start_ts)
+}
+
+fn create_defined_feed(
+    mock: &mut MockCluster,
+    definition: FeedDefinition,
+    start_ts: Timestamp,
+) -> Result<PlacementResponse, Error> {
+    let (request_ts, definition) =
+        (get_timestamp(&mut mock.cluster, MEMBER_IDS[0]), definition.into());
     let update = FeedUpdate::Create { request_ts, definition, start_ts, allows_existing: false };
     let request = FeedRequest::Update {
         name: "billing".into(),
@@ -155,5 +163,31 @@ fn retry_records_last_for_the_retry_window_across_a_clock_step_and_its_correctio
             let min_count = first_tries_ms.len().min(4);
             assert!((min_count..15).contains(&kept_count), "{kept_count} s at {offset_ms} ms");
         }
+    }
+}
+
+#[test]
+fn keys_outside_a_stalled_feed_are_collected_after_the_retry_window_is_raised() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    let start_ts = get_timestamp(&mut mock.cluster, MEMBER_IDS[0]);
+    let ranges = vec![KeyRange::new("a", "b")];
+    create_defined_feed(&mut mock, FeedDefinition { ranges, ..Default::default() }, start_ts)
+        .unwrap();
+    for setting in [
+        Setting::HistoryRetention(Duration::from_secs(2)),
+        Setting::RetryWindow(Duration::from_secs(7 * 24 * 3600)),
+    ] {
+        mock.send_operator_request(OperatorRequest::UpdateSettings(vec![setting])).unwrap();
+        for _ in 0..20 {
+            get_timestamp(&mut mock.cluster, MEMBER_IDS[0]);
+            mock.run_for_seconds(1);
+        }
+        let (now_ms, store) = (mock.cluster.get_true_unix_ms(), mock.get_store(4));
+        let age_ms = now_ms - store.range_safe_points.get_key_ts(b"c").physical_ms();
+        assert!((2000..8000).contains(&age_ms), "{age_ms} ms of history after {setting:?}");
+        assert!(
+            store.range_safe_points.get_key_ts(b"a").max(store.gc_safe_point.history_ts)
+                <= start_ts
+        );
     }
 }

@@ -12,6 +12,7 @@ use torpor_proto::placement::{
     BatchId, DiskSpace, FromPlacement, GcSafePoint, NodeAddresses, PlacementRequest,
     PlacementResponse, RegionReport, RegionStatistics, ReplicaLoad, StoreReport, ToPlacement,
 };
+use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::region::{
     MovePhase, Peer, RegionAction, RegionCommand, RegionDescriptor, ReplicaMove,
 };
@@ -57,6 +58,7 @@ pub struct MockStore {
     /// If set, the store reports the size of its replicas as its disk use.
     pub capacity_bytes: Option<u64>,
     pub gc_safe_point: GcSafePoint,
+    pub range_safe_points: RangeSafePoints,
     /// Each with the time from which it may be sent.
     queue: Vec<(MonotonicTime, RegionReport)>,
     batch: Option<(BatchId, MonotonicTime, Vec<RegionReport>)>,
@@ -351,7 +353,10 @@ impl MockCluster {
                 store.report.version.stored = store.report.version.stored.merge(version)
             }
             FromPlacement::AuditRequest => self.send_audit(to),
-            FromPlacement::RangeSafePoints(_) | FromPlacement::HoldingFeed(_) => {}
+            FromPlacement::HoldingFeed(_) => {}
+            FromPlacement::RangeSafePoints(points) => {
+                store.range_safe_points = store.range_safe_points.merge(&points)
+            }
             FromPlacement::GcSafePoint(point) => {
                 store.gc_safe_point = store.gc_safe_point.merge(point)
             }

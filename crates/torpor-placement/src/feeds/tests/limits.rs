@@ -38,12 +38,13 @@ fn replay_of_collections_visits_no_range() {
 fn many_stores_get_many_range_safe_points_in_turns() {
     let mut fixture = create_feeds_with_1000_ranges();
     fixture.collect_history(900);
-    let build_point = |round: u64| GcSafePoint { first_try_ms: round * 3000, ..Default::default() };
     let mut unserved_stores = Vec::from_iter((0..300).map(NodeId));
     for round in 0..130 {
-        let (points, sent_point) = (&fixture.state.range_safe_points, build_point(round));
+        let (points, sent_ms) = (&fixture.state.range_safe_points, round * 3000);
         let served_stores = Vec::from_iter((0..300).map(NodeId).filter(|store| {
-            points.select_for_store(*store, 300, sent_point, build_point(round + 1)).is_some()
+            points
+                .select_for_store(*store, 300, sent_ms, sent_ms + 3000, GcSafePoint::default())
+                .is_some()
         }));
         assert!(served_stores.len() <= 3, "{served_stores:?}");
         unserved_stores.retain(|store| !served_stores.contains(store));
