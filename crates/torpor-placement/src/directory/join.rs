@@ -203,7 +203,11 @@ impl Directory {
 
     /// A replica moves only within its zone, so a store in a new zone would stay empty.
     fn check_zone(&self, zone: &str) -> Result<(), Error> {
-        let zones = BTreeSet::from_iter(self.list_stores().map(|store| store.info.zone.as_str()));
+        let stores = self.list_stores().filter(|store| {
+            store.state != StoreState::Removed
+                || self.regions.totals.count_voters(store.info.id) > 0
+        });
+        let zones = BTreeSet::from_iter(stores.map(|store| store.info.zone.as_str()));
         if self.count_regions() == 0 || zones.contains(zone) {
             return Ok(());
         }

@@ -1,4 +1,5 @@
 use torpor_placement::{Counter, MEMBER_IDS, Tuning};
+use torpor_proto::operator::OperatorRequest;
 use torpor_proto::placement::{
     ClusterStatus, NodeAddresses, PlacementRequest, PlacementResponse, RegionCounts, StoreReport,
     ToPlacement, hash_split_keys,
@@ -104,6 +105,18 @@ fn join_is_idempotent_and_updates_addresses() {
     assert_refused(join_store(&mut cluster, 12, "", ""), "zone is empty");
     let nodes = cluster.get_node(MEMBER).member.as_ref().unwrap().get_topology().nodes;
     assert_eq!((nodes.len(), nodes[3].addresses.peer.as_str()), (5, "new:1"));
+}
+
+#[test]
+fn zone_of_a_store_that_was_removed_before_the_creation_admits_no_store() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    let store = join_store(&mut cluster, 10, "d", "").unwrap();
+    cluster
+        .send_request(MEMBER, PlacementRequest::Operate(OperatorRequest::Remove(store)))
+        .unwrap();
+    join_stores(&mut cluster, [1, 1, 1]);
+    create_regions(&mut cluster, &[]);
+    assert_refused(join_store(&mut cluster, 11, "d", ""), "not one of the cluster's zones");
 }
 
 #[test]
