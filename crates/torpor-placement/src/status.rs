@@ -287,6 +287,12 @@ impl<'a> Liveness<'a> {
         Some(StoreReport { silent_neighbors, ..reported.report })
     }
 
+    /// Includes the neighbors that are down or have just started.
+    pub fn list_silent_neighbors(self, store: NodeId) -> impl Iterator<Item = NodeId> {
+        let reported = self.reports.stores.get(&store).into_iter();
+        reported.flat_map(|it| it.report.silent_neighbors).flatten()
+    }
+
     /// A member has a report only while it is stopping, which holds just that health.
     pub fn get_status_report(self, node: NodeId) -> Option<StoreReport> {
         self.get_latest_report(node).or_else(|| {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use torpor_proto::NodeId;
+use torpor_proto::check::Health;
 
 use super::Context;
 use super::capacity::{Allocation, SpaceClass, allocate_zone};
@@ -13,8 +14,10 @@ use crate::directory::StoreState;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Condition {
     pub is_up: bool,
+    /// Up, with a disk and workers that do not hang, and not cut off from the majority of a region.
+    pub is_working: bool,
     pub is_healthy: bool,
-    /// Draining, removed, or down for longer than the timeout. Its replicas must move.
+    /// Draining, removed, or not working for longer than the timeout. Its replicas must move.
     pub is_leaving: bool,
     pub is_full: bool,
     pub is_slow: bool,
@@ -39,9 +42,9 @@ impl Condition {
 }
 
 struct Outage {
-    /// When this leader first found the store down.
-    noticed_at: RunningTime,
-    /// Since when this leader has heard other stores of the zone, but not this one. So neither a
+    /// Since when this leader has found the store down, if it is.
+    down_since: Option<RunningTime>,
+    /// Since when this leader has found other stores of the zone working, but not this one. So neither a
     /// failover, a pause, a partition nor the gradual return of a lost zone starts a rebuild early.
     counted_since: RunningTime,
 }
@@ -50,6 +53,8 @@ struct Outage {
 pub(super) struct StoreConditions {
     conditions: FxHashMap<NodeId, Condition>,
     outages: FxHashMap<NodeId, Outage>,
+    /// Both directions of each link on which one running store gets no answer from another.
+    broken_links: FxHashSet<(NodeId, NodeId)>,
 }
 
 impl StoreConditions {
@@ -58,29 +63,55 @@ impl StoreConditions {
     }
 
     pub fn get_down_duration(&self, store: NodeId, now: RunningTime) -> Duration {
-        self.outages.get(&store).map_or(Duration::ZERO, |outage| now - outage.noticed_at)
+        let down_since = self.outages.get(&store).and_then(|outage| outage.down_since);
+        down_since.map_or(Duration::ZERO, |time| now - time)
+    }
+
+    pub fn is_link_broken(&self, first: NodeId, second: NodeId) -> bool {
+        self.broken_links.contains(&(first, second))
+    }
+
+    pub fn list_working_stores(&self, stores: [NodeId; 3]) -> impl Iterator<Item = NodeId> {
+        stores.into_iter().filter(|store| self.get(*store).is_working)
+    }
+
+    /// Lists the other stores of the zone of `store` that can take one of its replicas.
+    pub fn list_repair_targets(
+        &self,
+        store: NodeId,
+        context: &Context,
+    ) -> impl Iterator<Item = NodeId> {
+        let zone = context.directory.find_node(store).map(|node| &node.info.zone);
+        let stores = context.directory.list_stores().filter(move |it| Some(&it.info.zone) == zone);
+        (stores.map(|it| it.info.id))
+            .filter(move |it| *it != store && self.get(*it).has_space_for(SpaceClass::Repair))
     }
 
     pub fn has_live_majority(&self, stores: [NodeId; 3]) -> bool {
         stores.into_iter().filter(|store| self.get(*store).is_up).count() >= 2
     }
 
-    /// Takes O(stores), and returns whether a condition has changed.
+    /// Takes O(stores), or O(copysets) while a link is broken. Returns whether a condition has changed.
     pub fn refresh(&mut self, context: &Context) -> bool {
         let Context { now, directory, liveness, .. } = *context;
-        let live_stores = directory.list_stores().filter(|store| liveness.is_up(store.info.id));
+        self.broken_links = find_broken_links(context);
+        let isolated_stores = self.find_isolated_stores(context);
+        let is_working = |store| is_running(store, context) && !isolated_stores.contains(&store);
+        let live_stores = directory.list_stores().filter(|store| is_working(store.info.id));
         let live_zones: FxHashSet<&str> = live_stores.map(|store| &store.info.zone[..]).collect();
         let mut zones = FxHashMap::<&str, Vec<_>>::default();
         for store in directory.list_stores() {
             let (id, is_up) = (store.info.id, liveness.is_up(store.info.id));
-            let has_timed_out = if is_up {
+            let is_working = is_working(id);
+            let has_timed_out = if is_working {
                 self.outages.remove(&id);
                 false
             } else {
                 let outage = self
                     .outages
                     .entry(id)
-                    .or_insert(Outage { noticed_at: now, counted_since: now });
+                    .or_insert(Outage { down_since: None, counted_since: now });
+                outage.down_since = (!is_up).then(|| outage.down_since.unwrap_or(now));
                 if !live_zones.contains(&store.info.zone[..]) {
                     outage.counted_since = now;
                 }
@@ -89,6 +120,7 @@ impl StoreConditions {
             let report = liveness.get_latest_report(id).unwrap_or_default();
             let condition = Condition {
                 is_up,
+                is_working,
                 is_healthy: liveness.get_healthy_duration(id).is_some(),
                 is_leaving: has_timed_out || store.state != StoreState::Active,
                 is_full: report.is_disk_full,
@@ -106,6 +138,39 @@ impl StoreConditions {
         }
         has_changed
     }
+
+    /// Returns the stores that reach neither of the other voters of a region, while those reach each other.
+    fn find_isolated_stores(&self, context: &Context) -> FxHashSet<NodeId> {
+        if self.broken_links.is_empty() {
+            return FxHashSet::default();
+        }
+        let copysets = context.directory.regions.totals.copysets.keys();
+        let rotations = copysets.flat_map(|&[a, b, c]| [[a, b, c], [b, c, a], [c, a, b]]);
+        let isolated = rotations.filter(|&[store, first, second]| {
+            self.is_link_broken(store, first)
+                && self.is_link_broken(store, second)
+                && !self.is_link_broken(first, second)
+        });
+        isolated.map(|[store, ..]| store).collect()
+    }
+}
+
+/// Returns whether `store` is up, and neither its disk nor a worker hangs.
+fn is_running(store: NodeId, context: &Context) -> bool {
+    let can_apply = |health: Health| health.can_follow() && health != Health::EngineStalled;
+    context.liveness.is_up(store)
+        && context.liveness.get_latest_report(store).is_some_and(|report| can_apply(report.health))
+}
+
+fn find_broken_links(context: &Context) -> FxHashSet<(NodeId, NodeId)> {
+    let stores = context.directory.list_stores().map(|store| store.info.id);
+    let links = stores.flat_map(|store| {
+        context.liveness.list_silent_neighbors(store).map(move |neighbor| (store, neighbor))
+    });
+    (links
+        .filter(|(store, neighbor)| is_running(*store, context) && is_running(*neighbor, context)))
+    .flat_map(|(store, neighbor)| [(store, neighbor), (neighbor, store)])
+    .collect()
 }
 
 /// `stores` are those of one zone.

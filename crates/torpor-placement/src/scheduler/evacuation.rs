@@ -1,4 +1,4 @@
-//! Moves the replicas off stores that are draining, removed, or down for longer than the timeout.
+//! Moves the replicas off stores that are draining, removed, or not working for longer than the timeout.
 
 use torpor_proto::NodeId;
 use torpor_proto::region::RegionAction;
@@ -6,6 +6,7 @@ use torpor_proto::region::RegionAction;
 use super::balance::{END_DEVIATION, ZoneMean};
 use super::capacity::SpaceClass;
 use super::pass::Pass;
+use super::stalls::Transfer;
 use super::view::StoreView;
 use crate::directory::{Copyset, StoreState};
 
@@ -17,20 +18,21 @@ impl Pass<'_, '_> {
         let mut sources: [Vec<(NodeId, Copyset)>; 2] = Default::default();
         for store in view.list_stores().filter(|store| view.get_store(*store).condition.is_leaving)
         {
-            let StoreView { condition, replica_count, move_count, .. } = *view.get_store(store);
+            let StoreView { condition, replica_count, .. } = *view.get_store(store);
             let record = self.context.directory.find_node(store);
-            if (replica_count, move_count) == (0, 0)
+            if replica_count == 0
+                && !view.get_store(store).has_moves()
                 && record.is_some_and(|it| it.state == StoreState::Removing)
             {
                 self.scheduler.emptied_store = Some(store);
                 self.scheduler.is_retry_needed = true;
             }
             for (copyset, _) in view.list_copysets(store) {
-                let live_count =
-                    copyset.iter().filter(|it| view.get_store(**it).condition.is_up).count();
-                // Replacing a live voter while another is down adds no redundancy.
-                let is_repair = live_count == 2 && !condition.is_up;
-                if live_count >= 2 {
+                let conditions = &self.scheduler.conditions;
+                // Replacing a working voter while another has failed adds no redundancy.
+                let is_repair =
+                    conditions.list_working_stores(*copyset).count() == 2 && !condition.is_working;
+                if conditions.has_live_majority(*copyset) {
                     sources[usize::from(!is_repair)].push((store, *copyset));
                 }
             }
@@ -61,8 +63,9 @@ impl Pass<'_, '_> {
         Some(())
     }
 
-    /// Prefers a store that gains no neighbor, and then one well below the mean. It takes none well
-    /// above the mean, so that no balancing has to follow.
+    /// Considers only the stores to which no move from `copyset` has stalled, or else those that have stalled
+    /// least recently. Among them it prefers one that gains no neighbor, and then one well below the mean. It
+    /// takes none well above the mean, so that no balancing has to follow.
     fn choose_target(&mut self, from: NodeId, copyset: Copyset, mean: ZoneMean) -> Option<NodeId> {
         self.spend_budget(self.view.get_zone(from).len());
         let (view, limit) = (&self.view, self.context.get_tuning().repair_limit);
@@ -70,6 +73,13 @@ impl Pass<'_, '_> {
             .get_zone(from)
             .iter()
             .filter(|it| view.get_store(**it).condition.has_space_for(SpaceClass::Repair));
+        let (scheduler, now) = (&self.scheduler, self.context.now);
+        let find_stall_time = |target: &NodeId| {
+            let transfer = Transfer { voters: copyset, target: *target };
+            scheduler.operations.stall_history.find_stall_time(transfer, &scheduler.conditions, now)
+        };
+        let oldest_stall_time = targets.clone().map(find_stall_time).min()?;
+        let targets = targets.filter(|target| find_stall_time(target) == oldest_stall_time);
         let loads = targets.map(|store| {
             let target = view.get_store(*store);
             let [count, bytes] = mean.get_deviations(target);

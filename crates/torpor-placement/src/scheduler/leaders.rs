@@ -67,7 +67,7 @@ impl Pass<'_, '_> {
         let view = &self.view;
         // Moves carry preferred leaders with them, and would undo this work.
         let is_filling = |id: NodeId| {
-            view.get_store(id).move_count > 0 && self.scheduler.replica_imbalances.has_store(id)
+            view.get_store(id).has_moves() && self.scheduler.replica_imbalances.has_store(id)
         };
         let mut routes = Vec::new();
         for &(copyset, totals) in view.list_copysets(store).filter(|it| view.is_in_service(it.0)) {

@@ -23,6 +23,7 @@ mod pass_timer;
 mod region_requests;
 mod request_order;
 mod retirement;
+mod stalls;
 mod stop_check;
 mod view;
 
@@ -313,6 +314,7 @@ impl Scheduler {
             self.cooldowns.retain(|_, end| now < *end);
             self.load_cooldowns.retain(|_, end| now < *end);
             self.hot_regions.remove_expired(now);
+            self.operations.stall_history.remove_expired(context);
             self.homes.remove_cold_regions(&self.hot_regions);
             self.stalled_stores.clear();
             self.is_pass_needed |= self.are_sizes_arriving;
@@ -327,6 +329,7 @@ impl Scheduler {
 
     /// A split that cannot start now is dropped, since its requester asks again.
     fn start_split(&mut self, region: &Region, key: &Key, context: &mut Context) {
+        self.operations.record_waiting_action(region.record.id, None);
         if *key > region.range.start
             && region.range.ends_after(key)
             && self.operations.is_available(region)

@@ -1,6 +1,5 @@
 //! An operator's requests about nodes and settings.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -12,9 +11,8 @@ use torpor_proto::placement::{NodeInfo, NodeRole};
 use torpor_proto::region::RegionAction;
 use torpor_proto::{Error, NodeId};
 
-use super::capacity::SpaceClass;
 use super::majority::describe_removal_loss;
-use super::operations::describe_stalled_moves;
+use super::stalls::describe_stalled_moves;
 use super::view::View;
 use super::{Context, Scheduler, make_response};
 use crate::directory::{DirectoryCommand, NodeRecord, Step, StoreState};
@@ -186,11 +184,7 @@ impl Scheduler {
     fn describe_evacuation_blocker(&self, store: &NodeRecord, context: &Context) -> Option<String> {
         let (id, zone, totals) =
             (store.info.id, &store.info.zone, &context.directory.regions.totals);
-        let has_target = context.directory.list_stores().any(|other| {
-            other.info.id != id
-                && other.info.zone == *zone
-                && self.conditions.get(other.info.id).has_space_for(SpaceClass::Repair)
-        });
+        let has_target = self.conditions.list_repair_targets(id, context).next().is_some();
         let voter_count = totals.count_regions(|it| it.contains(&id));
         if voter_count > 0 && !has_target {
             return Some(format!(
@@ -208,21 +202,21 @@ impl Scheduler {
         store: &NodeRecord,
         context: &Context,
     ) -> Progress {
-        let (id, mut targets, mut other_targets) =
-            (store.info.id, BTreeSet::new(), BTreeSet::new());
+        let (id, mut transfers, mut other_transfers) = (store.info.id, Vec::new(), Vec::new());
         let mut progress = count_replicas(id, context);
         for operation in self.operations.list_operations() {
             let Some(RegionAction::Move { from, to }) = operation.action else { continue };
-            if from == id { &mut targets } else { &mut other_targets }.insert(to);
+            if from == id { &mut transfers } else { &mut other_transfers }
+                .extend(operation.find_transfer());
             // The directory does not show this learner yet.
             progress.remaining_count +=
                 u64::from(to == id && operation.region.record.replica_move.is_none());
         }
         if progress.remaining_count > 0 {
             // The moves of other stores can occupy the targets, or go first.
-            let targets = if targets.is_empty() { other_targets } else { targets };
+            let transfers = if transfers.is_empty() { other_transfers } else { transfers };
             progress.blocker = (self.describe_evacuation_blocker(store, context))
-                .or_else(|| describe_stalled_moves(&targets, context));
+                .or_else(|| describe_stalled_moves(&transfers, &self.conditions, context));
         }
         progress
     }

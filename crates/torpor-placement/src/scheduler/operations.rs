@@ -1,12 +1,13 @@
 //! The operations in progress: at most one for each region, repeated until the directory shows a result.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_proto::region::{MovePhase, RegionAction, RegionCommand};
+use torpor_proto::region::{MovePhase, RegionAction, RegionCommand, ReplicaMove};
 use torpor_proto::{NodeId, RegionId};
 
 use super::conditions::StoreConditions;
+use super::stalls::{STALL_TIMEOUT, StallHistory, Transfer};
 use super::{COMMAND_LIFETIME, Context};
 use crate::clock::RunningTime;
 use crate::counters::Counter;
@@ -31,8 +32,13 @@ pub(super) struct Operation {
     /// A move keeps its action through all its phases. `None` for the source of a merge.
     pub action: Option<RegionAction>,
     started_at: RunningTime,
-    /// A move whose learner has not caught up by then is canceled, once its store receives no more data.
-    move_deadline: RunningTime,
+    /// Multiplies the timeouts of a move.
+    timeout_factor: u32,
+    /// When a move last advanced, or was not waiting for its learner.
+    advanced_at: RunningTime,
+    pub is_stalled: bool,
+    /// A split or an operator's request has found the region occupied by this operation.
+    is_awaited: bool,
     resend_at: RunningTime,
     is_canceled: bool,
 }
@@ -58,19 +64,73 @@ impl Operation {
         Some(RegionCommand { region: record.id, epoch: record.epoch, action })
     }
 
-    fn should_cancel(&self, conditions: &StoreConditions, context: &Context) -> bool {
-        let change = self.region.record.replica_move.as_deref();
-        change.filter(|change| change.phase == MovePhase::Learning).is_some_and(|change| {
-            let learner = conditions.get(change.to.store);
-            learner.is_leaving
-                || learner.is_full
-                || conditions.get_down_duration(change.to.store, context.now)
-                    >= LEARNER_DOWN_TIMEOUT
-                // The next move would begin the transfer again.
-                || (context.now >= self.move_deadline
-                    && !context.liveness.is_receiving_snapshot(change.to.store))
-        })
+    /// Returns `None` unless this is a move.
+    pub fn find_transfer(&self) -> Option<Transfer> {
+        let Some(RegionAction::Move { to, .. }) = self.action else { return None };
+        Some(Transfer { voters: self.region.record.get_stores(), target: to })
     }
+
+    fn find_learning_move(&self) -> Option<&ReplicaMove> {
+        self.region.record.replica_move.as_deref().filter(|it| it.phase == MovePhase::Learning)
+    }
+
+    fn check_progress(&mut self, conditions: &StoreConditions, context: &Context) {
+        let transfer = self.find_learning_move().and(self.find_transfer());
+        if transfer.is_none_or(|transfer| transfer.is_advancing(conditions, context)) {
+            self.advanced_at = context.now;
+        }
+        self.is_stalled = context.now >= self.advanced_at + STALL_TIMEOUT;
+    }
+
+    /// Returns why to cancel this move now.
+    fn find_cancel_cause(
+        &self,
+        conditions: &StoreConditions,
+        context: &Context,
+    ) -> Option<CancelCause> {
+        let (change, transfer) = self.find_learning_move().zip(self.find_transfer())?;
+        let (now, learner) = (context.now, conditions.get(transfer.target));
+        if learner.is_leaving
+            || learner.is_full
+            || conditions.get_down_duration(transfer.target, now) >= LEARNER_DOWN_TIMEOUT
+        {
+            return Some(CancelCause::UnusableTarget);
+        }
+        // Returns whether the replica on `store` must move, and has a target that this move has not tried.
+        let has_other_target = |store: NodeId| {
+            conditions.get(store).is_leaving
+                && conditions.list_repair_targets(store, context).any(|it| it != transfer.target)
+        };
+        let mut failed_voters =
+            transfer.voters.into_iter().filter(|it| !conditions.get(*it).is_working);
+        let is_repair =
+            |store| conditions.get(store).is_leaving && !conditions.get(store).is_working;
+        if !is_repair(change.from.store)
+            && now >= self.started_at + STALL_TIMEOUT
+            && failed_voters.any(has_other_target)
+        {
+            return Some(CancelCause::WaitingRepair);
+        }
+        let stall_factor =
+            if transfer.is_disconnected(conditions) { 1 } else { self.timeout_factor };
+        let delays_other_work = now >= self.advanced_at + STALL_TIMEOUT * stall_factor
+            && match is_repair(change.from.store) {
+                true => has_other_target(change.from.store),
+                false => self.is_awaited || transfer.voters.into_iter().any(has_other_target),
+            };
+        // The next move would begin the transfer again, so one that advances has no deadline.
+        let deadline = self.started_at + context.get_tuning().move_timeout * self.timeout_factor;
+        (delays_other_work || (now >= deadline && self.advanced_at < now))
+            .then_some(CancelCause::Timeout)
+    }
+}
+
+#[derive(PartialEq, Eq)]
+enum CancelCause {
+    UnusableTarget,
+    /// The region has two copies, and this move adds none.
+    WaitingRepair,
+    Timeout,
 }
 
 /// Returns the stores of the voters after `action`, the preferred leader first.
@@ -84,24 +144,6 @@ pub(super) fn apply_action(mut stores: [NodeId; 3], action: &RegionAction) -> [N
         }
         _ => stores,
     }
-}
-
-/// Says what the moves to `targets` wait for, unless one of those stores is receiving data. A transfer
-/// can take any time, so only its absence counts toward an operator's timeout.
-pub(super) fn describe_stalled_moves(
-    targets: &BTreeSet<NodeId>,
-    context: &Context,
-) -> Option<String> {
-    if targets.iter().any(|store| context.liveness.is_receiving_snapshot(*store)) {
-        return None;
-    }
-    Some(match targets.first() {
-        Some(store) => format!(
-            "store {store} receives no snapshot data; check its links to the other stores, and \
-             `torpor status`"
-        ),
-        None => "no move has started; check `torpor status`".into(),
-    })
 }
 
 /// The store that a command is for, and whether the other members pass it on too.
@@ -118,6 +160,7 @@ pub(super) struct Operations {
     /// How often each region's moves have timed out. Each time doubles the timeout of its next move,
     /// or a region whose snapshot takes longer would be moved and canceled forever.
     move_timeout_counts: BTreeMap<RegionId, u32>,
+    pub stall_history: StallHistory,
 }
 
 impl Operations {
@@ -139,6 +182,13 @@ impl Operations {
         !record.is_fragment
             && record.replica_move.is_none()
             && !self.operations.contains_key(&record.id)
+    }
+
+    /// Records that `action`, or else a split, waits for the operation of `region`.
+    pub fn record_waiting_action(&mut self, region: RegionId, action: Option<&RegionAction>) {
+        if let Some(operation) = self.operations.get_mut(&region) {
+            operation.is_awaited |= operation.action.as_ref() != action;
+        }
     }
 
     pub fn take_commands(&mut self) -> BTreeMap<CommandPath, Vec<RegionCommand>> {
@@ -224,11 +274,17 @@ impl Operations {
                 self.remove(id);
                 continue;
             }
-            if !operation.is_canceled && operation.should_cancel(conditions, context) {
+            operation.check_progress(conditions, context);
+            if let Some(transfer) = operation.find_transfer().filter(|_| operation.is_stalled) {
+                self.stall_history.record_stall(transfer, conditions, now);
+            }
+            if !operation.is_canceled
+                && let Some(cause) = operation.find_cancel_cause(conditions, context)
+            {
                 context.counters.add(Counter::MovesCanceled, 1);
                 failed_regions.push(id);
                 operation.is_canceled = true;
-                if now >= operation.move_deadline {
+                if cause == CancelCause::Timeout {
                     self.record_move_timeout(id);
                 }
             }
@@ -248,12 +304,14 @@ impl Operations {
     fn insert(&mut self, region: Region, action: Option<RegionAction>, context: &Context) {
         let (id, now) = (region.record.id, context.now);
         let timeout_count = self.move_timeout_counts.get(&id).copied().unwrap_or(0);
-        let move_deadline = now + context.get_tuning().move_timeout * (1 << timeout_count);
         let operation = Operation {
             region,
             action,
             started_at: now,
-            move_deadline,
+            timeout_factor: 1 << timeout_count,
+            advanced_at: now,
+            is_stalled: false,
+            is_awaited: false,
             resend_at: now,
             is_canceled: false,
         };

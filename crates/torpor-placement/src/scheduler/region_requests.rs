@@ -9,7 +9,8 @@ use torpor_proto::{Error, Key, KeyRange, NodeId};
 
 use super::merges::find_neighbors;
 use super::node_requests::find_store;
-use super::operations::describe_stalled_moves;
+use super::operations::Operation;
+use super::stalls::describe_stalled_moves;
 use super::{Context, Scheduler, make_response};
 use crate::directory::{DirectoryCommand, ManualMerge, Region, Step};
 
@@ -88,10 +89,10 @@ impl Scheduler {
         let id = region.record.id;
         let step_count =
             step_count.max(self.request_order.may_have_earlier_commands(context).into());
-        let blocker = match self.operations.find_operation(id).and_then(|it| it.action.as_ref()) {
+        let blocker = match self.operations.find_operation(id).and_then(Operation::find_transfer) {
             _ if step_count == 0 => None,
-            Some(RegionAction::Move { to, .. }) => describe_stalled_moves(&[*to].into(), context),
-            _ => Some(format!(
+            Some(transfer) => describe_stalled_moves(&[transfer], &self.conditions, context),
+            None => Some(format!(
                 "region {id} has not applied the change; check it with `torpor region`"
             )),
         };
@@ -198,6 +199,7 @@ impl Scheduler {
     ) -> Result<Step, Error> {
         self.check_majority(&region)?;
         self.start_cooldown(region.record.id, context.now + MANUAL_COOLDOWN);
+        self.operations.record_waiting_action(region.record.id, Some(&action));
         if self.operations.is_available(&region) {
             self.operations.start(&region, action, context);
         }

@@ -2,11 +2,11 @@
 
 use rustc_hash::FxHashMap;
 use torpor_proto::NodeId;
-use torpor_proto::region::RegionAction;
 
 use super::conditions::{Condition, StoreConditions};
 use super::hot_regions::{HotRegion, HotRegions, Load};
 use super::operations::Operations;
+use super::stalls::Transfer;
 use crate::config::MoveLimit;
 use crate::directory::{Copyset, CopysetTotals, Directory, Region, to_copyset};
 
@@ -25,9 +25,28 @@ pub(super) struct StoreView {
     copyset_indexes: Vec<usize>,
     /// Each with the number of nonempty copysets that it shares with this store.
     neighbors: Vec<(NodeId, u32)>,
-    /// The moves in progress that this store takes part in.
-    pub move_count: u32,
-    move_bytes: u64,
+    /// The moves in progress that this store takes part in, without the stalled ones.
+    moves: MoveTotals,
+    /// Only those to this store. They transfer nothing, so they limit only the further moves to it.
+    stalled_moves: MoveTotals,
+}
+
+#[derive(Clone, Copy, Default)]
+struct MoveTotals {
+    count: u32,
+    size_bytes: u64,
+}
+
+impl MoveTotals {
+    fn add_region(&mut self, region: &Region) {
+        self.count += 1;
+        self.size_bytes += u64::from(region.record.size_bytes);
+    }
+
+    fn is_below_limit(self, other: Self, limit: MoveLimit) -> bool {
+        self.count + other.count < limit.move_count
+            && self.size_bytes + other.size_bytes < limit.size_bytes
+    }
 }
 
 impl StoreView {
@@ -40,7 +59,11 @@ impl StoreView {
     }
 
     pub fn is_below_limit(&self, limit: MoveLimit) -> bool {
-        self.move_count < limit.move_count && self.move_bytes < limit.size_bytes
+        self.moves.is_below_limit(self.stalled_moves, limit)
+    }
+
+    pub fn has_moves(&self) -> bool {
+        self.moves.count + self.stalled_moves.count > 0
     }
 }
 
@@ -68,8 +91,12 @@ impl View {
         let mut view = Self::from_directory(directory, conditions);
         for operation in operations.list_operations() {
             view.relocate_region(&operation.region, operation.get_final_stores());
-            if let Some(RegionAction::Move { to, .. }) = operation.action {
-                view.add_move(&operation.region, to);
+            match operation.find_transfer() {
+                Some(Transfer { target, .. }) if operation.is_stalled => {
+                    view.get_store_mut(target).stalled_moves.add_region(&operation.region)
+                }
+                Some(Transfer { target, .. }) => view.add_move(&operation.region, target),
+                None => {}
             }
         }
         for (id, hot_region) in hot_regions.list_regions() {
@@ -132,7 +159,9 @@ impl View {
     /// Returns whether the stores of `copyset` can take part in another move.
     pub fn can_send(&self, copyset: Copyset, limit: MoveLimit) -> bool {
         let mut stores = copyset.iter().map(|store| self.get_store(*store));
-        stores.all(|store| !store.condition.is_up || store.is_below_limit(limit))
+        stores.all(|store| {
+            !store.condition.is_working || store.moves.is_below_limit(MoveTotals::default(), limit)
+        })
     }
 
     /// Returns the cost of the sessions that `to` needs to replace `from` in `copyset`. Each new one
@@ -151,9 +180,7 @@ impl View {
     pub fn add_move(&mut self, region: &Region, to: NodeId) {
         let stores = region.record.get_stores();
         for store in stores.into_iter().filter(|store| *store != to).chain([to]) {
-            let store = self.get_store_mut(store);
-            store.move_count += 1;
-            store.move_bytes += u64::from(region.record.size_bytes);
+            self.get_store_mut(store).moves.add_region(region);
         }
     }
 

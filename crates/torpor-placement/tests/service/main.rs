@@ -20,6 +20,7 @@ mod report_flood;
 mod request_order;
 mod reshaping;
 mod slow_members;
+mod stalled_moves;
 mod status;
 mod timestamps;
 mod uncertified_entries;

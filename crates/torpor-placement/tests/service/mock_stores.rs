@@ -55,6 +55,8 @@ pub struct MockStore {
     pub is_down: bool,
     pub report: StoreReport,
     pub missing_voter_count: u64,
+    /// Its learners never catch up, and no report shows why.
+    pub ignores_snapshots: bool,
     /// If set, the store reports the size of its replicas as its disk use.
     pub capacity_bytes: Option<u64>,
     pub gc_safe_point: GcSafePoint,
@@ -75,6 +77,8 @@ pub struct MockCluster {
     pub moved_replica_count: u64,
     pub moved_bytes: u64,
     pub changed_at: MonotonicTime,
+    /// The pairs of stores that do not reach each other.
+    pub cut_links: BTreeSet<(NodeId, NodeId)>,
     /// The regions with a move, and when its phase can end.
     pub moves: BTreeMap<RegionId, MonotonicTime>,
     split_commands: BTreeMap<RegionId, RegionCommand>,
@@ -94,6 +98,7 @@ impl MockCluster {
             moved_replica_count: 0,
             moved_bytes: 0,
             changed_at: MonotonicTime(0),
+            cut_links: BTreeSet::new(),
             moves: BTreeMap::new(),
             split_commands: BTreeMap::new(),
             tick_count: 0,
@@ -166,6 +171,11 @@ impl MockCluster {
 
     pub fn get_store(&mut self, id: u32) -> &mut MockStore {
         self.stores.get_mut(&NodeId(id)).unwrap()
+    }
+
+    pub fn cut_store(&mut self, store: u32, others: &[u32]) {
+        let links = others.iter().flat_map(|other| [(store, *other), (*other, store)]);
+        self.cut_links.extend(links.map(|(from, to)| (NodeId(from), NodeId(to))));
     }
 
     pub fn find_region(&self, key: &[u8]) -> &MockRegion {
@@ -310,6 +320,16 @@ impl MockCluster {
                 let voters = self.regions.values().flat_map(|it| &it.descriptor.voters);
                 store.report.voter_count = voters.filter(|voter| voter.store == id).count() as u64
                     - store.missing_voter_count;
+                let cut_stores =
+                    self.cut_links.iter().filter(|link| link.0 == id).map(|link| link.1);
+                let mut silent_neighbors = cut_stores.filter(|other| {
+                    let mut descriptors = self.regions.values().map(|it| &it.descriptor);
+                    descriptors.any(|it| {
+                        it.voters.iter().any(|voter| voter.store == id)
+                            && it.find_peer(*other).is_some()
+                    })
+                });
+                store.report.silent_neighbors = std::array::from_fn(|_| silent_neighbors.next());
                 if let Some(capacity_bytes) = store.capacity_bytes {
                     let regions =
                         self.regions.values().filter(|it| it.descriptor.find_peer(id).is_some());
@@ -477,11 +497,12 @@ impl MockCluster {
 
     fn continue_move(&mut self, id: RegionId) {
         let mut descriptor = self.regions[&id].descriptor.clone();
-        let has_leader = self.find_leader(&descriptor).is_some();
+        let Some(leader) = self.find_leader(&descriptor) else { return };
         let change = descriptor.replica_move.as_mut().unwrap();
+        let target = &self.stores[&change.to.store];
+        let is_cut = self.cut_links.contains(&(leader.store, change.to.store));
         match change.phase {
-            _ if !has_leader => return,
-            MovePhase::Learning if self.stores[&change.to.store].is_down => return,
+            MovePhase::Learning if target.is_down || target.ignores_snapshots || is_cut => return,
             MovePhase::Learning => change.phase = MovePhase::Joint,
             MovePhase::Joint => {
                 change.phase = MovePhase::Leaving;
@@ -546,9 +567,13 @@ impl MockCluster {
         }
     }
 
-    /// Returns the first live voter, if a majority is live.
+    /// Returns the first live voter that reaches another.
     fn find_leader(&self, descriptor: &RegionDescriptor) -> Option<Peer> {
-        let mut live_voters = descriptor.voters.iter().filter(|it| !self.stores[&it.store].is_down);
-        live_voters.next().copied().filter(|_| live_voters.next().is_some())
+        let live_voters =
+            descriptor.voters.iter().copied().filter(|it| !self.stores[&it.store].is_down);
+        live_voters.clone().find(|leader| {
+            (live_voters.clone())
+                .any(|it| it != *leader && !self.cut_links.contains(&(leader.store, it.store)))
+        })
     }
 }
