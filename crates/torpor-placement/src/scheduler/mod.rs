@@ -217,6 +217,8 @@ impl Scheduler {
     pub fn run_due_work(&mut self, context: &mut Context) {
         let now = context.now;
         if context.directory.count_regions() == 0 {
+            // A needed pass would keep the deadline in the past.
+            self.is_retry_needed |= mem::take(&mut self.is_pass_needed);
             return;
         }
         if now >= self.next_tick_at {
