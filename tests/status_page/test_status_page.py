@@ -152,3 +152,29 @@ def test_unconfirmed_data_is_dimmed_when_it_is_old_and_keys_keep_their_spaces(cl
     assert page.locator("#verdict").inner_text() == "Unconfirmed"
     assert page.locator("#contended-keys code").inner_text() == "a   b"
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_long_feed_name_hides_no_column(cluster, page):
+    cluster.run_command("feed", "create", "w" * 64)
+    page.set_viewport_size({"width": 1280, "height": 1600})
+    page.goto(cluster.get_url("store-1"))
+    expect(page.locator("#feeds")).to_contain_text("active")
+    assert page.locator("#feeds").evaluate("table => table.offsetWidth < table.parentElement.clientWidth")
+
+
+def test_details_of_a_cell_follow_its_state(cluster, page):
+    hot_counts = [1]
+
+    def set_hot_count(route):
+        document = route.fetch().json()
+        for cell in document["key_map"]["cells"]:
+            cell["hot"] = hot_counts[-1]
+        route.fulfill(json=document)
+
+    page.route("**/status.json", set_hot_count)
+    page.goto(cluster.get_url("store-1"))
+    page.locator("#key-map div").nth(1).hover()
+    expect(page.locator("#cell-details")).to_contain_text("hot: 1")
+    hot_counts.append(0)
+    expect(page.locator("#cell-details")).to_contain_text("hot: 0")
+    page.unroute_all(behavior="ignoreErrors")

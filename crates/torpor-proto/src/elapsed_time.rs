@@ -144,6 +144,8 @@ pub struct OutageObserver {
     /// The highest timestamp, and when it was first observed.
     newest: Option<(Timestamp, MonotonicTime)>,
     outage: Option<Outage>,
+    /// The first observation, or the first after the latest outage.
+    resumption_time: MonotonicTime,
 }
 
 #[derive(Clone, Copy)]
@@ -157,12 +159,21 @@ impl OutageObserver {
     /// The cluster's time must have reached `ts`.
     pub fn observe_timestamp(&mut self, now: MonotonicTime, ts: Timestamp) {
         self.outage.take_if(|it| now - it.start_time > it.duration + OUTAGE_REPORT_DURATION);
+        if self.newest.is_none_or(|(_, time)| now - time >= MIN_OUTAGE_DURATION) {
+            self.resumption_time = now;
+        }
         if self.newest.is_none_or(|(newest_ts, _)| newest_ts < ts)
             && let Some((last_ts, start_time)) = self.newest.replace((ts, now))
             && now - start_time >= self.outage.map_or(MIN_OUTAGE_DURATION, |it| it.duration)
         {
             self.outage = Some(Outage { last_ts, start_time, duration: now - start_time });
         }
+    }
+
+    /// Returns whether the cluster's time advances, and has had the time to catch up after an outage.
+    pub fn is_time_steady(&self, now: MonotonicTime) -> bool {
+        self.newest.is_some_and(|(_, time)| now - time < MIN_OUTAGE_DURATION)
+            && now - self.resumption_time >= MIN_OUTAGE_DURATION
     }
 
     /// Returns the last timestamp before the longest recent outage.

@@ -11,7 +11,7 @@ use crate::{Key, RegionId};
 
 /// The requests of this much recent time count.
 pub const TRAFFIC_WINDOW: Duration = Duration::from_secs(10);
-/// The most entries for reads, and for writes, in a store's answer.
+/// The most keys or regions for reads, and for writes, in a store's answer.
 pub const MAX_TRAFFIC_ENTRIES: usize = 200;
 
 #[derive(

@@ -276,6 +276,7 @@ impl Member {
             .chain([(self.config.id, self.clock.unix_ms)])
             // Without a leader, timestamps do not advance. A stalled member applies no new bound.
             .filter(|_| !liveness.is_log_stalled(self.config.id))
+            .filter(|_| self.outage_observer.is_time_steady(self.clock.monotonic))
             .filter(|_| self.get_leader().is_some() && current_ts != Timestamp::ZERO);
         let get_offset_ms =
             |unix_ms: u64| unix_ms.wrapping_sub(current_ts.physical_ms()).cast_signed();

@@ -66,6 +66,32 @@ fn member_with_a_hung_disk_is_stalled_and_blames_no_clock() {
 }
 
 #[test]
+fn outage_blames_no_clock_but_a_wrong_clock_is_reported_after_it() {
+    let mut mock = start_cluster();
+    let [first, second, third] = mock.cluster.get_roles();
+    [first, second].into_iter().for_each(|member| mock.cluster.pause_member(member));
+    mock.cluster.run_for_ms(20_000);
+    [first, second].into_iter().for_each(|member| mock.cluster.resume_member(member));
+    let find_max_offset_ms = |mock: &mut MockCluster| {
+        let statuses =
+            MEMBER_IDS.map(|id| mock.cluster.get_node(id).member.as_ref().unwrap().get_status());
+        statuses
+            .into_iter()
+            .flat_map(|it| it.clock_offsets_ms)
+            .map(|(_, offset_ms)| offset_ms.abs())
+            .max()
+    };
+    for elapsed_ms in 0..5000 {
+        let offset_ms = find_max_offset_ms(&mut mock);
+        assert!(offset_ms < Some(1000), "{offset_ms:?} after {elapsed_ms} ms");
+        mock.cluster.run_for_ms(1);
+    }
+    mock.cluster.get_node(third).clock_offset_ms = 60_000;
+    mock.cluster.run_for_ms(200);
+    assert!(find_max_offset_ms(&mut mock) > Some(59_000));
+}
+
+#[test]
 fn transfers_are_not_counted_as_leaderless_but_a_lost_leader_is() {
     let mut mock = start_cluster();
     for _ in 0..200 {

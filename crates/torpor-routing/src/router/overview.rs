@@ -41,7 +41,7 @@ pub struct ClusterOverview {
 pub struct Contention {
     /// The most contended first.
     pub keys: Vec<ContendedKey>,
-    /// A store that has reported conflicts did not answer, so its keys are missing.
+    /// No store is up, or one that has reported conflicts did not answer, so its keys are missing.
     pub is_incomplete: bool,
 }
 
@@ -151,7 +151,9 @@ impl<N: Network> Router<N> {
             }
         });
         let answers = join_all(calls).await;
-        let is_incomplete = answers.contains(&None);
+        let has_live_store =
+            status.nodes.iter().any(|node| node.is_up && node.info.role == NodeRole::Store);
+        let is_incomplete = answers.contains(&None) || !has_live_store;
         Contention {
             keys: rank_contended_keys(answers.into_iter().flatten().flatten()),
             is_incomplete,

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 use torpor_proto::named_feed::{NamedFeed, is_hold_name};
+use torpor_proto::operator::{NodeState, NodeSummary};
 use torpor_proto::placement::NodeStatus;
 use torpor_proto::traffic::{Subject, TrafficEntry};
 use torpor_proto::{Error, KeyRange};
@@ -9,8 +10,21 @@ use torpor_routing::{ClusterOverview, MAX_FEED_LAG_MS, Traffic};
 
 const MAX_SHOWN_KEY_BYTES: usize = 96;
 
+/// Also escapes Unicode's `Bidi_Control` characters, with which a browser would reorder the key.
 pub fn describe_key(key: &[u8]) -> String {
-    let shown = torpor_proto::keys::escape_bytes(&key[..key.len().min(MAX_SHOWN_KEY_BYTES)]);
+    let mut shown = String::new();
+    for character in
+        torpor_proto::keys::escape_bytes(&key[..key.len().min(MAX_SHOWN_KEY_BYTES)]).chars()
+    {
+        match character {
+            '\u{61c}'
+            | '\u{200e}'
+            | '\u{200f}'
+            | '\u{202a}'..='\u{202e}'
+            | '\u{2066}'..='\u{2069}' => shown.extend(character.escape_unicode()),
+            _ => shown.push(character),
+        }
+    }
     if key.len() > MAX_SHOWN_KEY_BYTES { shown + "…" } else { shown }
 }
 
@@ -18,7 +32,8 @@ fn describe_range(range: &KeyRange) -> Value {
     json!({ "start": describe_key(&range.start), "end": describe_key(&range.end) })
 }
 
-pub fn describe_cluster(overview: &ClusterOverview) -> Value {
+/// `summaries` is ascending by ID, and empty if the placement leader has not answered.
+pub fn describe_cluster(overview: &ClusterOverview, summaries: &[NodeSummary]) -> Value {
     let status = &overview.status;
     let blocking_region = overview.blocking_region.as_ref().map(|region| {
         json!({
@@ -41,18 +56,25 @@ pub fn describe_cluster(overview: &ClusterOverview) -> Value {
         "placement_leader": status.placement_leader.map(|leader| leader.0),
         "regions": status.regions,
         "blocking_region": blocking_region,
-        "nodes": Vec::from_iter(status.nodes.iter().map(describe_node)),
+        "nodes": Vec::from_iter(status.nodes.iter().map(|node| describe_node(node, summaries))),
     })
 }
 
-fn describe_node(node: &NodeStatus) -> Value {
+fn describe_node(node: &NodeStatus, summaries: &[NodeSummary]) -> Value {
+    let index = summaries.binary_search_by_key(&node.info.id, |summary| summary.info.id);
+    let state = match (node.describe_state(), index.map(|index| summaries[index].state)) {
+        (state, Ok(membership)) if state == "up" && membership != NodeState::Active => {
+            membership.to_string()
+        }
+        (state, _) => state,
+    };
     let report = node.report.unwrap_or_default();
     json!({
         "id": node.info.id.0,
         "role": node.info.role.to_string(),
         "zone": node.info.zone,
         "address": node.info.addresses.client,
-        "state": node.describe_state(),
+        "state": state,
         "replicas": report.replica_count,
         "leaders": report.leader_count,
         "awake": report.awake_replica_count,
@@ -88,4 +110,14 @@ pub fn describe_traffic(traffic: &Result<Traffic, Error>) -> Value {
         "entries": Vec::from_iter(entries.map(describe_entry)),
         "is_complete": traffic.as_ref().is_ok_and(|it| it.silent_stores.is_empty()),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn key_cannot_change_the_direction_of_its_text() {
+        assert_eq!(describe_key("é\u{202e}abc\u{2067}".as_bytes()), r"é\u{202e}abc\u{2067}");
+    }
 }

@@ -1,55 +1,103 @@
 //! The map of the key space: a bounded number of cells, each a span of consecutive regions.
 
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use serde::Serialize;
 use serde_json::{Value, json};
 use torpor_proto::inspection::{AwakeLeader, RegionSpan};
+use torpor_proto::traffic::{Subject, TrafficEntry};
+use torpor_proto::{Key, RegionId};
 
 use super::document::describe_key;
 
-/// A region with this many log entries per second is hot.
-const HOT_ENTRY_RATE: f64 = 10.0;
+/// A region with this many requests or log entries per second is hot.
+const HOT_RATE: f64 = 10.0;
 const LISTED_REGION_COUNT: usize = 8;
 
 #[derive(Debug, Default, Serialize)]
 struct Cell {
     start: String,
     regions: u64,
-    /// Includes the hot regions.
     awake: u64,
+    /// A region that is only read is hot without being awake.
     hot: u64,
 }
 
-/// `leaders` holds each awake region's log entries per second, if that is known.
+#[derive(Default)]
+struct BusyRegion {
+    /// The start key of an awake region, or else a requested one.
+    key: Key,
+    is_awake: bool,
+    request_rate: f64,
+    /// `None` if the region has just woken.
+    entry_rate: Option<f64>,
+}
+
+impl BusyRegion {
+    fn get_rate(&self) -> f64 {
+        self.request_rate.max(self.entry_rate.unwrap_or(0.0))
+    }
+}
+
+fn merge_regions(
+    leaders: Vec<(AwakeLeader, Option<f64>)>,
+    traffic: &[TrafficEntry],
+) -> Vec<(RegionId, BusyRegion)> {
+    let mut regions = BTreeMap::from_iter(leaders.into_iter().map(|(leader, entry_rate)| {
+        (
+            leader.region,
+            BusyRegion { key: leader.start_key, is_awake: true, request_rate: 0.0, entry_rate },
+        )
+    }));
+    for entry in traffic {
+        if let Subject::Region(id) = entry.subject {
+            let hibernated = BusyRegion {
+                key: entry.example_key.clone(),
+                entry_rate: Some(0.0),
+                ..BusyRegion::default()
+            };
+            regions.entry(id).or_insert(hibernated).request_rate += entry.get_rate();
+        }
+    }
+    regions.into_iter().collect()
+}
+
+/// `leaders` holds each awake region's log entries per second, if that is known. `traffic` is by region.
 pub fn describe_key_map(
     spans: &[RegionSpan],
-    mut leaders: Vec<(AwakeLeader, Option<f64>)>,
+    leaders: Vec<(AwakeLeader, Option<f64>)>,
+    traffic: &[TrafficEntry],
 ) -> Value {
     let mut cells = Vec::from_iter(spans.iter().map(|span| Cell {
         start: describe_key(&span.start_key),
         regions: span.region_count,
         ..Cell::default()
     }));
-    for (leader, rate) in &leaders {
-        let end = spans.partition_point(|span| span.start_key <= leader.start_key);
+    let mut regions = merge_regions(leaders, traffic);
+    for (_, region) in &regions {
+        let end = spans.partition_point(|span| span.start_key <= region.key);
         if let Some(cell) = cells[..end].last_mut() {
-            cell.awake += 1;
-            cell.hot += u64::from(*rate >= Some(HOT_ENTRY_RATE));
+            cell.awake += u64::from(region.is_awake);
+            cell.hot += u64::from(region.get_rate() >= HOT_RATE);
         }
     }
-    leaders.sort_by_key(|(leader, rate)| {
-        (Reverse(rate.map(|rate| rate.ceil() as u64)), leader.region)
+    regions.sort_by(|(_, left), (_, right)| {
+        right.get_rate().ceil().total_cmp(&left.get_rate().ceil())
     });
-    let busiest = leaders.iter().take(LISTED_REGION_COUNT).map(|(leader, rate)| {
-        json!({ "region": leader.region.0, "start": describe_key(&leader.start_key), "entries_per_s": rate })
+    let busiest = regions.iter().take(LISTED_REGION_COUNT).map(|(id, region)| {
+        json!({
+            "region": id.0,
+            "key": describe_key(&region.key),
+            "requests_per_s": region.request_rate,
+            "entries_per_s": region.entry_rate,
+        })
     });
-    json!({ "cells": cells, "busiest": Vec::from_iter(busiest), "hot_entries_per_s": HOT_ENTRY_RATE })
+    json!({ "cells": cells, "busiest": Vec::from_iter(busiest), "hot_rate": HOT_RATE })
 }
 
 #[cfg(test)]
 mod tests {
-    use torpor_proto::{LogIndex, RegionId};
+    use torpor_proto::LogIndex;
 
     use super::*;
 
@@ -60,12 +108,29 @@ mod tests {
             let (region, applied_index) = (RegionId(id), LogIndex(1));
             (AwakeLeader { region, start_key: key.into(), applied_index }, Some(rate))
         });
-        let key_map = describe_key_map(&spans, leaders.into());
+        let key_map = describe_key_map(&spans, leaders.into(), &[]);
         let expected = json!([
             { "start": "", "regions": 5, "awake": 1, "hot": 0 },
             { "start": "m", "regions": 5, "awake": 2, "hot": 1 },
         ]);
         assert_eq!(key_map["cells"], expected);
         assert_eq!(key_map["busiest"][0]["region"], 2);
+    }
+
+    #[test]
+    fn region_that_is_only_read_is_hot_and_can_be_the_busiest() {
+        let spans = ["", "m"].map(|key| RegionSpan { start_key: key.into(), region_count: 5 });
+        let leader =
+            AwakeLeader { region: RegionId(1), start_key: "".into(), applied_index: LogIndex(1) };
+        let (subject, example_key) = (Subject::Region(RegionId(7)), "read".into());
+        let reads = TrafficEntry { is_write: false, subject, example_key, request_count: 70_000 };
+        let key_map = describe_key_map(&spans, vec![(leader, Some(50.0))], &[reads]);
+        assert_eq!(
+            key_map["cells"][1],
+            json!({ "start": "m", "regions": 5, "awake": 0, "hot": 1 })
+        );
+        let expected =
+            json!({ "region": 7, "key": "read", "requests_per_s": 7000.0, "entries_per_s": 0.0 });
+        assert_eq!(key_map["busiest"][0], expected);
     }
 }

@@ -15,10 +15,11 @@ use axum::http::{HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
-use futures::future::{join_all, join4};
+use futures::future::{join_all, join5};
 use tokio::sync::Mutex;
 use torpor_proto::inspection::{Inspection, RegionSpan};
 use torpor_proto::limits::MAX_RESOLVED_LAG_MS;
+use torpor_proto::operator::{OperatorRequest, OperatorResponse};
 use torpor_proto::placement::{
     ClusterStatus, NodeRole, NodeStatus, PlacementRequest, PlacementResponse,
 };
@@ -35,6 +36,8 @@ const CACHE_DURATION: Duration = Duration::from_millis(800);
 const OVERVIEW_TIMEOUT: Duration = Duration::from_secs(3);
 const DETAIL_TIMEOUT: Duration = Duration::from_millis(700);
 const BUSIEST_COUNT: usize = 5;
+/// The most regions that are hot by their reads, and by their writes.
+const MAX_HOT_REGIONS: usize = 4096;
 /// Even if a key did become markup, it could neither run a script nor load anything.
 const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -106,17 +109,31 @@ impl PageState {
         router.merge_topology(&topology);
         let overview = router.get_overview(OVERVIEW_TIMEOUT).await?;
         let collect_busiest =
-            |grouping| collect_traffic(router, grouping, BUSIEST_COUNT, DETAIL_TIMEOUT / 2);
-        let (activities, spans, feeds, traffic) = join4(
+            |(grouping, limit)| collect_traffic(router, grouping, limit, DETAIL_TIMEOUT / 2);
+        let groupings = [
+            (Grouping::Key, BUSIEST_COUNT),
+            (Grouping::Client, BUSIEST_COUNT),
+            (Grouping::Region, MAX_HOT_REGIONS),
+        ];
+        let (activities, spans, feeds, traffic, node_list) = join5(
             collect_activities(router, &overview.status),
             router.call_placement(PlacementRequest::GetRegionSpans, DETAIL_TIMEOUT),
             router.list_feeds(DETAIL_TIMEOUT),
-            join_all([Grouping::Key, Grouping::Client].map(collect_busiest)),
+            join_all(groupings.map(collect_busiest)),
+            router.call_placement(
+                PlacementRequest::Operate(OperatorRequest::ListNodes),
+                DETAIL_TIMEOUT,
+            ),
         )
         .await;
         if let Ok(PlacementResponse::RegionSpans(spans)) = spans {
             self.spans = spans;
         }
+        let summaries = match node_list {
+            Ok(PlacementResponse::Operator(OperatorResponse::Nodes(list))) => list.nodes,
+            _ => Vec::new(),
+        };
+        let region_traffic = traffic[2].as_ref().map_or(&[][..], |traffic| &traffic.entries);
         let live_stores = overview.status.nodes.iter().filter(|it| is_live_store(it));
         let silent_store_count = live_stores.count() - activities.len();
         let cluster_ms = clock::get_cluster_ms();
@@ -130,9 +147,9 @@ impl PageState {
             "max_lag_ms": MAX_RESOLVED_LAG_MS,
             "silent_stores": silent_store_count,
             "served_by": node.membership.node.0,
-            "cluster": document::describe_cluster(&overview),
+            "cluster": document::describe_cluster(&overview, &summaries),
             "history": self.history.list_samples(),
-            "key_map": key_map::describe_key_map(&self.spans, leaders),
+            "key_map": key_map::describe_key_map(&self.spans, leaders, region_traffic),
             "feeds": feeds,
             "busiest_keys": document::describe_traffic(&traffic[0]),
             "busiest_clients": document::describe_traffic(&traffic[1]),

@@ -13,7 +13,6 @@ use torpor_proto::inventory::Inventory;
 use torpor_proto::limits::{MAX_RESOLVED_LAG_MS, check_limit};
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{Reply, Response};
-use torpor_proto::traffic::{MAX_TRAFFIC_ENTRIES, rank_traffic};
 use torpor_proto::{Error, NodeId};
 use torpor_store::{Counter, Worker};
 
@@ -115,7 +114,8 @@ impl Store {
                 let (now, workers) = (crate::clock::get_time(), self.workers.iter());
                 let entries = workers
                     .flat_map(|it| it.traffic.list_entries(now, grouping, self.config.store));
-                Response::Traffic(rank_traffic(entries, MAX_TRAFFIC_ENTRIES))
+                let names = &self.process.client_names;
+                Response::Traffic(names.summarize_traffic(entries, grouping, self.config.store))
             }
             Inspection::NameClients(ids) => Response::ClientNames(
                 ids.into_iter().map(|id| self.process.client_names.get_name(id)).collect(),

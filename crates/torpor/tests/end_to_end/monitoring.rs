@@ -102,6 +102,37 @@ async fn each_kind_of_request_is_measured() {
 }
 
 #[tokio::test]
+async fn page_shows_a_region_that_is_only_read_and_a_drain() {
+    let cluster = TestCluster::start().await;
+    let store = cluster.add_store("zone-a").await;
+    cluster.run(&format!("node drain {store}")).await.assert_success();
+    let client = cluster.connect().await;
+    wait_until("the page shows the reads and the drain", async || {
+        for _ in 0..100 {
+            client.get("b/read").await.unwrap();
+        }
+        let document = fetch_document(&cluster, "placement-1").await;
+        let mut nodes = document["cluster"]["nodes"].as_array().into_iter().flatten();
+        document["key_map"]["busiest"][0]["key"] == "b/read"
+            && nodes.any(|node| node["id"] == store && node["state"] == "draining")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn page_knows_no_conflicts_without_a_store() {
+    let cluster = TestCluster::start().await;
+    for name in ["store-1", "store-2", "store-3"] {
+        cluster.local.kill_node(name).await.unwrap();
+    }
+    wait_until("the conflicts are unknown", async || {
+        fetch_document(&cluster, "placement-1").await["cluster"]["contended_keys_incomplete"]
+            == true
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn contended_key_is_listed_by_status_and_the_page() {
     let cluster = TestCluster::start().await;
     wait_until("every view names the key", async || {

@@ -102,7 +102,9 @@ function drawPlot(name, { history, time_ms: nowMs }, formatValue, seriesList) {
   getElement(`${name}-figures`).replaceChildren(...figures);
 }
 
-function drawKeyMap({ cluster, key_map: { cells, busiest, hot_entries_per_s: hotRate }, silent_stores: silentCount }) {
+let selectedCellIndex;
+
+function drawKeyMap({ cluster, key_map: { cells, busiest, hot_rate: hotRate }, silent_stores: silentCount }) {
   const { regions, health } = cluster;
   // Stores locate only their awake leaders. The other regions are hibernated only if every region has a leader.
   const isComplete = !silentCount && (health === "healthy" || (health === "degraded" && !regions.leaderless));
@@ -111,8 +113,8 @@ function drawKeyMap({ cluster, key_map: { cells, busiest, hot_entries_per_s: hot
   getElement("map-scale").textContent =
     `${formatCount(regions.total)} regions in key order, up to ${formatCount(cells[0]?.regions ?? 1)} per cell`;
   getElement("region-figures").replaceChildren(
-    createFigure(formatCount(hotCount), `hot (${hotRate}+ entries/s)`, "orange"),
-    createFigure(formatCount(Math.max(0, regions.active - hotCount)), "awake", "blue"),
+    createFigure(formatCount(hotCount), `hot (${hotRate}+ requests or entries/s)`, "orange"),
+    createFigure(formatCount(regions.active), "awake", "blue"),
     createFigure(formatCount(regions.hibernated), "hibernated", ""),
     createFault(regions.leaderless, "leaderless"),
     createFault(regions.without_majority, "without a majority"),
@@ -125,16 +127,23 @@ function drawKeyMap({ cluster, key_map: { cells, busiest, hot_entries_per_s: hot
     element.className = cell.hot ? "hot" : cell.awake ? "awake" : isComplete ? "" : "unknown";
     // A cell is brighter the more of its regions are awake.
     element.style.opacity = cell.awake && !cell.hot ? 0.45 + (0.55 * cell.awake) / cell.regions : 1;
-    element.onpointerenter = () =>
+    const drawDetails = () =>
       getElement("cell-details").replaceChildren(
         createElement("code", "", formatRange({ start: cell.start, end: cells[index + 1]?.start })),
-        ` regions: ${formatCount(cell.regions)}, hot: ${cell.hot}, awake: ${cell.awake - cell.hot}`,
+        ` regions: ${formatCount(cell.regions)}, hot: ${cell.hot}, awake: ${cell.awake}`,
         isComplete ? "" : ", state of the others unknown",
       );
+    element.onpointerenter = () => {
+      selectedCellIndex = index;
+      drawDetails();
+    };
+    if (index === selectedCellIndex) drawDetails();
   });
-  const rows = busiest.map(({ start, region, entries_per_s: rate }) =>
-    [createElement("code", "", start || "first key"), region, rate == null ? "–" : formatCount(rate)]);
-  fillTable(getElement("busiest"), ["Start key", "Region", "Rate"], rows, silentCount ? "Unknown." : "No region is awake.");
+  const formatRate = (rate) => (rate == null ? "–" : compactFormat.format(rate));
+  const rows = busiest.map(({ key, region, requests_per_s: requestRate, entries_per_s: entryRate }) =>
+    [createElement("code", "", key || "first key"), region, formatRate(requestRate), formatRate(entryRate)]);
+  const header = ["Example key", "Region", "Requests", "Log entries"];
+  fillTable(getElement("busiest"), header, rows, isComplete ? "No region is in use." : "Unknown.");
 }
 
 function describeNode(node, placementLeader, maxLagMs) {
@@ -233,7 +242,7 @@ function drawPage(status) {
   drawPlot("throughput", status, compactFormat.format, [
     ["reads_per_s", "reads", "blue"],
     ["commits_per_s", "commits", "orange"],
-    ["failures_per_s", "failed", status.history.some((sample) => sample.failures_per_s) ? "red" : "muted"],
+    ["failures_per_s", "failed tries", status.history.some((sample) => sample.failures_per_s) ? "red" : "muted"],
   ]);
   drawPlot("latency", status, formatDuration, [["read_p99_ms", "reads", "blue"], ["commit_p99_ms", "commits", "orange"]]);
   drawKeyMap(status);
