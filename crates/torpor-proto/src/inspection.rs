@@ -1,4 +1,4 @@
-//! What a store tells an operator about itself. No answer needs a majority or the placement service.
+//! What a store tells an operator about itself. Only `ConfirmSeek` needs the placement service, and none a majority.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -42,6 +42,8 @@ pub enum Inspection {
     GetTraffic(Grouping),
     /// Gives `Response::ClientNames`, with one for each of these connections of the store.
     NameClients(Vec<ClientId>),
+    /// Gives `Response::Done` once the store has saved this seek of a named feed, or a later one. Needs version 6.
+    ConfirmSeek { name: String, seek_ts: Timestamp },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,10 +1,14 @@
 //! What a store contributes to the recovery of a placement service that has lost its majority.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::disaster::Gap;
+use crate::elapsed_time::ElapsedTime;
+use crate::named_feed::ShardState;
 use crate::placement::GcSafePoint;
 use crate::raft::LogPosition;
 use crate::range_safe_points::RangeSafePoints;
@@ -34,6 +38,47 @@ impl LossRecord {
         self.gaps.dedup_by_key(|gap| gap.to_ts);
         self.pending_from_ts = self.pending_from_ts.into_iter().chain(other.pending_from_ts).min();
     }
+}
+
+/// The parts of the placement state that no replica shows, and whose loss would extend every TTL or make a feed
+/// skip changes. The stores take turns in saving a copy.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacementExcerpt {
+    /// The bound of the timestamps in that state.
+    pub bound_ts: Timestamp,
+    pub elapsed_time: Option<ElapsedTime>,
+    pub seeks: Vec<FeedSeeks>,
+}
+
+/// The longest time that a seek waits for a store to save it.
+pub const SEEK_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl PlacementExcerpt {
+    pub fn has_seek(&self, name: &str, seek_ts: Timestamp) -> bool {
+        let mut shards = self.seeks.iter().filter(|it| it.name == name).flat_map(|it| &it.shards);
+        shards.any(|(_, shard)| shard.seek_ts >= seek_ts)
+    }
+
+    /// Keeps the newer one. Several states have the same bound, so these keep the seeks of both.
+    pub fn merge(&mut self, mut other: Self) {
+        match other.bound_ts.cmp(&self.bound_ts) {
+            Ordering::Less => {}
+            Ordering::Equal => {
+                other.seeks.retain(|seeks| !self.seeks.contains(seeks));
+                self.seeks.extend(other.seeks);
+            }
+            Ordering::Greater => *self = other,
+        }
+    }
+}
+
+/// The shards of one named feed that a seek has moved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedSeeks {
+    pub name: String,
+    pub created_ts: Timestamp,
+    /// Each with its index. An unfinished initial scan is at its start, which bounds the size.
+    pub shards: Vec<(u32, ShardState)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

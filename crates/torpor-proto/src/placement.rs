@@ -9,6 +9,7 @@ use crate::audit::ReplicaAudit;
 use crate::check::Health;
 use crate::elapsed_time::{ElapsedTime, TimestampAge};
 use crate::inspection::{RegionSpan, SlowestReplica};
+use crate::inventory::PlacementExcerpt;
 use crate::named_feed::{FeedRequest, FeedResponse};
 use crate::operator::{BulkCommand, OperatorRequest, OperatorResponse, RequestTime};
 use crate::range_safe_points::RangeSafePoints;
@@ -355,6 +356,8 @@ pub enum PlacementRequest {
     RaiseBound(Timestamp),
     /// Gives `Done`. The node that receives it from a client logs it.
     Announce(BulkCommand),
+    /// Gives `Excerpt`, which can be stale. Needs version 6.
+    GetExcerpt,
 }
 
 pub fn hash_split_keys(keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> u64 {
@@ -397,6 +400,7 @@ pub enum PlacementResponse {
     RouteIndex(Arc<[Key]>),
     /// This store has waited for the directory in vain.
     RoutesPending(NodeId),
+    Excerpt(PlacementExcerpt),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]

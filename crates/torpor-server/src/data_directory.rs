@@ -9,7 +9,7 @@
 //! | `engine/PROBE` | Is synced at intervals if `engine/` has its own file system, to detect a stall |
 //! | `TORPOR-RESERVE` | Space that a store releases on a full disk. `log/` or `engine/` on another file system has its own |
 //! | `log/SEAL`, `engine/SEAL` | The proof that the two [belong together](crate::storage_generation) |
-//! | `losses`, `timelines`, `timestamp` | What a store keeps for a recovery of the placement service |
+//! | `losses`, `placement-excerpt`, `timelines`, `timestamp` | What a store keeps for a recovery of the placement service |
 //! | `log-of-*/` | The log of a member that a recovery is creating, until it becomes `log/` |
 //! | `set-aside-*/` | The files of an earlier identity. Nothing deletes them. Those of a [separate volume](crate::volume) stay on it |
 //! | `REMOVED` | Why the node, which has been removed from its cluster, refuses to start |

@@ -13,6 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use torpor_proto::elapsed_time::ElapsedTime;
 use torpor_proto::feed::Shard;
+use torpor_proto::inventory::FeedSeeks;
 use torpor_proto::keys::merge_ranges;
 use torpor_proto::limits::check_limit;
 use torpor_proto::named_feed::UNREADABLE_FEED_CAUSE;
@@ -159,8 +160,10 @@ impl FeedTable {
                     self.check_not_recovering(name)?;
                 }
                 // The holds of killed bulk commands must not keep a user from creating a feed.
-                let same_kind =
-                    self.feeds.keys().filter(|it| is_hold_name(it) == is_hold_name(name));
+                // Nor may a recovery's hold, which must last until every lost feed exists again.
+                let same_kind = (self.list_feeds())
+                    .filter(|it| is_hold_name(&it.name) == is_hold_name(name))
+                    .filter(|it| history.version < Version::V6 || !is_recovery_hold(it));
                 check_limit("named feed count", same_kind.count() + 1, MAX_FEEDS)?;
                 history.check_start(definition, *start_ts)?;
                 return Ok(Some(Change::Create(new_feed(
@@ -243,6 +246,20 @@ impl FeedTable {
             Some((feed.definition.clone(), live_shards.map(|shard| shard.retained_ts).min()?))
         });
         SpanCollection { history_ts, holds: holds.collect() }
+    }
+
+    /// Takes each shard of `seeks` whose seek this table has missed.
+    pub fn adopt_seeks(&mut self, seeks: FeedSeeks) {
+        if let Some(feed) =
+            self.feeds.get_mut(&seeks.name).filter(|it| it.created_ts == seeks.created_ts)
+        {
+            for (index, shard) in seeks.shards {
+                let known = &mut Arc::make_mut(feed).shards[index as usize];
+                if shard.seek_ts > known.seek_ts {
+                    *known = shard;
+                }
+            }
+        }
     }
 
     /// Fences every consumer, since a stale table may name one that has been replaced. Also holds the

@@ -126,6 +126,9 @@ impl Member {
             PlacementRequest::GetTopology | PlacementRequest::GetTopologyAbove(_) => {
                 Ok(PlacementResponse::Topology(self.get_topology()))
             }
+            PlacementRequest::GetExcerpt => {
+                Ok(PlacementResponse::Excerpt(self.state.take_excerpt()))
+            }
             PlacementRequest::GetTimelines => {
                 let record = self.state.timelines.get_record(self.state.timestamp_bound);
                 Ok(PlacementResponse::Timelines(record))

@@ -139,6 +139,7 @@ impl Member {
             | PlacementRequest::GetRoutes { .. }
             | PlacementRequest::GetRoutesOfRanges { .. }
             | PlacementRequest::GetTimelines
+            | PlacementRequest::GetExcerpt
             | PlacementRequest::GetRouteIndex
             | PlacementRequest::GetRoutesAround(_) => return self.start_read(token, request),
             PlacementRequest::Announce(_) => Ok(PlacementResponse::Done),

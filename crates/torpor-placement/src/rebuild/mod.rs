@@ -3,6 +3,7 @@
 //! A survivor's state can be arbitrarily stale, so it only supplies what no store knows, and is an
 //! empty state if there is none. `docs/disaster-recovery.md` has the argument for each part.
 
+mod excerpt;
 mod rollback;
 #[cfg(test)]
 mod tests;
@@ -13,7 +14,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use torpor_proto::disaster::{Gap, GapSpan};
-use torpor_proto::inventory::{Inventory, LockInventory, LossRecord, ReplicaInventory};
+use torpor_proto::inventory::{
+    Inventory, LockInventory, LossRecord, PlacementExcerpt, ReplicaInventory,
+};
 use torpor_proto::keys::merge_ranges;
 use torpor_proto::named_feed::NamedFeed;
 use torpor_proto::placement::NodeInfo;
@@ -98,16 +101,21 @@ pub struct Rebuild {
 
 impl Rebuild {
     /// `survivor_images` come from [`Member::export_image`](crate::Member::export_image), and the
-    /// newest is used. `inventory` covers all stores, and `unix_ms` is the median of the nodes' clocks.
+    /// newest is used. `inventory` covers all stores, `excerpt` is their newest, and `unix_ms` is the median
+    /// of the nodes' clocks.
     pub fn new(
         survivor_images: &[Vec<Bytes>],
         inventory: &Inventory,
+        excerpt: PlacementExcerpt,
         nodes: &RecoveredNodes,
         unix_ms: u64,
     ) -> Result<Self, Error> {
         let survivor = load_newest_image(survivor_images)?;
         let survivor_ts = survivor.as_ref().map(|state| state.timestamp_bound);
         let mut state = survivor.unwrap_or_default();
+        // No new timestamp may have an age in the excerpt.
+        let stored_ts = inventory.newest_ts.max(excerpt.bound_ts);
+        state.adopt_excerpt(excerpt);
         let unrecorded_gaps = state.directory.adopt_replicas(inventory)?;
         state.directory.adopt_nodes(nodes);
         // The stores may continue from copies, and none has witnessed the new members.
@@ -124,8 +132,7 @@ impl Rebuild {
         losses.merge(inventory.loss_record.clone().unwrap_or_default());
 
         let gap_ends = losses.gaps.iter().map(|gap| gap.to_ts);
-        let newest_ts =
-            gap_ends.fold(state.timestamp_bound.max(inventory.newest_ts), Timestamp::max);
+        let newest_ts = gap_ends.fold(state.timestamp_bound.max(stored_ts), Timestamp::max);
         let end_ts =
             newest_ts.max(Timestamp::from_physical_ms(unix_ms)).saturating_add(TIMESTAMP_MARGIN);
         let is_restart = !inventory.is_record_current || losses.pending_from_ts.is_some();

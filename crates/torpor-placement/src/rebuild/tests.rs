@@ -1,7 +1,8 @@
 use std::sync::Arc;
 
 use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
-use torpor_proto::named_feed::{ConsumerId, FeedUpdate, RECOVERY_FEED_NAME};
+use torpor_proto::elapsed_time::Tick;
+use torpor_proto::named_feed::{ConsumerId, FeedTarget, FeedUpdate, RECOVERY_FEED_NAME};
 use torpor_proto::placement::{Decision, GcSafePoint, NodeRole};
 use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::timeline::{HistoryPosition, TimelineRecord};
@@ -9,6 +10,7 @@ use torpor_proto::{Epoch, RegionId, ReplicaId, codec};
 
 use super::*;
 use crate::feeds::identify_consumer;
+use crate::state::Command;
 
 const UNIX_MS: u64 = 1000;
 
@@ -64,7 +66,7 @@ fn rebuild_state(
     found_commits: &[(TxnId, Timestamp)],
 ) -> Result<(State, RebuildReport), Error> {
     let images = survivor.map(|state| Vec::from_iter(state.take_image(256).encode_chunks()));
-    let rebuild = Rebuild::new(images.as_slice(), inventory, nodes, UNIX_MS)?;
+    let rebuild = Rebuild::new(images.as_slice(), inventory, Default::default(), nodes, UNIX_MS)?;
     finish_rebuild(rebuild, found_commits)
 }
 
@@ -258,7 +260,9 @@ fn abandoned_position_is_refused_after_a_recovery_without_a_survivor() {
     inventory.newest_ts = create_ts(50);
     inventory.timeline_record = TimelineRecord { timelines, bound_ts, ..Default::default() };
     for stores in [&[4, 5, 6][..], &[4]] {
-        let rebuild = Rebuild::new(&[], &inventory, &create_nodes(stores), 90_000).unwrap();
+        let rebuild =
+            Rebuild::new(&[], &inventory, Default::default(), &create_nodes(stores), 90_000)
+                .unwrap();
         let (state, _) = finish_rebuild(rebuild, &[]).unwrap();
         let is_refused = |(timeline_seconds, seconds)| {
             let position = create_position(timeline_seconds, seconds);
@@ -288,7 +292,9 @@ fn position_needs_a_bound_that_the_restarted_stores_have_reached() {
         (&[], &[4], true),
     ] {
         inventory.is_record_current = is_record_current;
-        let rebuild = Rebuild::new(images, &inventory, &create_nodes(stores), 90_000).unwrap();
+        let rebuild =
+            Rebuild::new(images, &inventory, Default::default(), &create_nodes(stores), 90_000)
+                .unwrap();
         let timelines = finish_rebuild(rebuild, &[]).unwrap().0.timelines;
         let is_proven = |(timeline_seconds, seconds, bound_seconds)| {
             let position = HistoryPosition {
@@ -323,4 +329,50 @@ fn feed_of_a_user_with_the_name_of_the_recovery_hold_blocks_no_creation() {
     state.feeds.apply_update(RECOVERY_FEED_NAME.into(), &create, &history);
     state.feeds.get_feed(RECOVERY_FEED_NAME).unwrap();
     assert!(state.feeds.plan_update("billing", &create, &history).unwrap().is_some());
+}
+
+#[test]
+fn newer_excerpt_supplies_the_elapsed_time_and_the_seeks() {
+    let build_ts = |seconds: u64| Timestamp::from_physical_ms(1000 * seconds);
+    let run_until = |state: &mut State, end_s: u64| {
+        for time_s in state.timestamp_bound.physical_ms() / 1000 + 1..=end_s {
+            state.timestamp_bound = build_ts(time_s);
+            let tick = Tick { interval_ms: 1000, ts: build_ts(time_s), ..Tick::default() };
+            state.apply_command(Command::Tick(tick));
+        }
+    };
+    let update_feed = |state: &mut State, update: FeedUpdate| {
+        state.feeds.apply_update("billing".into(), &update, &state.get_history());
+    };
+    let take_image = |state: &State| Vec::from_iter(state.take_image(256).encode_chunks());
+    let mut state = State::default();
+    run_until(&mut state, 20);
+    let (request_ts, definition) = (build_ts(15), Arc::default());
+    let create =
+        FeedUpdate::Create { request_ts, definition, start_ts: request_ts, allows_existing: false };
+    update_feed(&mut state, create);
+    let (old_image, old_excerpt) = (take_image(&state), state.take_excerpt());
+    run_until(&mut state, 100);
+    let target = FeedTarget { position: build_ts(5).into(), shard: None };
+    update_feed(
+        &mut state,
+        FeedUpdate::Seek { request_ts: build_ts(99), shard_index: None, target },
+    );
+
+    let inventory = create_inventory([create_replica(1, 1, ["", ""], &[])]);
+    for (images, excerpt, expected_checkpoint) in [
+        (vec![], state.take_excerpt(), None),
+        (vec![old_image], state.take_excerpt(), Some(build_ts(5))),
+        (vec![take_image(&state)], old_excerpt, Some(build_ts(5))),
+    ] {
+        let nodes = create_nodes(&[4, 5, 6]);
+        let rebuild = Rebuild::new(&images, &inventory, excerpt, &nodes, UNIX_MS).unwrap();
+        let (rebuilt, _) = finish_rebuild(rebuild, &[]).unwrap();
+        assert!(rebuilt.timestamp_bound > build_ts(100));
+        let cutoff_ts =
+            rebuilt.elapsed_time.unwrap().get_cutoff_ts(Timestamp::MAX, Duration::from_secs(30));
+        assert!((build_ts(69)..=build_ts(70)).contains(&cutoff_ts), "{cutoff_ts}");
+        let feed = rebuilt.feeds.get_feed("billing").ok();
+        assert_eq!(feed.map(|feed| feed.shards[0].acknowledged.timestamp), expected_checkpoint);
+    }
 }

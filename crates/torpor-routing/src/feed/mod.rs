@@ -22,6 +22,7 @@ mod progress;
 mod replay;
 mod restored;
 mod route_loads;
+mod seek_confirmation;
 mod session;
 mod status;
 mod timeline;

@@ -212,7 +212,9 @@ impl<N: Network> Router<N> {
                 deadline,
             )
             .await?;
-        expect_response!(response, FeedResponse::Feed)
+        let feed: NamedFeed = expect_response!(response, FeedResponse::Feed)?;
+        Box::pin(self.confirm_seek(&feed, shard_index, deadline)).await;
+        Ok(feed)
     }
 
     /// Deletes the feed, which ends its consumers and releases its history.

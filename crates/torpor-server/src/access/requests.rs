@@ -55,6 +55,7 @@ impl Caller {
                     self.check_role(Role::ReadOnly)?;
                     keys.iter().try_for_each(|key| self.check_key(Role::ReadOnly, key))
                 }
+                Inspection::ConfirmSeek { .. } => self.check_every_key(Role::ReadOnly),
                 Inspection::GetActivity
                 | Inspection::GetTraffic(_)
                 | Inspection::NameClients(_)
@@ -83,6 +84,7 @@ impl Caller {
                     RecoveryRequest::RecordLosses(_) => "record losses",
                     RecoveryRequest::Export { .. } => "export the node's state",
                     RecoveryRequest::Describe
+                    | RecoveryRequest::ReadExcerpt
                     | RecoveryRequest::FindCommits { .. }
                     | RecoveryRequest::Stage { .. } => return self.check_role(Role::Admin),
                 };
@@ -196,9 +198,9 @@ impl Caller {
                     format!("join at {}{}", addresses.peer, replacement.unwrap_or_default());
                 self.check_audited_action(Role::Node, action)
             }
-            PlacementRequest::ReportDivergence(_) | PlacementRequest::GetInitialRegions { .. } => {
-                self.check_role(Role::Node)
-            }
+            PlacementRequest::GetExcerpt
+            | PlacementRequest::ReportDivergence(_)
+            | PlacementRequest::GetInitialRegions { .. } => self.check_role(Role::Node),
         }
     }
 

@@ -120,6 +120,10 @@ impl Store {
             Inspection::NameClients(ids) => Response::ClientNames(
                 ids.into_iter().map(|id| self.process.client_names.get_name(id)).collect(),
             ),
+            Inspection::ConfirmSeek { name, seek_ts } => {
+                self.process.recovery_state.saved_excerpt.confirm_seek(&name, seek_ts).await?;
+                Response::Done
+            }
             Inspection::ListSurvivors(key) => Response::Survivors(
                 self.query_workers(move |worker| worker.list_survivors(&key)).await?,
             ),

@@ -28,7 +28,9 @@ use super::topology::list_nearest_members;
 use super::worker::{WorkerDriver, WorkerHandle};
 use super::{BackupService, Store, StoreEndpoint};
 use crate::bootstrap::client::{Endpoints, create_unexpected_error, retry_attempt};
-use crate::bootstrap::disaster::{load_vote_floors, save_timelines, save_timestamps, trust_engine};
+use crate::bootstrap::disaster::{
+    load_vote_floors, save_excerpts, save_timelines, save_timestamps, trust_engine,
+};
 use crate::bootstrap::{join, membership};
 use crate::clock;
 use crate::data_directory::{DataDirectory, Membership};
@@ -224,6 +226,7 @@ fn start_gateway(process: &Arc<Process>, store: &Arc<Store>, finder: UnownedData
     tokio::spawn(store.clone().delete_unowned_data(finder, router.clone()));
     let timestamp_store = store.clone();
     let get_timestamp = move || timestamp_store.control.get_newest_timestamp();
+    tokio::spawn(save_excerpts(process.clone(), router.clone()));
     tokio::spawn(save_timelines(process.clone(), router.clone(), get_timestamp));
     store.set_expiry_paused(true);
     tokio::spawn(store.clone().poll_feeds(router.clone()));

@@ -100,6 +100,27 @@ async fn stale_survivor_keeps_its_feeds_and_the_stores_supply_the_rest() {
     assert!(cluster.put("c3", "after").await > next_ts);
 }
 
+#[tokio::test]
+async fn seek_that_the_survivor_has_missed_is_kept() {
+    let mut cluster = TestCluster::start().await;
+    let first_ts = cluster.put("a1", "1").await;
+    let last_ts = cluster.put("a2", "2").await;
+    cluster.run("feed create billing").await.assert_success();
+    let survivor = cluster.local.get_node(MEMBERS[2]).unwrap().address.clone();
+    cluster.run("split b0").await.assert_success();
+    wait_until("the survivor knows a split that follows the feed's creation", async || {
+        let status = cluster.run_json_object(&format!("status --endpoints {survivor}")).await;
+        status["regions"]["total"] == REGION_COUNT + 1
+    })
+    .await;
+    cluster.local.stop_node(MEMBERS[2]).await.unwrap();
+    cluster.run(&format!("feed seek billing --to {first_ts}")).await.assert_success();
+    destroy_nodes(&cluster, &MEMBERS[..2]).await;
+    start_nodes(&mut cluster, &MEMBERS);
+    cluster.run_json(&format!("{} --yes", build_recovery_line(&cluster))).await;
+    assert_eq!(list_feed_keys(&cluster, last_ts).await, ["a2"]);
+}
+
 /// Starts a blank placement process in each zone, and returns their client addresses.
 fn spawn_members(cluster: &TestCluster, ports: &PortReservation) -> (Vec<Child>, Vec<String>) {
     let spawn_member = |(index, zone): (usize, &str)| {

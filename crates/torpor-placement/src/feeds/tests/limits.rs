@@ -100,6 +100,8 @@ fn image_chunk_holds_the_scan_keys_of_one_feed() {
 #[test]
 fn holds_and_other_feeds_have_separate_limits() {
     let mut fixture = Fixture::new();
+    fixture.state.directory.version.active = Version::V6;
+    fixture.state.feeds.adopt_recovery(build_ts(100), build_ts(900));
     for prefix in [HOLD_NAME_PREFIX, "feed-"] {
         for index in 0..=MAX_FEEDS {
             let create = fixture.build_create(100, FeedDefinition::default());

@@ -7,9 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use torpor_placement::{MEMBER_IDS, Rebuild, RebuildReport, RollbackPlan, plan_rollback};
-use torpor_proto::inventory::{Inventory, LossRecord};
+use torpor_proto::inventory::{Inventory, LossRecord, PlacementExcerpt};
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::placement::{NodeInfo, PlacementRequest};
+use torpor_proto::version::Version;
 use torpor_proto::{ClusterId, Error, NodeId, Timestamp, codec};
 use torpor_tls::Credentials;
 
@@ -174,7 +175,8 @@ impl PlacementRecovery {
         let images = self.fetch_images().await?;
         let inventory = Inventory { is_record_current, ..self.fetch_inventory().await? };
         let unix_ms = clock::get_unix_ms().saturating_add_signed(self.survey.clock_offset_ms);
-        let rebuild = Rebuild::new(&images, &inventory, &self.survey.nodes, unix_ms)?;
+        let excerpt = self.fetch_newest_excerpt().await?;
+        let rebuild = Rebuild::new(&images, &inventory, excerpt, &self.survey.nodes, unix_ms)?;
 
         let (txns, from_ts, to_ts) = rebuild.get_commit_search();
         let request = RecoveryRequest::FindCommits { txns, from_ts, to_ts };
@@ -240,6 +242,26 @@ impl PlacementRecovery {
         let fetch_part =
             async |id, store: &Endpoint| Ok((id, self.options.fetch_export(store).await?));
         self.query_stores(fetch_part).await.map(BTreeMap::from_iter)
+    }
+
+    async fn fetch_newest_excerpt(&self) -> Result<PlacementExcerpt, Error> {
+        if self.survey.version.active < Version::V6 {
+            return Ok(PlacementExcerpt::default());
+        }
+        let read_excerpt = async |_, store: &Endpoint| match self
+            .options
+            .send_request(store, RecoveryRequest::ReadExcerpt)
+            .await?
+        {
+            RecoveryResponse::Excerpt(excerpt) => Ok(excerpt),
+            _ => Err(create_unexpected_error()),
+        };
+        let mut newest = PlacementExcerpt::default();
+        self.query_stores(read_excerpt)
+            .await?
+            .into_iter()
+            .for_each(|excerpt| newest.merge(excerpt));
+        Ok(newest)
     }
 
     async fn fetch_images(&self) -> Result<Vec<Vec<Bytes>>, Error> {

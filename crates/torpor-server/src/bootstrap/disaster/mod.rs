@@ -9,6 +9,7 @@
 mod attestation;
 mod calls;
 mod driver;
+mod excerpt_file;
 mod majority;
 mod service;
 mod survey;
@@ -20,13 +21,14 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use torpor_proto::inventory::LossRecord;
+use torpor_proto::inventory::{LossRecord, PlacementExcerpt};
 use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
 use torpor_proto::version::{ClusterVersion, VersionRange};
 use torpor_proto::{NodeId, Timestamp, TxnId};
 
 pub use self::attestation::{Attestation, attest_zones, find_old_disks};
 pub use self::driver::{PlacementRecovery, PlacementRecoveryOptions};
+pub use self::excerpt_file::save_excerpts;
 pub use self::majority::MajorityLoss;
 pub use self::service::{CoreExport, OfflineNode, RecoveryState, handle_request};
 pub use self::timeline_file::save_timelines;
@@ -60,6 +62,8 @@ pub enum RecoveryRequest {
     Adopt { successor: Box<Successor>, checksum: u32 },
     /// Makes a member that waits for its witnesses serve. Gives `Done`.
     AttestDisk,
+    /// Gives a store's saved `Excerpt`. Needs version 6.
+    ReadExcerpt,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,6 +76,7 @@ pub enum RecoveryResponse {
     },
     Commits(Vec<(TxnId, Timestamp)>),
     Done,
+    Excerpt(PlacementExcerpt),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

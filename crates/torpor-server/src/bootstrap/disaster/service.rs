@@ -15,6 +15,7 @@ use torpor_proto::version::VersionRange;
 use torpor_proto::{Error, NodeId, Timestamp, codec};
 use torpor_witness::StaleReason;
 
+use super::excerpt_file::{SavedExcerpt, read_excerpt};
 use super::timeline_file::read_timelines;
 use super::timestamp_file::read_timestamps;
 use super::{Fence, NodeReport, PAGE_BYTES, RecoveryRequest, RecoveryResponse, Successor};
@@ -28,6 +29,7 @@ const LOSSES_FILE: &str = "losses";
 #[derive(Default)]
 pub struct RecoveryState {
     pub(super) has_saved_timelines: AtomicBool,
+    pub saved_excerpt: SavedExcerpt,
     pub engine: OnceLock<Arc<dyn Engine>>,
     /// A store's replicas, between the replay of its log and the start of its workers.
     pub replayed_store: Mutex<Option<torpor_store::Recovery>>,
@@ -58,6 +60,9 @@ pub async fn handle_request(
     let state = &process.recovery_state;
     match request {
         RecoveryRequest::Describe => return Ok(RecoveryResponse::Report(describe_node(process))),
+        RecoveryRequest::ReadExcerpt => {
+            return Ok(RecoveryResponse::Excerpt(read_excerpt(process)));
+        }
         RecoveryRequest::Export { reader, offset } => {
             return read_export(process, reader, offset).await;
         }
