@@ -159,7 +159,9 @@ def test_long_feed_name_hides_no_column(cluster, page):
     page.set_viewport_size({"width": 1280, "height": 1600})
     page.goto(cluster.get_url("store-1"))
     expect(page.locator("#feeds")).to_contain_text("active")
-    assert page.locator("#feeds").evaluate("table => table.offsetWidth < table.parentElement.clientWidth")
+    assert page.locator("#feeds").evaluate(
+        "table => table.offsetWidth < table.parentElement.clientWidth"
+    )
 
 
 def test_details_of_a_cell_follow_its_state(cluster, page):
