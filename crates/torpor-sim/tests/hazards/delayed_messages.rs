@@ -25,6 +25,21 @@ fn removed_replica_does_not_answer_the_delayed_pre_vote_of_a_silent_store() {
     });
 }
 
+#[test]
+fn store_without_a_replica_does_not_answer_the_delayed_append_of_a_failed_leader() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let leader = script.leader;
+        script.start_put("new");
+        let (_, append) = script.capture_message(filters::APPENDS, SECOND).unwrap();
+        script.advance(SECOND);
+        script.cut_power(leader);
+        script.advance(2 * MAX_LAG);
+        let store = script.find_spare_store(leader);
+        script.deliver_message(leader, store, append);
+        assert_store_stays_silent(script, store);
+    });
+}
+
 #[track_caller]
 fn assert_store_stays_silent(script: &mut Script, store: NodeId) {
     while let Some(message) = script.wait_for_message(filters::REGION_MESSAGES, 2 * MAX_LAG) {

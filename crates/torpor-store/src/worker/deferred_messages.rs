@@ -41,9 +41,10 @@ impl Worker {
             }
             PeerMessage::Elections(_) => true,
         };
-        let is_deferred = is_deferrable
-            && env.liveness.is_silent(from)
-            && self.context.sessions.get_unanswered_duration(from) >= timeout;
+        let is_deferred = self.is_append_from_unlinked_store(from, &message)
+            || (is_deferrable
+                && env.liveness.is_silent(from)
+                && self.context.sessions.get_unanswered_duration(from) >= timeout);
         if !is_deferred {
             self.dispatch_message(from, message);
         } else if self.deferred_messages.len() < MAX_DEFERRED_MESSAGES
@@ -51,6 +52,19 @@ impl Worker {
         {
             self.deferred_messages.push_back((from, message, env.running_time + timeout));
         }
+    }
+
+    /// A store without the replica need not be the sender's neighbor, so it may not know of that one's silence.
+    /// A leader that still runs has a session with the store of each follower.
+    fn is_append_from_unlinked_store(&self, from: NodeId, message: &PeerMessage) -> bool {
+        let PeerMessage::Region(RegionMessage { region, body: RegionBody::Raft(message), .. }) =
+            message
+        else {
+            return false;
+        };
+        matches!(message.body, RaftBody::Append { .. })
+            && !self.context.env.liveness.can_replicate_to(from)
+            && !self.replicas.contains_key(region)
     }
 
     /// Returns whether `message` holds more than pre-votes of campaigns that may have long ended. Their
@@ -81,7 +95,9 @@ impl Worker {
     /// Once a round, and after each change of liveness.
     pub(super) fn release_deferred_messages(&mut self) {
         for (from, message, deadline) in mem::take(&mut self.deferred_messages) {
-            if !self.context.env.liveness.is_silent(from) {
+            if !self.context.env.liveness.is_silent(from)
+                && !self.is_append_from_unlinked_store(from, &message)
+            {
                 self.dispatch_message(from, message);
             } else if self.context.env.running_time < deadline {
                 self.deferred_messages.push_back((from, message, deadline));
