@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::message::Lane;
+use torpor_proto::named_feed::{FeedRequest, FeedUpdate, MAX_SHARDS};
 use torpor_proto::placement::{
     BatchId, DecisionIntent, FromPlacement, RegionReport, is_statistics_batch,
 };
@@ -25,6 +26,13 @@ const MAX_BATCHES_IN_FLIGHT: usize = 4;
 const MAX_SLOT_WAIT: Duration = Duration::from_millis(25);
 /// The most batches in flight, with those that have waited for [`MAX_SLOT_WAIT`].
 const MAX_DELAYED_BATCHES_IN_FLIGHT: usize = 20;
+/// A request of a feed's consumer has its own result, so it is a batch by itself. Each consumer has one
+/// of a kind in flight, and the requests that wait for a slot leave together.
+const MAX_CONSUMER_REQUESTS_IN_FLIGHT: usize = 1024;
+/// Bounds the requests of starting consumers, whose results hold a feed's definition.
+const MAX_CONSUMER_STARTS_IN_FLIGHT: usize = MAX_SHARDS as usize;
+/// Of one queue. Beyond its first slots, no request puts more than this ahead of a vote.
+const MAX_DELAYED_BYTES_IN_FLIGHT: usize = 1 << 20;
 /// The queues of descriptor reports and of statistics reports.
 const REPORT_QUEUE_INDEXES: [usize; 2] = [3, 5];
 const MAX_QUEUE_BYTES: usize = 32 << 20;
@@ -68,9 +76,13 @@ impl BatchRequest {
             Self::Regions(reports) => {
                 REPORT_QUEUE_INDEXES[usize::from(is_statistics_batch(reports))]
             }
-            Self::Feed(_) | Self::CheckHistory(_) => 4,
             Self::Stamps(_) => 6,
             Self::RaiseBound(_) => 8,
+            Self::CheckHistory(_) => 9,
+            Self::Feed(FeedRequest::Report { .. }) => 10,
+            Self::Feed(FeedRequest::Update { update: FeedUpdate::Acknowledge { .. }, .. }) => 11,
+            Self::Feed(FeedRequest::List | FeedRequest::Update { .. }) => 4,
+            Self::Feed(_) => 12,
         }
     }
 
@@ -151,20 +163,17 @@ struct Batch {
     last_sent: Option<((Term, Option<NodeId>), RunningTime)>,
 }
 
-impl Batch {
-    /// `index` is the batch's position in its queue. Returns `None` once it has been sent.
-    fn find_first_send_time(&self, index: usize) -> Option<RunningTime> {
-        let wait = if index < MAX_BATCHES_IN_FLIGHT { Duration::ZERO } else { MAX_SLOT_WAIT };
-        self.last_sent.is_none().then_some(self.created_at + wait)
-    }
-}
-
 struct Queue {
+    /// In the order of their IDs.
     batches: VecDeque<Batch>,
     byte_count: usize,
     resend_interval: Duration,
     timeout: Duration,
     max_in_flight_count: usize,
+    max_in_flight_bytes: usize,
+    /// The batches beyond this count wait for `slot_wait`.
+    slot_count: usize,
+    slot_wait: Duration,
     /// When each request in `batches` last arrived.
     request_times: FxHashMap<Requester, RunningTime>,
     /// The latest answer in a report queue. Other queues leave it at zero.
@@ -179,13 +188,38 @@ impl Queue {
             resend_interval: Duration::from_millis(resend_interval_ms),
             timeout: Duration::from_millis(timeout_ms),
             max_in_flight_count: MAX_BATCHES_IN_FLIGHT,
+            max_in_flight_bytes: usize::MAX,
+            slot_count: MAX_BATCHES_IN_FLIGHT,
+            slot_wait: MAX_SLOT_WAIT,
             request_times: FxHashMap::default(),
             progressed_at: RunningTime::ZERO,
         }
     }
 
-    fn list_window(&self) -> impl Iterator<Item = &Batch> {
-        self.batches.iter().take(self.max_in_flight_count)
+    fn new_consumer_queue(max_in_flight_count: usize) -> Self {
+        let max_in_flight_bytes = MAX_DELAYED_BYTES_IN_FLIGHT;
+        Self { max_in_flight_count, max_in_flight_bytes, ..Self::new(250, 1000) }
+    }
+
+    /// Returns the number of leading batches that may be in flight.
+    fn get_window_length(&self) -> usize {
+        let mut length = self.batches.len().min(self.max_in_flight_count);
+        if self.byte_count > self.max_in_flight_bytes {
+            let mut byte_count = 0;
+            let excess_index = self.batches.iter().take(length).position(|batch| {
+                byte_count += batch.byte_count;
+                byte_count > self.max_in_flight_bytes
+            });
+            length = length.min(excess_index.unwrap_or(length).max(self.slot_count));
+        }
+        length
+    }
+
+    /// Returns when the window's new batches are due. They follow all that have been sent.
+    fn find_send_time(&self) -> Option<RunningTime> {
+        let index = self.batches.partition_point(|batch| batch.last_sent.is_some());
+        let wait = if index < self.slot_count { Duration::ZERO } else { self.slot_wait };
+        (index < self.get_window_length()).then(|| self.batches[index].created_at + wait)
     }
 
     /// A backlog of reports can be longer than `timeout`. If its batches expired by age, each would
@@ -212,9 +246,10 @@ impl Queue {
 
 pub(crate) struct Batcher {
     next_id: BatchId,
-    /// Timestamps, decisions, directory requests, descriptor reports, requests about feeds,
-    /// statistics reports, stamps, queries and raised bounds. None waits behind another kind.
-    queues: [Queue; 9],
+    /// Timestamps, decisions, directory requests, descriptor reports, operators' requests about feeds,
+    /// statistics reports, stamps, queries, raised bounds, history checks, and the reports,
+    /// acknowledgements and starts of consumers. None waits behind another kind.
+    queues: [Queue; 13],
 }
 
 impl Batcher {
@@ -231,7 +266,17 @@ impl Batcher {
                 Queue { max_in_flight_count: 1, ..Queue::new(1000, 5000) },
                 Queue { max_in_flight_count, ..Queue::new(250, 1000) },
                 Queue { max_in_flight_count, ..Queue::new(250, 1000) },
-                Queue { max_in_flight_count: 2, ..Queue::new(250, 1000) },
+                // Each takes a commit. Between distant zones, two slots serve fewer batches than arrive.
+                Queue {
+                    max_in_flight_count,
+                    slot_count: 2,
+                    slot_wait: MAX_MERGE_AGE,
+                    ..Queue::new(250, 1000)
+                },
+                Queue::new_consumer_queue(MAX_CONSUMER_REQUESTS_IN_FLIGHT),
+                Queue::new_consumer_queue(MAX_CONSUMER_REQUESTS_IN_FLIGHT),
+                Queue::new_consumer_queue(MAX_CONSUMER_REQUESTS_IN_FLIGHT),
+                Queue::new_consumer_queue(MAX_CONSUMER_STARTS_IN_FLIGHT),
             ],
         }
     }
@@ -283,12 +328,13 @@ impl Batcher {
     ) -> Vec<(BatchId, BatchRequest)> {
         let mut due_batches = Vec::new();
         for queue in &mut self.queues {
-            let window = queue.batches.iter_mut().take(queue.max_in_flight_count);
-            for (index, batch) in window.enumerate() {
-                let is_overdue = batch.last_sent.is_some_and(|(recipient, sent_at)| {
+            let are_new_batches_due = queue.find_send_time().is_some_and(|time| time <= now);
+            let window_length = queue.get_window_length();
+            for batch in queue.batches.iter_mut().take(window_length) {
+                let is_due = batch.last_sent.map_or(are_new_batches_due, |(recipient, sent_at)| {
                     recipient != (term, leader) || now >= sent_at + queue.resend_interval
                 });
-                if is_overdue || batch.find_first_send_time(index).is_some_and(|time| time <= now) {
+                if is_due {
                     batch.last_sent = Some(((term, leader), now));
                     due_batches.push((batch.id, batch.request.clone()));
                 }
@@ -299,8 +345,7 @@ impl Batcher {
 
     /// Returns when the next new batch is due.
     pub fn find_send_time(&self) -> Option<RunningTime> {
-        let batches = self.queues.iter().flat_map(|queue| queue.list_window().enumerate());
-        batches.filter_map(|(index, batch)| batch.find_first_send_time(index)).min()
+        self.queues.iter().filter_map(Queue::find_send_time).min()
     }
 
     /// Divides a result among the requesters of its batch. Only the first result of a batch counts.
@@ -352,7 +397,7 @@ impl Batcher {
 
     fn remove_batch(&mut self, now: RunningTime, id: BatchId) -> Option<Batch> {
         self.queues.iter_mut().find_map(|queue| {
-            let index = queue.list_window().position(|batch| batch.id == id)?;
+            let index = queue.batches.binary_search_by_key(&id, |batch| batch.id).ok()?;
             let batch = queue.remove_batch(index);
             if let BatchRequest::Regions(_) = batch.request {
                 queue.progressed_at = now;

@@ -11,7 +11,7 @@ use torpor_proto::placement::PlacementResponse;
 use torpor_proto::{Error, LogIndex, Timestamp};
 use torpor_raft::RaftGroup;
 
-use super::{Answer, JobQueue, Origin};
+use super::{Answer, JobQueue, MAX_QUEUED_CONSUMER_JOBS, Origin};
 use crate::feeds::{check_consumer, identify_consumer};
 use crate::message::BatchResult;
 use crate::state::{Command, State};
@@ -25,7 +25,7 @@ const MAX_REQUEST_DELAY: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct FeedPipeline {
     /// Each request with the log index that it waits for, and the refusal that follows that entry.
-    queue: JobQueue<(FeedRequest, LogIndex, Option<Error>)>,
+    queue: JobQueue<(FeedRequest, LogIndex, Option<Error>), MAX_QUEUED_CONSUMER_JOBS>,
     /// By feed name and shard index.
     progress: BTreeMap<(String, u32), ConsumerProgress>,
     /// By feed name and the request's shard index: until when consumers wait for its repetition.

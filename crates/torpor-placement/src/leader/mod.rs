@@ -45,6 +45,8 @@ use crate::state::{Command, State};
 use crate::witnesses::WitnessPlanner;
 
 const MAX_QUEUED_JOBS: usize = 64;
+/// Each request of a feed's consumer is a job. Their entries stay well below `MAX_UNAPPLIED_ENTRIES`.
+const MAX_QUEUED_CONSUMER_JOBS: usize = 2048;
 /// The bound is not renewed while this many entries are uncommitted, as when two disks hang.
 const MAX_UNAPPLIED_ENTRIES: u64 = 4096;
 
@@ -59,20 +61,20 @@ pub(crate) struct Origin {
 
 pub(crate) type Answer = (Origin, BatchResult);
 
-struct JobQueue<Job>(VecDeque<(Origin, Job)>);
+struct JobQueue<Job, const CAPACITY: usize = MAX_QUEUED_JOBS>(VecDeque<(Origin, Job)>);
 
-impl<Job> Default for JobQueue<Job> {
+impl<Job, const CAPACITY: usize> Default for JobQueue<Job, CAPACITY> {
     fn default() -> Self {
         Self(VecDeque::new())
     }
 }
 
-impl<Job> JobQueue<Job> {
+impl<Job, const CAPACITY: usize> JobQueue<Job, CAPACITY> {
     /// Drops a batch that is already queued or does not fit. Its member sends it again.
     fn push_job(&mut self, origin: Origin, job: Job) {
         let is_duplicate = (self.0.iter())
             .any(|(queued, _)| (queued.member, queued.id) == (origin.member, origin.id));
-        if !is_duplicate && self.0.len() < MAX_QUEUED_JOBS {
+        if !is_duplicate && self.0.len() < CAPACITY {
             self.0.push_back((origin, job));
         }
     }
@@ -91,7 +93,7 @@ pub(crate) struct Leadership {
     first_index: LogIndex,
     allocator: Option<TimestampAllocator>,
     timestamp_queue: JobQueue<u32>,
-    history_queue: JobQueue<HistoryPosition>,
+    history_queue: JobQueue<HistoryPosition, MAX_QUEUED_CONSUMER_JOBS>,
     /// Each request with the bound that it waits for, once that is known.
     bound_queue: JobQueue<Option<Timestamp>>,
     /// The lowest of those requests' timestamps that has not been proposed.

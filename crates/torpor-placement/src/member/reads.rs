@@ -21,6 +21,8 @@ use crate::message::Body;
 const MAX_STATE_AGE: Duration = Duration::from_millis(750);
 const RELAY_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_RELAYED_READS: usize = 256;
+/// The peer reads their routes between its votes and timestamps, each in about 1 ms.
+const MAX_RELAYED_LONG_READS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Reads {
@@ -36,6 +38,7 @@ pub(super) struct Reads {
 struct RelayedRead {
     token: Token,
     request: PlacementRequest,
+    is_long: bool,
     deadline: RunningTime,
 }
 
@@ -58,26 +61,38 @@ impl Member {
     }
 
     pub(super) fn start_read(&mut self, token: Token, request: PlacementRequest) {
-        if !self.is_state_current()
-            && self.reads.relayed.len() < MAX_RELAYED_READS
-            && let Some(peer) = self.find_peer_toward_leader()
-        {
-            self.reads.last_sequence += 1;
-            let id = BatchId {
-                incarnation: self.config.incarnation,
-                sequence: self.reads.last_sequence,
-            };
-            self.outbox.push((peer, Body::Read { id, request: shorten_route_request(&request) }));
-            let deadline = self.clock.running + RELAY_TIMEOUT;
-            self.reads.relayed.insert(id, RelayedRead { token, request, deadline });
-        } else if self.is_state_current()
-            && let Ok(table) = self.state.directory.get_created_regions()
-            && let Some(read) = RouteRead::prepare(table, &request)
-        {
-            self.actions.push(Action::ReadRoutes { token, read: read.into() });
-        } else {
-            self.send_reply(token, self.read_state(&request));
+        let is_relay_due = !self.is_state_current() && self.reads.relayed.len() < MAX_RELAYED_READS;
+        let Some(peer) = self.find_peer_toward_leader().filter(|_| is_relay_due) else {
+            return self.answer_read(token, &request);
+        };
+        let relayed_request = shorten_route_request(&request);
+        let is_long = self.prepare_long_read(&relayed_request).is_some();
+        let long_reads = self.reads.relayed.values().filter(|read| read.is_long);
+        if is_long && long_reads.count() >= MAX_RELAYED_LONG_READS {
+            return self.answer_read(token, &request);
         }
+        self.reads.last_sequence += 1;
+        let id =
+            BatchId { incarnation: self.config.incarnation, sequence: self.reads.last_sequence };
+        self.outbox.push((peer, Body::Read { id, request: relayed_request }));
+        let deadline = self.clock.running + RELAY_TIMEOUT;
+        self.reads.relayed.insert(id, RelayedRead { token, request, is_long, deadline });
+    }
+
+    /// Answers from this member's state. A long read is the driver's, also while no leader is known:
+    /// it would delay the election.
+    fn answer_read(&mut self, token: Token, request: &PlacementRequest) {
+        if let Err(error) = self.check_state_age(request) {
+            return self.send_reply(token, Err(error));
+        }
+        match self.prepare_long_read(request) {
+            Some(read) => self.actions.push(Action::ReadRoutes { token, read: read.into() }),
+            None => self.send_reply(token, self.read_state(request)),
+        }
+    }
+
+    fn prepare_long_read(&self, request: &PlacementRequest) -> Option<RouteRead> {
+        RouteRead::prepare(self.state.directory.get_created_regions().ok()?, request)
     }
 
     pub(super) fn handle_peer_read(
@@ -95,8 +110,10 @@ impl Member {
         id: BatchId,
         result: Option<Result<PlacementResponse, Error>>,
     ) {
-        if let Some(read) = self.reads.relayed.remove(&id) {
-            self.send_reply(read.token, result.unwrap_or_else(|| self.read_state(&read.request)));
+        let Some(read) = self.reads.relayed.remove(&id) else { return };
+        match result {
+            Some(result) => self.send_reply(read.token, result),
+            None => self.answer_read(read.token, &read.request),
         }
     }
 
@@ -109,8 +126,7 @@ impl Member {
         self.reads.current_at.is_some_and(|time| self.clock.running < time + MAX_STATE_AGE)
     }
 
-    fn read_state(&self, request: &PlacementRequest) -> Result<PlacementResponse, Error> {
-        let directory = &self.state.directory;
+    fn check_state_age(&self, request: &PlacementRequest) -> Result<(), Error> {
         match request {
             PlacementRequest::GetRoutesOfRanges { .. } | PlacementRequest::GetTopologyAbove(_)
                 if !self.is_state_current() =>
@@ -118,6 +134,13 @@ impl Member {
                 let message = format!("placement member {} reaches no leader", self.config.id);
                 Err(Error::Unavailable(message))
             }
+            _ => Ok(()),
+        }
+    }
+
+    fn read_state(&self, request: &PlacementRequest) -> Result<PlacementResponse, Error> {
+        let directory = &self.state.directory;
+        match request {
             PlacementRequest::GetTopologyAbove(known)
                 if directory.list_nodes(&self.config).all(|node| node.id <= *known) =>
             {

@@ -68,7 +68,7 @@ pub struct Cluster {
     pub routed_messages: Vec<(NodeId, Routed)>,
     /// The messages of one step of a member to one node share a frame.
     pub frame_counts: BTreeMap<NodeId, usize>,
-    replies: BTreeMap<Token, Reply>,
+    pub replies: BTreeMap<Token, Reply>,
     pub deferred_read_count: usize,
     nodes: BTreeMap<NodeId, Node>,
     tuning: Tuning,
@@ -239,6 +239,14 @@ impl Cluster {
         self.step_member(to, vec![make_input(token)]);
         self.run_until(5000, |cluster| cluster.replies.contains_key(&token));
         self.replies.remove(&token).expect("a running member replies to every token")
+    }
+
+    /// Delivers `request` at once, and returns the key of its reply in `replies`.
+    #[allow(dead_code, reason = "the examples do not use it")]
+    pub fn start_request(&mut self, to: NodeId, request: PlacementRequest) -> Token {
+        let token = Token(self.allocate_id());
+        self.step_member(to, vec![Input::Request { token, request }]);
+        token
     }
 
     pub fn send_request(

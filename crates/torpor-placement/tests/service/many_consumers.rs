@@ -1,0 +1,163 @@
+//! The requests of a feed's 256 consumers, all at one member, between distant zones.
+
+use std::time::Duration;
+
+use torpor_placement::{Counter, MEMBER_IDS, Token, Tuning};
+use torpor_proto::feed::ShardBy;
+use torpor_proto::named_feed::{
+    ConsumeRequest, ConsumerId, FeedDefinition, FeedRequest, FeedUpdate, MAX_SHARDS,
+};
+use torpor_proto::placement::PlacementRequest;
+use torpor_proto::timeline::HistoryPosition;
+use torpor_proto::{KeyRange, NodeId, Timestamp};
+
+use crate::cluster::Cluster;
+use crate::directory::{create_regions, join_stores, make_split_keys};
+use crate::timestamps::get_timestamp;
+
+const FEED_NAME: &str = "billing";
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+fn start_cluster(region_count: usize) -> Cluster {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    join_stores(&mut cluster, [1, 1, 1]);
+    create_regions(&mut cluster, &make_split_keys(region_count - 1));
+    cluster
+}
+
+fn start_distant_cluster() -> Cluster {
+    let mut cluster = start_cluster(1);
+    cluster.send_delays = MEMBER_IDS.map(|id| (id, ROUND_TRIP / 2)).into();
+    cluster.run_for_ms(3000);
+    cluster
+}
+
+fn build_update(update: FeedUpdate) -> PlacementRequest {
+    let (name, source) = (FEED_NAME.into(), Default::default());
+    PlacementRequest::Feed(FeedRequest::Update { name, update, readable_ranges: None, source })
+}
+
+/// Sends `requests` together, and returns the time until all have succeeded.
+fn measure_requests(
+    cluster: &mut Cluster,
+    member: NodeId,
+    requests: impl Iterator<Item = PlacementRequest>,
+) -> Duration {
+    let start_time = cluster.now;
+    let tokens = Vec::from_iter(requests.map(|request| cluster.start_request(member, request)));
+    cluster.run_until(5000, |cluster| cluster.replies.len() == tokens.len());
+    for token in tokens {
+        cluster.replies.remove(&token).expect("a member replies to every token").unwrap();
+    }
+    cluster.now - start_time
+}
+
+/// Returns the consumers of a new feed's shards, which have started together.
+fn start_consumers(cluster: &mut Cluster, member: NodeId) -> Vec<ConsumerId> {
+    let (shard_count, shard_by) = (MAX_SHARDS, Some(ShardBy::Key));
+    let definition = FeedDefinition { shard_count, shard_by, ..Default::default() };
+    let request_ts = get_timestamp(cluster, member);
+    let creation = FeedUpdate::Create {
+        request_ts,
+        definition: definition.clone().into(),
+        start_ts: request_ts,
+        allows_existing: false,
+    };
+    cluster.send_request(member, build_update(creation)).unwrap();
+    let session = get_timestamp(cluster, member);
+    let requests = (0..shard_count).map(|index| {
+        let request = Box::new(ConsumeRequest {
+            session,
+            is_resumed: false,
+            shard_index: Some(index),
+            start: None,
+            until_ts: None,
+            expected_shard_count: None,
+            needs_full_scan: false,
+            readable_ranges: None,
+        });
+        PlacementRequest::Feed(FeedRequest::Consume { name: FEED_NAME.into(), request })
+    });
+    let duration = measure_requests(cluster, member, requests);
+    assert!(duration < 4 * ROUND_TRIP, "the consumers have started after {duration:?}");
+    (0..shard_count)
+        .map(|index| ConsumerId { shard: definition.get_shard(index), session })
+        .collect()
+}
+
+#[test]
+fn consumers_of_all_shards_are_served_at_a_round_trip_of_100_ms() {
+    let mut cluster = start_distant_cluster();
+    let [_, member, _] = cluster.get_roles();
+    let consumers = start_consumers(&mut cluster, member);
+    let (mut send_times, mut max_latency) = (Vec::<(Token, _)>::new(), Duration::ZERO);
+    // Each consumer reports twice a second, acknowledges as often, and raises the bound once.
+    for time_ms in 0..7000 {
+        if let Some(&consumer) = consumers.get(time_ms % 500).filter(|_| time_ms < 5000) {
+            let sent_ts = consumer.session.saturating_add(Duration::from_millis(time_ms as u64));
+            let name = FEED_NAME.into();
+            let report = FeedRequest::Report { name, consumer, sent_ts, readable_ranges: None };
+            let mut requests = vec![
+                PlacementRequest::Feed(report),
+                build_update(FeedUpdate::Acknowledge { consumer, position: sent_ts.into() }),
+            ];
+            if (time_ms / 500 + consumer.shard.index as usize).is_multiple_of(2) {
+                requests.push(PlacementRequest::RaiseBound(Timestamp::MAX));
+            }
+            for request in requests {
+                send_times.push((cluster.start_request(member, request), cluster.now));
+            }
+        }
+        cluster.run_for_ms(1);
+        send_times.retain(|(token, send_time)| {
+            max_latency = max_latency.max(cluster.now - *send_time);
+            cluster.replies.remove(token).map(Result::unwrap).is_none()
+        });
+    }
+    assert!(max_latency < 4 * ROUND_TRIP, "a request has taken {max_latency:?}");
+    assert_eq!(cluster.sum_counter(Counter::RequestsExpired), 0);
+}
+
+#[test]
+fn history_checks_of_1024_feeds_take_one_round_trip_after_a_failover() {
+    let mut cluster = start_distant_cluster();
+    let [leader, first, second] = cluster.get_roles();
+    cluster.pause_member(leader);
+    cluster.run_for_ms(3000);
+    for member in [first, second] {
+        let check = PlacementRequest::CheckHistory(HistoryPosition::default());
+        let duration = measure_requests(&mut cluster, member, std::iter::repeat_n(check, 1024));
+        assert!(duration < 2 * ROUND_TRIP, "the checks at member {member} have taken {duration:?}");
+    }
+}
+
+fn build_route_request() -> PlacementRequest {
+    PlacementRequest::GetRoutes { range: KeyRange::default(), limit: 8192 }
+}
+
+#[test]
+fn member_without_a_leader_leaves_long_reads_of_routes_to_the_driver() {
+    let mut cluster = start_cluster(3000);
+    let [leader, member, other] = cluster.get_roles();
+    cluster.crash_member(leader);
+    // The peer answers, but its state is not current either.
+    cluster.can_certify = false;
+    cluster.get_node(other).sync_latency = Duration::from_secs(60);
+    cluster.run_for_ms(2000);
+    cluster.send_request(member, build_route_request()).unwrap();
+    assert_eq!(cluster.deferred_read_count, 1);
+    cluster.isolate_member(member);
+    cluster.run_for_ms(2000);
+    cluster.send_request(member, build_route_request()).unwrap();
+    assert_eq!(cluster.deferred_read_count, 2);
+}
+
+#[test]
+fn member_that_is_cut_from_the_leader_relays_few_long_reads_at_once() {
+    let mut cluster = start_cluster(3000);
+    let [leader, member, _] = cluster.get_roles();
+    cluster.cut_links.extend([(leader, member), (member, leader)]);
+    cluster.run_for_ms(2000);
+    measure_requests(&mut cluster, member, std::iter::repeat_n(build_route_request(), 200));
+    assert_eq!(cluster.deferred_read_count, 200 - 8);
+}
