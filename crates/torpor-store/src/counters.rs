@@ -170,6 +170,8 @@ pub enum Counter {
     FeedCatchUpBatches,
     /// Rounds in which a worker throttled writes, because it could not keep up with a live feed.
     FeedCongestedRounds,
+    /// Polls of many regions that waited for a later step of their worker.
+    FeedPollsDeferred,
 }
 
 impl Counter {

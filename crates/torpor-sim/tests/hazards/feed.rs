@@ -185,3 +185,25 @@ fn feed_continues_when_the_leader_is_cut_only_from_the_timestamp_service() {
         assert!(script.followers.contains(&script.find_leader(REGION).unwrap()));
     });
 }
+
+/// A step visits 128 regions, so the consumers take turns after the failure.
+#[test]
+fn deferred_polls_of_many_consumers_lose_no_write_across_a_store_failure() {
+    let mut config = create_config(3, 1200);
+    config.store_tuning.round_slice_length = 1;
+    run_script_with_config(config, |script| {
+        let (client, start_ts) = (script.consumer, script.fetch_timestamp());
+        let consumers = [true, false, true, false].map(|it| create_resuming_options(start_ts, it));
+        for options in &consumers {
+            script.start_consumer(client, options.clone());
+        }
+        script.put_value("before");
+        script.advance(2 * SECOND);
+        let deferred_count = script.get_count("feed_polls_deferred");
+        let store = find_nearest_store(script);
+        script.cut_power(store);
+        let last_ts = script.put_value("after");
+        consumers.iter().for_each(|options| wait_for_checkpoint(script, options, last_ts));
+        assert!(script.get_count("feed_polls_deferred") > deferred_count);
+    });
+}

@@ -2,8 +2,10 @@
 //! the resolved timestamp, and only when the consumer polls.
 
 mod catch_up;
+mod groups;
 mod history_size;
 mod old_values;
+mod poll_queue;
 mod recent_writes;
 mod selection;
 mod subscription;
@@ -19,8 +21,10 @@ use torpor_proto::request::Response;
 use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
 
 pub(crate) use self::catch_up::{CatchUp, CatchUpResult};
+use self::groups::MemberEpochs;
 pub(crate) use self::history_size::count_history_bytes;
 use self::old_values::OldValueCache;
+use self::poll_queue::{PendingPoll, PollQueue};
 pub(crate) use self::recent_writes::{ExpiredWrites, RecentWrites};
 use self::selection::Selection;
 use self::subscription::{PollState, Source, Subscription};
@@ -45,6 +49,8 @@ const FULL_STORE_SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Feeds {
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
+    member_epochs: MemberEpochs,
+    poll_queue: PollQueue,
     /// As of the latest round, the polls of live feeds wait for the engine or for a feed thread.
     pub is_congested: bool,
     pub is_thread_saturated: bool,
@@ -61,9 +67,14 @@ pub(crate) struct Feeds {
 
 impl Feeds {
     pub fn detach_region(&mut self, region: RegionId, attachment: Attachment) {
+        let Some(epoch) = self.member_epochs.remove(&region) else { return };
         for subscription in self.subscriptions.values_mut() {
-            subscription.detach_region(region, attachment);
+            subscription.detach_region(region, epoch, attachment);
         }
+    }
+
+    pub fn has_deferred_polls(&self) -> bool {
+        !self.poll_queue.is_empty()
     }
 
     pub fn has_many_live_feeds(&self) -> bool {
@@ -105,6 +116,10 @@ impl Feeds {
             !matches!(subscription.poll_state, PollState::Answered)
                 || now - subscription.last_poll_at < timeout
         });
+    }
+
+    fn get_polled_subscription(&mut self, id: SubscriptionId) -> &mut Subscription {
+        self.subscriptions.get_mut(&id).expect("a subscription with an open poll is kept")
     }
 
     fn check_capacity(&self, added: &Subscription) -> Result<(), Error> {
@@ -164,6 +179,7 @@ impl Context {
         let source = Source {
             replicas,
             sessions: &self.sessions,
+            member_epochs: &mut self.feeds.member_epochs,
             config: &self.env.config,
             worker_index: self.output.worker_index,
             live_feed_count: self.feeds.live_feed_count,
@@ -187,30 +203,59 @@ impl Context {
 
 impl Worker {
     pub(crate) fn handle_feed_poll(&mut self, token: Token, mut poll: FeedPoll) {
-        let (id, is_immediate) = (poll.subscription, poll.is_immediate);
         if self.context.env.liveness.status.health == Health::Stopping {
             let message = format!("store {} is stopping", self.context.env.config.store);
             return self.context.output.reply(token, Err(Error::Unavailable(message)));
         }
-        match self.context.feeds.admit_poll(&mut poll, self.context.env.now) {
-            Ok(subscription) => {
-                subscription.apply_poll(poll, &self.replicas, &self.context.env.engine);
-                subscription.poll_state = PollState::AwaitingRound(token);
-            }
+        let cursor_count = match self.context.feeds.admit_poll(&mut poll, self.context.env.now) {
+            Ok(subscription) if poll.is_immediate => subscription.count_cursors(),
+            Ok(_) => 0,
             Err(error) => return self.context.output.reply(token, Err(error)),
+        };
+        let (id, region_count) =
+            (poll.subscription, poll.added.len() + poll.removed.len() + cursor_count);
+        self.schedule_poll(PendingPoll { id, token, poll: Some(poll), region_count });
+    }
+
+    fn schedule_poll(&mut self, poll: PendingPoll) {
+        let Context { feeds, env, output, .. } = &mut self.context;
+        let id = poll.id;
+        if let Some(poll) = feeds.poll_queue.admit_poll(poll, &env.config.tuning) {
+            return self.serve_poll(poll);
         }
-        if is_immediate {
-            self.answer_poll(id);
+        feeds.get_polled_subscription(id).poll_state = PollState::Deferred;
+        output.counters.increment(Counter::FeedPollsDeferred);
+    }
+
+    /// Once a step: serves a slice of the polls that have waited.
+    pub(crate) fn serve_deferred_polls(&mut self) {
+        while let Some(poll) =
+            self.context.feeds.poll_queue.take_poll(&self.context.env.config.tuning)
+        {
+            self.serve_poll(poll);
+        }
+        self.context.feeds.poll_queue.finish_step();
+    }
+
+    fn serve_poll(&mut self, PendingPoll { id, token, poll, .. }: PendingPoll) {
+        let subscription = self.context.feeds.get_polled_subscription(id);
+        subscription.poll_state = PollState::AwaitingRound(token);
+        let is_frame_due = poll.as_ref().is_none_or(|poll| poll.is_immediate);
+        if let Some(poll) = poll {
+            subscription.apply_poll(poll, &self.replicas, &self.context.env.engine);
+        }
+        if is_frame_due {
+            self.answer_poll(id, token);
         }
     }
 
     /// `regions` are ascending, and have their resolved timestamps of the running round.
     pub(crate) fn add_to_feed_frames(&mut self, regions: &[RegionId]) {
         let Some((first, last)) = regions.first().zip(regions.last()) else { return };
-        let (subscriptions, source) = self.context.borrow_subscriptions(&self.replicas);
+        let (subscriptions, mut source) = self.context.borrow_subscriptions(&self.replicas);
         for subscription in subscriptions.values_mut() {
             if matches!(subscription.poll_state, PollState::AwaitingRound(_)) {
-                subscription.add_visited_regions(&source, *first..=*last);
+                subscription.add_visited_regions(&mut source, *first..=*last);
             }
         }
     }
@@ -233,18 +278,21 @@ impl Worker {
         feeds.old_value_cache = (old_value_feed_count > 1).then(|| {
             feeds.old_value_cache.take().unwrap_or_else(|| OldValueCache::new(cache_bytes).into())
         });
-        for id in Vec::from_iter(feeds.subscriptions.keys().copied()) {
-            self.answer_poll(id);
+        let polls = feeds.subscriptions.iter().filter_map(|(&id, subscription)| {
+            let PollState::AwaitingRound(token) = subscription.poll_state else { return None };
+            Some(PendingPoll { id, token, poll: None, region_count: subscription.count_cursors() })
+        });
+        for poll in Vec::from_iter(polls) {
+            self.schedule_poll(poll);
         }
     }
 
-    fn answer_poll(&mut self, id: SubscriptionId) {
+    fn answer_poll(&mut self, id: SubscriptionId, token: Token) {
         let context = &mut self.context;
         let now = context.env.now;
-        let (subscriptions, source) = context.borrow_subscriptions(&self.replicas);
+        let (subscriptions, mut source) = context.borrow_subscriptions(&self.replicas);
         let Some(subscription) = subscriptions.get_mut(&id) else { return };
-        let PollState::AwaitingRound(token) = subscription.poll_state else { return };
-        let (intervals, byte_limit) = subscription.build_frame(&source);
+        let (intervals, byte_limit) = subscription.build_frame(&mut source);
         if intervals.is_empty() {
             return context.send_frame(id, token);
         }
@@ -264,8 +312,7 @@ impl Worker {
 
     pub(crate) fn handle_catch_up_result(&mut self, result: CatchUpResult) {
         let context = &mut self.context;
-        let subscription = context.feeds.subscriptions.get_mut(&result.subscription);
-        let subscription = subscription.expect("a subscription with an open poll is kept");
+        let subscription = context.feeds.get_polled_subscription(result.subscription);
         subscription.next_frame_bytes += result.byte_count;
         subscription.frame.has_more |= result.has_more;
         subscription.frame.incomplete_commits = result.incomplete_commits;

@@ -15,6 +15,7 @@ use torpor_proto::feed::{
 use torpor_proto::{Epoch, Error, KeyRange, MonotonicTime, RegionId, Timestamp};
 
 use super::catch_up::{Interval, MAX_CATCH_UP_REGIONS};
+use super::groups::{Groups, MemberEpochs};
 use super::selection::Selection;
 use crate::io::Token;
 use crate::leader_check::{Attachment, SessionViews};
@@ -71,15 +72,11 @@ enum Scope {
     Remaining,
 }
 
-struct Group {
-    id: GroupId,
-    member_count: usize,
-    sent_ts: Timestamp,
-}
-
 pub(super) enum PollState {
     Answered,
     AwaitingRound(Token),
+    /// The poll is in the worker's [`PollQueue`](super::poll_queue::PollQueue).
+    Deferred,
     /// The frame lacks only the batches that a task has been reading since this time.
     AwaitingCatchUp(MonotonicTime),
 }
@@ -88,6 +85,7 @@ pub(super) enum PollState {
 pub(super) struct Source<'a> {
     pub replicas: &'a Replicas,
     pub sessions: &'a SessionViews,
+    pub member_epochs: &'a mut MemberEpochs,
     pub config: &'a StoreConfig,
     pub worker_index: usize,
     pub live_feed_count: usize,
@@ -128,10 +126,7 @@ pub(super) struct Subscription {
     is_poll_immediate: bool,
     ceiling: Timestamp,
     cursors: BTreeMap<RegionId, Cursor>,
-    /// For each member of a group, its cursor when it joined. The group is that of its attachment.
-    members: BTreeMap<RegionId, (Epoch, Timestamp)>,
-    groups: BTreeMap<Attachment, Group>,
-    created_group_count: u32,
+    groups: Groups,
 }
 
 fn prefetch_replicas<'a>(replicas: &Replicas, regions: impl Iterator<Item = &'a RegionId>) {
@@ -167,9 +162,7 @@ impl Subscription {
             is_poll_immediate: true,
             ceiling: Timestamp::ZERO,
             cursors: BTreeMap::new(),
-            members: BTreeMap::new(),
-            groups: BTreeMap::new(),
-            created_group_count: 0,
+            groups: Groups::default(),
         }
     }
 
@@ -178,6 +171,11 @@ impl Subscription {
         self.frame_bytes = std::mem::take(&mut self.next_frame_bytes);
         self.write_time = (self.frame_bytes > 0).then_some(now).or(self.write_time);
         std::mem::take(&mut self.frame)
+    }
+
+    /// Returns the number of regions that a frame visits.
+    pub fn count_cursors(&self) -> usize {
+        self.cursors.len()
     }
 
     /// Returns whether a burst of writes would probably reach this feed.
@@ -234,7 +232,7 @@ impl Subscription {
     pub fn record_round(&mut self, is_congested: bool, is_saturated: bool, now: MonotonicTime) {
         let is_store_delay = is_congested
             || is_saturated && now - self.last_poll_at < MAX_THREAD_DELAY
-            || matches!(self.poll_state, PollState::AwaitingCatchUp(_));
+            || matches!(self.poll_state, PollState::AwaitingCatchUp(_) | PollState::Deferred);
         self.paused_round_count = match self.is_live && is_store_delay {
             true => 0,
             false => self.paused_round_count.saturating_add(1),
@@ -293,7 +291,7 @@ impl Subscription {
 
     fn remove_region(&mut self, region: RegionId, replicas: &Replicas) {
         if let Some(attachment) = replicas.get(&region).and_then(|it| it.get_attachment()) {
-            self.detach_region(region, attachment);
+            self.groups.remove_member(region, attachment);
         }
         self.cursors.remove(&region);
     }
@@ -303,15 +301,9 @@ impl Subscription {
         self.frame.dropped.push((region, error));
     }
 
-    pub fn detach_region(&mut self, region: RegionId, attachment: Attachment) {
-        let Some((epoch, joined_ts)) = self.members.remove(&region) else { return };
-        let group = self.groups.get_mut(&attachment).expect("a member's attachment has a group");
-        let sent_ts = joined_ts.max(group.sent_ts);
-        self.cursors.insert(region, Cursor::new(epoch, sent_ts, Some(attachment)));
-        // A session reset lowers the watermark and detaches every member, so no group's value falls.
-        group.member_count -= 1;
-        if group.member_count == 0 {
-            self.groups.remove(&attachment);
+    pub fn detach_region(&mut self, region: RegionId, epoch: Epoch, attachment: Attachment) {
+        if let Some(sent_ts) = self.groups.remove_member(region, attachment) {
+            self.cursors.insert(region, Cursor::new(epoch, sent_ts, Some(attachment)));
         }
     }
 
@@ -325,7 +317,11 @@ impl Subscription {
 
     /// Adds the `regions` that a slice of a round has visited, so that little remains for [`Self::build_frame`].
     /// The second half of the frame is for the regions that are furthest behind.
-    pub fn add_visited_regions(&mut self, source: &Source<'_>, regions: RangeInclusive<RegionId>) {
+    pub fn add_visited_regions(
+        &mut self,
+        source: &mut Source<'_>,
+        regions: RangeInclusive<RegionId>,
+    ) {
         let byte_limit = self.get_frame_limit(source);
         if self.is_live
             && !self.was_frame_full
@@ -339,17 +335,16 @@ impl Subscription {
 
     /// Fills `frame` from memory. Returns the intervals that must be read from the engine, and the
     /// bytes that are left for them.
-    pub fn build_frame(&mut self, source: &Source<'_>) -> (Vec<Interval>, usize) {
+    pub fn build_frame(&mut self, source: &mut Source<'_>) -> (Vec<Interval>, usize) {
         let mut changed = self.advance_unchanged_regions(source, Scope::Remaining);
         // The regions that are furthest behind hold the consumer back, so they go first.
         changed.sort_unstable_by_key(|&(from, _, replica)| (from, replica.get_region_id()));
         self.frame_from_ts = self.next_frame_from_ts.take();
         self.update_liveness();
         let remainder = self.add_changes(changed, self.get_frame_limit(source));
-        for (attachment, group) in &mut self.groups {
-            group.sent_ts = attachment.get_watermark(source.sessions);
-            self.frame.groups.push((group.id, group.sent_ts));
-            self.frame.newest_ts = self.frame.newest_ts.max(group.sent_ts);
+        for (id, sent_ts) in self.groups.advance_groups(|it| it.get_watermark(source.sessions)) {
+            self.frame.groups.push((id, sent_ts));
+            self.frame.newest_ts = self.frame.newest_ts.max(sent_ts);
         }
         remainder
     }
@@ -399,11 +394,13 @@ impl Subscription {
     /// Returns the regions that may have changes to send, each with its interval.
     fn advance_unchanged_regions<'a>(
         &mut self,
-        source: &Source<'a>,
+        source: &mut Source<'a>,
         scope: Scope,
     ) -> Vec<(Timestamp, Timestamp, &'a Replica)> {
         let mut changed = Vec::new();
-        let mut joined = BTreeMap::<Attachment, Vec<RegionId>>::new();
+        let mut joined = BTreeMap::<GroupId, Vec<RegionId>>::new();
+        let (worker_count, worker_index) = (source.config.worker_count, source.worker_index);
+        let get_group_id = |number| GroupId(number * worker_count as u32 + worker_index as u32);
         let (range, is_partial) = match scope {
             Scope::Awake(range) => (range, true),
             Scope::Remaining => (RegionId(0)..=RegionId(u64::MAX), false),
@@ -433,9 +430,16 @@ impl Subscription {
             };
             let (from, newest_commit_ts) = (cursor.sent_ts, replica.state.summary.newest_commit_ts);
             let is_unchanged = newest_commit_ts <= from;
-            if is_unchanged && let Some(attachment) = replica.get_attachment() {
-                joined.entry(attachment).or_default().push(region);
-                self.members.insert(region, (cursor.epoch, from));
+            if is_unchanged
+                && let Some(attachment) = replica.get_attachment()
+                && let Some(group) = self.groups.try_add_member(
+                    (region, from),
+                    (attachment, attachment.get_watermark(source.sessions)),
+                    get_group_id,
+                )
+            {
+                joined.entry(group).or_default().push(region);
+                source.member_epochs.entry(region).or_insert(cursor.epoch);
                 return false;
             }
             let resolved_ts = replica.get_resolved_ts(source.sessions);
@@ -469,17 +473,7 @@ impl Subscription {
             .for_each(drop);
         self.next_frame_from_ts =
             changed.iter().map(|it| it.0).chain(self.next_frame_from_ts).min();
-        for (attachment, regions) in joined {
-            let group = self.groups.entry(attachment).or_insert_with(|| {
-                self.created_group_count += 1;
-                let worker_count = source.config.worker_count as u32;
-                let id =
-                    GroupId(self.created_group_count * worker_count + source.worker_index as u32);
-                Group { id, member_count: 0, sent_ts: Timestamp::ZERO }
-            });
-            group.member_count += regions.len();
-            self.frame.joined.push((group.id, regions));
-        }
+        self.frame.joined.extend(joined);
         changed
     }
 }

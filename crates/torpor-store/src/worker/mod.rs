@@ -212,6 +212,7 @@ impl Worker {
         self.start_waiting_requests();
         self.advance_replicas();
         self.context.borrow_reader().run_indexed_reads(&self.replicas);
+        self.serve_deferred_polls();
         self.context.pulls.request_chunks(&self.context.env, &mut self.context.output);
         self.context.stored_logs.start_reads(&self.context.env, &mut self.context.output);
         self.advance_checkpoint();
@@ -236,6 +237,7 @@ impl Worker {
             .chain(context.output.admission.poll_timeout(context.env.now))
             .chain(context.output.held_replies.poll_timeout())
             .chain(self.running_round.as_ref().map(|_| context.env.now))
+            .chain(context.feeds.has_deferred_polls().then_some(context.env.now))
             .chain(context.expiries.poll_timeout())
             .chain(self.leader_waits.poll_timeout())
             .chain(self.held_appends.poll_timeout(context.env.now))

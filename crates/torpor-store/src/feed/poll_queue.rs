@@ -1,0 +1,82 @@
+//! Spreads the polls that visit many regions over a worker's steps.
+//!
+//! After a store's failure, every consumer subscribes to the same thousands of regions at once. In one
+//! step, that would outlast the timers of the elections that they all wait for.
+
+use std::collections::VecDeque;
+
+use torpor_proto::feed::{FeedPoll, SubscriptionId};
+
+use crate::Tuning;
+use crate::io::Token;
+
+/// A step starts no further poll once it has visited this many times `round_slice_length` regions.
+const SLICE_FACTOR: usize = 128;
+/// A poll that visits at most this many times `round_slice_length` regions never waits.
+const SMALL_POLL_FACTOR: usize = 2;
+
+pub(super) struct PendingPoll {
+    pub id: SubscriptionId,
+    pub token: Token,
+    /// `None` once it has been applied, and only its frame is due.
+    pub poll: Option<FeedPoll>,
+    pub region_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct PollQueue {
+    /// At most one for each subscription.
+    polls: VecDeque<PendingPoll>,
+    /// Of the running step.
+    visited_count: usize,
+}
+
+impl PollQueue {
+    pub fn is_empty(&self) -> bool {
+        self.polls.is_empty()
+    }
+
+    /// Returns `poll` if the running step may serve it, and queues it otherwise.
+    pub fn admit_poll(&mut self, poll: PendingPoll, tuning: &Tuning) -> Option<PendingPoll> {
+        if poll.region_count <= SMALL_POLL_FACTOR * tuning.round_slice_length {
+            return Some(poll);
+        }
+        self.polls.push_back(poll);
+        if self.polls.len() == 1 { self.take_poll(tuning) } else { None }
+    }
+
+    /// Returns the oldest poll, if the running step may serve it.
+    pub fn take_poll(&mut self, tuning: &Tuning) -> Option<PendingPoll> {
+        let has_capacity = self.visited_count < SLICE_FACTOR * tuning.round_slice_length;
+        let poll = self.polls.pop_front_if(|_| has_capacity)?;
+        self.visited_count += poll.region_count;
+        Some(poll)
+    }
+
+    pub fn finish_step(&mut self) {
+        self.visited_count = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_polls_take_turns_and_small_ones_pass() {
+        let (mut queue, tuning) = (PollQueue::default(), Tuning::default());
+        let region_counts = [10_000, 10_000, 20_000, 100, 1000];
+        let admitted = Vec::from_iter((0..).zip(region_counts).filter_map(|(id, region_count)| {
+            let poll =
+                PendingPoll { id: SubscriptionId(id), token: Token(id), poll: None, region_count };
+            queue.admit_poll(poll, &tuning).map(|it| it.id.0)
+        }));
+        assert_eq!(admitted, [0, 1, 3]);
+        let steps = [(); 4].map(|()| {
+            let ids = Vec::from_iter(std::iter::from_fn(|| Some(queue.take_poll(&tuning)?.id.0)));
+            queue.finish_step();
+            ids
+        });
+        assert_eq!(steps, [vec![], vec![2], vec![4], vec![]]);
+    }
+}
