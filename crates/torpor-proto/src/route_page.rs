@@ -138,6 +138,10 @@ impl RoutePage {
         Self::new(self.routes.clone(), bounds)
     }
 
+    pub fn count_bytes(&self) -> usize {
+        size_of_val(&*self.routes) + size_of_val(&*self.bound_offsets) + self.bound_bytes.len()
+    }
+
     /// Returns the start of region `index`, which is also the end of region `index - 1`.
     pub fn get_bound(&self, index: usize) -> &[u8] {
         &self.bound_bytes[self.get_bound_offsets(index)]

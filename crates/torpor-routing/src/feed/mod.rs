@@ -408,7 +408,7 @@ impl<N: Network> Feed<N> {
             }
             Completion::Routes(_, Err(error @ Error::PermissionDenied(_))) => return Err(error),
             Completion::Routes(ranges, result) => {
-                self.handle_routes(&ranges, result.unwrap_or_default())
+                self.handle_routes(&ranges, result.unwrap_or_default())?
             }
             Completion::Poll(store, result) => return self.handle_poll_result(store, result),
             Completion::HandshakeTimeout(store, late_answer) => {

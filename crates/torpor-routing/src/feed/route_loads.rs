@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use torpor_flow::MemoryCharge;
 use torpor_proto::disaster::Gap;
 use torpor_proto::{Error, Key, KeyRange};
 
@@ -12,6 +13,10 @@ use crate::{Network, Router};
 
 const MAX_REGIONS_PER_LOAD: u32 = 8192;
 const MAX_ROUTE_LOADS: usize = 4;
+/// A span, and its share of the frontier's indexes and timers.
+const SPAN_BYTES: usize = 80;
+/// The fixed charge of a call covers this many regions.
+const MAX_UNCHARGED_REGIONS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct RouteLoads {
@@ -20,6 +25,7 @@ pub(super) struct RouteLoads {
     start_keys: BTreeSet<Key>,
     /// After a failed or outdated load, the next one waits for a tick.
     pub is_paused: bool,
+    memory: Option<MemoryCharge>,
 }
 
 #[derive(Default)]
@@ -61,6 +67,12 @@ async fn load_routes<N: Network>(
 }
 
 impl<N: Network> Feed<N> {
+    /// Adds the state of each region to `memory`. The feed fails with `Overloaded` if that does not fit
+    /// at its start. Later splits do not end it.
+    pub fn charge_regions(&mut self, memory: MemoryCharge) {
+        self.route_loads.memory = Some(memory);
+    }
+
     pub(super) fn start_route_loads(&mut self) {
         if self.is_scanning {
             return;
@@ -91,7 +103,11 @@ impl<N: Network> Feed<N> {
     }
 
     /// `routes` is empty if the load of `ranges` has failed.
-    pub(super) fn handle_routes(&mut self, ranges: &[KeyRange], routes: LoadedRoutes) {
+    pub(super) fn handle_routes(
+        &mut self,
+        ranges: &[KeyRange],
+        routes: LoadedRoutes,
+    ) -> Result<(), Error> {
         let (loads, LoadedRoutes { pages, gaps }) = (&mut self.route_loads, routes);
         loads.load_count -= 1;
         for (index, range) in ranges.iter().enumerate() {
@@ -106,7 +122,21 @@ impl<N: Network> Feed<N> {
         }
         self.gap_filter.add_gaps(gaps, self.resolved_ts);
         for page in pages {
+            let region_bytes = SPAN_BYTES + page.count_bytes() / page.routes.len();
+            let charged_count = self.frontier.count_span_entries().max(MAX_UNCHARGED_REGIONS);
             loads.is_paused |= !self.frontier.insert_page(page);
+            let added_count = self.frontier.count_span_entries().saturating_sub(charged_count);
+            let Some(memory) = loads.memory.as_ref().filter(|_| added_count > 0) else { continue };
+            if self.resolved_ts > self.start_ts {
+                memory.add_bytes(added_count * region_bytes);
+            } else if memory.try_add_bytes(added_count * region_bytes).is_err() {
+                return Err(Error::Overloaded(format!(
+                    "the store has no memory for another Feed call of {} or more regions; use \
+                     another store or the Rust or Python client, or raise --memory",
+                    self.frontier.count_span_entries()
+                )));
+            }
         }
+        Ok(())
     }
 }

@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::{Stream, stream};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::timeout;
@@ -13,6 +14,7 @@ use torpor_proto::Error;
 use torpor_proto::limits::{MAX_READ_BYTES, MAX_RESOLVED_LAG_MS, MAX_VALUE_BYTES};
 use torpor_routing::{Feed, FeedEvent, Network};
 
+use super::feed_sessions::SessionCall;
 use super::isolation::run_unless_isolated;
 use crate::clock;
 use crate::grpc::{MEMORY_POLL_INTERVAL, SharedLimits};
@@ -49,14 +51,23 @@ pub struct FeedSource<N> {
 }
 
 impl<N: Network> FeedSource<N> {
-    /// The events of an item stay charged until the next one is requested.
-    pub fn spawn_reader(self) -> impl Stream<Item = EventResult> {
+    /// The events of an item stay charged until the next one is requested. The replacement of `call`
+    /// drops the feed at once, also while the client does not read.
+    pub fn spawn_reader(self, call: Option<SessionCall>) -> impl Stream<Item = EventResult> {
         let (sender, requests) = mpsc::unbounded_channel();
-        let task = AbortOnDropHandle::new(tokio::spawn(self.serve_requests(requests)));
-        stream::unfold((sender, task), async |(sender, task)| {
-            let (result_sender, result) = oneshot::channel();
-            sender.send(result_sender).expect("the task runs until the stream is dropped");
-            Some((result.await.expect("the task answers every request"), (sender, task)))
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            tokio::select! {
+                () = self.serve_requests(requests) => None,
+                Some(error) = OptionFuture::from(call.map(SessionCall::wait_for_replacement)) => Some(error),
+            }
+        }));
+        stream::unfold(Some((sender, task)), async |state| {
+            let ((sender, task), (result_sender, result)) = (state?, oneshot::channel());
+            _ = sender.send(result_sender);
+            match result.await {
+                Ok(result) => Some((result, Some((sender, task)))),
+                Err(_) => Some((Err(task.await.expect("the task does not panic")?), None)),
+            }
         })
     }
 

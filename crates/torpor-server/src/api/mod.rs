@@ -4,6 +4,7 @@ mod admin;
 mod batch;
 mod feed_chunk;
 mod feed_encoding;
+mod feed_sessions;
 mod feed_source;
 mod isolation;
 mod operations;
@@ -27,6 +28,7 @@ use torpor_flow::MemoryCharge;
 use torpor_proto::{Error, Timestamp};
 use torpor_routing::{Network, Router};
 
+pub(crate) use self::feed_sessions::FeedSessions;
 use self::isolation::call_placement_unless_isolated;
 use self::operations::{DecodedSize, Operations};
 use self::watch::WatchHub;

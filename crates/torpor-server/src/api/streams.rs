@@ -51,6 +51,7 @@ pub async fn serve_feed<N: Network>(
         .await
         .inspect_err(|error| caller.audit_feed_error(error))?;
     feed.defer_old_values();
+    feed.charge_regions(client.limits.create_feed_region_charge(name.is_some()));
     let recorder =
         name.map(|name| DeliveryRecorder { router: router.clone(), name, is_auto_ack, timeout });
     let checkpoints = feed.get_checkpoint_table();
@@ -66,7 +67,9 @@ pub async fn serve_feed<N: Network>(
     let empty_response = Ok(encode_message(&v1::FeedResponse { events: Vec::new(), session }));
     let first_chunks = stream::iter(start.consumer.map(|_| empty_response));
     let (limits, memory) = (client.limits.clone(), client.limits.feed_event_memory.open_account());
-    let source = FeedSource { feed, limits, memory: memory.clone() }.spawn_reader();
+    let call = (recorder.as_ref().zip(start.consumer))
+        .map(|(recorder, consumer)| limits.feed_sessions.register_call(&recorder.name, consumer));
+    let source = FeedSource { feed, limits, memory: memory.clone() }.spawn_reader(call);
     let later_chunks = record_delivery(convert_feed(source, checkpoints, format)?, recorder)
         .map_ok(move |mut events| {
             let _held = (&permit, &request_charge);

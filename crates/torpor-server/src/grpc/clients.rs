@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use torpor_api::MAX_MESSAGE_BYTES;
-use torpor_flow::{Cost, MemoryAccount, MemoryBudget, WorkClass};
+use torpor_flow::{Cost, MemoryAccount, MemoryBudget, MemoryCharge, WorkClass};
 use torpor_proto::Error;
 use torpor_proto::request::ClientId;
 use torpor_routing::AsyncWindow;
@@ -15,6 +15,7 @@ use torpor_tls::{DestinationRole, SocketLabel, TrafficKind};
 use super::pacing::TurnQueue;
 use super::pings::Pinger;
 use super::window::ReceiveWindow;
+use crate::api::FeedSessions;
 use crate::event_loop::EventLoop;
 use crate::options::NodeOptions;
 use crate::process::Process;
@@ -46,6 +47,11 @@ pub struct SharedLimits {
     batch_input_memory: Arc<MemoryBudget>,
     direct_memory: Arc<MemoryBudget>,
     open_call_memory: Arc<MemoryBudget>,
+    /// What `Feed` calls keep for each of their regions.
+    feed_region_memory: Arc<MemoryBudget>,
+    /// The share of all unnamed feeds, which leaves at least as much to the named ones.
+    unnamed_feed_region_memory: Arc<MemoryAccount>,
+    pub feed_sessions: Arc<FeedSessions>,
     /// Orders the `Feed` calls that wait for `feed_event_memory`.
     pub feed_memory_queue: Mutex<()>,
     /// Each permit allows one minimal read while `feed_event_memory` is used up.
@@ -109,6 +115,7 @@ impl SharedLimits {
         let input_bytes = (memory_bytes / 2).max(MIN_INPUT_BYTES);
         let thread_count = client_runtime.metrics().num_workers();
         let bulk_bytes = MAX_BULK_WRITE_BYTES.min(thread_count * BULK_WRITE_BYTES_PER_THREAD);
+        let feed_region_memory = MemoryBudget::new(options.memory_bytes / 2);
         Arc::new(Self {
             memory: MemoryBudget::new(memory_bytes),
             feed_event_memory: MemoryBudget::new(memory_bytes.max(options.memory_bytes / 4)),
@@ -117,6 +124,9 @@ impl SharedLimits {
             batch_input_memory: MemoryBudget::new(input_bytes),
             direct_memory: MemoryBudget::new(input_bytes),
             open_call_memory: MemoryBudget::new(memory_bytes),
+            unnamed_feed_region_memory: feed_region_memory.open_account(),
+            feed_region_memory,
+            feed_sessions: Arc::default(),
             feed_memory_queue: Mutex::default(),
             minimal_scan_reads: Semaphore::new(MAX_MINIMAL_READS).into(),
             minimal_replay_reads: Semaphore::new(MAX_MINIMAL_READS).into(),
@@ -142,6 +152,13 @@ impl SharedLimits {
                 self.memory.get_limit_bytes() / BUDGET_BYTES_PER_OLD_VALUE_FEED
             ))
         })
+    }
+
+    pub fn create_feed_region_charge(&self, is_named: bool) -> MemoryCharge {
+        match is_named {
+            true => self.feed_region_memory.open_account().create_charge(0),
+            false => self.unnamed_feed_region_memory.create_charge(0),
+        }
     }
 
     pub fn register_connection(self: &Arc<Self>) -> Arc<ClientConnection> {

@@ -154,6 +154,11 @@ impl Frontier {
             .chain(floors.map(|floor| (floor.range.clone(), floor.resolved_ts)))
     }
 
+    /// Returns the largest number of spans so far. Their memory is reused, but never released.
+    pub fn count_span_entries(&self) -> usize {
+        self.spans.count_entries()
+    }
+
     pub fn get_newest_ts(&self) -> Timestamp {
         self.newest_ts
     }

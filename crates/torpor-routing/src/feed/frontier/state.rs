@@ -202,7 +202,7 @@ impl SpanTable {
         &mut self.chunks[chunk_index][index]
     }
 
-    fn count_entries(&self) -> usize {
+    pub fn count_entries(&self) -> usize {
         self.chunks.last().map_or(0, |last| (self.chunks.len() - 1) * SPANS_PER_CHUNK + last.len())
     }
 
