@@ -11,7 +11,7 @@ PYTHON_PACKAGE_ROOT := clients/python/src
 
 .PHONY: build dist demo test fault-test mutation-test fuzz upgrade-fixture schemas lint prerequisites clean
 .PHONY: python-environment python-stubs python-lint python-test python-installation-test process-test monitoring-test
-.PHONY: audit-test audit-self-test power-loss-test upgrade-test stress-test
+.PHONY: audit-test audit-self-test power-loss-test upgrade-test release-upgrade-test stress-test
 
 # Leaves the optimized binary at target/release/torpor. The Python client's extension module is part of the
 # same command, because by itself it would compile the shared dependencies again with other features.
@@ -124,6 +124,12 @@ upgrade-test: prerequisites
 	$(MAKE) build python-stubs
 	PYTHONPATH=tests/processes:clients/python/src TORPOR_NEXT_BINARY=$(CURDIR)/target/torpor-next \
 		$(RUN_WITH_BINARY) tests/upgrade/run.py
+
+# The same from the previous release's BINARY to this one.
+release-upgrade-test: build python-stubs
+	$(if $(BINARY),,$(error pass the previous release, as in: make release-upgrade-test BINARY=bin/torpor))
+	PYTHONPATH=tests/processes:clients/python/src TORPOR_NEXT_BINARY=$(CURDIR)/target/release/torpor \
+		TORPOR_BINARY=$(abspath $(BINARY)) $(PYTHON_BIN)/python tests/upgrade/run.py --released
 
 # Needs promtool and chromium on PATH (Debian: prometheus, chromium).
 monitoring-test: build python-environment

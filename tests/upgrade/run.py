@@ -1,7 +1,8 @@
 """Upgrades a cluster under the Remora mix, goes back, upgrades again, and finalizes with crashes.
 
 TORPOR_BINARY is the previous release, and also runs the workload. TORPOR_NEXT_BINARY is built with
-the feature `test-next-version`, and sends and stores encodings that the first cannot decode.
+the feature `test-next-version`, and sends and stores encodings that the first cannot decode. With
+--released, the two are consecutive releases instead, which have none of those test-only encodings.
 """
 
 import json
@@ -9,6 +10,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import time
 import urllib.request
 from pathlib import Path
@@ -156,8 +158,9 @@ def finalize_with_crashes(cluster):
 
 def check_finalized_cluster(cluster):
     stores = cluster.list_nodes("store")
-    assert wait_until(lambda: all(find_markers([store]) == MARKERS for store in stores), 30)
-    assert all(sum_metric([store], "next_version_checks_total") > 0 for store in stores)
+    if "--released" not in sys.argv:
+        assert wait_until(lambda: all(find_markers([store]) == MARKERS for store in stores), 30)
+        assert all(sum_metric([store], "next_version_checks_total") > 0 for store in stores)
     listeners = ["--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--http-listen=127.0.0.1:0"]
     arguments = ["--zone", stores[0]["zone"], "--data-dir", cluster.directory / "new", *listeners]
     assert_refused([BINARY, "store", *arguments], "cannot be undone any more", cluster.env)
