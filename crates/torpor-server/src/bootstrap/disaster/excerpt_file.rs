@@ -1,5 +1,9 @@
 //! A store's durable copy of the [`PlacementExcerpt`]. A recovery of the placement service uses the newest one.
 
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use torpor_proto::inventory::{PlacementExcerpt, SEEK_CONFIRMATION_TIMEOUT};
 use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse};
 use torpor_proto::version::Version;
-use torpor_proto::{Error, Timestamp};
+use torpor_proto::{Error, Timestamp, codec};
 use torpor_routing::{Network, Router};
 
 use crate::process::Process;
@@ -49,7 +53,7 @@ impl SavedExcerpt {
 /// Runs until the process ends.
 pub async fn save_excerpts(process: Arc<Process>, router: Router<impl Network>) {
     let saved = &process.recovery_state.saved_excerpt;
-    saved.excerpt.send_replace(read_excerpt(&process));
+    saved.excerpt.send_replace(read_excerpt(process.data_directory.get_path()));
     loop {
         tokio::select! {
             () = saved.refresh_request.notified() => {}
@@ -82,7 +86,7 @@ async fn save_excerpt(process: &Arc<Process>, router: &Router<impl Network>) -> 
         let mut excerpt = saved.borrow().clone();
         excerpt.merge(fetched);
         if excerpt != *saved.borrow() {
-            process.data_directory.write_file(FILE_NAME, &excerpt)?;
+            write_excerpt(process.data_directory.get_path(), &excerpt)?;
             saved.send_replace(excerpt);
         }
         Ok(())
@@ -90,7 +94,43 @@ async fn save_excerpt(process: &Arc<Process>, router: &Router<impl Network>) -> 
     tokio::task::spawn_blocking(write_file).await?
 }
 
+/// Overwrites the file in place, so that it takes nothing from the disk's reserve, and no temporary file vanishes
+/// during a copy of the directory. A torn write costs only this store's copy.
+fn write_excerpt(directory: &Path, excerpt: &PlacementExcerpt) -> io::Result<()> {
+    let mut content = codec::encode(excerpt);
+    content.extend(crc32fast::hash(&content).to_le_bytes());
+    let file =
+        File::options().write(true).create(true).truncate(false).open(directory.join(FILE_NAME))?;
+    let is_new = file.metadata()?.len() == 0;
+    file.write_all_at(&content, 0)?;
+    file.set_len(content.len() as u64)?;
+    file.sync_data()?;
+    if is_new { File::open(directory)?.sync_all() } else { Ok(()) }
+}
+
 /// A missing or damaged file gives the empty excerpt.
-pub(super) fn read_excerpt(process: &Process) -> PlacementExcerpt {
-    process.data_directory.read_file(FILE_NAME).ok().flatten().unwrap_or_default()
+pub(super) fn read_excerpt(directory: &Path) -> PlacementExcerpt {
+    let content = fs::read(directory.join(FILE_NAME)).unwrap_or_default();
+    (content.split_last_chunk())
+        .filter(|(bytes, checksum)| crc32fast::hash(bytes).to_le_bytes() == **checksum)
+        .and_then(|(bytes, _)| codec::decode(bytes).ok())
+        .unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shorter_excerpt_replaces_a_longer_one_and_a_damaged_file_is_ignored() {
+        let directory = tempfile::tempdir().unwrap();
+        for bound_ts in [Timestamp::MAX, Timestamp(1)] {
+            let excerpt = PlacementExcerpt { bound_ts, ..PlacementExcerpt::default() };
+            write_excerpt(directory.path(), &excerpt).unwrap();
+            assert_eq!(read_excerpt(directory.path()), excerpt);
+        }
+        let file = File::options().write(true).open(directory.path().join(FILE_NAME)).unwrap();
+        file.write_all_at(&[2], 0).unwrap();
+        assert_eq!(read_excerpt(directory.path()), PlacementExcerpt::default());
+    }
 }

@@ -61,7 +61,7 @@ pub async fn handle_request(
     match request {
         RecoveryRequest::Describe => return Ok(RecoveryResponse::Report(describe_node(process))),
         RecoveryRequest::ReadExcerpt => {
-            return Ok(RecoveryResponse::Excerpt(read_excerpt(process)));
+            return Ok(RecoveryResponse::Excerpt(read_excerpt(process.data_directory.get_path())));
         }
         RecoveryRequest::Export { reader, offset } => {
             return read_export(process, reader, offset).await;
