@@ -11,3 +11,6 @@
 | The documented rule could not drop a repeated tombstone, and dropped the put behind it | A tombstone has no value | The header `torpor-commit-ts` | `repeated_records_are_recognizable.py` |
 | It could not drop what a restored feed repeats either | Those transactions have new timestamps | The field `original_commit_ts`. The rule compares it only with a change of the old cluster, since a restored scan's rows have new timestamps and precede such changes | The same |
 | A consumer that had not yet seen a new partition closed a period without its changes | A resolved record did not say how many partitions it went to | The field `partition_count` | `sink_keeps_order_at_forgetful_broker.py` |
+
+The new header broke two test consumers that took any header for `torpor-control`. A rule without it would be to apply a tombstone only after an accepted delete.
+The header was kept, because it gives every record a timestamp, and the manual names the control header.
