@@ -35,6 +35,8 @@ const AFTER_DELETION: u8 = b'd';
 /// A chunk is read again if the GC safe point has risen meanwhile. So it ends once it has read this
 /// much beyond its size, at the next row or bucket.
 const MAX_SKIPPED_BYTES: usize = 2 << 20;
+/// The seek in a group of retry records counts as this much, also if it finds none of the range.
+const BYTES_PER_GROUP: usize = 256;
 
 /// `None` ends the chunk at the key, which precedes every version of its row.
 type KeyedWrite = (EngineKey, Option<CommittedWrite>);
@@ -154,6 +156,7 @@ impl Export<'_> {
                 break;
             }
             self.view.record_progress();
+            read_bytes += BYTES_PER_GROUP;
             let mut bounds = bounds.clone();
             if bucket == start.0 {
                 bounds.start = bounds.start.max(start.1.into());

@@ -81,3 +81,32 @@ fn export_through_old_retry_records_takes_several_chunks_and_misses_nothing() {
     assert!(chunks.len() >= 4, "{} chunks have read 20 MB", chunks.len());
     assert_eq!(chunks.iter().map(|chunk| chunk.retry_records.len()).sum::<usize>(), 4 + 20);
 }
+
+#[test]
+fn chunk_ends_within_the_buckets_of_another_range() {
+    const BUCKET_COUNT: u64 = 30_000;
+    const BUCKET_MS: u64 = 4096;
+    let directory = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(directory.path(), 256 << 20).unwrap();
+    let create_record = |index| {
+        let anchor_key = if index % 10_000 == 0 { "exported" } else { "other" }.into();
+        RetryRecord {
+            key: RetryKey { anchor_key, id: TxnId::default(), first_try_ms: index * BUCKET_MS },
+            recorded_ts: Timestamp(1),
+            outcome: RecordedOutcome::new(Outcome::Committed(Timestamp(1)), None),
+        }
+    };
+    let retry_records = (1..=BUCKET_COUNT).map(create_record).collect();
+    engine.write(WriteBatch { retry_records, ..WriteBatch::default() });
+    engine.flush();
+
+    let (range, mut position) = (KeyRange::from_key(b"exported"), Some(Bytes::new()));
+    let (mut chunk_count, mut record_count) = (0, 0);
+    while let Some(cursor) = position {
+        let chunk =
+            engine.export_chunk(&range, Timestamp::ZERO, Timestamp::MAX, &cursor, 1000).unwrap();
+        (chunk_count, position) = (chunk_count + 1, chunk.next_cursor);
+        record_count += chunk.retry_records.len();
+    }
+    assert_eq!((chunk_count, record_count), (4, 3));
+}
