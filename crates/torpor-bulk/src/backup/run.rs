@@ -6,7 +6,7 @@
 //! commits before a successor's write, that run has yet to repeat the chunk and all later ones, in
 //! order.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -30,6 +30,8 @@ use crate::writer::get_key_range;
 /// The ID prefixes of all runs of one restore share this many leading bytes.
 pub(super) const SHARED_ID_BYTES: usize = 4;
 const MAX_PARALLEL_TXNS_PER_BATCH: usize = 128;
+/// A run that has not seen its marker for this long reads it before the next batch.
+const OWNERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct RestoreRun {
     client: Client,
@@ -131,6 +133,8 @@ fn build_request(id_prefix: TxnIdPrefix, mutations: Vec<Mutation>) -> CommitRequ
 struct Timestamps {
     /// No later run had taken the marker at this timestamp.
     owned_ts: Timestamp,
+    /// When the run last sent a read of the marker that has confirmed its ownership.
+    confirmation_time: Instant,
     /// No other writer has changed a key up to this timestamp.
     checked_ts: Timestamp,
     /// At most the `checked_ts` of the marker that this run has stored.
@@ -146,6 +150,7 @@ impl RestoreRun {
             id_prefix,
             timestamps: Timestamps {
                 owned_ts: checked_ts,
+                confirmation_time: Instant::now(),
                 checked_ts,
                 saved_ts: checked_ts,
                 expiry_pause_ts: Timestamp::ZERO,
@@ -162,6 +167,7 @@ impl RestoreRun {
         partition_hashes: &[Option<u32>],
     ) -> Result<usize, Error> {
         loop {
+            self.check_recent_ownership().await?;
             match self
                 .fix_read_ts()
                 .commit_batch(&self.client, mutations.clone(), partition_hashes)
@@ -172,6 +178,14 @@ impl RestoreRun {
                 result => return result,
             }
         }
+    }
+
+    /// Stops a run that was suspended while its cluster was emptied. No write conflicts with its remaining batches.
+    pub(super) async fn check_recent_ownership(&self) -> Result<(), Error> {
+        if self.timestamps.lock().confirmation_time.elapsed() > OWNERSHIP_CHECK_INTERVAL {
+            self.confirm_ownership().await?;
+        }
+        Ok(())
     }
 
     pub(super) fn fix_read_ts(&self) -> FixedRun {
@@ -230,11 +244,12 @@ impl RestoreRun {
 
     /// Returns a fresh timestamp, or fails if another run has taken the marker.
     async fn confirm_ownership(&self) -> Result<Timestamp, Error> {
-        let timestamp = self.client.get_timestamp().await?;
+        let (start_time, timestamp) = (Instant::now(), self.client.get_timestamp().await?);
         if read_marker_owner(&self.client).await? != Some(self.id_prefix) {
             return Err(create_replaced_error());
         }
         self.record_ownership(timestamp);
+        self.timestamps.lock().confirmation_time = start_time;
         Ok(timestamp)
     }
 

@@ -1,6 +1,7 @@
 //! A restore that is replaced, resumed or abandoned. A run that is not polled stands for a suspended one.
 
 use std::pin::{Pin, pin};
+use std::time::Duration;
 
 use torpor_bulk::{PrefixOptions, Progress, RestoreOptions, restore_backup};
 use torpor_client::{Client, KeyRange, ScanOptions};
@@ -127,4 +128,26 @@ async fn hold_of_an_abandoned_restore_is_reported_pauses_no_expiry_and_ends_with
     wait_until("the key has expired", async || client.get("a").await.unwrap().is_none()).await;
     target.run_json(&format!("restore {}", directories[1].display())).await;
     assert_eq!(client.list_feeds().await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn suspended_run_adds_no_row_to_the_restore_of_another_backup() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let [empty, full] = ["empty", "full"].map(|name| source.directory.path().join(name));
+    source.run_json(&format!("backup {}", empty.display())).await;
+    source.put("a", "1").await;
+    source.run_json(&format!("backup {}", full.display())).await;
+    let (client, progress) = (target.connect().await, Progress::default());
+    let mut first_run = pin!(restore_backup(&client, &full, RestoreOptions::default(), &progress));
+    limit_time(async {
+        while client.get(RESTORE_MARKER_KEY).await.unwrap().is_none() {
+            assert!(futures::poll!(first_run.as_mut()).is_pending(), "the run ended too early");
+        }
+    })
+    .await;
+    client.delete(RESTORE_MARKER_KEY).await.unwrap();
+    target.run_json(&format!("restore {}", empty.display())).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    first_run.await.unwrap_err();
+    assert_eq!(list_keys(&client, "").await, [""; 0]);
 }

@@ -254,6 +254,7 @@ async fn load_at_store(
     progress: &Progress,
 ) -> Result<()> {
     loop {
+        run.check_recent_ownership().await?;
         match pool
             .run_job(Job::LoadChunk { chunk: chunk.clone(), run: run.fix_read_ts() }, &[])
             .await
