@@ -9,6 +9,9 @@ use crate::mock_stores::MockCluster;
 use crate::replacement::join_member;
 use crate::timestamps::get_timestamp;
 
+/// The log records of a vote, without those of a new leader's entries.
+const MAX_VOTE_BYTES: usize = 32;
+
 /// Returns the leader, its follower and the failed member.
 fn start_without_third_member() -> (Cluster, [NodeId; 3]) {
     let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
@@ -32,10 +35,18 @@ fn leader_that_is_elected_during_a_replacement_replicates_once_the_votes_are_cer
     cluster.crash_member(leader);
     cluster.run_for_ms(100);
     let previous_ts = get_member(&mut cluster, follower).estimate_current_ts();
+    let record_counts = [leader, follower].map(|id| (id, cluster.get_node(id).records.len()));
     cluster.restart_member(leader);
     for can_certify in [false, true] {
         cluster.can_certify = can_certify;
         cluster.run_for_ms(3000);
+        let byte_counts =
+            record_counts.map(|(id, count)| cluster.get_node(id).records[count..].concat().len());
+        assert_eq!(
+            byte_counts.iter().all(|count| *count > MAX_VOTE_BYTES),
+            can_certify,
+            "{byte_counts:?}"
+        );
         let current_ts = get_member(&mut cluster, follower).estimate_current_ts();
         assert_eq!(current_ts > previous_ts, can_certify);
     }
