@@ -14,6 +14,7 @@ rely on the stamp, since the loss supersedes it.
 | The commit index of an append | It is at most the safe index, unless the receiver is a voter and the append ends in the leader's term | `restrict_message` |
 | A notice, a read index or an offer to a learner | It is safe. An offer waits | `restrict_body` |
 | A committed suffix from a log-only voter | It ends in the committing term, or in an irreplaceable entry, which was safe when it committed | `restrict_body` |
+| An offer that lets the third voter drop its data | The completion of a log-only follower is certified. Otherwise a restore left only the superseded leader with the data, which needs an operator | `is_data_needed` |
 | The placement log during a replacement | It commits only safe entries | `update_commit_hold` |
 | A member's snapshot | It does not start while the applied entry is of an earlier term than the committed one | `drain_raft_messages` |
 | `CommitMerge` | It is proposed after the [certification of the reports](bugs/merge-absorbs-stale-source.md) | `commit_certified_merge` |
@@ -30,8 +31,18 @@ rely on the stamp, since the loss supersedes it.
 | Hold the placement log's commits, and change nothing else | Built. 11 of 400 seeds and three scripts failed. A member sent each position to the witnesses once, "since the log grows ten times a second", and a leader that holds its first entry appends nothing. It now repeats after 150 ms |
 | Tell a candidate that a suffix is committed only within the committing term | Rejected: it would keep a stored log of earlier terms in memory |
 
-A plain acceptance after a log-only phase is still uncertified. If that store forgets its data, the leader is superseded and keeps
-everything, so the region can need an operator and loses nothing. That is by argument only.
+## Cost
+
+Over the same 1,000 seeds, against release 0.3.0 and before the rule for log-only replicas. The schedules diverge, so differences of about 2% are noise.
+Latency was not measured on processes. A write takes the same steps as before.
+
+| Count | Before | After |
+| --- | --- | --- |
+| Certification requests | 396,846 | 413,794 |
+| Merges | 64,051 | 62,749 |
+| Merges that were rolled back | 1,146 | 1,312 |
+| Moves | 27,517 | 27,996 |
+| Region messages | 10,078,144 | 10,106,513 |
 
 ## The second defense
 

@@ -10,6 +10,7 @@ use torpor_routing::{Freshness, RecoveryReport, VerifyOptions};
 use torpor_sim::{ClusterConfig, Fault, FaultId, MessageFilter, NodeSet, filters, get_key};
 
 use crate::fixture::*;
+use crate::old_disks::WITNESS_MESSAGES;
 use crate::region_changes::CHILD;
 use crate::slow_nodes::check_stop;
 
@@ -437,6 +438,29 @@ fn log_only_replica_reports_no_data_for_a_merge() {
 }
 
 /// Only the leader and the returning voter hold "new", so the loss of the leader's disk must not lose it.
+#[test]
+fn offer_demands_the_data_until_the_completion_of_the_log_only_replica_is_certified() {
+    run_script(|script| {
+        let (leader, [follower, absent]) = script.get_roles();
+        let faults = make_follower_log_only(script);
+        let (stores, members) = (script.get_stores(), script.get_members());
+        let certification_hold = script.hold_messages(stores, members, WITNESS_MESSAGES);
+        script.repair(faults.chunks);
+        script.wait_until(MAX_LAG, |script| !script.is_behind(follower));
+
+        let is_data_needed = |script: &mut Script| {
+            script.advance(MAX_LAG);
+            deliver_body(script, REGION, absent, leader, RegionBody::ReplicaMissing);
+            let (_, offer) = script.capture_message(filters::SNAPSHOT_OFFERS, SECOND).unwrap();
+            matches!(offer, NodeMessage::Region(RegionMessage { body: RegionBody::SnapshotOffer(it), .. }) if it.is_data_needed)
+        };
+        script.repair(faults.absence);
+        assert!(is_data_needed(script));
+        script.repair(certification_hold);
+        assert!(!is_data_needed(script));
+    });
+}
+
 #[test]
 fn voter_keeps_its_data_while_another_is_log_only() {
     run_script_with_config(create_collection_config(), |script| {

@@ -24,12 +24,28 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct LogOnlyFollowers {
     by_region: BTreeMap<RegionId, LogOnlyFollower>,
+    /// The followers that have reported their data, each until the request with this sequence certifies that.
+    uncertified_completions: BTreeMap<RegionId, (LogOnlyFollower, u64)>,
     probe_at: MonotonicTime,
 }
 
 impl LogOnlyFollowers {
     pub fn find_follower(&self, region: RegionId) -> Option<ReplicaId> {
         Some(self.by_region.get(&region)?.replica)
+    }
+
+    /// Returns whether a voter other than `replica` is log-only, or would be so again on an old disk.
+    pub fn is_data_needed(&self, region: RegionId, replica: ReplicaId) -> bool {
+        let completion = self.uncertified_completions.get(&region).map(|(follower, _)| follower);
+        self.by_region.get(&region).or(completion).is_some_and(|it| it.replica != replica)
+    }
+
+    pub fn forget_certified_followers(&mut self, sequence: u64, output: &mut Output) {
+        for (region, _) in self.uncertified_completions.extract_if(.., |_, it| it.1 <= sequence) {
+            if !self.by_region.contains_key(&region) {
+                output.log.items.push(LogItem::LogOnlyFollower { region, follower: None });
+            }
+        }
     }
 
     /// Returns the last index that `replica` may discard, if it has a log-only follower.
@@ -54,6 +70,9 @@ impl LogOnlyFollowers {
 
     /// For a checkpoint.
     pub fn log_followers(&self, replicas: &Replicas, output: &mut Output) {
+        for (&region, &(follower, _)) in &self.uncertified_completions {
+            output.log.items.push(LogItem::LogOnlyFollower { region, follower: Some(follower) });
+        }
         for (&region, &follower) in &self.by_region {
             output.log.items.push(LogItem::LogOnlyFollower { region, follower: Some(follower) });
             if let Some(awake) = replicas.get(&region).and_then(|replica| replica.get_awake()) {
@@ -111,17 +130,19 @@ impl LogOnlyFollowers {
     pub fn record_plain_acceptance(
         &mut self,
         leader: &Replica,
-        from: ReplicaId,
+        from: Peer,
         (term, index): (Term, LogIndex),
         output: &mut Output,
     ) {
         let region = leader.get_region_id();
-        if let Some(follower) = self.by_region.get(&region)
-            && (follower.replica, term) == (from, leader.get_term())
+        if let Some(&follower) = self.by_region.get(&region)
+            && (follower.replica, term) == (from.replica, leader.get_term())
             && leader.is_leader()
             && (term, index) >= (follower.term, follower.index)
         {
-            self.forget_follower(region, output);
+            let sequence = output.held_replies.request_store_certification(from.store);
+            self.by_region.remove(&region);
+            self.uncertified_completions.insert(region, (follower, sequence));
         }
     }
 

@@ -278,8 +278,8 @@ impl Replica {
 
     pub fn send_offer(&mut self, to: Peer, context: &mut Context) {
         let is_urgent = is_offer_urgent(self, to.replica, &context.sessions, &context.env);
-        let log_only_follower = context.log_only_followers.find_follower(self.get_region_id());
-        let is_data_needed = log_only_follower.is_some_and(|follower| follower != to.replica);
+        let is_data_needed =
+            context.log_only_followers.is_data_needed(self.get_region_id(), to.replica);
         let offer = build_offer(self, is_urgent, is_data_needed, &context.env);
         let Some(offer) = self.hold_unsafe_offer(to, offer) else {
             return self.request_certification(context);

@@ -294,12 +294,7 @@ impl Replica {
             RegionBody::Raft(mut message) => {
                 if let RaftBody::AppendAccepted { index } = message.body {
                     let Context { log_only_followers: followers, output, .. } = context;
-                    followers.record_plain_acceptance(
-                        self,
-                        from.replica,
-                        (message.term, index),
-                        output,
-                    );
+                    followers.record_plain_acceptance(self, from, (message.term, index), output);
                 }
                 if self.filter_raft_message(from, &mut message, context) {
                     self.handle_raft_message(from, message, context);

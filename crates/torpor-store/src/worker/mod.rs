@@ -179,6 +179,7 @@ impl Worker {
                     });
                 }
                 let output = &mut self.context.output;
+                self.context.log_only_followers.forget_certified_followers(sequence, output);
                 for (region, position) in
                     output.held_replies.release_witnessed(now, sequence, &mut output.actions)
                 {
