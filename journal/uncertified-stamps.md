@@ -44,6 +44,13 @@ Latency was not measured on processes. A write takes the same steps as before.
 | Moves | 27,517 | 27,996 |
 | Region messages | 10,078,144 | 10,106,513 |
 
+Of 1,000 new seeds, 2 failed before and 3 afterwards, none in a safety property. Over all 2,400 seeds, 6 failed the silence check, and none did
+with release 0.3.0. [One was fixed](bugs/delayed-append-answered-without-replica.md). The four others that were traced are answers to delayed messages, and late
+returns of leadership. No link to this rule was found, and none was excluded.
+
+`torpor-model/src/uncertified_stamps.rs` has three voters, a learner, a merge, appends of any length and lost requests, with up to 2.9 million states.
+Omitting any of its seven rules gives a counterexample. It has no joint configuration and no log-only replica.
+
 ## The second defense
 
 A follower compares the last position of an append or a snapshot, up to its commit index, with its own commit position. Notices, claims and
