@@ -18,7 +18,8 @@ A limit on the subscriptions with equal ranges was rejected: a poll names no fee
 
 ## Not covered
 
-The Rust and Python clients poll the stores themselves. A program that opens one session 1,024 times with them still takes the reserved capacity.
+The Rust and Python clients poll the stores themselves, and a store cannot tell which feed a poll is for. So a caller with the right to one
+named feed that sends such polls can still take the reserved capacity.
 
 ## Test
 

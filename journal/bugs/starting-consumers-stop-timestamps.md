@@ -18,7 +18,8 @@ What lost the first leader was not isolated.
 Every answer from a member's own state passes one function, which leaves long reads to the bounded route reader. At most 8 long reads are
 relayed at once. The others are answered as if no peer were reachable: from the member's state, or with a refusal if they must be current.
 
-The same run then had 0.5 s of lag (one run, on cores shared with builds).
+The same run then had 0.5 s of lag. That proves little: on those cores, which were shared with builds, 0.3.0 passed too (one run each). The tests
+below confirm both paths.
 
 ## Tests
 

@@ -172,6 +172,8 @@ pub enum Counter {
     FeedCongestedRounds,
     /// Polls of many regions that waited for a later step of their worker.
     FeedPollsDeferred,
+    /// Polls that were answered before their regions were added.
+    FeedAdditionsDeferred,
 }
 
 impl Counter {

@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use torpor_proto::{NodeId, Timestamp};
+use torpor_proto::{NodeId, RegionId, Timestamp};
 use torpor_sim::{ClusterConfig, ConsumerOptions, FeedProgress, NodeSet, get_key};
 
 use crate::fixture::*;
@@ -186,24 +186,31 @@ fn feed_continues_when_the_leader_is_cut_only_from_the_timestamp_service() {
     });
 }
 
-/// A step visits 128 regions, so the consumers take turns after the failure.
+/// A step visits 128 regions, and the polls that arrive within 5 ms share one. So the consumers take turns.
 #[test]
 fn deferred_polls_of_many_consumers_lose_no_write_across_a_store_failure() {
-    let mut config = create_config(3, 1200);
-    config.store_tuning.round_slice_length = 1;
+    let mut config = create_config(3, 600);
+    (config.store_tuning.round_slice_length, config.latencies.scheduling) = (1, 5 * MILLISECOND);
     run_script_with_config(config, |script| {
         let (client, start_ts) = (script.consumer, script.fetch_timestamp());
-        let consumers = [true, false, true, false].map(|it| create_resuming_options(start_ts, it));
+        script.start_loop(script.get_clients()[1], async |session, iteration| {
+            let key = get_key(RegionId(1 + iteration as u64 % 90), 1);
+            session.put(key, iteration.to_string()).await.is_ok()
+        });
+        let consumers = [0, 1, 2, 3, 4, 5].map(|it| create_resuming_options(start_ts, it % 2 == 0));
         for options in &consumers {
             script.start_consumer(client, options.clone());
         }
-        script.put_value("before");
         script.advance(2 * SECOND);
-        let deferred_count = script.get_count("feed_polls_deferred");
+        let counters = ["feed_polls_deferred", "feed_additions_deferred"];
+        let counts = counters.map(|counter| script.get_count(counter));
         let store = find_nearest_store(script);
         script.cut_power(store);
-        let last_ts = script.put_value("after");
+        script.advance(2 * SECOND);
+        let last_ts = script.put_value("last");
         consumers.iter().for_each(|options| wait_for_checkpoint(script, options, last_ts));
-        assert!(script.get_count("feed_polls_deferred") > deferred_count);
+        for (counter, count) in counters.into_iter().zip(counts) {
+            assert!(script.get_count(counter) > count, "{counter} is still {count}");
+        }
     });
 }

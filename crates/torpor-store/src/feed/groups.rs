@@ -63,6 +63,10 @@ impl Groups {
         Some(group.id)
     }
 
+    pub fn has_member(&self, region: RegionId) -> bool {
+        self.members.contains(region.0)
+    }
+
     /// Returns the timestamp up to which `region` has been sent, if it was a member.
     pub fn remove_member(&mut self, region: RegionId, attachment: Attachment) -> Option<Timestamp> {
         if !self.members.remove(region.0) {

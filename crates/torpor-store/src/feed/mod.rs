@@ -1,6 +1,7 @@
 //! Serves the change feed from any replica. Writes never wait for it: it reads what is applied, up to
 //! the resolved timestamp, and only when the consumer polls.
 
+mod additions;
 mod catch_up;
 mod groups;
 mod history_size;
@@ -24,7 +25,7 @@ pub(crate) use self::catch_up::{CatchUp, CatchUpResult};
 use self::groups::MemberEpochs;
 pub(crate) use self::history_size::count_history_bytes;
 use self::old_values::OldValueCache;
-use self::poll_queue::{PendingPoll, PollQueue};
+use self::poll_queue::{PendingPoll, PollQueue, is_small_poll};
 pub(crate) use self::recent_writes::{ExpiredWrites, RecentWrites};
 use self::selection::Selection;
 use self::subscription::{PollState, Source, Subscription};
@@ -40,6 +41,9 @@ const MAX_SUBSCRIPTIONS: usize = 1024;
 const MAX_UNCOUNTED_RANGE_BYTES: usize = 128 << 10;
 /// Of all other feeds together. It holds the largest ranges three times.
 const MAX_TOTAL_RANGE_BYTES: usize = 100 << 20;
+/// This many regions that a poll adds or removes take about as long as one cursor's visit, if the
+/// additions stay pending.
+const CHANGES_PER_VISIT: usize = 4;
 const MIN_SLOW_START_FEEDS: f32 = 12.0;
 /// A subscription that has not been polled for this long is dropped.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -74,7 +78,17 @@ impl Feeds {
     }
 
     pub fn has_deferred_polls(&self) -> bool {
-        !self.poll_queue.is_empty()
+        !self.poll_queue.is_empty() || self.find_adding_subscription().is_some()
+    }
+
+    /// Returns the first subscription with pending additions whose poll waits for a round.
+    fn find_adding_subscription(&self) -> Option<(SubscriptionId, Token)> {
+        self.poll_queue.adding_subscriptions.iter().find_map(|id| {
+            let PollState::AwaitingRound(token) = self.subscriptions[id].poll_state else {
+                return None;
+            };
+            Some((*id, token))
+        })
     }
 
     pub fn has_many_live_feeds(&self) -> bool {
@@ -116,6 +130,7 @@ impl Feeds {
             !matches!(subscription.poll_state, PollState::Answered)
                 || now - subscription.last_poll_at < timeout
         });
+        self.poll_queue.adding_subscriptions.retain(|id| self.subscriptions.contains_key(id));
     }
 
     fn get_polled_subscription(&mut self, id: SubscriptionId) -> &mut Subscription {
@@ -212,41 +227,79 @@ impl Worker {
             Ok(_) => 0,
             Err(error) => return self.context.output.reply(token, Err(error)),
         };
+        let change_count = poll.added.len() + poll.removed.len();
         let (id, region_count) =
-            (poll.subscription, poll.added.len() + poll.removed.len() + cursor_count);
+            (poll.subscription, change_count / CHANGES_PER_VISIT + cursor_count);
         self.schedule_poll(PendingPoll { id, token, poll: Some(poll), region_count });
     }
 
     fn schedule_poll(&mut self, poll: PendingPoll) {
         let Context { feeds, env, output, .. } = &mut self.context;
-        let id = poll.id;
-        if let Some(poll) = feeds.poll_queue.admit_poll(poll, &env.config.tuning) {
-            return self.serve_poll(poll);
+        let (id, queue) = (poll.id, &mut feeds.poll_queue);
+        let is_idle = queue.is_empty()
+            && queue.adding_subscriptions.is_empty()
+            && queue.has_capacity(&env.config.tuning);
+        if let Some(poll) = queue.admit_poll(poll, &env.config.tuning) {
+            return self.serve_poll(poll, is_idle);
         }
         feeds.get_polled_subscription(id).poll_state = PollState::Deferred;
         output.counters.increment(Counter::FeedPollsDeferred);
     }
 
-    /// Once a step: serves a slice of the polls that have waited.
+    /// Once a step: serves a slice of the polls and additions that have waited.
     pub(crate) fn serve_deferred_polls(&mut self) {
-        while let Some(poll) =
-            self.context.feeds.poll_queue.take_poll(&self.context.env.config.tuning)
-        {
-            self.serve_poll(poll);
+        while self.context.feeds.poll_queue.has_capacity(&self.context.env.config.tuning) {
+            let Context { feeds, env, .. } = &mut self.context;
+            if let Some(poll) = feeds.poll_queue.take_poll(&env.config.tuning) {
+                self.serve_poll(poll, false);
+            } else if let Some((id, token)) = feeds.find_adding_subscription() {
+                self.apply_additions(id);
+                self.answer_poll(id, token);
+            } else {
+                break;
+            }
         }
         self.context.feeds.poll_queue.finish_step();
     }
 
-    fn serve_poll(&mut self, PendingPoll { id, token, poll, .. }: PendingPoll) {
-        let subscription = self.context.feeds.get_polled_subscription(id);
+    /// Many additions stay pending unless `is_idle`, which tells that no other work waits.
+    fn serve_poll(&mut self, PendingPoll { id, token, poll, .. }: PendingPoll, is_idle: bool) {
+        let Context { feeds, env, output, .. } = &mut self.context;
+        let subscription = feeds.get_polled_subscription(id);
         subscription.poll_state = PollState::AwaitingRound(token);
         let is_frame_due = poll.as_ref().is_none_or(|poll| poll.is_immediate);
         if let Some(poll) = poll {
-            subscription.apply_poll(poll, &self.replicas, &self.context.env.engine);
+            subscription.apply_poll(&poll, &self.replicas);
+            if is_idle || is_small_poll(poll.added.len(), &env.config.tuning) {
+                subscription.add_regions(&poll.added, &self.replicas, &env.engine);
+                feeds.poll_queue.record_visits(poll.added.len());
+            } else {
+                subscription.additions.add_regions(&poll.added);
+                output.counters.increment(Counter::FeedAdditionsDeferred);
+                if !feeds.poll_queue.adding_subscriptions.contains(&id) {
+                    feeds.poll_queue.adding_subscriptions.push_back(id);
+                }
+            }
+        }
+        let is_first = feeds.poll_queue.adding_subscriptions.front() == Some(&id);
+        // A consumer that keeps adding regions again would otherwise hold any amount of memory.
+        if feeds.get_polled_subscription(id).additions.count_entries() > 2 * self.replicas.len()
+            || is_first && mem::take(&mut feeds.poll_queue.is_addition_due)
+        {
+            self.apply_additions(id);
         }
         if is_frame_due {
             self.answer_poll(id, token);
         }
+    }
+
+    fn apply_additions(&mut self, id: SubscriptionId) {
+        let Context { feeds, env, .. } = &mut self.context;
+        let subscription = feeds.get_polled_subscription(id);
+        let added = subscription.additions.take_regions();
+        subscription.add_regions(&added, &self.replicas, &env.engine);
+        feeds.poll_queue.record_visits(added.len());
+        feeds.poll_queue.adding_subscriptions.retain(|it| *it != id);
     }
 
     /// `regions` are ascending, and have their resolved timestamps of the running round.
@@ -278,6 +331,7 @@ impl Worker {
         feeds.old_value_cache = (old_value_feed_count > 1).then(|| {
             feeds.old_value_cache.take().unwrap_or_else(|| OldValueCache::new(cache_bytes).into())
         });
+        feeds.poll_queue.is_addition_due = true;
         let polls = feeds.subscriptions.iter().filter_map(|(&id, subscription)| {
             let PollState::AwaitingRound(token) = subscription.poll_state else { return None };
             Some(PendingPoll { id, token, poll: None, region_count: subscription.count_cursors() })

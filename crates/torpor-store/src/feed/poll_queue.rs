@@ -1,7 +1,8 @@
 //! Spreads the polls that visit many regions over a worker's steps.
 //!
 //! After a store's failure, every consumer subscribes to the same thousands of regions at once. In one
-//! step, that would outlast the timers of the elections that they all wait for.
+//! step, that would outlast the timers of the elections that they all wait for. So the frames take turns,
+//! and the [additions](super::additions) follow them, one subscription at a time.
 
 use std::collections::VecDeque;
 
@@ -23,12 +24,20 @@ pub(super) struct PendingPoll {
     pub region_count: usize,
 }
 
+pub(super) fn is_small_poll(region_count: usize, tuning: &Tuning) -> bool {
+    region_count <= SMALL_POLL_FACTOR * tuning.round_slice_length
+}
+
 #[derive(Default)]
 pub(super) struct PollQueue {
     /// At most one for each subscription.
     polls: VecDeque<PendingPoll>,
     /// Of the running step.
     visited_count: usize,
+    /// The subscriptions with pending additions, the oldest first.
+    pub adding_subscriptions: VecDeque<SubscriptionId>,
+    /// In each round, the first of those is served even if frames wait.
+    pub is_addition_due: bool,
 }
 
 impl PollQueue {
@@ -38,7 +47,7 @@ impl PollQueue {
 
     /// Returns `poll` if the running step may serve it, and queues it otherwise.
     pub fn admit_poll(&mut self, poll: PendingPoll, tuning: &Tuning) -> Option<PendingPoll> {
-        if poll.region_count <= SMALL_POLL_FACTOR * tuning.round_slice_length {
+        if is_small_poll(poll.region_count, tuning) {
             return Some(poll);
         }
         self.polls.push_back(poll);
@@ -47,10 +56,18 @@ impl PollQueue {
 
     /// Returns the oldest poll, if the running step may serve it.
     pub fn take_poll(&mut self, tuning: &Tuning) -> Option<PendingPoll> {
-        let has_capacity = self.visited_count < SLICE_FACTOR * tuning.round_slice_length;
+        let has_capacity = self.has_capacity(tuning);
         let poll = self.polls.pop_front_if(|_| has_capacity)?;
         self.visited_count += poll.region_count;
         Some(poll)
+    }
+
+    pub fn has_capacity(&self, tuning: &Tuning) -> bool {
+        self.visited_count < SLICE_FACTOR * tuning.round_slice_length
+    }
+
+    pub fn record_visits(&mut self, region_count: usize) {
+        self.visited_count += region_count;
     }
 
     pub fn finish_step(&mut self) {

@@ -14,6 +14,7 @@ use torpor_proto::feed::{
 };
 use torpor_proto::{Epoch, Error, KeyRange, MonotonicTime, RegionId, Timestamp};
 
+use super::additions::PendingAdditions;
 use super::catch_up::{Interval, MAX_CATCH_UP_REGIONS};
 use super::groups::{Groups, MemberEpochs};
 use super::selection::Selection;
@@ -127,6 +128,8 @@ pub(super) struct Subscription {
     ceiling: Timestamp,
     cursors: BTreeMap<RegionId, Cursor>,
     groups: Groups,
+    /// None of them has a cursor or follows a group.
+    pub additions: PendingAdditions,
 }
 
 fn prefetch_replicas<'a>(replicas: &Replicas, regions: impl Iterator<Item = &'a RegionId>) {
@@ -163,6 +166,7 @@ impl Subscription {
             ceiling: Timestamp::ZERO,
             cursors: BTreeMap::new(),
             groups: Groups::default(),
+            additions: PendingAdditions::default(),
         }
     }
 
@@ -267,16 +271,26 @@ impl Subscription {
         (total_bytes / sharing_feed_count.max(2)).clamp(base_bytes.div_ceil(4), factor * base_bytes)
     }
 
-    pub fn apply_poll(&mut self, poll: FeedPoll, replicas: &Replicas, engine: &CachedEngine) {
+    /// Also removes the regions that `poll` adds, so that no later frame continues their earlier
+    /// subscriptions. The caller adds them.
+    pub fn apply_poll(&mut self, poll: &FeedPoll, replicas: &Replicas) {
         self.ceiling = poll.ceiling;
         for regions in poll.removed.chunks(BATCH_LENGTH) {
-            prefetch_replicas(replicas, regions.iter());
+            prefetch_replicas(replicas, regions.iter().filter(|it| self.groups.has_member(**it)));
             regions.iter().for_each(|region| self.remove_region(*region, replicas));
         }
-        for batch in poll.added.chunks(BATCH_LENGTH) {
+        poll.added.iter().for_each(|added| self.remove_region(added.region, replicas));
+    }
+
+    pub fn add_regions(
+        &mut self,
+        added: &[RegionSubscription],
+        replicas: &Replicas,
+        engine: &CachedEngine,
+    ) {
+        for batch in added.chunks(BATCH_LENGTH) {
             prefetch_replicas(replicas, batch.iter().map(|added| &added.region));
             for &RegionSubscription { region, epoch, from } in batch {
-                self.remove_region(region, replicas);
                 // The next frame drops a region that has no replica here.
                 let check_history = |replica: &Replica| {
                     self.selection.check_history(&replica.state.descriptor.range, from, engine)
@@ -290,7 +304,10 @@ impl Subscription {
     }
 
     fn remove_region(&mut self, region: RegionId, replicas: &Replicas) {
-        if let Some(attachment) = replicas.get(&region).and_then(|it| it.get_attachment()) {
+        self.additions.cancel_region(region);
+        if self.groups.has_member(region)
+            && let Some(attachment) = replicas.get(&region).and_then(|it| it.get_attachment())
+        {
             self.groups.remove_member(region, attachment);
         }
         self.cursors.remove(&region);
