@@ -7,6 +7,8 @@ import argparse
 import re
 import sqlite3
 import sys
+import time
+from collections.abc import Iterable, Iterator
 
 import torpor
 
@@ -26,13 +28,15 @@ def parse_cents(key: bytes, value: bytes | None) -> int:
     return int(value or 0)
 
 
-def commit_batch(database: sqlite3.Connection, start: str | None, batch: torpor.FeedBatch) -> bool:
+def commit_batch(
+    database: sqlite3.Connection, start: str | None, *batches: torpor.FeedBatch
+) -> bool:
     """Returns False if another process has moved the database's checkpoint from `start`."""
-    changes = [torpor.Change(row.key, row.value, None) for row in batch.rows]
-    changes += [change for txn in batch.transactions for change in txn.changes]
+    changes = [torpor.Change(row.key, row.value, None) for batch in batches for row in batch.rows]
+    changes += [change for batch in batches for txn in batch.transactions for change in txn.changes]
     with database:
         update = "UPDATE position SET checkpoint = ? WHERE checkpoint IS ?"
-        if not database.execute(update, [batch.checkpoint, start]).rowcount:
+        if not database.execute(update, [batches[-1].checkpoint, start]).rowcount:
             return False
         for key, value, old_value in changes:
             cents = parse_cents(key, value) - parse_cents(key, old_value)
@@ -40,22 +44,42 @@ def commit_batch(database: sqlite3.Connection, start: str | None, batch: torpor.
     return True
 
 
+def join_batches(feed: Iterable[torpor.FeedBatch]) -> Iterator[list[torpor.FeedBatch]]:
+    """About ten batches arrive each second, and a commit or a round trip can take longer.
+
+    So this collects batches for as long as the caller has taken for the previous ones.
+    """
+    batches: list[torpor.FeedBatch] = []
+    due_time, has_changes = 0.0, True
+    try:
+        for batch in feed:
+            batches.append(batch)
+            has_changes |= bool(batch.rows or batch.transactions)
+            if (has_changes or len(batches) >= 10) and (start_time := time.monotonic()) >= due_time:
+                yield batches
+                batches, due_time, has_changes = [], 2 * time.monotonic() - start_time, False
+    except torpor.GapError:
+        yield from [batches] if batches else []
+        raise
+    yield from [batches] if batches else []
+
+
 def consume_feed(database: sqlite3.Connection, args: argparse.Namespace) -> bool:
     """Returns False if a predecessor has committed a last batch while this process started."""
     [[start]] = database.execute("SELECT checkpoint FROM position")
     client = torpor.Client(args.endpoints, zone=args.zone, tls_dir=args.tls_dir, timeout=60)
     options = {"shard": args.shard, "until_ts": args.until, "needs_full_scan": start is None}
+    acknowledgement_time = 0.0
     with client, client.consume_feed(args.feed, after=start, old_values=True, **options) as feed:
-        for index, batch in enumerate(feed):
-            # About ten batches arrive each second, and a commit or a round trip can take longer.
-            if batch.rows or batch.transactions or index % 10 == 0:
-                if not commit_batch(database, start, batch):
-                    if index > 0:
-                        raise torpor.FencedError("fenced: a later process writes the database")
-                    return False
-                start = batch.checkpoint
-            if index % 10 == 0:
+        for index, batches in enumerate(join_batches(feed)):
+            if not commit_batch(database, start, *batches):
+                if index > 0:
+                    raise torpor.FencedError("fenced: a later process writes the database")
+                return False
+            start = batches[-1].checkpoint
+            if time.monotonic() >= acknowledgement_time:
                 feed.acknowledge()
+                acknowledgement_time = time.monotonic() + 1
     return True
 
 

@@ -14,6 +14,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import billing
 import pytest
@@ -298,3 +299,13 @@ def test_partly_acknowledged_scan_is_refused(cluster):
         assert len(next(feed).rows) < 11_000
         feed.acknowledge()
     check_failure(cluster.start_billing(0), "needs_full_scan")
+
+
+def test_slow_commits_join_the_batches_that_have_arrived_meanwhile(monkeypatch):
+    clock, backlog = mock.Mock(return_value=0), [build_batch(str(it), b"1") for it in range(50)]
+    monkeypatch.setattr(billing, "time", mock.Mock(monotonic=clock))
+    commits = []
+    for batches in billing.join_batches(backlog):
+        commits.append(batches)
+        clock.return_value += 1
+    assert commits == [backlog[:1], backlog[1:]]
