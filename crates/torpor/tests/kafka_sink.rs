@@ -80,7 +80,9 @@ impl Kafka {
                 let Ok(message) = result else { continue };
                 let parse_json = |bytes| serde_json::from_slice(bytes).unwrap();
                 let header = message.headers().map(|headers| headers.get(0));
-                let header = header.filter(|header| header.key != "torpor-commit-ts");
+                let header = header.filter(|header| {
+                    header.key != "torpor-commit-ts" || message.payload().is_some()
+                });
                 assert!(header.as_ref().is_none_or(|header| header.key == "torpor-control"));
                 let records = &mut self.partitions[message.partition() as usize];
                 assert_eq!(message.offset(), records.len() as i64);
