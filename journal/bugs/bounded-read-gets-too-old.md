@@ -11,6 +11,10 @@ stores of the other regions had collected that history.
 **Fix.** After `too_old`, the router repeats a bounded read with a fresh snapshot. A later page of a scan cannot do that. So a scan
 with more pages, whose snapshot is over 3 s old, first tries for 1 s to get a fresh one, and otherwise keeps its page.
 
+A second independent test found that every scan with a limit then waited for that second in an outage of the placement service.
+The try now lasts 200 ms, and after a failure the router makes none for 10 s. In that time, or if a fresh page takes longer, a later
+page can still get `too_old` where `max_staleness` exceeds the retention.
+
 **Other options.** The store cannot refuse such a snapshot itself, since it does not know the retention, and a feed's hold can end
 while it is cut off.
 

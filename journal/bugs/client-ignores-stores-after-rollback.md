@@ -9,4 +9,8 @@
 **Fix.** A client adopts the topology of a member with a leader if that lists such a node. It also empties its route cache, without which
 it kept asking the removed stores.
 
-**Test.** `tests/processes/operations/client_ignores_stores_after_rollback.py`.
+A second independent test moved a region to stores that had joined after the copy, and removed none. So a topology that lacks the
+client's newest node counts too.
+
+**Test.** `client_keeps_routes_to_abandoned_stores.py`, beside
+`tests/processes/operations/client_ignores_stores_after_rollback.py`.

@@ -9,4 +9,8 @@
 **Fix.** The buffer follows the rule of the consumer itself: it delivers nothing after a fence, or while no report of the last 5 s has
 succeeded. Reports continue while it is full.
 
-**Test.** `test_fenced_consumer_gets_none_of_its_backlog`, with a buffer that is full and one that is not.
+The first fix released the buffer after every error but `fenced`. A second independent test then read the backlog of a dropped feed
+beside the consumer of its successor. Now the reports continue after any error, until the buffer is read.
+
+**Test.** `test_consumer_of_a_dropped_feed_gets_none_of_its_backlog`, and
+`test_fenced_consumer_gets_none_of_its_backlog`, with a buffer that is full and one that is not.

@@ -126,3 +126,16 @@ def test_fenced_consumer_gets_none_of_its_backlog(client, prefix, backlog_mib):
         with pytest.raises(torpor.FencedError):
             next(feed)
     client.drop_feed(name)
+
+
+def test_consumer_of_a_dropped_feed_gets_none_of_its_backlog(client, prefix):
+    name = prefix.decode().rstrip("/")
+    client.create_feed(name, [prefix])
+    with client.consume_feed(name) as feed:
+        next(feed)
+        client.put(prefix, "value")
+        time.sleep(1)
+        client.drop_feed(name)
+        time.sleep(5)
+        with pytest.raises(torpor.InvalidArgumentError):
+            next(feed)

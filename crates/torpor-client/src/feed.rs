@@ -40,21 +40,19 @@ pub struct Feed {
 struct Fence {
     router: Router<DirectNetwork>,
     confirmation: SessionConfirmation,
-    /// The error that has ended the polling task, and with it the confirmations.
-    final_error: Arc<OnceLock<Error>>,
+    /// The refusal of a report, after which no confirmation follows.
+    report_error: Arc<OnceLock<Error>>,
     timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl Fence {
     fn poll_permission(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Error>> {
         loop {
-            let is_confirmed = self.confirmation.is_confirmed(self.router.get_network().now());
-            match self.final_error.get() {
-                Some(error @ Error::Fenced(_)) => return Poll::Ready(Err(error.clone())),
-                // The events before any other error, such as a gap, are still due.
-                Some(_) => return Poll::Ready(Ok(())),
-                None if is_confirmed => return Poll::Ready(Ok(())),
-                None => {}
+            if let Some(error) = self.report_error.get() {
+                return Poll::Ready(Err(error.clone()));
+            }
+            if self.confirmation.has_recent_report(self.router.get_network().now()) {
+                return Poll::Ready(Ok(()));
             }
             let timer =
                 self.timer.get_or_insert_with(|| Box::pin(sleep(CONFIRMATION_POLL_INTERVAL)));
@@ -78,11 +76,11 @@ impl Feed {
         consumer: torpor_routing::Feed<DirectNetwork>,
         router: &Router<DirectNetwork>,
     ) -> Self {
-        let final_error = Arc::<OnceLock<Error>>::default();
+        let report_error = Arc::<OnceLock<Error>>::default();
         let fence = consumer.get_confirmation().map(|confirmation| Fence {
             router: router.clone(),
             confirmation,
-            final_error: final_error.clone(),
+            report_error: report_error.clone(),
             timer: None,
         });
         // The permits that travel with the events bound this channel.
@@ -95,7 +93,7 @@ impl Feed {
             _polling_task: AbortOnDropHandle::new(tokio::spawn(poll_stores(
                 consumer,
                 sender,
-                final_error,
+                report_error,
             ))),
         }
     }
@@ -131,7 +129,10 @@ impl Feed {
         while self.current_events.len() == 0 {
             match ready!(self.receiver.poll_recv(context)) {
                 Some(Ok((events, _permit))) => self.current_events = events.into_iter(),
-                Some(Err(error)) => return Poll::Ready(Some(Err(error))),
+                Some(Err(error)) => {
+                    self.receiver.close();
+                    return Poll::Ready(Some(Err(error)));
+                }
                 None => return Poll::Ready(None),
             }
         }
@@ -158,23 +159,30 @@ impl Stream for Feed {
 async fn poll_stores(
     mut consumer: torpor_routing::Feed<DirectNetwork>,
     sender: mpsc::UnboundedSender<BufferedEvents>,
-    final_error: Arc<OnceLock<Error>>,
+    report_error: Arc<OnceLock<Error>>,
 ) {
     let free_bytes = Arc::new(Semaphore::new(BUFFER_BYTES));
-    loop {
-        let result = match consumer.read_events().await {
-            Ok(events) => {
-                let byte_count =
-                    events.iter().map(FeedEvent::count_bytes).sum::<usize>().min(BUFFER_BYTES);
-                let permit = free_bytes.clone().acquire_many_owned(byte_count as u32);
-                let permit = consumer.report_during(permit).await;
-                permit.map(|permit| (events, permit.expect("the semaphore is never closed")))
-            }
-            Err(error) => Err(error),
+    let error = loop {
+        let events = match consumer.read_events().await {
+            Ok(events) => events,
+            Err(error) => break error,
         };
-        let result = result.inspect_err(|error| _ = final_error.set(error.clone()));
-        if sender.send(result).is_err() || final_error.get().is_some() {
-            return;
+        let byte_count = events.iter().map(FeedEvent::count_bytes).sum::<usize>().min(BUFFER_BYTES);
+        let permit = free_bytes.clone().acquire_many_owned(byte_count as u32);
+        match consumer.report_during(permit).await {
+            Ok(permit) => {
+                _ = sender.send(Ok((events, permit.expect("the semaphore is never closed"))))
+            }
+            Err(error) => break error,
         }
+    };
+    _ = sender.send(Err(error.clone()));
+    if let Error::Fenced(_) = error {
+        _ = report_error.set(error);
+    } else if consumer.get_confirmation().is_some()
+        // The events before another error, such as a gap, are still due while the session is confirmed.
+        && let Err(error) = consumer.report_during(sender.closed()).await
+    {
+        _ = report_error.set(error);
     }
 }

@@ -10,7 +10,7 @@ use rustls::CertificateError;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use x509_parser::num_bigint::BigUint;
-use x509_parser::prelude::{ParsedExtension, X509Certificate, X509Extension, X509Name};
+use x509_parser::prelude::{ParsedExtension, X509Certificate, X509Error, X509Extension, X509Name};
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
 use crate::REVOCATION_FILE;
@@ -110,9 +110,15 @@ impl Revocations {
                 issuer.can_equal(&Issuer { name, key_id: find_key_id(authority) })
             });
             let signers = Vec::from_iter(signers);
+            // A list can only take rights away, so one that cannot be verified applies too.
+            let is_signed_by = |authority: &&X509Certificate| {
+                matches!(
+                    list.verify_signature(authority.public_key()),
+                    Ok(()) | Err(X509Error::SignatureUnsupportedAlgorithm)
+                )
+            };
             ensure!(
-                signers.is_empty()
-                    || signers.iter().any(|it| list.verify_signature(it.public_key()).is_ok()),
+                signers.is_empty() || signers.iter().any(is_signed_by),
                 "{REVOCATION_FILE}: the list of {} has an invalid signature",
                 list.issuer()
             );

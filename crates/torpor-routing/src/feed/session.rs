@@ -34,7 +34,7 @@ pub struct SessionConfirmation(Arc<AtomicU64>);
 
 impl SessionConfirmation {
     /// Returns whether the consumer may deliver events.
-    pub fn is_confirmed(&self, now: MonotonicTime) -> bool {
+    pub fn has_recent_report(&self, now: MonotonicTime) -> bool {
         now < MonotonicTime(self.0.load(Relaxed)) + CONFIRMATION_TIMEOUT
     }
 }
@@ -53,7 +53,7 @@ impl Session {
     }
 
     pub fn is_confirmed(&self, now: MonotonicTime) -> bool {
-        self.confirmation.is_confirmed(now)
+        self.confirmation.has_recent_report(now)
     }
 
     /// Returns `None` unless a report is due.

@@ -270,7 +270,7 @@ impl<N: Network> Router<N> {
             && let Some(PlacementResponse::Topology(topology)) =
                 self.try_placement(request, deadline).await
         {
-            if self.shared.nodes.undo_abandoned_removals(&topology) {
+            if self.shared.nodes.adopt_rollback(&topology) {
                 // The routes of the abandoned history have higher epochs than those that replace them.
                 *self.shared.routes.write() = Default::default();
             }

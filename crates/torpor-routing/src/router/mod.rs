@@ -101,6 +101,8 @@ struct Shared<N> {
     queued_search_keys: Mutex<BTreeSet<Key>>,
     /// Until this time, every try outlasts a slow transfer.
     slow_link_deadline: AtomicU64,
+    /// From this time on, a bounded scan with a stalled snapshot tries to get a fresh one.
+    fresh_page_time: AtomicU64,
     retry_budget: RetryBudget,
     /// Separate budgets, so that the search for a slow node cannot delay a failover.
     silence_pings: PingBudget,
@@ -142,6 +144,7 @@ impl<N: Network> Router<N> {
             key_search_time: AtomicU64::new(network.now().0),
             range_search_time: AtomicU64::new(network.now().0),
             slow_link_deadline: AtomicU64::default(),
+            fresh_page_time: AtomicU64::default(),
             retry_budget: RetryBudget::default(),
             silence_pings: PingBudget::default(),
             latency_pings: PingBudget::default(),

@@ -51,14 +51,15 @@ impl NodeTable {
         self.topology.read().clone()
     }
 
-    /// A client adopts the topology of a member with a leader if that lists a node which the client has
-    /// seen removed, since a rollback of every node undoes removals. If the member has only been late,
-    /// a later update removes the node again. A store's own state is rolled back with the cluster's.
-    /// Returns whether it has adopted `current`.
-    pub fn undo_abandoned_removals(&self, current: &Topology) -> bool {
+    /// A client adopts the topology of a member with a leader if that undoes a removal or a join, as a
+    /// rollback of every node does. If the member has only been late, a later update repeats the change.
+    /// A store's own state is rolled back with the cluster's. Returns whether it has adopted `current`.
+    pub fn adopt_rollback(&self, current: &Topology) -> bool {
         let mut topology = self.topology.write();
-        let is_rolled_back =
-            !self.is_in_store() && current.nodes.iter().any(|node| topology.is_removed(node.id));
+        let get_last_id = |topology: &Topology| topology.nodes.last().map(|node| node.id);
+        let is_rolled_back = !self.is_in_store()
+            && (get_last_id(current) < get_last_id(&topology)
+                || current.nodes.iter().any(|node| topology.is_removed(node.id)));
         if is_rolled_back {
             *topology =
                 Arc::new(Topology { region_count: topology.region_count, ..current.clone() });

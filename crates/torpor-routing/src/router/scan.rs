@@ -1,5 +1,6 @@
 //! Paged scans across regions.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -19,7 +20,9 @@ use crate::{Checkpoint, Network};
 /// The bound of the resolved timestamp's lag.
 const MAX_UNSTALLED_AGE_MS: u64 = 3000;
 /// How long a bounded scan with a stalled snapshot tries to get a fresh one.
-const FRESH_PAGE_TIMEOUT: Duration = Duration::from_secs(1);
+const FRESH_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
+/// After that has failed, as in an outage of the placement service, scans do not wait for this long.
+const FRESH_PAGE_BACKOFF: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Scan {
@@ -139,10 +142,15 @@ impl<N: Network> Router<N> {
             Ok(page)
                 if page.remaining.is_some()
                     && page.read_ts.physical_ms() + MAX_UNSTALLED_AGE_MS
-                        < network.get_cluster_ms() =>
+                        < network.get_cluster_ms()
+                    && network.now().0 >= self.shared.fresh_page_time.load(Relaxed) =>
             {
                 let result =
-                    Box::pin(read_page(fresh_options, timeout.min(FRESH_PAGE_TIMEOUT))).await;
+                    Box::pin(read_page(fresh_options, FRESH_PAGE_TIMEOUT.min(timeout / 4))).await;
+                if result.is_err() {
+                    let next_time = network.now() + FRESH_PAGE_BACKOFF;
+                    self.shared.fresh_page_time.store(next_time.0, Relaxed);
+                }
                 Ok(result.map_or(page, |(page, _)| page))
             }
             result => result,
