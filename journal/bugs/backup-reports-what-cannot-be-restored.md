@@ -27,3 +27,7 @@ The tests are in `tests/processes/change_log`.
   Release 0.3.0 ignores the new field.
 - **A copy with a newer head** cannot be told from a log that has lost its last segments, which is what the head is for. So it is not restored silently.
 - **Restoring an application's value of the marker key** was rejected: feeds, replays and the restore's last step all treat that key as theirs.
+
+The merge of a late catalog first took the settings of the nearer record. On a busy machine, that undid a setting which had been
+confirmed before the restored timestamp, in `change_log_outlasts_its_writer_and_restores_every_timestamp`. It now keeps the later
+settings, and warns if they differ.

@@ -82,7 +82,8 @@ impl Catalog {
     }
 
     /// Estimates the catalog at `timestamp`, which lies between the reads of `earlier` and of this one. A feed that
-    /// was dropped in between may have existed then, so it is kept. The settings are those of the nearer read.
+    /// was dropped in between may have existed then, so it is kept. The settings stay the later ones, which
+    /// lack no change from before `timestamp`.
     pub fn merge_earlier(&mut self, earlier: Self, timestamp: Timestamp) {
         self.feeds.retain(|feed| feed.created_ts <= timestamp);
         for feed in earlier.feeds {
@@ -92,9 +93,6 @@ impl Catalog {
             }
         }
         self.is_uncertain |= earlier.settings != self.settings;
-        if timestamp.0.abs_diff(earlier.read_ts.0) < timestamp.0.abs_diff(self.read_ts.0) {
-            (self.settings, self.lacks_settings) = (earlier.settings, earlier.lacks_settings);
-        }
     }
 }
 
