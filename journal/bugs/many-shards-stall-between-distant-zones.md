@@ -32,7 +32,7 @@ One run each unless stated, on 9 cores shared with builds (load averages of 70 t
 | 256 shards | A process for each port | 0.9 s |
 | 256 shards, and the placement leader is paused | A process for each port | 1.8 s |
 | 128 unnamed feeds, and the leader is paused | A process for each port | 1.6 s, and 26 expired requests. 0.3.0: 2.7 s, and 9,578 |
-| The same | One thread | 3.7 s and 18.4 s, and three runs lost their leader before the pause. 0.3.0: 13.7 s, and one such run |
+| The same | One thread | 2.2 s at the lowest load, 3.7 s and 18.4 s, and three runs lost their leader before the pause. 0.3.0: 13.7 s, and one such run |
 | 256 shards | One thread | 186 consumers timed out at their start |
 
 The proxy with one Python thread carries every link, the consumers' polls too, beside a reader thread for each consumer. In a failing run, that thread

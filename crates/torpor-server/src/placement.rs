@@ -258,6 +258,7 @@ impl MemberDriver {
     fn run_member(&self, give_inputs: impl FnOnce(&mut MemberState, Times)) {
         let mut state = self.state.lock();
         let (now, unix_ms) = (clock::get_time(), clock::get_unix_ms());
+        state.member.set_route_capacity(self.route_reader.get_capacity());
         give_inputs(&mut state, (now, unix_ms));
         state.member.flush(now, unix_ms);
         while self.perform_actions(&mut state) {
@@ -329,7 +330,7 @@ impl MemberDriver {
                 }
                 Action::ReadRoutes { token, read } => {
                     let target = state.targets.remove_waiter(token.0);
-                    self.route_reader.submit_read(read, target, &mut state.outbox);
+                    self.route_reader.submit_read(read, target);
                 }
                 Action::AppendLog { sequence, record } => {
                     self.node.append_log(AppendPosition { writer_index: 0, sequence }, record);

@@ -1,11 +1,11 @@
 //! Executes a placement member's long reads of routes, outside its mutex and its peer threads.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Sender, channel};
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use torpor_placement::RouteRead;
-use torpor_proto::Error;
 
 use crate::outbox::{Outbox, ReplyTarget};
 
@@ -13,32 +13,34 @@ use crate::outbox::{Outbox, ReplyTarget};
 const MAX_QUEUED_REGIONS: usize = 1 << 16;
 
 pub struct RouteReader {
-    reads: Sender<(Box<RouteRead>, ReplyTarget, OwnedSemaphorePermit)>,
-    capacity: Arc<Semaphore>,
+    reads: Sender<(Box<RouteRead>, ReplyTarget)>,
+    queued_count: Arc<AtomicUsize>,
 }
 
 impl RouteReader {
     pub fn start(mut outbox: Outbox) -> std::io::Result<Self> {
-        let (reads, receiver) = channel::<(Box<RouteRead>, _, _)>();
+        let (reads, receiver) = channel();
+        let reader = Self { reads, queued_count: Arc::default() };
+        let queued_count = reader.queued_count.clone();
         std::thread::Builder::new().name("routes".into()).spawn(move || {
-            for (read, target, _permit) in receiver {
+            // On a busy core, the threads that carry votes and timestamps go first.
+            torpor_rocksdb::lower_thread_priority();
+            for (read, target) in receiver {
                 outbox.add_reply(target, read.execute());
                 outbox.send_output();
+                queued_count.fetch_sub(read.count_regions(), Relaxed);
             }
         })?;
-        Ok(Self { reads, capacity: Arc::new(Semaphore::new(MAX_QUEUED_REGIONS)) })
+        Ok(reader)
     }
 
-    /// Queues `read`, or adds its refusal to `outbox`.
-    pub fn submit_read(&self, read: Box<RouteRead>, target: ReplyTarget, outbox: &mut Outbox) {
-        match self.capacity.clone().try_acquire_many_owned(read.count_regions() as u32) {
-            Ok(permit) => self.reads.send((read, target, permit)).expect("the thread is running"),
-            Err(_) => {
-                let message = format!(
-                    "the placement member has reads of {MAX_QUEUED_REGIONS} routes queued; try again"
-                );
-                outbox.add_reply(target, Err(Error::Overloaded(message)));
-            }
-        }
+    /// Returns the regions that the queue has space for. The member refuses the reads beyond that.
+    pub fn get_capacity(&self) -> usize {
+        MAX_QUEUED_REGIONS.saturating_sub(self.queued_count.load(Relaxed))
+    }
+
+    pub fn submit_read(&self, read: Box<RouteRead>, target: ReplyTarget) {
+        self.queued_count.fetch_add(read.count_regions(), Relaxed);
+        self.reads.send((read, target)).expect("the thread is running");
     }
 }

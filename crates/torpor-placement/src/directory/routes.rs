@@ -11,6 +11,7 @@ use torpor_proto::route_page::{Position, RoutePage};
 use torpor_proto::route_request::RouteQuery;
 use torpor_proto::{Error, Key, KeyRange, limits};
 
+use super::page::PageId;
 use super::{Region, RegionTable};
 
 const MAX_PAGE_REGIONS: u32 = 8192;
@@ -30,8 +31,21 @@ pub struct RouteRead {
 impl RouteRead {
     /// Returns `None` unless `request` is a long read of routes.
     pub(crate) fn prepare(table: &RegionTable, request: &PlacementRequest) -> Option<Self> {
-        let (mut page_ids, mut request) = (Vec::new(), request.clone());
-        match &mut request {
+        let mut request = request.clone();
+        let page_ids = Self::list_pages(table, &mut request)?;
+        let region_count = table.count_page_regions(&page_ids);
+        Some(Self { excerpt: table.copy_excerpt(&page_ids), request, region_count })
+    }
+
+    /// Returns whether [`Self::prepare`] would succeed, at a small part of its cost.
+    pub(crate) fn is_long(table: &RegionTable, request: &PlacementRequest) -> bool {
+        Self::list_pages(table, &mut shorten_route_request(request)).is_some()
+    }
+
+    /// Returns the pages of a long read, and removes the ranges beyond them from `request`.
+    fn list_pages(table: &RegionTable, request: &mut PlacementRequest) -> Option<Vec<PageId>> {
+        let mut page_ids = Vec::new();
+        match request {
             PlacementRequest::GetRoutes { range, limit } => {
                 page_ids.extend(table.list_first_pages(range, (*limit).min(MAX_PAGE_REGIONS)));
             }
@@ -59,12 +73,7 @@ impl RouteRead {
         }
         page_ids.sort_unstable();
         page_ids.dedup();
-        let region_count = table.count_page_regions(&page_ids);
-        (region_count > MAX_INLINE_REGIONS).then(|| Self {
-            excerpt: table.copy_excerpt(&page_ids),
-            request,
-            region_count,
-        })
+        (table.count_page_regions(&page_ids) > MAX_INLINE_REGIONS).then_some(page_ids)
     }
 
     /// Returns an upper bound of the regions that [`Self::execute`] returns.

@@ -4,7 +4,7 @@
 //! state, which keeps keys readable without a majority. The exceptions are the requests whose
 //! callers have other paths, and would not try them after a prompt stale answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use torpor_proto::placement::{BatchId, PlacementRequest, PlacementResponse};
@@ -23,6 +23,10 @@ const RELAY_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_RELAYED_READS: usize = 256;
 /// The peer reads their routes between its votes and timestamps, each in about 1 ms.
 const MAX_RELAYED_LONG_READS: usize = 8;
+/// A long read waits this long for the driver's capacity, which is below a caller's timeout. The callers
+/// repeat a refused read within 128 ms on several paths, so hundreds of them would saturate the member.
+const MAX_CAPACITY_WAIT: Duration = Duration::from_millis(200);
+const MAX_WAITING_READS: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Reads {
@@ -31,6 +35,10 @@ pub(super) struct Reads {
     /// A later value of `current_at`, and the index that must be applied for it.
     awaited_commit: Option<(RunningTime, LogIndex)>,
     last_sequence: u64,
+    /// The regions that the driver's queue of long reads has space for. `None` sets no limit.
+    route_capacity: Option<usize>,
+    /// The long reads that wait for it, in the order of their deadlines.
+    waiting: VecDeque<(Token, PlacementRequest, RunningTime)>,
     /// In the order of their deadlines.
     relayed: BTreeMap<BatchId, RelayedRead>,
 }
@@ -58,6 +66,15 @@ impl Member {
         {
             self.finish_relayed_read(id, None);
         }
+        while let Some((token, ..)) = self.reads.waiting.pop_front_if(|it| now >= it.2) {
+            self.refuse_read(token);
+        }
+        // The callers of the older ones are about to hedge them.
+        while self.reads.route_capacity != Some(0)
+            && let Some((token, request, _)) = self.reads.waiting.pop_back()
+        {
+            self.answer_read(token, &request);
+        }
     }
 
     pub(super) fn start_read(&mut self, token: Token, request: PlacementRequest) {
@@ -65,8 +82,7 @@ impl Member {
         let Some(peer) = self.find_peer_toward_leader().filter(|_| is_relay_due) else {
             return self.answer_read(token, &request);
         };
-        let relayed_request = shorten_route_request(&request);
-        let is_long = self.prepare_long_read(&relayed_request).is_some();
+        let is_long = self.is_long_read(&request);
         let long_reads = self.reads.relayed.values().filter(|read| read.is_long);
         if is_long && long_reads.count() >= MAX_RELAYED_LONG_READS {
             return self.answer_read(token, &request);
@@ -74,7 +90,7 @@ impl Member {
         self.reads.last_sequence += 1;
         let id =
             BatchId { incarnation: self.config.incarnation, sequence: self.reads.last_sequence };
-        self.outbox.push((peer, Body::Read { id, request: relayed_request }));
+        self.outbox.push((peer, Body::Read { id, request: shorten_route_request(&request) }));
         let deadline = self.clock.running + RELAY_TIMEOUT;
         self.reads.relayed.insert(id, RelayedRead { token, request, is_long, deadline });
     }
@@ -85,14 +101,35 @@ impl Member {
         if let Err(error) = self.check_state_age(request) {
             return self.send_reply(token, Err(error));
         }
-        match self.prepare_long_read(request) {
-            Some(read) => self.actions.push(Action::ReadRoutes { token, read: read.into() }),
-            None => self.send_reply(token, self.read_state(request)),
+        if self.reads.route_capacity == Some(0) && self.is_long_read(request) {
+            if self.reads.waiting.len() == MAX_WAITING_READS {
+                return self.refuse_read(token);
+            }
+            let deadline = self.clock.running + MAX_CAPACITY_WAIT;
+            return self.reads.waiting.push_back((token, request.clone(), deadline));
         }
+        let table = self.state.directory.get_created_regions().ok();
+        let Some(read) = table.and_then(|table| RouteRead::prepare(table, request)) else {
+            return self.send_reply(token, self.read_state(request));
+        };
+        self.reads.route_capacity =
+            self.reads.route_capacity.map(|capacity| capacity.saturating_sub(read.count_regions()));
+        self.actions.push(Action::ReadRoutes { token, read: read.into() });
     }
 
-    fn prepare_long_read(&self, request: &PlacementRequest) -> Option<RouteRead> {
-        RouteRead::prepare(self.state.directory.get_created_regions().ok()?, request)
+    fn refuse_read(&mut self, token: Token) {
+        let message = "the placement member's queue of route reads is full; try again";
+        self.send_reply(token, Err(Error::Overloaded(message.into())));
+    }
+
+    fn is_long_read(&self, request: &PlacementRequest) -> bool {
+        let table = self.state.directory.get_created_regions();
+        table.is_ok_and(|table| RouteRead::is_long(table, request))
+    }
+
+    /// Prepares no further long read once those since this call have `region_count` regions.
+    pub fn set_route_capacity(&mut self, region_count: usize) {
+        self.reads.route_capacity = Some(region_count);
     }
 
     pub(super) fn handle_peer_read(

@@ -9,7 +9,7 @@ use torpor_proto::named_feed::{
 };
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::timeline::HistoryPosition;
-use torpor_proto::{KeyRange, NodeId, Timestamp};
+use torpor_proto::{Error, KeyRange, NodeId, Timestamp};
 
 use crate::cluster::Cluster;
 use crate::directory::{create_regions, join_stores, make_split_keys};
@@ -160,4 +160,23 @@ fn member_that_is_cut_from_the_leader_relays_few_long_reads_at_once() {
     cluster.run_for_ms(2000);
     measure_requests(&mut cluster, member, std::iter::repeat_n(build_route_request(), 200));
     assert_eq!(cluster.deferred_read_count, 200 - 8);
+}
+
+#[test]
+fn only_long_reads_wait_for_the_capacity_of_the_driver() {
+    let mut cluster = start_cluster(3000);
+    let [leader, ..] = cluster.get_roles();
+    cluster.get_node(leader).member.as_mut().unwrap().set_route_capacity(4000);
+    let results = [(); 3].map(|()| cluster.send_request(leader, build_route_request()));
+    assert!(matches!(results, [Ok(_), Ok(_), Err(Error::Overloaded(_))]));
+    assert_eq!(cluster.deferred_read_count, 2);
+    let range = KeyRange::from_key(b"key");
+    cluster.send_request(leader, PlacementRequest::GetRoutes { range, limit: 8192 }).unwrap();
+
+    let token = cluster.start_request(leader, build_route_request());
+    cluster.run_for_ms(100);
+    assert!(!cluster.replies.contains_key(&token), "the read has not waited for capacity");
+    cluster.get_node(leader).member.as_mut().unwrap().set_route_capacity(1);
+    cluster.step_member(leader, Vec::new());
+    assert!(cluster.replies[&token].is_ok());
 }
