@@ -13,7 +13,7 @@ use torpor_proto::txn::{Mutation, Txn};
 use torpor_proto::{ClusterId, Error, ErrorCode, Key, KeyRange, NodeId, Timestamp, Value};
 use torpor_routing::{Checkpoint, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, RegionTable};
 
-use crate::mock::{Cluster, MockNode, Model, TIMEOUT, make_commit, make_key, run_test};
+use crate::mock::{Cluster, MockNode, Model, TIMEOUT, make_commit, make_key, make_put, run_test};
 
 const REGION_COUNT: usize = 24;
 const KEY_COUNT: usize = 10 * REGION_COUNT;
@@ -435,6 +435,25 @@ fn ordered_feed_catches_up_on_half_an_hour_within_a_second() {
         consumer.read_events(SECOND).await;
         assert_eq!(consumer.last_commit_ts, cluster.lock().model.writes[1799].commit_ts);
     });
+}
+
+/// Every region has a commit above the ceiling, so no batch and no group shows how far behind the feed is.
+#[test]
+fn running_feed_of_busy_regions_catches_up_on_ten_minutes_within_a_second() {
+    for delivery in DELIVERIES {
+        run_test(0, REGION_COUNT, async move |cluster| {
+            let options = FeedOptions { delivery, ..Default::default() };
+            let mut consumer = Consumer::subscribe(&cluster, options).await;
+            consumer.read_events(2 * SECOND).await;
+            cluster.sleep(600 * SECOND).await;
+            let mutations = (0..KEY_COUNT).map(|index| make_put(index, "v")).collect();
+            let commit_ts = cluster.lock().model.issue_timestamp();
+            cluster.lock().model.apply_txn(Txn { mutations, ..Txn::default() }, commit_ts);
+            cluster.sleep(SECOND).await;
+            consumer.read_events(SECOND).await;
+            assert!(consumer.feed.get_resolved_ts() >= commit_ts, "{delivery:?}");
+        });
+    }
 }
 
 #[test]

@@ -34,6 +34,8 @@ impl Frontier {
         }
         let progress_ts = self.get_progress_ts();
         let batch_ts = if frame.has_more { Timestamp::ZERO } else { progress_ts.min(ceiling) };
+        // If `ceiling` limits every batch, only this shows how far the feed is behind.
+        self.newest_ts = self.newest_ts.max(frame.newest_ts);
         for (region, error) in frame.dropped {
             match self.find_active_slot(store, region) {
                 // A slot that is behind its span can be too old when the span is not.
