@@ -8,7 +8,7 @@ use torpor_proto::operator::{
     NodeList, NodeState, NodeSummary, OperatorResponse, Progress, Setting,
 };
 use torpor_proto::placement::{NodeInfo, NodeRole};
-use torpor_proto::region::RegionAction;
+use torpor_proto::region::{MovePhase, RegionAction};
 use torpor_proto::{Error, NodeId};
 
 use super::majority::describe_removal_loss;
@@ -58,6 +58,19 @@ pub(super) fn plan_undo_drain(id: NodeId, context: &Context) -> Result<Step, Err
         store if store.state == StoreState::Draining => propose_state(store, StoreState::Active),
         _ => Ok(make_response(OperatorResponse::Progress(Progress::default()))),
     }
+}
+
+/// Cancels a replacement whose new member `id` is still a learner, and thus part of no majority.
+/// Returns `None` for a store, and for a member that can only be replaced.
+fn plan_member_removal(id: NodeId, context: &Context) -> Option<Step> {
+    let directory = context.directory;
+    directory.find_node(id).filter(|node| node.info.role == NodeRole::Placement)?;
+    if directory.is_member_removed(id) {
+        return Some(make_response(OperatorResponse::Progress(Progress::default())));
+    }
+    let mut membership = directory.membership;
+    membership.replacement.take_if(|it| it.to == id && it.phase == MovePhase::Learning)?;
+    Some(Step::Propose(DirectoryCommand::SetMembership { membership, joined: None }))
 }
 
 pub(super) fn plan_settings(changes: &[Setting], context: &Context) -> Result<Step, Error> {
@@ -137,6 +150,9 @@ impl Scheduler {
 
     /// It is complete only once no region names the store, whose disk may then be wiped.
     pub(super) fn plan_removal(&mut self, id: NodeId, context: &Context) -> Result<Step, Error> {
+        if let Some(step) = plan_member_removal(id, context) {
+            return Ok(step);
+        }
         let store = find_store(id, context)?;
         if store.state.is_removed() {
             let mut progress = self.get_evacuation_progress(store, context);

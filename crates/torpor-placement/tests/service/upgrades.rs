@@ -7,6 +7,8 @@ use torpor_proto::version::{ClusterVersion, LocalVersion, Version, VersionRange}
 use torpor_proto::{Error, NodeId};
 
 use crate::mock_stores::MockCluster;
+use crate::replacement::join_member;
+use crate::timestamps::get_timestamp;
 
 const OLD: Version = Version::FIRST;
 const NEW: Version = Version(OLD.0 + 1);
@@ -147,4 +149,31 @@ fn checkpoint_keeps_the_version() {
     mock.cluster.restart_member(follower);
     let member = mock.cluster.get_node(follower).member.as_ref().unwrap();
     assert_eq!(member.get_status().version, ACTIVE);
+}
+
+#[test]
+fn removal_of_an_abandoned_new_member_permits_the_finalization() {
+    let mut mock = start_upgraded_cluster();
+    let [leader, _, predecessor] = mock.cluster.get_roles();
+    let abandoned =
+        join_member(&mut mock.cluster, leader, 1, predecessor, Some(predecessor)).unwrap();
+    mock.run_for_seconds(5);
+    let error = request_finalization(&mut mock).unwrap_err().to_string();
+    assert!(error.contains(&format!("without node {abandoned}")), "{error}");
+    let error = mock.send_operator_request(OperatorRequest::Remove(predecessor)).unwrap_err();
+    assert!(error.to_string().contains("is a placement member"), "{error}");
+
+    // The second request is a repetition after a lost reply.
+    for _ in 0..2 {
+        mock.complete_request(OperatorRequest::Remove(abandoned));
+    }
+    mock.complete_request(OperatorRequest::FinalizeUpgrade);
+    assert_eq!(get_version(&mut mock), ACTIVE);
+
+    // The removed member returns, and the predecessor is still a voter.
+    mock.cluster.restart_member(abandoned);
+    mock.cluster.crash_member(leader);
+    mock.run_for_seconds(3);
+    assert!(mock.cluster.get_node(abandoned).member.as_ref().unwrap().is_removed());
+    get_timestamp(&mut mock.cluster, predecessor);
 }

@@ -57,9 +57,10 @@ enum Action {
         #[command(flatten)]
         client: ClientArgs,
     },
-    /// Remove a store for good, and rebuild its replicas on the other stores of its zone
+    /// Remove a store for good, and rebuild its replicas on the other stores of its zone. Also
+    /// removes a new placement member that has not caught up
     Remove {
-        /// The store's ID
+        /// The ID of the store or of the new member
         id: u32,
         /// Confirm that the store's data can never be used again
         #[arg(long)]
@@ -85,7 +86,7 @@ pub async fn run(args: Args) -> Result<()> {
         Action::Remove { id, yes, client } => {
             ensure!(
                 yes,
-                "a removed store can never return with its data; pass --yes to remove store {id}"
+                "a removed node can never return with its data; pass --yes to remove node {id}"
             );
             remove_store(&client, NodeId(id)).await
         }
@@ -116,9 +117,9 @@ async fn drain_store(args: &ClientArgs, store: NodeId, is_undo: bool) -> Result<
 
 /// It succeeds only once no region names the store, because a script may then wipe the machine.
 async fn remove_store(args: &ClientArgs, store: NodeId) -> Result<()> {
-    let (title, change) = (format!("Removing store {store}"), ClusterChange::Remove(store));
+    let (title, change) = (format!("Removing node {store}"), ClusterChange::Remove(store));
     let progress = wait_for_change(args, &args.connect().await?, &title, change).await?;
-    let text = format!("Store {store} is removed, and its replicas are rebuilt.");
+    let text = format!("Node {store} is removed, and no region uses it.");
     print_result(args, store, &progress, text)
 }
 
