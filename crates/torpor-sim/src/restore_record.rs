@@ -9,8 +9,6 @@ use crate::time::VirtualTime;
 #[derive(Default)]
 pub(crate) struct RestoreRecord {
     pub restored_nodes: NodeSet,
-    /// Those that may have seen a lost stamp. If a lossy link drops the proof of that, a leader's log stops them.
-    pub partners: NodeSet,
     pub stopped_nodes: NodeSet,
     pub last_time: Option<VirtualTime>,
 }
@@ -20,7 +18,7 @@ impl RestoreRecord {
     pub fn record_stop(&mut self, node: NodeId, reason: StaleReason) -> bool {
         let is_explained = match reason {
             StaleReason::Superseded { peer } => self.restored_nodes.contains(peer),
-            StaleReason::Diverged { .. } => self.partners.contains(node),
+            StaleReason::Diverged { .. } => false,
             _ => self.restored_nodes.contains(node),
         };
         if is_explained {

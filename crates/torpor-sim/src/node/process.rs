@@ -408,8 +408,7 @@ impl Process {
             && !matches!(self.role, Role::Exiting)
         {
             let node = context.machine.node;
-            let is_superseded =
-                matches!(reason, StaleReason::Superseded { .. } | StaleReason::Diverged { .. });
+            let is_superseded = matches!(reason, StaleReason::Superseded { .. });
             let now = context.environment.now;
             context
                 .environment

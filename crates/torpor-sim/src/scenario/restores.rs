@@ -232,9 +232,6 @@ impl Restores {
             let members = restored & cluster.get_members();
             self.steps.extend(members.iter().map(|member| (time, Step::Attest(member))));
         }
-        if !copies.is_empty() {
-            cluster.environment.restores.partners = partners;
-        }
         let cut_power = |node| cluster.inject(Fault::Crash { node, is_power_loss: true });
         let crashes = Vec::from_iter(restored.iter().map(cut_power));
         copies.into_iter().for_each(|(node, copy)| cluster.restore_recent_copy(node, copy));
