@@ -28,7 +28,7 @@ rely on the stamp, since the loss supersedes it.
 | Hold every commit of a region that has a learner | Not built. Holding first entries had given [a lag of 3.2 s](uncertified-terms.md#a-terms-first-entry) between distant zones, and a move can take minutes |
 | Drop an unsafe offer, and let the retransmission try again | Rejected by argument: the applied state of a busy region is never safe. The first offer is kept instead |
 | Only limit the commit index that each member gets | Rejected by argument. In a joint configuration no follower is in every election, and a demoted leader must report its commit or nobody can win. The members' outputs wait for the safe index anyway |
-| Hold the placement log's commits, and change nothing else | Built. 11 of 400 seeds and three scripts failed. A member sent each position to the witnesses once, "since the log grows ten times a second", and a leader that holds its first entry appends nothing. It now repeats after 150 ms |
+| Hold the placement log's commits, and change nothing else | Built. 11 of 400 seeds and three scripts failed. A member sent each position to the witnesses once, "since the log grows ten times a second", and a leader that holds its first entry appends nothing. It now repeats after 150 ms. A model's independent test then showed the same stall with a follower of release 0.3.0, so the leader also appends an empty entry every 200 ms |
 | Tell a candidate that a suffix is committed only within the committing term | Rejected: it would keep a stored log of earlier terms in memory |
 
 ## Cost
@@ -64,4 +64,5 @@ An append that ends below the commit index cannot be compared, since the followe
 term than the commit, the follower accepts only up to the append's end, which commits nothing. The leader then resends entries that the follower has.
 
 One of 400 seeds stopped a member this way. It had seen a lost stamp, and a lossy link had dropped the announcement that should have
-superseded it. Before, it would have acknowledged entries that it lacked. The simulator accepts this stop only from a partner of the latest restore.
+superseded it. Before, it would have acknowledged entries that it lacked. The simulator at first accepted this stop from a partner of the
+latest restore, which a review found too lax. The answer to the probe now carries the lineages, so such a node is superseded and rebuilt, and the simulator accepts no such stop.

@@ -12,7 +12,8 @@ declaration that those stores never run again.
 **Fix.** Two rules.
 
 - A starting member needs the answer of a member of another zone, with that member's sets, besides the stores' quorum. It could do
-  nothing without a second member anyway. So the two other members can no longer both be superseded by one start.
+  nothing without a second member anyway. A successor counts only once its predecessor has left the list. A blank process at
+  a member's address counts too, since that zone then has the one old disk.
 - A set of removed stores is retired through a joint epoch too. Instead of a certification, every member must have logged that epoch.
 
 | Option | Result |
@@ -20,6 +21,12 @@ declaration that those stores never run again.
 | Refuse the removal until the stores answer | Rejected: a dead store is the usual reason for a removal |
 | Keep the joint epoch for ever | Rejected: the service would never again tolerate a member's failure. It also leaves the first symptom |
 | Let the members' answers retire any set | Not built. It would also heal a set whose stores are only down, but a member of release 0.3.0 starts without asking another |
+
+A model's independent test of the first fix confirmed the old disk through a successor that was still joining, and the fault suite showed that a member
+waited for ever beside a failed one and an emptied one. The two exceptions above came from those.
+
+**Still open,** by argument. A predecessor that was removed after the copy, and still runs without knowing it, can confirm the old disk together
+with the removed stores. The old disk lists it as a voter, and nothing that it reaches knows better.
 
 **Cost.** A member that restarts while both others are down waits for one of them, and answers no `status` until then.
 

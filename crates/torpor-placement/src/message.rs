@@ -129,7 +129,7 @@ pub(crate) enum Body {
         message: FromPlacement,
         next_member: Option<NodeId>,
     },
-    /// Answers a heartbeat without a commit. The sender can vote for no rival of the leader of this term.
+    /// Answers a heartbeat without a commit, or a new leader's during a snapshot. The sender can vote for no rival of the leader of this term.
     VoteSynced(Term),
 }
 

@@ -338,6 +338,10 @@ impl Node {
         self.update_witness(|it| it.handle_registered_store(store, incarnation, result));
     }
 
+    pub fn record_empty_member(&self, member: NodeId) {
+        self.update_witness(|witness| witness.record_empty_member(clock::get_time(), member));
+    }
+
     pub fn record_divergence(&self, peer: NodeId) {
         self.update_witness(|witness| witness.record_divergence(peer));
     }

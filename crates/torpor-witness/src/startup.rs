@@ -47,9 +47,9 @@ pub(crate) struct Startup {
     registrars: BTreeSet<NodeId>,
     /// Without such an answer, every store that has answered may be on an old disk too.
     has_answer_of_member_or_serving_store: bool,
-    /// A member of another zone has answered, with its sets. Stores alone cannot confirm a member, since they may
-    /// have been removed and replaced without learning of it.
-    has_answer_of_other_member: bool,
+    /// The members of other zones that have answered, with their sets. Stores alone cannot confirm a member, since
+    /// they may have been removed and replaced without learning of it.
+    answered_members: BTreeSet<NodeId>,
     has_requested_registration: bool,
     /// The stores that this disk lists. One that has been removed since may have certified a later stamp.
     recorded_stores: BTreeSet<NodeId>,
@@ -199,8 +199,17 @@ impl Startup {
         self.approvers.extend(answer.can_register.then_some(node));
     }
 
-    pub fn record_other_member(&mut self) {
-        self.has_answer_of_other_member = true;
+    pub fn record_other_member(&mut self, member: NodeId) {
+        self.answered_members.insert(member);
+    }
+
+    /// A successor counts only once its predecessor has left, since no change of the sets waits for a learner.
+    fn has_answer_of_other_voter(&self, config: &RollbackDetectorConfig) -> bool {
+        let find_first_member =
+            |zone| config.placement_members.iter().find(|it| it.1 == zone).map(|it| it.0);
+        self.answered_members.iter().any(|member| {
+            config.placement_members.get(member).and_then(find_first_member) == Some(member)
+        })
     }
 
     pub fn record_registration(&mut self, node: NodeId) {
@@ -226,7 +235,7 @@ impl Startup {
         if config.is_member(config.node) {
             let mut members = config.placement_members.iter();
             return members.all(|(member, zone)| *zone == config.zone || nodes.contains(member))
-                || (self.has_answer_of_other_member
+                || (self.has_answer_of_other_voter(config)
                     && sets.is_some_and(|sets| sets.can_register(|store| nodes.contains(&store))));
         }
         // The sets lack a store that joined after the copy of a rolled-back cluster.

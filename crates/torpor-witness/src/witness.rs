@@ -233,6 +233,9 @@ impl RollbackDetector {
         let needs_answer = is_own_member && stamp.is_serving() && !peer.has_answered_while_serving;
         let needs_probe = (!is_verified || needs_answer) && peer.try_start_request(now);
 
+        // The sender suspects a divergence, and may be the superseded one.
+        let needs_lineages =
+            message.probe.is_some() && matches!(message.body, Body::Observations(_));
         let can_register =
             is_verified && message.probe.is_some_and(|it| self.can_register(&sender, it));
         match message.body {
@@ -251,6 +254,7 @@ impl RollbackDetector {
             let end = message.remembered.and_then(|old| self.history.find_end(old.incarnation));
             let reply = Message {
                 ends: Vec::from_iter(end),
+                body: if needs_lineages { self.create_handshake_body(node) } else { Body::Empty },
                 probe: needs_probe.then(|| self.create_probe()),
                 answer: is_verified
                     .then_some(Answer { incarnation: stamp.incarnation, can_register }),
@@ -262,7 +266,7 @@ impl RollbackDetector {
             match answer {
                 Some(answer) => {
                     if sender.is_member && sender.zone != self.config.zone && has_senders_sets {
-                        startup.record_other_member();
+                        startup.record_other_member(node);
                     }
                     startup.record_answer(&self.config, node, stamp, sender.route, answer)
                 }

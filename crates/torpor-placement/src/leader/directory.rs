@@ -1,5 +1,7 @@
 //! The leader's changes to the directory: its own, and those that requests ask for.
 
+use std::time::Duration;
+
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::region::MovePhase;
 use torpor_proto::{LogIndex, codec};
@@ -12,6 +14,8 @@ use crate::message::BatchResult;
 use crate::scheduler::Context;
 use crate::state::{Command, State};
 use crate::upgrade::continue_finalization;
+
+const LOG_EXTENSION_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Returns the last unapplied entry that changes the membership, or 0.
 pub(super) fn find_unapplied_membership_index(raft: &RaftGroup) -> LogIndex {
@@ -32,6 +36,17 @@ impl Leadership {
         let is_replacing = state.directory.membership.replacement.is_some()
             || raft.get_applied().index < self.membership_index;
         raft.hold_commits(if is_replacing { |_| true } else { |_| false });
+    }
+
+    /// Keeps the log growing while its commit is held, since a member of release 0.3.0 requests the certification
+    /// of each position only once.
+    pub fn extend_held_log(&mut self, now: RunningTime, raft: &mut RaftGroup) {
+        let last_index = raft.get_last_index();
+        if raft.get_commit().index == last_index || raft.get_majority_index() < last_index {
+            self.log_extension_time = now + LOG_EXTENSION_INTERVAL;
+        } else if now >= self.log_extension_time {
+            raft.propose(Default::default());
+        }
     }
 
     /// Does a bounded amount of work.

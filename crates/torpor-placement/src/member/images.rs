@@ -28,6 +28,10 @@ impl Images {
     pub fn new(log_bytes: usize, checkpoint_bytes: usize) -> Self {
         Self { log_bytes, checkpoint_bytes, phase: Phase::Idle }
     }
+
+    pub fn is_receiving_snapshot(&self) -> bool {
+        matches!(self.phase, Phase::ReceivingSnapshot(_))
+    }
 }
 
 enum Phase {

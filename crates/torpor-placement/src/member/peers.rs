@@ -101,7 +101,13 @@ impl Member {
             (Body::Heartbeat { id, broadcast_at }, _) => {
                 match (self.accept_leader(from, id.term), commit) {
                     (false, _) => {}
-                    (true, Some(commit)) => self.record_leader_commit(from, commit.index),
+                    (true, Some(commit)) => {
+                        self.record_leader_commit(from, commit.index);
+                        // A member with a longer log would end the term before an entry of it can be certified.
+                        if self.images.is_receiving_snapshot() && commit.term < id.term {
+                            self.confirm_vote(from);
+                        }
+                    }
                     (true, None) => self.confirm_vote(from),
                 }
                 // A deposed leader learns the newer term from the envelope.

@@ -23,10 +23,18 @@ impl RollbackDetector {
         if zone != self.config.zone && self.is_member() {
             if let Some(startup) = &mut self.startup {
                 startup.record_registration(node);
-                if self.config.is_member(node) {
-                    startup.record_other_member();
-                }
+                startup.record_other_member(node);
             }
+            self.advance_startup(now);
+        }
+    }
+
+    /// Takes the report of a process with an empty disk at the address of `member`. It stands in for that member's
+    /// answer, since only one zone has old disks. The stores must still confirm this member.
+    pub fn record_empty_member(&mut self, now: MonotonicTime, member: NodeId) {
+        if self.config.placement_members.get(&member).is_some_and(|zone| *zone != self.config.zone)
+        {
+            self.startup.iter_mut().for_each(|startup| startup.record_other_member(member));
             self.advance_startup(now);
         }
     }

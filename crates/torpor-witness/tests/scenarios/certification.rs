@@ -251,3 +251,21 @@ fn contradiction_stops_a_node_unless_its_sender_is_superseded() {
         assert_eq!([leader, third].map(|node| cluster.get_status(node)), expected);
     }
 }
+
+#[test]
+fn contradicted_node_that_has_missed_the_announcement_is_superseded() {
+    let (mut cluster, [restored, follower, leader]) = (Cluster::create_serving(0), STORES);
+    let old_disk = write_at_isolated_follower(&mut cluster);
+    cluster.cut_links(follower, get_all_nodes());
+    cluster.start_with_disk(restored, old_disk);
+    cluster.run_for(3000);
+
+    cluster.heal_links();
+    cluster.cut_links(follower, get_all_nodes().filter(|node| *node != leader));
+    cluster.record_divergence(follower, leader);
+    cluster.run_for(3000);
+    assert_eq!(
+        cluster.get_status(follower),
+        Status::Stale(StaleReason::Superseded { peer: restored })
+    );
+}

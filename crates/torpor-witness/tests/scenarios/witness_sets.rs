@@ -76,3 +76,17 @@ fn removed_witnesses_alone_do_not_confirm_an_old_disk() {
     cluster.assert_stale_without_serving(MEMBERS[0]);
     MEMBERS[1..].iter().for_each(|member| assert_eq!(cluster.get_status(*member), Status::Serving));
 }
+
+#[test]
+fn successor_does_not_stand_in_for_a_member_that_is_still_listed() {
+    let mut cluster = Cluster::new(0);
+    start_members_and_stores(&mut cluster, &STORES);
+    cluster.add_successor();
+    cluster.run_for(2000);
+    crash_nodes(&mut cluster, &MEMBERS);
+    for (member, expected) in [(MEMBERS[1], Status::Starting), (MEMBERS[0], Status::Serving)] {
+        cluster.start_node(member);
+        cluster.run_for(5000);
+        assert_eq!(cluster.get_status(MEMBERS[1]), expected);
+    }
+}
