@@ -15,7 +15,7 @@ mod session;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::{Stream, TryStreamExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
@@ -35,6 +35,8 @@ use crate::output::print_notice;
 /// During an outage of Kafka, the feed pauses after this many checkpoints if the producer's queue is not full yet.
 const MAX_PENDING_GROUPS: usize = 4096;
 const METADATA_INTERVAL: Duration = Duration::from_secs(10);
+/// The sink stops after this many consecutive responses with too few partitions. A single one can be outdated.
+const MAX_LOW_RESPONSE_COUNT: u32 = 3;
 
 pub struct Sink {
     pub session: Session,
@@ -73,7 +75,7 @@ impl Sink {
             result = steps => result,
             Err(error) = self.producer.write_records(&self.session) => Err(error),
             Err(error) = self.session.wait_for_fence() => Err(error.into()),
-            never = self.follow_partition_count() => match never {},
+            Err(error) = self.follow_partition_count() => Err(error),
         }
     }
 
@@ -187,14 +189,33 @@ impl Sink {
         Ok(last_result?)
     }
 
-    async fn follow_partition_count(&self) -> Infallible {
+    /// Fails if the topic has lost partitions, whose records librdkafka would neither deliver nor fail.
+    async fn follow_partition_count(&self) -> Result<Infallible> {
+        let (producer, mut low_response_count) = (&self.producer, 0);
         loop {
             sleep(METADATA_INTERVAL).await;
-            // The client itself reports an outage.
-            if let Err(error @ MetadataError::TopicError(..)) =
-                self.producer.refresh_partition_count(METADATA_INTERVAL).await
-            {
-                print_notice(format_args!("kafka: {error}"));
+            match producer.refresh_partition_count(METADATA_INTERVAL).await {
+                Ok(count)
+                    if count < producer.get_partition_count()
+                        && !producer.has_acknowledgement_from(count, METADATA_INTERVAL) =>
+                {
+                    let expected_count = producer.get_partition_count();
+                    let problem =
+                        format!("the topic has {count} partitions instead of {expected_count}");
+                    low_response_count += 1;
+                    ensure!(
+                        low_response_count < MAX_LOW_RESPONSE_COUNT,
+                        "{problem}, so it has probably been deleted and created again; start the \
+                         sink again, after `torpor feed seek` if the new topic needs earlier changes"
+                    );
+                    print_notice(format_args!("kafka: {problem}; retrying"));
+                }
+                Ok(_) => low_response_count = 0,
+                Err(error @ MetadataError::TopicError(..)) => {
+                    print_notice(format_args!("kafka: {error}"));
+                }
+                // The client itself reports an outage.
+                Err(MetadataError::NoResponse(..)) => {}
             }
         }
     }

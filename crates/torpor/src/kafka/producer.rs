@@ -110,15 +110,23 @@ impl Producer {
         Ok(producer)
     }
 
-    pub async fn refresh_partition_count(&self, timeout: Duration) -> Result<(), MetadataError> {
+    /// Returns the count that a broker reports, which can be below [`Self::get_partition_count`].
+    pub async fn refresh_partition_count(&self, timeout: Duration) -> Result<u32, MetadataError> {
         let (client, (sender, receiver)) = (self.metadata_client.clone(), oneshot::channel());
         // The runtime would wait for a blocking task before the process exits.
         std::thread::spawn(move || sender.send(client.fetch_partition_count(timeout)));
         let count = receiver.await.expect("the thread sends a result")?;
         // A topic never loses a partition, but a broker's metadata can be outdated.
-        let count = count.max(self.get_partition_count());
-        self.lock_partitions().resize_with(count as usize, Partition::default);
-        Ok(())
+        let max_count = count.max(self.get_partition_count());
+        self.lock_partitions().resize_with(max_count as usize, Partition::default);
+        Ok(count)
+    }
+
+    /// Returns whether `partition` or a later one has acknowledged a batch within `duration`.
+    pub fn has_acknowledgement_from(&self, partition: u32, duration: Duration) -> bool {
+        let partitions = self.lock_partitions();
+        let times = partitions.iter().skip(partition as usize);
+        times.filter_map(|it| it.acknowledgement_time).any(|it| it.elapsed() < duration)
     }
 
     pub fn get_partition_count(&self) -> u32 {
