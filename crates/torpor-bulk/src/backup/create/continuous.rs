@@ -31,7 +31,7 @@ impl Backup {
             let layer = self.manifest.get_last_layer_mut();
             if layer.get_running_log().is_none_or(|it| it.start_ts != log.start_ts) {
                 // This run may have created the feed again.
-                control.drop_feed().await?;
+                control.feeds.drop_feeds().await?;
                 let error =
                     invalid_argument("the change log has been stopped; run the backup again");
                 return Err(error.context(ManifestReplaced));
@@ -55,7 +55,7 @@ impl Backup {
             return Err(invalid_argument(format!("{} has no running change log", self.storage)));
         };
         let control = self.create_log_control(log)?;
-        let feed = control.find_feed().await?;
+        let feed = control.feeds.find_feed().await?;
         let now_ts = self.client.get_timestamp().await?;
         let was_running = feed.is_some() || self.manifest.get_last_layer().cursor.is_some();
         let is_this_log = |it: ChangeLog| it.start_ts == log.start_ts;
@@ -98,7 +98,7 @@ impl Backup {
         let layers = self.manifest.layers.iter().filter(|layer| layer.cursor.is_none());
         let logs = Vec::from_iter(layers.filter_map(|layer| layer.log));
         for log in logs.into_iter().filter(|_| self.storage.get_bucket().is_some()) {
-            self.create_log_control(log)?.drop_feed().await?;
+            self.create_log_control(log)?.feeds.drop_feeds().await?;
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use super::RESTORE_MARKER_KEY;
 use super::bucket::Bucket;
 use super::catalog::{Catalog, SavedFeed};
 use super::chunk::{Chunk, check_chunk_sizes};
-use super::log::start_log;
+use super::log::{FeedUpdateFailed, start_log};
 use super::manifest::{Cursor, Layer, Manifest, ManifestFile, ManifestReplaced};
 use super::storage::Storage;
 use super::store_pool::verify_chunks;
@@ -29,7 +29,7 @@ pub struct BackupOptions {
     /// Makes the cluster keep the changes after this backup for this long, so that the next
     /// incremental backup can run later than the cluster's own history retention allows. `None`
     /// leaves the hold of an earlier backup as it is, and zero ends it. For a continuous backup, it is
-    /// the longest outage of the bucket that the log survives, by default a day.
+    /// the longest outage of the bucket that the log survives, by default a day, and zero is the same as `None`.
     pub keep_history: Option<Duration>,
 }
 
@@ -408,6 +408,7 @@ fn explain_error(error: anyhow::Error) -> anyhow::Error {
             "a disaster recovery may have lost commits since or within its last layer".into(),
         ))
         .context(BackupGap),
+        Some(Error::InvalidArgument(_)) if error.is::<FeedUpdateFailed>() => error,
         Some(Error::InvalidArgument(_)) => error.context(BackupGap),
         _ => error.context("the backup was interrupted; run it again to resume"),
     }

@@ -5,18 +5,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use torpor_client::{
-    Checkpoint, Client, CreateFeedOptions, Error, FeedDefinition, HistoryPosition, KeyRange,
-    NamedFeed, NodeRole, ShardBy, TimelineId, Timestamp,
+    Checkpoint, Client, Error, HistoryPosition, KeyRange, NodeRole, TimelineId, Timestamp,
 };
-use torpor_proto::named_feed::{CHANGE_LOG_NAME_PREFIX, FeedPurpose, MAX_SHARDS};
+use torpor_proto::named_feed::MAX_SHARDS;
 
 use super::ChangeLog;
+use super::feeds::{LogFeeds, is_working};
 use super::segment::Segment;
 use crate::backup::bucket::Bucket;
-use crate::backup::chunk::compute_sha256;
 use crate::backup::manifest::{Cursor, Layer, Manifest, ManifestFile};
 use crate::backup::storage::Storage;
-use crate::hold::HistoryHold;
 
 const STORES_PER_SHARD: usize = 8;
 /// For how long the cluster keeps the changes that a log cannot write, unless the backup says otherwise.
@@ -71,49 +69,31 @@ pub async fn start_log(
 /// A log, and the named feed from which the stores write it.
 pub struct LogControl {
     client: Client,
-    url: String,
     storage: Storage,
     log: ChangeLog,
-    feed_name: String,
+    pub feeds: LogFeeds,
 }
 
 impl LogControl {
     pub fn new(client: &Client, bucket: Bucket, log: ChangeLog) -> Self {
-        let url = bucket.get_url().to_owned();
-        let identity = compute_sha256(format!("{} {url}", log.start_ts).as_bytes());
-        let feed_name = format!("{CHANGE_LOG_NAME_PREFIX}{}", &identity[..16]);
-        Self { client: client.clone(), url, storage: Storage::Bucket(bucket), log, feed_name }
-    }
-
-    pub async fn find_feed(&self) -> Result<Option<NamedFeed>> {
-        Ok(self.client.list_feeds().await?.into_iter().find(|feed| feed.name == self.feed_name))
-    }
-
-    /// Succeeds if the feed is absent, also if another command has just dropped it.
-    pub async fn drop_feed(&self) -> Result<()> {
-        if self.find_feed().await?.is_some()
-            && let Err(error) = self.client.drop_feed(&self.feed_name).await
-            && self.find_feed().await?.is_some()
-        {
-            return Err(error.into());
-        }
-        Ok(())
+        let feeds = LogFeeds::new(client, bucket.get_url(), log);
+        Self { client: client.clone(), storage: Storage::Bucket(bucket), log, feeds }
     }
 
     /// Creates the feed if that is missing or has failed, waits until the log has passed the present, and then
-    /// applies `max_hold`. Returns the log's end.
+    /// applies `max_hold`, unless that is zero: only a stop ends a log's hold. Returns the log's end.
     pub async fn continue_log(&self, max_hold: Option<Duration>) -> Result<Timestamp> {
-        let max_hold = max_hold.map(|duration| duration.max(TAKEOVER_TIMEOUT));
+        let max_hold = max_hold.filter(|it| it.as_secs() > 0).map(|it| it.max(TAKEOVER_TIMEOUT));
         let ends = self.log.read_ends(&self.storage).await?;
         verify_ends(&self.client, &ends).await?;
         let now_ts = self.client.get_timestamp().await?;
-        let feed = self.find_feed().await?;
+        let feed = self.feeds.find_feed().await?;
         let old_max_hold = feed.as_ref().and_then(|feed| feed.definition.max_hold);
-        let is_working =
-            feed.is_some_and(|feed| feed.shards.iter().all(|shard| shard.failed_ts.is_none()));
+        let is_working = feed.as_ref().is_some_and(is_working);
         if !is_working {
             let start_ts = ends.iter().map(|end| end.timestamp).min().unwrap_or_default();
-            self.replace_feed(start_ts, max_hold.or(old_max_hold).unwrap_or(DEFAULT_MAX_HOLD))
+            self.feeds
+                .replace_feed(start_ts, max_hold.or(old_max_hold).unwrap_or(DEFAULT_MAX_HOLD))
                 .await?;
         }
         let end_ts = self.wait_for_end(now_ts).await?.timestamp;
@@ -123,34 +103,11 @@ impl LogControl {
         if let (true, Some(new), Some(old)) = (is_working, max_hold, old_max_hold)
             && old.checked_sub(new).is_none_or(|surplus| surplus > MAX_HOLD_SURPLUS)
         {
-            self.replace_feed(end_ts, new).await?;
+            self.feeds.replace_feed(end_ts, new).await?;
+        } else {
+            self.feeds.finish_replacement().await?;
         }
         Ok(end_ts)
-    }
-
-    /// A feed's definition cannot change. A hold keeps the history between the two feeds, also after an interruption.
-    async fn replace_feed(&self, start_ts: Timestamp, max_hold: Duration) -> Result<()> {
-        let owner = self.feed_name.replace(CHANGE_LOG_NAME_PREFIX, "log-");
-        let hold = HistoryHold::new(&self.client, &owner, max_hold);
-        if self.find_feed().await?.is_some() {
-            hold.renew_lease(start_ts).await?;
-            self.drop_feed().await?;
-        }
-        let now_ms = self.client.get_timestamp().await?.physical_ms();
-        let age = Duration::from_millis(now_ms.saturating_sub(start_ts.physical_ms()));
-        let purpose = FeedPurpose::ChangeLog { url: self.url.clone(), start_ts: self.log.start_ts };
-        let definition = FeedDefinition {
-            shard_count: self.log.shard_count,
-            shard_by: Some(ShardBy::Transaction),
-            max_hold: Some(age.saturating_add(max_hold)),
-            purpose: Some(purpose),
-            ..FeedDefinition::default()
-        };
-        let options =
-            CreateFeedOptions { definition, start_ts: Some(start_ts), allows_existing: true };
-        self.client.create_feed(&self.feed_name, options).await?;
-        hold.release_history().await;
-        Ok(())
     }
 
     /// Returns the end once that is above `min_ts`, or has stopped advancing.

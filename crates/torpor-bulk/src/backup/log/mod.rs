@@ -6,6 +6,7 @@
 
 mod check;
 mod control;
+mod feeds;
 mod reader;
 mod segment;
 mod takeover;
@@ -16,6 +17,7 @@ use torpor_client::Timestamp;
 
 use self::check::CheckedSegments;
 pub(super) use self::control::{DEFAULT_MAX_HOLD, LogControl, start_log};
+pub(super) use self::feeds::FeedUpdateFailed;
 pub(super) use self::takeover::{LogWriters, find_neglected_log};
 use super::json::decimal;
 
