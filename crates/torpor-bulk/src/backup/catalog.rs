@@ -25,7 +25,7 @@ pub(super) struct Catalog {
     /// When it was read. Zero in a catalog of release 0.3.0.
     #[serde(default)]
     pub read_ts: Timestamp,
-    /// See [`Self::merge_earlier`].
+    /// It was read long after the restored timestamp. What began and ended in between has left no trace.
     #[serde(skip)]
     pub is_uncertain: bool,
 }
@@ -89,10 +89,8 @@ impl Catalog {
         for feed in earlier.feeds {
             if self.feeds.iter().all(|other| other.name != feed.name) {
                 self.feeds.push(feed);
-                self.is_uncertain = true;
             }
         }
-        self.is_uncertain |= earlier.settings != self.settings;
     }
 }
 

@@ -96,7 +96,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     if summary.is_catalog_uncertain {
         print_notice(
-            "warning: a feed was dropped or a setting changed around this timestamp, while the change log was behind; check `torpor feed list` and `torpor settings`",
+            "warning: the change log was behind at this timestamp, so the backup has only earlier and later records of the feeds and the settings, and lacks any that existed only in between; check `torpor feed list` and `torpor settings`",
         );
     }
     if summary.lacks_settings {

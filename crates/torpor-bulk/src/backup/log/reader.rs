@@ -65,6 +65,7 @@ impl ChangeLog {
         let (mut low, mut high) = (0, starts.len() - 1);
         let Some(mut catalog) = read_catalog(starts[high]).await? else { return Ok(None) };
         if catalog.read_ts > timestamp.saturating_add(MAX_CATALOG_DELAY) {
+            catalog.is_uncertain = true;
             let mut earlier = start_catalog.cloned();
             while low < high {
                 let middle = low.midpoint(high);

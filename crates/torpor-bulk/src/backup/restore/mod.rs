@@ -80,7 +80,7 @@ pub struct RestoreSummary {
     /// Without them, a feed that is sharded by transaction has a row's expiry, and the row in an initial
     /// scan, in another shard than before.
     pub has_partition_hashes: bool,
-    /// A feed was dropped or a setting changed while the change log was behind, before or after `timestamp`.
+    /// The change log was behind at `timestamp`, so the feeds and the settings are estimates.
     pub is_catalog_uncertain: bool,
 }
 
