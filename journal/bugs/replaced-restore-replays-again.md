@@ -17,6 +17,6 @@ instead of 6.1 s.
 **What remains.** The batches of the snapshot are fenced by their read sets, since a condition on another region would slow every restore, and the
 marker changes with each saved progress. That is exact for a successor with the same backup, which writes the same keys. If an operator empties the
 cluster and restores another backup beside a suspended run, nothing conflicts. So a run reads the marker before a batch if it has not done so for
-500 ms. A batch that it had already started can still commit.
+500 ms. A batch that it had already started can still commit, so `bulk/suspended_restore_writes_into_another` is expected to fail.
 
 **Test.** `replaced_run_replays_no_further_transaction` and `suspended_run_adds_no_row_to_the_restore_of_another_backup`.

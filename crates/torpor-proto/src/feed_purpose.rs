@@ -52,10 +52,18 @@ pub struct RestoredFeed {
     pub source_restart_id: TimelineId,
     /// The source's changes above this timestamp are lost.
     pub restored_ts: Timestamp,
-    /// For each shard, its acknowledged timestamp in the source, and the same position here.
+    /// For each shard, its acknowledged timestamp in the source, and the same position here. One more entry
+    /// begins with the feed's `created_ts` in the source. Release 0.3.0 neither writes nor reads it.
     pub shard_starts: Vec<(Timestamp, Timestamp)>,
     /// From a shard's start up to this timestamp, each transaction repeats one of the source, in order.
     pub end_ts: Timestamp,
+}
+
+impl RestoredFeed {
+    /// Returns zero if release 0.3.0 has restored the feed.
+    pub fn get_source_created_ts(&self, shard_count: u32) -> Timestamp {
+        self.shard_starts.get(shard_count as usize).map_or(Timestamp::ZERO, |entry| entry.0)
+    }
 }
 
 /// Returns the commit timestamp in the source cluster of a transaction that a restore has repeated.

@@ -4,9 +4,9 @@
 //! hash of the keys and the shard.
 
 use torpor_proto::feed::{FeedFilter, Shard};
-use torpor_proto::named_feed::{FeedPosition, FeedRequest, FeedResponse, NamedFeed};
+use torpor_proto::named_feed::{FeedPosition, FeedPurpose, FeedRequest, FeedResponse, NamedFeed};
 use torpor_proto::version::Version;
-use torpor_proto::{Error, KeyRange, MonotonicTime};
+use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
 
 use super::change_digest::hash_selection;
 use super::restored::list_consumed_ranges;
@@ -34,11 +34,13 @@ impl Checkpoint {
     }
 }
 
-/// Leaves a wrong `shard_index`, and the checkpoint of another shard, to the placement service.
+/// Leaves a wrong `shard_index`, and the checkpoint of another shard, to the placement service. `checkpoint`
+/// can be from the source of a restored feed, and `start_ts` is its timestamp in this cluster.
 fn check_continuity(
     feed: &NamedFeed,
     shard_index: Option<u32>,
     checkpoint: &Checkpoint,
+    start_ts: Timestamp,
     filter: &FeedFilter,
 ) -> Result<(), Error> {
     let index = shard_index.or((feed.shards.len() == 1).then_some(0)).unwrap_or(u32::MAX);
@@ -54,15 +56,36 @@ fn check_continuity(
     if ![Shard::ALL, shard].contains(&checkpoint.get_shard()) {
         return Ok(());
     }
-    let has_same_selection = checkpoint.get_shard() == shard
-        && checkpoint.matches_ranges(&list_consumed_ranges(&feed.definition)?, filter);
-    let (stored, timestamp) = (&state.acknowledged, checkpoint.timestamp);
-    let is_continuous = if has_same_selection {
-        session.is_some_and(|session| feed.created_ts < session && session <= state.session)
-            || timestamp == stored.timestamp
-            || stored.scan_key.is_none() && covered_ts.min(timestamp) <= stored.timestamp
+    let (definition, stored, timestamp) =
+        (&feed.definition, &state.acknowledged, checkpoint.timestamp);
+    let (has_same_keys, is_own_session, covers_stored_ts) = match &definition.purpose {
+        Some(FeedPurpose::Restored(restored)) if restored.source_cluster == checkpoint.cluster => {
+            let created_ts = restored.get_source_created_ts(definition.shard_count);
+            let starts = restored.shard_starts.get(index as usize);
+            (
+                checkpoint.matches_source_ranges(definition, filter)?,
+                // The source's latest consumer can have started after the backup.
+                session.is_some_and(|session| session > created_ts),
+                starts.is_some_and(|&(source_ts, mapped_ts)| {
+                    covered_ts <= source_ts && mapped_ts <= stored.timestamp
+                }),
+            )
+        }
+        _ => (
+            checkpoint.matches_ranges(&list_consumed_ranges(definition)?, filter),
+            session.is_some_and(|session| feed.created_ts < session && session <= state.session),
+            covered_ts <= stored.timestamp,
+        ),
+    };
+    let is_continuous = if has_same_keys && checkpoint.get_shard() == shard {
+        is_own_session
+            || match stored.scan_key {
+                // Only a scan of the same snapshot has delivered its rows.
+                Some(_) => start_ts == stored.timestamp && checkpoint.scan_key.is_some(),
+                None => start_ts <= stored.timestamp || covers_stored_ts,
+            }
     } else {
-        let position = FeedPosition { timestamp, scan_key: checkpoint.scan_key.clone() };
+        let position = FeedPosition { timestamp: start_ts, scan_key: checkpoint.scan_key.clone() };
         position == *stored || position < *stored && !feed.definition.has_initial_scan
     };
     if is_continuous {
@@ -70,8 +93,9 @@ fn check_continuity(
     }
     Err(Error::InvalidArgument(format!(
         "the checkpoint, at {timestamp}, is from another or a dropped feed, so shard {index} of feed \
-         {0:?} would skip rows or changes from its stored position at {1}; start without the \
-         checkpoint, or first run `torpor feed seek {0} --shard {index} --to CHECKPOINT` to skip them",
+         {0:?} would skip rows or changes from its stored position at {1}; if the consumer already \
+         has them, first run `torpor feed seek {0} --shard {index} --to CHECKPOINT`, and otherwise start \
+         without the checkpoint",
         feed.name, stored.timestamp
     )))
 }
@@ -82,6 +106,7 @@ impl<N: Network> Router<N> {
         &self,
         named: &NamedShard,
         checkpoint: &Checkpoint,
+        start_ts: Timestamp,
         filter: &FeedFilter,
         readable_ranges: Option<Vec<KeyRange>>,
         deadline: MonotonicTime,
@@ -95,7 +120,7 @@ impl<N: Network> Router<N> {
         };
         match self.call_feeds(request, deadline).await {
             Ok(FeedResponse::Feed(feed) | FeedResponse::Status { feed, .. }) => {
-                check_continuity(&feed, named.shard_index, checkpoint, filter)
+                check_continuity(&feed, named.shard_index, checkpoint, start_ts, filter)
             }
             Ok(_) => Err(Error::Unavailable("a node's response is not the expected Feed".into())),
             // The attachment checks the rights of a consumer.
@@ -108,8 +133,9 @@ impl<N: Network> Router<N> {
 #[cfg(test)]
 mod tests {
     use torpor_proto::feed::ShardBy;
-    use torpor_proto::named_feed::{ConsumerId, FeedDefinition, ShardState};
-    use torpor_proto::{ClusterId, Key, Timestamp};
+    use torpor_proto::named_feed::{ConsumerId, FeedDefinition, RestoredFeed, ShardState};
+    use torpor_proto::timeline::TimelineId;
+    use torpor_proto::{ClusterId, Key};
 
     use super::*;
     use crate::ChangeDigest;
@@ -151,19 +177,55 @@ mod tests {
             // It was created again with an initial scan, or at an earlier timestamp.
             ("a", 100, true, 50, 60, false),
             ("b", 100, true, 50, 60, false),
+            ("a", 60, true, 50, 60, false),
             ("b", 60, true, 50, 60, false),
             ("a", 40, false, 50, 60, false),
             ("b", 55, false, 50, 60, false),
             // It was created at the checkpoint, after it, or within that consumer's run.
-            ("a", 60, true, 50, 60, true),
+            ("a", 60, false, 50, 60, true),
             ("b", 60, false, 50, 60, true),
             ("b", 100, false, 50, 60, true),
             ("a", 55, false, 50, 60, true),
         ] {
             let feed = create_feed(prefix, stored_ts, has_initial_scan);
             let checkpoint = create_checkpoint(session, timestamp);
-            let result = check_continuity(&feed, None, &checkpoint, &FeedFilter::default());
+            let result = check_continuity(
+                &feed,
+                None,
+                &checkpoint,
+                checkpoint.timestamp,
+                &FeedFilter::default(),
+            );
             assert_eq!(result.is_ok(), expected, "{feed:?}, {checkpoint:?}");
+        }
+    }
+
+    #[test]
+    fn restored_feed_judges_a_checkpoint_by_its_creation_in_the_source() {
+        // In the source, the feed had acknowledged 40, which is 100 here. The checkpoint is at 60.
+        for (created_ts, has_initial_scan, session, start_ts, expected) in [
+            (Some(45), true, 50, 110, true),
+            (Some(70), true, 30, 100, false),
+            (Some(70), false, 50, 110, false),
+            // The consumer has received the changes since 40, or there are none.
+            (Some(70), false, 30, 110, true),
+            (Some(70), false, 50, 100, true),
+            // Release 0.3.0 has restored it.
+            (None, true, 50, 110, true),
+        ] {
+            let mut feed = create_feed("a", 100, has_initial_scan);
+            let entries = [(40, 100)].into_iter().chain(created_ts.map(|ts| (ts, 0)));
+            let purpose = Some(FeedPurpose::Restored(RestoredFeed {
+                source_cluster: ClusterId(1),
+                source_restart_id: TimelineId::UNKNOWN,
+                restored_ts: Timestamp(80),
+                shard_starts: entries.map(|it| (Timestamp(it.0), Timestamp(it.1))).collect(),
+                end_ts: Timestamp(120),
+            }));
+            feed.definition = FeedDefinition { purpose, ..(*feed.definition).clone() }.into();
+            let (checkpoint, filter) = (create_checkpoint(session, 60), FeedFilter::default());
+            let result = check_continuity(&feed, None, &checkpoint, Timestamp(start_ts), &filter);
+            assert_eq!(result.is_ok(), expected, "{feed:?}, {checkpoint:?}, {start_ts}");
         }
     }
 
@@ -177,7 +239,9 @@ mod tests {
         feed.shards[1].acknowledged.scan_key = None;
         for index in 0..2 {
             let (checkpoint, filter) = (create_checkpoint(50, 60), FeedFilter::default());
-            assert!(check_continuity(&feed, Some(index), &checkpoint, &filter).is_err());
+            assert!(
+                check_continuity(&feed, Some(index), &checkpoint, Timestamp(60), &filter).is_err()
+            );
         }
     }
 }

@@ -201,9 +201,7 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<Feed<N>, Error> {
         options.validate()?;
-        let cluster = self.get_topology().cluster;
-        let is_translated =
-            matches!(&options.start, FeedStart::Checkpoint(it) if it.cluster != cluster);
+        let original_start = options.start.clone();
         if let Some(NamedShard { name, shard_index }) = &options.named {
             let (ranges, start) = (readable_ranges.clone(), &mut options.start);
             Box::pin(self.translate_start(name, *shard_index, ranges, start, timeout)).await?;
@@ -234,12 +232,13 @@ impl<N: Network> Router<N> {
                 let is_resumed = checkpoint
                     .consumer
                     .is_some_and(|it| Some(it.session) == options.resumed_session);
-                if let Some(named) =
-                    options.named.as_ref().filter(|_| !is_resumed && !is_translated)
+                if let Some(named) = options.named.as_ref().filter(|_| !is_resumed)
+                    && let FeedStart::Checkpoint(original) = &original_start
                 {
-                    let ranges = readable_ranges.clone();
-                    Box::pin(self.check_named_start(named, checkpoint, &filter, ranges, deadline))
-                        .await?;
+                    let (start_ts, ranges) = (checkpoint.timestamp, readable_ranges.clone());
+                    let check = self
+                        .check_named_start(named, original, start_ts, &filter, ranges, deadline);
+                    Box::pin(check).await?;
                 }
                 (Some(checkpoint), status)
             }

@@ -27,15 +27,31 @@ pub(super) fn list_consumed_ranges(definition: &FeedDefinition) -> Result<Vec<Ke
     })
 }
 
+impl Checkpoint {
+    /// Is [`Self::matches_ranges`] for the source of a restored feed, which can have been a restored one too.
+    pub(super) fn matches_source_ranges(
+        &self,
+        definition: &FeedDefinition,
+        filter: &FeedFilter,
+    ) -> Result<bool, Error> {
+        Ok(self.matches_ranges(&normalize_ranges(definition.ranges.clone())?, filter)
+            || self.matches_ranges(&list_consumed_ranges(definition)?, filter))
+    }
+}
+
 /// Returns the timestamp of this cluster from which the position of `checkpoint` is searched.
 fn find_search_start(
     restored: &RestoredFeed,
     checkpoint: &Checkpoint,
-    has_same_keys: bool,
+    definition: &FeedDefinition,
     shard_index: u32,
 ) -> Result<Timestamp, Error> {
+    let has_same_keys = checkpoint.matches_source_ranges(definition, &FeedFilter::default())?;
     let (timestamp, restored_ts) = (checkpoint.timestamp, restored.restored_ts);
-    let starts = restored.shard_starts.get(shard_index as usize);
+    let starts = restored
+        .shard_starts
+        .get(shard_index as usize)
+        .filter(|_| shard_index < definition.shard_count);
     let &(acknowledged_ts, start_ts) = starts
         .ok_or_else(|| Error::InvalidArgument(format!("the feed has no shard {shard_index}")))?;
     let cause = if timestamp > restored_ts {
@@ -80,11 +96,7 @@ impl<N: Network> Router<N> {
             _ => return Ok(()),
         };
         let ranges = list_consumed_ranges(&definition)?;
-        // The old feed can have been a restored one too.
-        let has_same_keys = [&normalize_ranges(definition.ranges.clone())?, &ranges]
-            .into_iter()
-            .any(|ranges| checkpoint.matches_ranges(ranges, &FeedFilter::default()));
-        let mut timestamp = find_search_start(restored, checkpoint, has_same_keys, shard_index)?;
+        let mut timestamp = find_search_start(restored, checkpoint, &definition, shard_index)?;
         let status = self.check_history(HistoryPosition::default(), timeout).await?;
         let timeline = status.timeline;
         let subscription = Subscription::new(ranges, FeedFilter::default(), timestamp, status);

@@ -13,7 +13,7 @@ use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp};
 
 use super::read::{MAX_PARALLEL_READS, count_row_bytes, get_read_ts};
-use super::{ReadOptions, Retry, Router};
+use super::{Freshness, ReadOptions, Retry, Router};
 use crate::route_page::Position;
 use crate::{Checkpoint, Network};
 
@@ -177,8 +177,20 @@ impl<N: Network> Router<N> {
             }
             None => self.get_current_position(timeout).await?.timeline,
         };
-        let is_reverse = scan.is_reverse;
-        let page = self.scan(scan, options, get_timeout()).await?;
+        let Scan { is_reverse, row_limit, .. } = scan;
+        let mut page = self.scan(scan, options, get_timeout()).await?;
+        // The caller may stop at its limit, and then needs to know whether any row remains.
+        if let Some(range) = page.remaining.clone()
+            && page.rows.len() == row_limit as usize
+        {
+            let options = ReadOptions { freshness: Freshness::At(page.read_ts), ..options };
+            let rest = Scan { range, is_reverse, row_limit: 1 };
+            if let Ok(next_page) = Box::pin(self.scan(rest, options, get_timeout() / 2)).await
+                && next_page.rows.is_empty()
+            {
+                page.remaining = next_page.remaining;
+            }
+        }
         let start = HistoryPosition {
             timeline,
             timestamp: page.read_ts.min(timeline.0),

@@ -99,6 +99,13 @@ pub async fn run(args: Args) -> Result<()> {
             "warning: the change log was behind at this timestamp, so the backup has only earlier and later records of the feeds and the settings, and lacks any that existed only in between; check `torpor feed list` and `torpor settings`",
         );
     }
+    if summary.deleted_row_count > 0 {
+        print_notice(format!(
+            "warning: {} restored row(s) have been deleted since, and are not written again; to get every row, \
+             delete the prefix and restore it again",
+            summary.deleted_row_count
+        ));
+    }
     if summary.lacks_settings {
         print_notice(
             "warning: the backup was taken without the `backup` role, so its settings are missing or outdated; check `torpor settings`",
@@ -111,6 +118,7 @@ pub async fn run(args: Args) -> Result<()> {
             "feeds": feeds,
             "layers": summary.layer_count,
             "rows": summary.row_count,
+            "deleted_rows": summary.deleted_row_count,
             "bytes": summary.byte_count,
         }));
     }

@@ -37,7 +37,7 @@ async fn feed_delivers_the_rest_of_a_limited_scan_and_refuses_a_reverse_one() {
         cluster.put(key, "1").await;
     }
     let mut commands = Vec::new();
-    for flags in ["--limit 1", "--reverse", "--reverse --limit 1"] {
+    for flags in ["--limit 1", "--reverse", "--reverse --limit 1", "--reverse --limit 4"] {
         let lines = cluster.run_json(&format!("scan --checkpoint {flags}")).await;
         let read_ts = lines.last().unwrap()["read_ts"].as_str().unwrap();
         commands.push(format!("feed --from {} --until {read_ts}", get_checkpoint(&lines)));
@@ -45,4 +45,37 @@ async fn feed_delivers_the_rest_of_a_limited_scan_and_refuses_a_reverse_one() {
     assert_eq!(list_row_keys(&cluster.run_json(&commands[0]).await), ["a2", "b1", "c1"]);
     assert_eq!(list_row_keys(&cluster.run_json(&commands[1]).await), [""; 0]);
     cluster.run(&commands[2]).await.assert_error(&["unfinished reverse scan"]);
+    // These limits equal the row counts.
+    assert_eq!(list_row_keys(&cluster.run_json(&commands[3]).await), [""; 0]);
+    let lines = cluster.run_json("scan --checkpoint --prefix a --limit 2").await;
+    cluster.run_json(&format!("feed create billing --from {}", get_checkpoint(&lines))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_feed_refuses_the_checkpoint_of_a_dropped_one_until_a_seek_to_it() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let directory = source.directory.path().join("backup");
+    source.run_json("feed create hold").await;
+    let start_ts = source.put("a", "1").await;
+    source.put("b", "1").await;
+    let mut checkpoints = Vec::new();
+    for (name, flags) in [("scanned", "--initial-scan"), ("rewound", "")] {
+        source.run_json(&format!("feed create {name}")).await;
+        let consume = format!("feed --name {name} --until {}", source.put("c", "1").await);
+        let dropped = get_checkpoint(&source.run_json(&consume).await).to_string();
+        source.run_json(&format!("feed drop {name}")).await;
+        source.run_json(&format!("feed create {name} {flags} --from {start_ts}")).await;
+        let own = get_checkpoint(&source.run_json(&consume).await).to_string();
+        checkpoints.push((name, dropped, own));
+    }
+    source.run_json(&format!("backup {}", directory.display())).await;
+    target.run_json(&format!("restore {}", directory.display())).await;
+    for (name, dropped, own) in checkpoints {
+        let consume = format!("feed --name {name} --until {} --from", target.put("d", "1").await);
+        let output = target.run(&format!("{consume} {dropped}")).await;
+        output.assert_error(&["another or a dropped feed"]);
+        target.run_json(&format!("{consume} {own}")).await;
+        target.run_json(&format!("feed seek {name} --to {dropped}")).await;
+        target.run_json(&format!("{consume} {dropped}")).await;
+    }
 }

@@ -98,10 +98,42 @@ async fn resumed_prefix_restore_repeats_no_deleted_row_unless_the_prefix_is_empt
         for index in 1..=deleted_count {
             client.delete(format!("{target}{index}")).await.unwrap();
         }
-        assert!(start_run().await.unwrap().is_resumed);
+        let summary = start_run().await.unwrap();
+        assert!(summary.is_resumed);
+        let row_count = expected.len() as u64;
+        assert_eq!((summary.row_count, summary.deleted_row_count), (row_count, 3 - row_count));
         let expected = Vec::from_iter(expected.iter().map(|suffix| format!("{target}{suffix}")));
         assert_eq!(list_keys(&client, target).await, expected);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prefix_restore_does_not_resume_once_its_prefix_has_been_emptied() {
+    let cluster = TestCluster::start().await;
+    let (client, directory) = (cluster.connect().await, cluster.directory.path().join("backup"));
+    for key in ["a/1", "a/2", "a/3"] {
+        cluster.put(key, "saved").await;
+    }
+    cluster.run_json(&format!("backup {}", directory.display())).await;
+    let prefix = Some(PrefixOptions { source: "a/".into(), target: "b/".into() });
+    let (options, progress) =
+        (RestoreOptions { prefix, ..Default::default() }, Progress::default());
+    let start_run = || Box::pin(restore_backup(&client, &directory, options.clone(), &progress));
+    advance_until(start_run().as_mut(), &progress, |it| it.stage == "Restoring").await;
+    // As if that run had written these rows.
+    for key in ["b/1", "b/2"] {
+        cluster.run_json(&format!("put {key} saved --origin restore")).await;
+    }
+    for key in ["b/2", "b/1"] {
+        client.delete(key).await.unwrap();
+    }
+    let location = directory.display();
+    cluster.run_json(&format!("restore {location} --prefix a/3 --into-prefix b/3")).await;
+    let error = format!("{:#}", start_run().await.unwrap_err());
+    assert!(error.contains("cannot resume") && error.contains("delete the prefix"), "{error}");
+    client.delete("b/3").await.unwrap();
+    assert_eq!(start_run().await.unwrap().row_count, 3);
+    assert_eq!(list_keys(&client, "b/").await, ["b/1", "b/2", "b/3"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

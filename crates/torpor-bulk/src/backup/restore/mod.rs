@@ -73,6 +73,9 @@ pub struct RestoreSummary {
     pub row_count: u64,
     /// The bytes of their keys and values.
     pub byte_count: u64,
+    /// The rows of a prefix that this restore had written, and that have been deleted since. They are neither
+    /// written again, nor in `row_count`.
+    pub deleted_row_count: u64,
     /// The backup's named feeds.
     pub feeds: Vec<(String, FeedOutcome)>,
     /// The role that took the backup could not read the settings.

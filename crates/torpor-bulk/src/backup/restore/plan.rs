@@ -164,6 +164,7 @@ impl RestorePlan {
             layer_count: self.manifest.layers.len(),
             row_count: chunks.iter().map(|chunk| chunk.row_count).sum(),
             byte_count: chunks.iter().map(|chunk| chunk.byte_count).sum(),
+            deleted_row_count: 0,
             feeds: self.feed_outcomes.clone(),
             lacks_settings: self.catalog.lacks_settings,
             has_partition_hashes: has_partition_hashes(&self.manifest),

@@ -4,6 +4,7 @@
 //! Each window of rows first reads its range, and commits the absent rows with that read as its read set.
 //! So it overwrites nothing, and an interrupted restore needs no stored progress. The history since the prefix
 //! was empty, which the restore holds, tells an unwritten row from one that has been deleted since.
+//! A restore whose rows have all been deleted is abandoned, and no later run resumes it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
@@ -15,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::{EitherOrBoth, Itertools};
 use tokio_util::task::AbortOnDropHandle;
 use torpor_client::{
-    Client, Error, FeedEvent, FeedOptions, FeedStart, Freshness, Key, KeyRange, Mutation,
+    Client, Error, Feed, FeedEvent, FeedOptions, FeedStart, Freshness, Key, KeyRange, Mutation,
     ReadOptions, ScanOptions, ScanRow, Timestamp,
 };
 use torpor_proto::keys::get_successor;
@@ -59,21 +60,28 @@ pub(super) async fn restore_prefix(
     let owner = format!("prefix-{}", &compute_sha256(identity.as_bytes())[..16]);
     let hold = HistoryHold::new(client, &owner, RESUME_LEASE).limit_to_range(target_range.clone());
     let leases = hold.list_feeds().await?;
-    let leased_ts = leases.iter().map(|feed| feed.shards[0].acknowledged.timestamp).min();
+    let leased_ts = leases.iter().map(|feed| feed.shards[0].acknowledged.timestamp).max();
     let (is_resumed, mut empty_ts) = (leased_ts.is_some(), client.get_timestamp().await?);
     // A restore into an empty prefix starts again, whatever an earlier run has written.
-    let first_key = find_first_key(client, target_range.clone()).await?;
+    let first_key = find_first_key(client, &target_range, ScanOptions::default()).await?;
     if let Some(key) = &first_key {
         empty_ts = leased_ts.ok_or_else(|| create_occupied_error(key))?;
     }
     let pool = StorePool::connect(client, &plan.storage).await?;
     let summary = plan.verify_files(&source_range, pool.as_ref(), progress).await?;
     let changes = sort_changes(plan, &source_range, progress).await?.into_sorted()?;
+    if let Some(key) = &first_key
+        && let Some(emptied_ts) = find_emptied_ts(client, &target_range, empty_ts).await?
+    {
+        return Err(create_occupied_error(key).context(format!(
+            "the interrupted restore cannot resume, since all its rows were deleted by {emptied_ts}"
+        )));
+    }
     let mut renewal = hold.renew_lease(empty_ts).await;
     // The verification can outlast the history retention.
     if first_key.is_none() && matches!(renewal, Err(Error::TooOld(_))) {
         empty_ts = client.get_timestamp().await?;
-        if let Some(key) = find_first_key(client, target_range.clone()).await? {
+        if let Some(key) = find_first_key(client, &target_range, ScanOptions::default()).await? {
             return Err(create_occupied_error(&key));
         }
         renewal = hold.renew_lease(empty_ts).await;
@@ -99,9 +107,58 @@ pub(super) async fn restore_prefix(
     Ok(writer.summary)
 }
 
-async fn find_first_key(client: &Client, range: KeyRange) -> Result<Option<Key>> {
-    let rows = client.scan(range, ScanOptions { limit: Some(1), ..ScanOptions::default() }).await?;
+async fn find_first_key(
+    client: &Client,
+    range: &KeyRange,
+    options: ScanOptions,
+) -> Result<Option<Key>> {
+    let rows = client.scan(range.clone(), ScanOptions { limit: Some(1), ..options }).await?;
     Ok(rows.into_iter().next().map(|row| row.key))
+}
+
+async fn subscribe_to_range(client: &Client, range: KeyRange, from_ts: Timestamp) -> Result<Feed> {
+    let options = FeedOptions {
+        ranges: vec![range],
+        start: FeedStart::After(from_ts),
+        uses_reserved_capacity: true,
+        ..FeedOptions::default()
+    };
+    Ok(client.subscribe(options).await?)
+}
+
+/// Returns the first timestamp at which `range`, which was empty at `empty_ts`, has lost its last row.
+async fn find_emptied_ts(
+    client: &Client,
+    range: &KeyRange,
+    empty_ts: Timestamp,
+) -> Result<Option<Timestamp>> {
+    let now_ts = client.get_timestamp().await?;
+    let mut feed = subscribe_to_range(client, range.clone(), empty_ts).await?;
+    // Only the deletion of this key takes a scan.
+    let mut existing_key = None;
+    loop {
+        for event in read_feed_events(client, &mut feed).await? {
+            match event {
+                FeedEvent::Txn(txn) => {
+                    if let Some(put) = txn.mutations.iter().rfind(|it| it.value().is_some()) {
+                        existing_key = Some(Key::copy_from_slice(put.key()));
+                    } else if txn.mutations.iter().any(|it| Some(it.key()) == existing_key.as_ref())
+                    {
+                        // Bulk deletions and queues reach the last key last.
+                        let read =
+                            ReadOptions { freshness: Freshness::At(txn.commit_ts), store: None };
+                        let options = ScanOptions { is_reverse: true, read, limit: None };
+                        existing_key = find_first_key(client, range, options).await?;
+                        if existing_key.is_none() {
+                            return Ok(Some(txn.commit_ts));
+                        }
+                    }
+                }
+                FeedEvent::Resolved(resolved_ts) if resolved_ts >= now_ts => return Ok(None),
+                _ => {}
+            }
+        }
+    }
 }
 
 fn create_occupied_error(key: &Key) -> anyhow::Error {
@@ -148,7 +205,8 @@ struct PrefixWriter<'a> {
     /// Of the next window.
     rows: Vec<RestoredRow>,
     window_bytes: usize,
-    tasks: VecDeque<AbortOnDropHandle<Result<()>>>,
+    /// Each returns the rows and the bytes that it has left out, because they were written and then deleted.
+    tasks: VecDeque<AbortOnDropHandle<Result<(u64, u64)>>>,
     summary: RestoreSummary,
 }
 
@@ -182,9 +240,18 @@ impl PrefixWriter<'_> {
             self.add_row(change?).await?;
         }
         self.start_window(self.range.clone());
-        while let Some(task) = self.tasks.pop_front() {
-            task.await??;
+        while !self.tasks.is_empty() {
+            self.finish_window().await?;
         }
+        Ok(())
+    }
+
+    async fn finish_window(&mut self) -> Result<()> {
+        let task = self.tasks.pop_front().expect("a window was started");
+        let (row_count, byte_count) = task.await??;
+        self.summary.deleted_row_count += row_count;
+        self.summary.row_count -= row_count;
+        self.summary.byte_count -= byte_count;
         Ok(())
     }
 
@@ -197,7 +264,7 @@ impl PrefixWriter<'_> {
             let start = std::mem::replace(&mut self.range.start, end.clone());
             self.start_window(KeyRange::new(start, end));
             if self.tasks.len() >= PARALLEL_WINDOWS {
-                self.tasks.pop_front().expect("a window was started").await??;
+                self.finish_window().await?;
             }
         }
         self.summary.row_count += 1;
@@ -223,17 +290,24 @@ impl PrefixWriter<'_> {
                 };
                 let absent_rows = list_absent_rows(&client, range.clone(), &rows, run).await?;
                 let interval = (*empty_ts.get_or_insert(run.read_ts), run.read_ts);
-                let absent_rows =
+                let (absent_count, absent_bytes) = count_rows_and_bytes(&absent_rows);
+                let unwritten_rows =
                     remove_written_rows(&client, range.clone(), absent_rows, interval).await?;
+                let (row_count, byte_count) = count_rows_and_bytes(&unwritten_rows);
+                let deleted_counts = (absent_count - row_count, absent_bytes - byte_count);
                 let committer = Committer::with_pacer(&client, Run::Fixed(run), pacer.clone());
                 attempt_count += 1;
-                match Writer::write_all(&committer, absent_rows, &progress).await {
+                match Writer::write_all(&committer, unwritten_rows, &progress).await {
                     Err(error) if is_conflict(&error) && attempt_count < MAX_WINDOW_ATTEMPTS => {}
-                    result => return result,
+                    result => return result.map(|()| deleted_counts),
                 }
             }
         })));
     }
+}
+
+fn count_rows_and_bytes(rows: &[RestoredRow]) -> (u64, u64) {
+    (rows.len() as u64, rows.iter().map(|row| row.mutation.count_bytes() as u64).sum())
 }
 
 /// Returns `None` for a delete. It copies the value, since a slice would keep its whole chunk in memory.
@@ -289,13 +363,7 @@ async fn remove_written_rows(
     if rows.is_empty() || from_ts == to_ts {
         return Ok(rows);
     }
-    let options = FeedOptions {
-        ranges: vec![range],
-        start: FeedStart::After(from_ts),
-        uses_reserved_capacity: true,
-        ..FeedOptions::default()
-    };
-    let mut feed = client.subscribe(options).await?;
+    let mut feed = subscribe_to_range(client, range, from_ts).await?;
     let mut rows = BTreeMap::from_iter(rows.into_iter().map(|row| (row.get_key().clone(), row)));
     loop {
         for event in read_feed_events(client, &mut feed).await? {

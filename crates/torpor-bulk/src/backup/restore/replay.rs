@@ -230,6 +230,7 @@ impl Replay<'_> {
                 .positions
                 .iter()
                 .map(|it| (it.timestamp, map_timestamp(it.timestamp)))
+                .chain([(feed.created_ts, Timestamp::ZERO)])
                 .collect(),
         };
         let purpose = Some(FeedPurpose::Restored(restored));
