@@ -1,14 +1,15 @@
 //! Watches: one `Watch` call at a store, which moves to another store when it fails.
 
 use std::collections::BTreeSet;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::channel::mpsc as request_channel;
 use futures::{Stream, StreamExt};
 use rand::seq::SliceRandom;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{interval, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Endpoint;
@@ -18,7 +19,7 @@ use torpor_api::v1::torpor_client::TorporClient;
 use torpor_api::v1::watch_event::Event;
 use torpor_api::v1::{WatchEvent, WatchRequest, WatchResponse, WatchStalled};
 use torpor_proto::limits::{MAX_KEY_BYTES, MAX_RESOLVED_LAG_MS, check_limit};
-use torpor_tls::create_grpc_connector;
+use torpor_tls::create_observed_grpc_connector;
 
 use crate::{Client, Credentials, Error, ErrorCode, Key, NodeRole};
 
@@ -29,6 +30,8 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 const _: () =
     assert!(PING_INTERVAL.as_millis() + PING_TIMEOUT.as_millis() <= MAX_RESOLVED_LAG_MS as u128);
+/// The answer to a ping waits behind a snapshot on a slow link, so [`wait_for_silence`] applies `PING_TIMEOUT`.
+const HTTP2_PING_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Before a failed snapshot is read again, and on average between two calls.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// After this many calls, the client checks whether the cluster still accepts its certificate.
@@ -133,6 +136,14 @@ fn is_final(code: &str) -> bool {
     matches!(code.parse(), Ok(InvalidArgument | PermissionDenied | TooLarge))
 }
 
+/// Returns once the socket of `read_signal` has received no byte, although HTTP/2 has sent a ping.
+async fn wait_for_silence(read_signal: &Notify) {
+    // With two timers, a process that was suspended still sends its ping.
+    while timeout(PING_INTERVAL, read_signal.notified()).await.is_ok()
+        || timeout(PING_TIMEOUT, read_signal.notified()).await.is_ok()
+    {}
+}
+
 impl Session {
     async fn run_calls(mut self) {
         let error = loop {
@@ -169,7 +180,9 @@ impl Session {
         let credentials = self.client.config.credentials.as_ref();
         let principal_changes = credentials.map(Credentials::watch_principal);
         let principal_change = async { principal_changes?.changed().await.ok() };
-        let (requests, responses) = match timeout(OPEN_TIMEOUT, self.open_call(address)).await {
+        let read_signal = Arc::new(Notify::new());
+        let call = timeout(OPEN_TIMEOUT, self.open_call(address, read_signal.clone()));
+        let (requests, responses) = match call.await {
             Ok(Ok(call)) => call,
             Ok(Err(status)) => return status,
             Err(_) => return Status::unavailable("the store is silent"),
@@ -178,7 +191,7 @@ impl Session {
         tokio::select! {
             biased;
             Some(()) = principal_change => Status::unavailable("the certificate has other rights"),
-            status = self.follow_call(&requests, responses) => status,
+            status = self.follow_call(&requests, responses, &read_signal) => status,
         }
     }
 
@@ -209,12 +222,17 @@ impl Session {
     async fn open_call(
         &self,
         address: &str,
+        read_signal: Arc<Notify>,
     ) -> Result<(RequestSender, Streaming<WatchResponse>), Status> {
         let convert_error = |error: tonic::transport::Error| Status::unavailable(error.to_string());
         let endpoint = Endpoint::from_shared(format!("http://{address}")).map_err(convert_error)?;
-        let endpoint =
-            endpoint.http2_keep_alive_interval(PING_INTERVAL).keep_alive_timeout(PING_TIMEOUT);
-        let connector = create_grpc_connector(self.client.config.credentials.clone());
+        let endpoint = endpoint
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(HTTP2_PING_TIMEOUT);
+        let connector = create_observed_grpc_connector(
+            self.client.config.credentials.clone(),
+            Some(read_signal),
+        );
         let channel = endpoint.connect_with_connector(connector).await.map_err(convert_error)?;
         let (requests, request_stream) = request_channel::unbounded();
         let mut request = Request::new(request_stream);
@@ -227,12 +245,15 @@ impl Session {
         &mut self,
         requests: &RequestSender,
         mut responses: Streaming<WatchResponse>,
+        read_signal: &Notify,
     ) -> Status {
         self.add_prefixes(requests, self.prefixes.clone()).await;
         let (mut failed_prefixes, mut retry_timer) = (BTreeSet::new(), interval(RETRY_DELAY));
         retry_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut silence = pin!(wait_for_silence(read_signal));
         loop {
             tokio::select! {
+                () = &mut silence => return Status::unavailable("the store is silent"),
                 Some(change) = self.changes.recv() => self.apply_change(change, requests).await,
                 _ = retry_timer.tick(), if !failed_prefixes.is_empty() => {
                     send_additions(requests, &std::mem::take(&mut failed_prefixes) & &self.prefixes);
@@ -243,6 +264,8 @@ impl Session {
                         let Ok(permit) = self.sender.clone().reserve_owned().await else { continue };
                         events.iter_mut().for_each(|it| self.handle_failure(it, &mut failed_prefixes));
                         permit.send(Ok(events));
+                        // HTTP/2 sends no ping while a slow reader takes buffered responses.
+                        silence.set(wait_for_silence(read_signal));
                     }
                     Some(Err(status)) => return status,
                     None => return Status::unavailable("the store has ended the call"),

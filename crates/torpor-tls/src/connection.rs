@@ -11,6 +11,7 @@ use hyper_util::rt::TokioIo;
 use rustls::pki_types::{ServerName, UnixTime};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tonic::transport::Uri;
 use tonic::transport::server::Connected;
@@ -168,12 +169,16 @@ impl Connection {
 
     /// Makes the calling runtime watch the socket, in place of the one that opened it.
     pub fn register_with_current_runtime(&mut self) -> io::Result<()> {
-        let CountedSocket { socket, .. } = match self {
-            Self::Plaintext(socket) => socket,
-            Self::Tls(connection) => connection.stream.get_mut().0.get_mut(),
-        };
+        let socket = &mut self.get_socket_mut().socket;
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
+    }
+
+    fn get_socket_mut(&mut self) -> &mut CountedSocket {
+        match self {
+            Self::Plaintext(socket) => socket,
+            Self::Tls(connection) => connection.stream.get_mut().0.get_mut(),
+        }
     }
 
     fn get_stream(self: Pin<&mut Self>) -> io::Result<Pin<&mut dyn Stream>> {
@@ -224,11 +229,22 @@ fn create_refusal(reason: impl Into<Box<dyn StdError + Send + Sync>>) -> io::Err
 pub fn create_grpc_connector(
     credentials: Option<Credentials>,
 ) -> BoxService<Uri, TokioIo<Connection>, io::Error> {
+    create_observed_grpc_connector(credentials, None)
+}
+
+/// Also notifies `read_signal` whenever bytes arrive, before they complete a TLS record or an HTTP/2 frame.
+pub fn create_observed_grpc_connector(
+    credentials: Option<Credentials>,
+    read_signal: Option<Arc<Notify>>,
+) -> BoxService<Uri, TokioIo<Connection>, io::Error> {
     BoxService::new(tower::service_fn(move |uri: Uri| {
-        let credentials = credentials.clone();
+        let (credentials, read_signal) = (credentials.clone(), read_signal.clone());
         async move {
             let address = uri.authority().map_or("", |authority| authority.as_str());
-            Connection::dial(address, Service::Grpc, credentials.as_ref()).await.map(TokioIo::new)
+            let mut connection =
+                Connection::dial(address, Service::Grpc, credentials.as_ref()).await?;
+            connection.get_socket_mut().read_signal = read_signal;
+            Ok(TokioIo::new(connection))
         }
     }))
 }

@@ -14,7 +14,9 @@ mod socket_writes;
 mod verifier;
 
 pub use authority::{Authority, CertificateRequest};
-pub use connection::{Connection, Peer, Service, create_grpc_connector};
+pub use connection::{
+    Connection, Peer, Service, create_grpc_connector, create_observed_grpc_connector,
+};
 pub use credentials::{CertificateSummary, Credentials};
 pub use failure::{ConnectFailure, FailureKind, is_tls_error};
 pub use principal::{Principal, Role};

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::sync::Notify;
 
 /// For each kind and role. It covers a store's neighbors, and every store of a small cluster.
 const MAX_NAMED_DESTINATIONS: usize = 32;
@@ -140,6 +141,8 @@ pub struct CountedSocket<S = TcpStream> {
     pub(crate) socket: S,
     pub(crate) label: SocketLabel,
     write_time: Instant,
+    /// Notified after each read.
+    pub(crate) read_signal: Option<Arc<Notify>>,
 }
 
 impl CountedSocket {
@@ -155,12 +158,20 @@ impl CountedSocket {
             local.ip() != peer.ip() && !peer.ip().to_canonical().is_loopback()
         });
         let label = SocketLabel { counter: Arc::new(Mutex::new(counter)), is_remote };
-        Self { socket, label, write_time: Instant::now() }
+        Self { socket, label, write_time: Instant::now(), read_signal: None }
     }
 
     pub fn split_socket(self) -> (OwnedReadHalf, CountedSocket<OwnedWriteHalf>) {
         let (reader, socket) = self.socket.into_split();
-        (reader, CountedSocket { socket, label: self.label, write_time: self.write_time })
+        (
+            reader,
+            CountedSocket {
+                socket,
+                label: self.label,
+                write_time: self.write_time,
+                read_signal: None,
+            },
+        )
     }
 }
 
@@ -182,7 +193,11 @@ impl AsyncRead for CountedSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(context, buffer)
+        let read = Pin::new(&mut self.socket).poll_read(context, buffer);
+        if let Some(signal) = self.read_signal.as_ref().filter(|_| read.is_ready()) {
+            signal.notify_one();
+        }
+        read
     }
 }
 
