@@ -63,6 +63,7 @@ use self::order::OrderBuffer;
 use self::placeholders::{count_placeholder_bytes, defer_large_writes, replace_with_placeholder};
 pub use self::placeholders::{is_placeholder, matches_placeholder};
 use self::replay::Replay;
+pub use self::route_loads::RegionMemory;
 use self::route_loads::{LoadedRoutes, RouteLoads};
 pub use self::session::SessionConfirmation;
 use self::session::{REPORT_TIMEOUT, Report, Session};

@@ -1,11 +1,16 @@
 //! Loads the routes that the frontier needs, many ranges in each request.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use torpor_flow::MemoryCharge;
 use torpor_proto::disaster::Gap;
+use torpor_proto::keys::subtract_ranges;
+use torpor_proto::named_feed::{FeedRequest, FeedResponse};
+use torpor_proto::placement::MAX_ROUTE_RANGES;
 use torpor_proto::{Error, Key, KeyRange};
 
+use super::restored::list_consumed_ranges;
 use super::{Completion, Feed, ROUTE_LOAD_TIMEOUT};
 use crate::route_page::{Position, RoutePage};
 use crate::router::MAX_TRANSFER_DURATION;
@@ -25,7 +30,34 @@ pub(super) struct RouteLoads {
     start_keys: BTreeSet<Key>,
     /// After a failed or outdated load, the next one waits for a tick.
     pub is_paused: bool,
-    memory: Option<MemoryCharge>,
+    memory: Option<RegionMemory>,
+}
+
+/// The memory of one feed's regions.
+pub struct RegionMemory {
+    charge: MemoryCharge,
+    /// The regions that were charged before the feed's start. A feed that has them is not refused later.
+    reserved_count: Option<usize>,
+}
+
+impl RegionMemory {
+    pub fn new(charge: MemoryCharge) -> Self {
+        Self { charge, reserved_count: None }
+    }
+
+    /// `total_count` includes the `added_bytes`.
+    fn try_add_bytes(&self, added_bytes: usize, total_count: usize) -> Result<(), Error> {
+        self.charge.try_add_bytes(added_bytes).map_err(|_| {
+            Error::Overloaded(format!(
+                "the store has no memory for another Feed call of {total_count} or more regions; use \
+                 another store or the Rust or Python client, or raise --memory"
+            ))
+        })
+    }
+}
+
+fn estimate_region_bytes(page: &RoutePage) -> usize {
+    SPAN_BYTES + page.count_bytes() / page.routes.len()
 }
 
 #[derive(Default)]
@@ -66,10 +98,50 @@ async fn load_routes<N: Network>(
     Ok(LoadedRoutes { pages, gaps })
 }
 
+impl<N: Network> Router<N> {
+    /// Charges the regions of the feed `name` before its consumer attaches, so that a refusal fences nobody.
+    pub async fn reserve_feed_regions(
+        &self,
+        name: &str,
+        memory: &mut RegionMemory,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let request = FeedRequest::GetStatus { name: name.into() };
+        let mut ranges = match self.call_feeds(request, self.compute_deadline(timeout)).await {
+            Ok(FeedResponse::Status { feed, .. }) => list_consumed_ranges(&feed.definition)?,
+            Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => return Err(error),
+            // The attachment reports a missing feed, according to the caller's rights.
+            _ => Vec::new(),
+        };
+        let mut region_count = 0;
+        while !ranges.is_empty() {
+            let (batch, deadline) = (
+                Vec::from_iter(ranges.iter().take(MAX_ROUTE_RANGES).cloned()),
+                self.compute_deadline(MAX_TRANSFER_DURATION),
+            );
+            let load = self.fetch_routes_of_ranges(batch, MAX_REGIONS_PER_LOAD, deadline);
+            let pages = self.run_until_stalled(timeout, load).await?;
+            for page in &pages {
+                let charged_count = region_count.max(MAX_UNCHARGED_REGIONS);
+                region_count += page.routes.len();
+                if region_count > charged_count {
+                    let added_bytes = (region_count - charged_count) * estimate_region_bytes(page);
+                    memory.try_add_bytes(added_bytes, region_count)?;
+                }
+            }
+            let end_key = pages.last().map(RoutePage::get_end);
+            let Some(end_key) = end_key.filter(|key| *key > ranges[0].start) else { break };
+            ranges = subtract_ranges(&ranges, &[KeyRange::new(Key::new(), end_key)]);
+        }
+        memory.reserved_count = Some(region_count);
+        Ok(())
+    }
+}
+
 impl<N: Network> Feed<N> {
     /// Adds the state of each region to `memory`. The feed fails with `Overloaded` if that does not fit
-    /// at its start. Later splits do not end it.
-    pub fn charge_regions(&mut self, memory: MemoryCharge) {
+    /// at its start, unless `memory` is reserved. Later splits do not end it.
+    pub fn charge_regions(&mut self, memory: RegionMemory) {
         self.route_loads.memory = Some(memory);
     }
 
@@ -122,19 +194,19 @@ impl<N: Network> Feed<N> {
         }
         self.gap_filter.add_gaps(gaps, self.resolved_ts);
         for page in pages {
-            let region_bytes = SPAN_BYTES + page.count_bytes() / page.routes.len();
-            let charged_count = self.frontier.count_span_entries().max(MAX_UNCHARGED_REGIONS);
+            let region_bytes = estimate_region_bytes(&page);
+            let reserved_count = loads.memory.as_ref().and_then(|memory| memory.reserved_count);
+            let charged_count = (self.frontier.count_span_entries())
+                .max(MAX_UNCHARGED_REGIONS)
+                .max(reserved_count.unwrap_or_default());
             loads.is_paused |= !self.frontier.insert_page(page);
-            let added_count = self.frontier.count_span_entries().saturating_sub(charged_count);
-            let Some(memory) = loads.memory.as_ref().filter(|_| added_count > 0) else { continue };
-            if self.resolved_ts > self.start_ts {
-                memory.add_bytes(added_count * region_bytes);
-            } else if memory.try_add_bytes(added_count * region_bytes).is_err() {
-                return Err(Error::Overloaded(format!(
-                    "the store has no memory for another Feed call of {} or more regions; use \
-                     another store or the Rust or Python client, or raise --memory",
-                    self.frontier.count_span_entries()
-                )));
+            let total_count = self.frontier.count_span_entries();
+            let added_bytes = total_count.saturating_sub(charged_count) * region_bytes;
+            let Some(memory) = loads.memory.as_ref().filter(|_| added_bytes > 0) else { continue };
+            if reserved_count.is_some() || self.resolved_ts > self.start_ts {
+                memory.charge.add_bytes(added_bytes);
+            } else {
+                memory.try_add_bytes(added_bytes, total_count)?;
             }
         }
         Ok(())

@@ -14,7 +14,7 @@ use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
 use torpor_api::{parse_request_ts, v1};
 use torpor_proto::Error;
 use torpor_proto::limits::MAX_READ_KEYS;
-use torpor_routing::{DeletePrefixOptions, DeletionCounts, Network};
+use torpor_routing::{DeletePrefixOptions, DeletionCounts, Network, RegionMemory};
 
 use super::feed_encoding::FeedEncoder;
 use super::feed_source::FeedSource;
@@ -46,12 +46,18 @@ pub async fn serve_feed<N: Network>(
     if name.is_none() {
         caller.check_feed(&options.ranges)?;
     }
+    let mut region_memory =
+        RegionMemory::new(client.limits.create_feed_region_charge(name.is_some()));
+    if let Some(name) = &name {
+        let reserve = Box::pin(router.reserve_feed_regions(name, &mut region_memory, timeout));
+        call_placement_unless_isolated(&router, reserve).await?;
+    }
     let subscribe = router.subscribe_within(options, caller.get_ranges().map(Vec::from), timeout);
     let mut feed = call_placement_unless_isolated(&router, subscribe)
         .await
         .inspect_err(|error| caller.audit_feed_error(error))?;
     feed.defer_old_values();
-    feed.charge_regions(client.limits.create_feed_region_charge(name.is_some()));
+    feed.charge_regions(region_memory);
     let recorder =
         name.map(|name| DeliveryRecorder { router: router.clone(), name, is_auto_ack, timeout });
     let checkpoints = feed.get_checkpoint_table();
