@@ -1,4 +1,4 @@
-//! Assembles the messages of a `Direct` or reflection stream, each once its connection has memory for it.
+//! Assembles the messages of a `Direct` or reflection stream, and charges their bytes as they arrive.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,10 +54,16 @@ impl<S: Stream<Item = Result<Bytes, axum::Error>> + Unpin> MessageReader<S> {
         self.read_bytes(&mut message, PREFIX_BYTES).await?;
         let prefix = *message.first_chunk().expect("the prefix has been read");
         let length = PREFIX_BYTES + parse_stream_prefix(prefix, self.max_bytes)?;
-        let charge = wait_for_memory(&self.memory, length).await.map_err(to_status)?;
-        message.reserve_exact(length - PREFIX_BYTES);
+        let mut charge = self.memory.create_charge(0);
         while message.len() < length {
             let next_length = length.min(message.len() + PROGRESS_STEP_BYTES);
+            if next_length > charge.get_bytes() {
+                let capacity = next_length.max(charge.get_bytes() * 3 / 2).min(length);
+                grow_charge(&self.memory, &mut charge, capacity, length)
+                    .await
+                    .map_err(to_status)?;
+                message.reserve_exact(capacity - message.len());
+            }
             self.read_bytes(&mut message, next_length).await?;
             self.memory.record_progress();
         }
@@ -89,15 +95,27 @@ impl<S: Stream<Item = Result<Bytes, axum::Error>> + Unpin> MessageReader<S> {
     }
 }
 
-async fn wait_for_memory(memory: &Arc<MemoryAccount>, bytes: usize) -> Result<MemoryCharge, Error> {
-    let (charge, mut deadline) = (memory.create_charge(0), None);
-    while let Err(error) = charge.try_add_bytes(bytes) {
-        if Instant::now() > *deadline.get_or_insert(Instant::now() + MEMORY_TIMEOUT) {
-            return Err(error);
+/// Raises `charge` to `capacity` once the whole `message_bytes` would fit. So the message that grew last can
+/// always complete, and partial messages do not wait for each other in a cycle.
+async fn grow_charge(
+    memory: &Arc<MemoryAccount>,
+    charge: &mut MemoryCharge,
+    capacity: usize,
+    message_bytes: usize,
+) -> Result<(), Error> {
+    let (held_bytes, deadline) = (charge.get_bytes(), Instant::now() + MEMORY_TIMEOUT);
+    loop {
+        // The check must not count the message's own bytes.
+        if held_bytes > 0 {
+            *charge = memory.create_charge(0);
+        }
+        let result = memory.check_capacity(message_bytes);
+        charge.add_bytes(if result.is_ok() { capacity } else { held_bytes });
+        if result.is_ok() || Instant::now() > deadline {
+            return result;
         }
         sleep(MEMORY_POLL_INTERVAL).await;
     }
-    Ok(charge)
 }
 
 #[cfg(test)]
@@ -134,6 +152,26 @@ mod tests {
             let truncated_stream = open_stream(&body[..body.len() - 1], chunk_bytes, &memory);
             assert!(truncated_stream.try_collect::<Vec<_>>().await.is_err());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn partial_messages_hold_only_their_share_and_all_complete() {
+        let (body, budget) = (Bytes::from(create_message(MIB)), MemoryBudget::new(3 * MIB));
+        let start_time = Instant::now();
+        let read_slowly = async |_| {
+            let chunks = stream::iter(body.chunks(16 << 10)).then(async |chunk| {
+                sleep(Duration::from_millis(50)).await;
+                Ok(Bytes::copy_from_slice(chunk))
+            });
+            let messages = read_messages(Box::pin(chunks), 2 * MIB, budget.open_account());
+            assert_eq!(std::pin::pin!(messages).try_next().await.unwrap().unwrap(), body);
+        };
+        let read_quickly = async {
+            sleep(Duration::from_millis(200)).await;
+            open_stream(&body, 1000, &budget.open_account()).next().await.unwrap().unwrap();
+            assert!(start_time.elapsed() < Duration::from_millis(300));
+        };
+        tokio::join!(futures::future::join_all((0..6).map(read_slowly)), read_quickly);
     }
 
     #[tokio::test(start_paused = true)]
