@@ -81,14 +81,17 @@ impl Outbox {
     }
 
     /// Snapshots wait for the client, but a shared feed cannot. So a call is ended if it is too far behind,
-    /// or if it keeps more changes waiting than the store has free. `queued_bytes` have not been added yet.
+    /// or if the store is short of memory and has less free than the call keeps waiting. `queued_bytes` have
+    /// not been added yet.
     pub fn check_backlog(&self, queued_bytes: usize) -> Result<(), Error> {
         let is_late =
             || self.entries.front().is_some_and(|it| it.creation_time.elapsed() > READ_TIMEOUT);
         let max_late_bytes = self.change_memory.account.count_free_bytes().max(CHUNK_BYTES);
+        let is_scarce = self.change_memory.account.watch_scarcity();
         let is_behind = self.change_bytes + queued_bytes >= MAX_UNREAD_BYTES
-            || self.held_bytes > max_late_bytes
-            || self.change_bytes > max_late_bytes && is_late();
+            || (self.held_bytes > max_late_bytes
+                || self.change_bytes > max_late_bytes && is_late())
+                && is_scarce();
         if is_behind { Err(create_overload_error()) } else { Ok(()) }
     }
 
@@ -246,6 +249,21 @@ mod tests {
         tokio::time::advance(2 * READ_TIMEOUT).await;
         let results = outboxes.iter().map(|it| it.check_backlog(0).is_ok());
         assert_eq!(Vec::from_iter(results), [false, false, false, true, true, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlog_ends_a_call_only_if_the_budget_is_nearly_full() {
+        for is_held in [false, true] {
+            let outbox = &mut create_outboxes(&MemoryBudget::new(8 * MIB), 1)[0];
+            if is_held {
+                outbox.hold_changes(ID);
+            }
+            for change_count in 1..=6 {
+                outbox.add_change(ID, &create_change(MIB)).unwrap();
+                tokio::time::advance(2 * READ_TIMEOUT).await;
+                assert_eq!(outbox.check_backlog(0).is_ok(), change_count < 6, "{change_count}");
+            }
+        }
     }
 
     #[test]
