@@ -44,7 +44,7 @@ impl Condition {
 struct Outage {
     /// Since when this leader has found the store down, if it is.
     down_since: Option<RunningTime>,
-    /// Since when this leader has found other stores of the zone working, but not this one. So neither a
+    /// Since when this leader has found other stores of the zone up, or working, but not this one. So neither a
     /// failover, a pause, a partition nor the gradual return of a lost zone starts a rebuild early.
     counted_since: RunningTime,
 }
@@ -97,8 +97,12 @@ impl StoreConditions {
         self.broken_links = find_broken_links(context);
         let isolated_stores = self.find_isolated_stores(context);
         let is_working = |store| is_running(store, context) && !isolated_stores.contains(&store);
-        let live_stores = directory.list_stores().filter(|store| is_working(store.info.id));
-        let live_zones: FxHashSet<&str> = live_stores.map(|store| &store.info.zone[..]).collect();
+        let list_zones = |is_selected: &dyn Fn(NodeId) -> bool| {
+            let stores = directory.list_stores().filter(|store| is_selected(store.info.id));
+            FxHashSet::from_iter(stores.map(|store| &store.info.zone[..]))
+        };
+        let (live_zones, working_zones) =
+            (list_zones(&|it| liveness.is_up(it)), list_zones(&is_working));
         let mut zones = FxHashMap::<&str, Vec<_>>::default();
         for store in directory.list_stores() {
             let (id, is_up) = (store.info.id, liveness.is_up(store.info.id));
@@ -112,7 +116,8 @@ impl StoreConditions {
                     .entry(id)
                     .or_insert(Outage { down_since: None, counted_since: now });
                 outage.down_since = (!is_up).then(|| outage.down_since.unwrap_or(now));
-                if !live_zones.contains(&store.info.zone[..]) {
+                let better_zones = if is_up { &working_zones } else { &live_zones };
+                if !better_zones.contains(&store.info.zone[..]) {
                     outage.counted_since = now;
                 }
                 now - outage.counted_since >= directory.settings.store_down_timeout
