@@ -159,3 +159,16 @@ fn one_broken_link_or_a_zone_that_is_cut_off_starts_no_rebuild() {
         assert_eq!(mock.cluster.sum_counter(Counter::MovesOrdered), 0, "{stores:?}");
     }
 }
+
+#[test]
+fn stall_of_a_neighbor_does_not_restart_the_down_timeout_of_a_dead_store() {
+    let mut mock = start_cluster(false, 0);
+    mock.get_store(4).is_down = true;
+    for _ in 0..3 {
+        mock.get_store(7).report.health = Health::DiskStalled;
+        mock.run_for_seconds(4);
+        mock.get_store(7).report.health = Health::Healthy;
+        mock.run_for_seconds(11);
+    }
+    assert_eq!(mock.count_replicas(4), 0);
+}
