@@ -1,0 +1,28 @@
+# What the fixes of 0.4.0 cost the main job
+
+The fixes add work to transfers, merges, elections and feeds, and a few checks to the path of each request. So 0.3.0 (69b4a36e) and
+257a4273 ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine. The later commits of the release
+were not measured.
+
+```sh
+torpor cluster up --detach --regions 20000 --workers 7
+torpor bench --rate 100000 --timeout 3s --warm-up 4s --duration 10s
+torpor bench --rate 550000 --timeout 3s --warm-up 4s --duration 10s
+```
+
+Each cell has the three runs in order. No run had a violation.
+
+| | 0.3.0 | 257a4273 |
+| --- | --- | --- |
+| At 100,000/s: server CPU per operation, µs | 192, 194, 194 | 194, 195, 193 |
+| Read p50, ms | 1.6, 1.4, 1.5 | 1.5, 1.4, 1.5 |
+| Transaction p50, ms | 5.9, 4.7, 4.7 | 5.2, 4.6, 4.8 |
+| Transaction p99, ms | 130, 46, 134 | 81, 58, 110 |
+| Failed requests | 0, 0, 0 | 0, 0, 328 |
+| At 550,000/s: served, 1,000/s | 404, 390, 403 | 387, 400, 394 |
+| Server CPU per operation, µs | 52, 57, 59 | 55, 58, 54 |
+| Worst resolved lag, s | 1.1, 1.4, 1.4 | 1.5, 1.3, 1.4 |
+
+The median at saturation is 2% lower, which is inside the range of 0.3.0. The 328 failures of one run were not examined, and their
+error code was not recorded. The mix has no merge, move or fault, so it does not show what those cost. The
+[entry on uncertified stamps](uncertified-stamps.md) has the simulator's counts for them.
