@@ -25,7 +25,7 @@ The TTL of 60 s now lasted 64 s.
 concurrent `cp -a`. The file is now overwritten in place, with a checksum.
 
 **What remains.** All three fixes need version 6: the first two add requests, and the third changes how members apply an entry. A seek of a 0.3.0 client,
-or one that no store confirmed in time, is saved only with the next turn. A feed that was dropped and created again still returns as the survivor knew it.
+or one that no store confirmed in time, is saved only with the next turn. A feed that was dropped and created again has [its own entry](placement-recovery-revives-recreated-feed.md).
 
 **Cost.** One small request and one sync a second in the cluster. A seek takes a status request and one sync longer.
 

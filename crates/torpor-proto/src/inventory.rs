@@ -54,9 +54,11 @@ pub struct PlacementExcerpt {
 pub const SEEK_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl PlacementExcerpt {
+    /// The creation of a feed counts as a seek of every shard at `created_ts`.
     pub fn has_seek(&self, name: &str, seek_ts: Timestamp) -> bool {
-        let mut shards = self.seeks.iter().filter(|it| it.name == name).flat_map(|it| &it.shards);
-        shards.any(|(_, shard)| shard.seek_ts >= seek_ts)
+        self.seeks.iter().filter(|it| it.name == name).any(|it| {
+            it.created_ts >= seek_ts || it.shards.iter().any(|(_, shard)| shard.seek_ts >= seek_ts)
+        })
     }
 
     /// Keeps the newer one. Several states have the same bound, so these keep the seeks of both.
@@ -72,7 +74,7 @@ impl PlacementExcerpt {
     }
 }
 
-/// The shards of one named feed that a seek has moved.
+/// One named feed, with the shards that a seek has moved. `shards` can be empty.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedSeeks {
     pub name: String,

@@ -209,9 +209,7 @@ impl FeedTable {
         match self.plan_update(&name, update, history) {
             Ok(Some(Change::Create(feed))) => drop(self.feeds.insert(name, Arc::new(feed))),
             Ok(Some(Change::Drop(request_ts))) => {
-                self.feeds.remove(&name);
-                self.usage.remove(&name);
-                self.totals.remove(&name);
+                self.remove_feed(&name);
                 self.drops.insert(name, request_ts);
             }
             Ok(Some(Change::SetShards(shards))) => {
@@ -220,6 +218,12 @@ impl FeedTable {
             }
             Ok(None) | Err(_) => {}
         }
+    }
+
+    fn remove_feed(&mut self, name: &str) {
+        self.feeds.remove(name);
+        self.usage.remove(name);
+        self.totals.remove(name);
     }
 
     /// Fails the shards that exceed their `max_hold`, and lowers `point` to what the others hold.
@@ -248,11 +252,13 @@ impl FeedTable {
         SpanCollection { history_ts, holds: holds.collect() }
     }
 
-    /// Takes each shard of `seeks` whose seek this table has missed.
+    /// Takes each shard of `seeks` whose seek this table has missed. Removes the feed if its `created_ts`
+    /// is lower: it was dropped, and the consumers of its successor must not get its checkpoints.
     pub fn adopt_seeks(&mut self, seeks: FeedSeeks) {
-        if let Some(feed) =
-            self.feeds.get_mut(&seeks.name).filter(|it| it.created_ts == seeks.created_ts)
-        {
+        let Some(feed) = self.feeds.get_mut(&seeks.name) else { return };
+        if feed.created_ts < seeks.created_ts {
+            self.remove_feed(&seeks.name);
+        } else if feed.created_ts == seeks.created_ts {
             for (index, shard) in seeks.shards {
                 let known = &mut Arc::make_mut(feed).shards[index as usize];
                 if shard.seek_ts > known.seek_ts {

@@ -8,18 +8,14 @@ use torpor_proto::named_feed::{NamedFeed, ShardState};
 
 use crate::state::State;
 
-fn find_seeks(feed: &NamedFeed) -> Option<FeedSeeks> {
+fn find_seeks(feed: &NamedFeed) -> FeedSeeks {
     let shards = (0..).zip(&feed.shards).filter(|(_, shard)| shard.seek_ts > feed.created_ts);
     let shards = Vec::from_iter(shards.map(|(index, shard)| {
         let mut shard = ShardState::clone(shard);
         shard.acknowledged.scan_key = shard.acknowledged.scan_key.map(|_| Key::new());
         (index, shard)
     }));
-    (!shards.is_empty()).then(|| FeedSeeks {
-        name: feed.name.clone(),
-        created_ts: feed.created_ts,
-        shards,
-    })
+    FeedSeeks { name: feed.name.clone(), created_ts: feed.created_ts, shards }
 }
 
 impl State {
@@ -27,7 +23,7 @@ impl State {
         PlacementExcerpt {
             bound_ts: self.timestamp_bound,
             elapsed_time: self.elapsed_time.as_deref().cloned(),
-            seeks: self.feeds.list_feeds().filter_map(find_seeks).collect(),
+            seeks: self.feeds.list_feeds().map(find_seeks).collect(),
         }
     }
 

@@ -376,3 +376,42 @@ fn newer_excerpt_supplies_the_elapsed_time_and_the_seeks() {
         assert_eq!(feed.map(|feed| feed.shards[0].acknowledged.timestamp), expected_checkpoint);
     }
 }
+
+#[test]
+fn excerpt_removes_only_a_feed_that_was_dropped_and_created_again() {
+    let mut state = State { timestamp_bound: create_ts(100), ..State::default() };
+    let update_feed = |state: &mut State, name: &str, update: FeedUpdate| {
+        state.feeds.apply_update(name.into(), &update, &state.get_history());
+    };
+    let build_create = |request_s, start_s| FeedUpdate::Create {
+        request_ts: create_ts(request_s),
+        definition: Arc::default(),
+        start_ts: create_ts(start_s),
+        allows_existing: false,
+    };
+    let take_image = |state: &State| Vec::from_iter(state.take_image(256).encode_chunks());
+    update_feed(&mut state, "audit", build_create(20, 20));
+    update_feed(&mut state, "billing", build_create(20, 20));
+    let (old_image, old_excerpt) = (take_image(&state), state.take_excerpt());
+    update_feed(&mut state, "billing", FeedUpdate::Drop { request_ts: create_ts(30) });
+    update_feed(&mut state, "billing", build_create(40, 5));
+    update_feed(&mut state, "search", build_create(40, 40));
+    // Both states have the same `timestamp_bound`, so the result lists both feeds named "billing".
+    let mut merged_excerpt = old_excerpt.clone();
+    merged_excerpt.merge(state.take_excerpt());
+    assert!(!old_excerpt.has_seek("billing", create_ts(40)));
+    assert!(merged_excerpt.has_seek("billing", create_ts(40)));
+
+    let inventory = create_inventory([create_replica(1, 1, ["", ""], &[])]);
+    for (image, excerpt, expected_names) in [
+        (old_image.clone(), state.take_excerpt(), vec!["audit"]),
+        (old_image, merged_excerpt.clone(), vec!["audit"]),
+        (take_image(&state), old_excerpt, vec!["audit", "billing", "search"]),
+        (take_image(&state), merged_excerpt, vec!["audit", "billing", "search"]),
+    ] {
+        let nodes = create_nodes(&[4, 5, 6]);
+        let rebuild = Rebuild::new(&[image], &inventory, excerpt, &nodes, UNIX_MS).unwrap();
+        let (_, report) = finish_rebuild(rebuild, &[]).unwrap();
+        assert_eq!(Vec::from_iter(report.feeds.iter().map(|it| &it.name)), expected_names);
+    }
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use torpor_proto::feed::FeedFilter;
 use torpor_proto::named_feed::{
     ConsumeRequest, ConsumerId, FeedDefinition, FeedRequest, FeedResponse, FeedTarget, FeedUpdate,
-    NamedFeed, UpdateSource,
+    NamedFeed, UpdateSource, is_hold_name,
 };
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
@@ -112,7 +112,12 @@ impl<N: Network> Router<N> {
         let (definition, start_ts) = (Arc::new(definition), start_ts.unwrap_or(request_ts));
         let update = FeedUpdate::Create { request_ts, definition, start_ts, allows_existing };
         let response = self.update_feed(name, update, checkpoint, None, deadline).await?;
-        expect_response!(response, FeedResponse::Feed)
+        let feed: NamedFeed = expect_response!(response, FeedResponse::Feed)?;
+        // A survivor may have a dropped feed of this name. The name of a hold is never reused.
+        if feed.created_ts == request_ts && !is_hold_name(name) {
+            Box::pin(self.confirm_seek(&feed, None, deadline)).await;
+        }
+        Ok(feed)
     }
 
     /// Returns the named feeds, in ascending order of name.

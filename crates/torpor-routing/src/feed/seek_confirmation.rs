@@ -1,4 +1,4 @@
-//! Has the stores save a seek before it is reported as done.
+//! Has the stores save a seek, or the creation of a feed, before it is reported as done.
 //!
 //! The only survivor of the placement service may have missed the seek. Its later checkpoint would skip changes.
 
