@@ -28,6 +28,10 @@ waited for ever beside a failed one and an emptied one. The two exceptions above
 **Still open,** by argument. A predecessor that was removed after the copy, and still runs without knowing it, can confirm the old disk together
 with the removed stores. The old disk lists it as a voter, and nothing that it reaches knows better.
 
+A third independent test showed a variant on real processes, in 2 of 2 runs: the replaced member's machine starts with an empty directory, and
+that blank process counts. Both current members then stop as `diverged`. No fix has been built. Without the exception for a blank process, a
+member beside a failed one and an emptied one would need `node attest`. `operations/blank_process_confirms_old_disk.py` is the expected failure.
+
 **Cost.** A member that restarts while both others are down waits for one of them, and answers no `status` until then.
 
 **Tests.** `removed_witnesses_alone_do_not_confirm_an_old_disk` and `removed_witnesses_are_replaced_once_every_member_has_logged_that`.
