@@ -16,6 +16,16 @@ this work. None violated safety. The goal of no failure in 50,000 seeds is **not
 | Just before 018047b, with its fixes | 9,300,000 to 9,310,999 | 5 |
 | Shortly after a2619112, with the fixes for 172 and 1107 of this range | 0 to 3,999 | 1 |
 | aed7e6e, in a run of 50,000 that was stopped early | 9,700,000 to 9,728,999 | 11 |
+| 71c55373, in a run that stopped at its limit of failures | 16,957 seeds from 94,000,000 | 22 |
+
+Those 22 have not been traced. None lost a write or gave a wrong row. The simulator runs cluster version 5, so it lacks the fixes that need 6.
+
+| Check | Seeds, above 94,000,000 |
+| --- | --- |
+| Silence | 131, 905, 2198, 3398, 4658, 8200, 8509, 12757, 13611, 16963 |
+| Freshness | 3441, 3658, 3920, 4737, 5963, 15376 |
+| Service during or after an overload | 7872, 8730, 10310, 13982, 14520 |
+| A feed ended with `too_old` after a restart | 12141 |
 
 ## Fixed
 
