@@ -16,8 +16,7 @@ checkpoint too.
 Refusing every foreign checkpoint would break a changed definition and a recovery. The check cannot run in the placement leader, since the request of
 version 5 has no field for the session.
 
-**What remains.** Two concurrent feeds with the same keys and sharding, which have both had consumers, accept each other's checkpoints. The consumer's
-own stream then has no gap. `feeds/twin_feeds_accept_each_others_checkpoints` is expected to fail. Before the finalization, a certificate that is limited to prefixes cannot read its feed, so it is not checked.
+**What remains.** Concurrent feeds needed [a further fix](twin-feeds-accept-each-others-checkpoints.md). Before the finalization, a certificate that is limited to prefixes cannot read its feed, so it is not checked.
 
 **Cost.** Two more requests to the placement service when a named consumer starts from a checkpoint.
 

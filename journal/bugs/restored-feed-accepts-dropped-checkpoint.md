@@ -14,7 +14,7 @@ accepts only its own checkpoints, and those of a scan of the same snapshot. A se
 **Options.** A new variant of `FeedPurpose` would need version 6. So the timestamp is one more entry of `shard_starts`, which 0.3.0 does not read. The
 session of the source's latest consumer is no upper bound, since a consumer can start after the backup.
 
-**What remains.** A feed that 0.3.0 has restored lacks the entry, and accepts any named consumer's checkpoint with its keys. So does any restored feed
-if that consumer started after the feed's creation, as two concurrent feeds do (`feeds/twin_feeds_accept_each_others_checkpoints`).
+**What remains.** A feed that 0.3.0 has restored lacks the entry, and accepts the checkpoint of a dropped feed with its name and keys. Those of other
+names are [refused](twin-feeds-accept-each-others-checkpoints.md).
 
 **Test.** `restored_feed_refuses_the_checkpoint_of_a_dropped_one_until_a_seek_to_it` and the tests of `continuity.rs`.

@@ -36,12 +36,18 @@ pub struct Checkpoint {
     pub is_in_reverse_scan: bool,
     /// In a named feed, the consumer that received the checkpoint.
     pub consumer: Option<ConsumerId>,
+    /// Of the name of that consumer's feed. Release 0.3.0 wrote none.
+    pub feed_name_hash: Option<u32>,
     /// What per-region delivery has delivered above `timestamp`, while a region had stalled.
     pub delivered_spans: Vec<DeliveredSpan>,
     /// Of the last changes. It is ignored unless it ends at `timestamp`.
     pub digest: Option<ChangeDigest>,
     /// Those of a named feed's consumer. An acknowledgement or a seek needs them to verify the digest.
     pub skipped_origins: Vec<Bytes>,
+}
+
+pub(super) fn hash_feed_name(name: &str) -> u32 {
+    crc32fast::hash(name.as_bytes())
 }
 
 impl Checkpoint {
@@ -54,6 +60,7 @@ impl Checkpoint {
             scan_key: None,
             is_in_reverse_scan: false,
             consumer: None,
+            feed_name_hash: None,
             delivered_spans: Vec::new(),
             digest: None,
             skipped_origins: Vec::new(),
@@ -163,6 +170,12 @@ impl Checkpoint {
         while let Some(field) = fields.next_if(|field| field.starts_with('o')) {
             checkpoint.skipped_origins.push(hex::decode(field.get(1..)?).ok()?.into());
         }
+        if let [origins @ .., separator, hash] = &checkpoint.skipped_origins[..]
+            && separator.is_empty()
+        {
+            checkpoint.feed_name_hash = Some(u32::from_be_bytes(hash[..].try_into().ok()?));
+            checkpoint.skipped_origins = origins.into();
+        }
         if let Some(field) = fields.next_if(|field| field.starts_with('s')) {
             let index = parse_number(field.get(1..))?.try_into().ok()?;
             let shard = Shard::from((index, parse_number(fields.next())?.try_into().ok()?));
@@ -207,6 +220,10 @@ impl fmt::Display for Checkpoint {
         }
         for origin in &self.skipped_origins {
             write!(fields, "-o{}", hex::encode(origin))?;
+        }
+        // Release 0.3.0 refuses unknown fields, but parses these as origins. No skipped origin is empty.
+        if let Some(hash) = self.feed_name_hash {
+            write!(fields, "-o-o{hash:08x}")?;
         }
         if let Some(ConsumerId { shard, session }) = consumer {
             let (index, encoded_count): (u32, u32) = (*shard).into();
@@ -262,6 +279,7 @@ mod tests {
             [None, Some(consumer)].map(|consumer| Checkpoint {
                 scan_key: scan_key.clone(),
                 consumer,
+                feed_name_hash: consumer.map(|_| 7),
                 timeline: TimelineId(Timestamp(1 << 58)),
                 ..Checkpoint::new(ClusterId(0xabc), Timestamp(0x123))
             })
@@ -279,6 +297,7 @@ mod tests {
             bound_ts: Timestamp(0x300),
             digest,
             skipped_origins: vec!["a-b".into(), "c".into()],
+            feed_name_hash: Some(u32::MAX),
             ..plain.clone()
         };
         let reverse = Checkpoint { is_in_reverse_scan: true, ..plain.clone() };

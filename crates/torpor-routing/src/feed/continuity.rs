@@ -1,16 +1,23 @@
 //! Refuses a checkpoint from which the consumer of a named feed would skip what that feed owes.
 //!
-//! A checkpoint names no feed. But its session shows whether it can be from this one, and its digest has a
-//! hash of the keys and the shard.
+//! A checkpoint has a hash of its feed's name, and its session tells that feed from an earlier one of the
+//! name. Its digest has a hash of the keys and the shard. Only those and the session identify the feed of
+//! a checkpoint of release 0.3.0.
+
+use std::time::Duration;
 
 use torpor_proto::feed::{FeedFilter, Shard};
 use torpor_proto::named_feed::{FeedPosition, FeedPurpose, FeedRequest, FeedResponse, NamedFeed};
+use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::version::Version;
-use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
+use torpor_proto::{Error, KeyRange, Timestamp};
 
 use super::change_digest::hash_selection;
+use super::checkpoint::hash_feed_name;
+use super::options::Subscription;
+use super::progress::Progress;
 use super::restored::list_consumed_ranges;
-use super::{Checkpoint, NamedShard};
+use super::{ChangeDigest, Checkpoint, NamedShard};
 use crate::{Network, Router};
 
 impl Checkpoint {
@@ -25,12 +32,26 @@ impl Checkpoint {
         self.consumer.map_or(Shard::ALL, |consumer| consumer.shard)
     }
 
+    /// Returns the filter with which a feed of the normalized `ranges` has computed `digest`.
+    pub(super) fn find_filter(
+        &self,
+        digest: ChangeDigest,
+        ranges: &[KeyRange],
+        filter: &FeedFilter,
+    ) -> Option<FeedFilter> {
+        let mut filters = self.list_filters(filter).into_iter();
+        filters.find(|filter| hash_selection(ranges, filter) == digest.selection_hash)
+    }
+
     /// Returns false if its digest is from a feed with other keys than the normalized `ranges`.
     pub(super) fn matches_ranges(&self, ranges: &[KeyRange], filter: &FeedFilter) -> bool {
-        self.get_digest().is_none_or(|digest| {
-            let mut filters = self.list_filters(filter).into_iter();
-            filters.any(|filter| hash_selection(ranges, &filter) == digest.selection_hash)
-        })
+        self.get_digest().is_none_or(|digest| self.find_filter(digest, ranges, filter).is_some())
+    }
+
+    /// Returns false if it is from an unnamed feed, or from one with another name.
+    fn matches_feed_name(&self, name: &str) -> bool {
+        self.consumer.is_some()
+            && self.feed_name_hash.is_none_or(|hash| hash == hash_feed_name(name))
     }
 }
 
@@ -77,15 +98,21 @@ fn check_continuity(
             covered_ts <= stored.timestamp,
         ),
     };
+    let position = FeedPosition { timestamp: start_ts, scan_key: checkpoint.scan_key.clone() };
     let is_continuous = if has_same_keys && checkpoint.get_shard() == shard {
-        is_own_session
+        // What the consumer of another feed has received, this one's has not.
+        let has_same_name = checkpoint.matches_feed_name(&feed.name);
+        has_same_name && is_own_session
             || match stored.scan_key {
                 // Only a scan of the same snapshot has delivered its rows.
-                Some(_) => start_ts == stored.timestamp && checkpoint.scan_key.is_some(),
-                None => start_ts <= stored.timestamp || covers_stored_ts,
+                Some(_) => {
+                    start_ts == stored.timestamp
+                        && checkpoint.scan_key.is_some()
+                        && (has_same_name || position <= *stored)
+                }
+                None => start_ts <= stored.timestamp || has_same_name && covers_stored_ts,
             }
     } else {
-        let position = FeedPosition { timestamp: start_ts, scan_key: checkpoint.scan_key.clone() };
         position == *stored || position < *stored && !feed.definition.has_initial_scan
     };
     if is_continuous {
@@ -101,7 +128,7 @@ fn check_continuity(
 }
 
 impl<N: Network> Router<N> {
-    /// It precedes the attachment, so a refusal fences nobody.
+    /// It precedes the attachment, so a refusal fences nobody. `timeout` limits each step.
     pub(super) async fn check_named_start(
         &self,
         named: &NamedShard,
@@ -109,23 +136,80 @@ impl<N: Network> Router<N> {
         start_ts: Timestamp,
         filter: &FeedFilter,
         readable_ranges: Option<Vec<KeyRange>>,
-        deadline: MonotonicTime,
+        timeout: Duration,
     ) -> Result<(), Error> {
-        let (name, timeout) = (named.name.clone(), deadline - self.get_network().now());
+        let (name, deadline) = (named.name.clone(), self.compute_deadline(timeout));
         // Version 5 shows a feed only to a caller that may read every key.
         let request = match self.get_status(timeout).await?.version.active >= Version::V6 {
-            true => FeedRequest::Describe { name, readable_ranges },
+            true => FeedRequest::Describe { name, readable_ranges: readable_ranges.clone() },
             false if readable_ranges.is_none() => FeedRequest::GetStatus { name },
             false => return Ok(()),
         };
-        match self.call_feeds(request, deadline).await {
-            Ok(FeedResponse::Feed(feed) | FeedResponse::Status { feed, .. }) => {
-                check_continuity(&feed, named.shard_index, checkpoint, start_ts, filter)
+        let feed = match self.call_feeds(request, deadline).await {
+            Ok(FeedResponse::Feed(feed) | FeedResponse::Status { feed, .. }) => feed,
+            Ok(_) => {
+                return Err(Error::Unavailable(
+                    "a node's response is not the expected Feed".into(),
+                ));
             }
-            Ok(_) => Err(Error::Unavailable("a node's response is not the expected Feed".into())),
             // The attachment checks the rights of a consumer.
-            Err(Error::PermissionDenied(_)) => Ok(()),
-            Err(error) => Err(error),
+            Err(Error::PermissionDenied(_)) => return Ok(()),
+            Err(error) => return Err(error),
+        };
+        let Err(refusal) = check_continuity(&feed, named.shard_index, checkpoint, start_ts, filter)
+        else {
+            return Ok(());
+        };
+        let index = named.shard_index.unwrap_or(0);
+        self.is_chained_to_stored(&feed, index, checkpoint, filter, readable_ranges, timeout)
+            .await?
+            .then_some(())
+            .ok_or(refusal)
+    }
+
+    /// Returns whether a create or a seek has stored an earlier checkpoint of the same consumers, which have
+    /// received every change since. The difference of the two totals is then the sum of those changes.
+    async fn is_chained_to_stored(
+        &self,
+        feed: &NamedFeed,
+        shard_index: u32,
+        checkpoint: &Checkpoint,
+        filter: &FeedFilter,
+        readable_ranges: Option<Vec<KeyRange>>,
+        timeout: Duration,
+    ) -> Result<bool, Error> {
+        let (state, ranges) =
+            (&feed.shards[shard_index as usize], list_consumed_ranges(&feed.definition)?);
+        let stored_ts = state.acknowledged.timestamp;
+        let Some(digest) = checkpoint.get_digest().filter(|_| {
+            checkpoint.cluster == self.get_topology().cluster
+                && checkpoint.get_shard() == feed.definition.get_shard(shard_index)
+                && state.acknowledged.scan_key.is_none()
+                // A shard that has acknowledged a later position has consumers of its own.
+                && stored_ts < state.seek_ts.min(checkpoint.timestamp)
+        }) else {
+            return Ok(false);
+        };
+        let deadline = self.compute_deadline(timeout);
+        let (_, total) =
+            self.fetch_shard(&feed.name, shard_index, readable_ranges, deadline).await?;
+        let (Some(filter), Some(total), Some(total_hash)) = (
+            checkpoint.find_filter(digest, &ranges, filter),
+            total.filter(|total| total.timestamp == stored_ts),
+            digest.total_hash,
+        ) else {
+            return Ok(false);
+        };
+        let status = self.check_history(HistoryPosition::default(), timeout).await?;
+        let subscription = Subscription::new(ranges, filter, stored_ts, status);
+        let progress = Progress::new(checkpoint.timestamp, std::iter::empty());
+        match self.replay_changes(subscription, progress, None, timeout).await {
+            Err(Error::Unavailable(_)) => Err(Error::Unavailable(format!(
+                "the checkpoint is from another feed, and the changes between it and the stored position \
+                 {stored_ts} of feed {:?} were not read in time; repeat the request",
+                feed.name
+            ))),
+            result => Ok(result? == total_hash.wrapping_sub(total.total_hash)),
         }
     }
 }
@@ -138,7 +222,6 @@ mod tests {
     use torpor_proto::{ClusterId, Key};
 
     use super::*;
-    use crate::ChangeDigest;
 
     /// Returns a feed that was created at 100, whose latest consumer has started at 200.
     fn create_feed(prefix: &str, stored_ts: u64, has_initial_scan: bool) -> NamedFeed {
@@ -201,6 +284,38 @@ mod tests {
     }
 
     #[test]
+    fn checkpoint_of_a_feed_with_another_name_passes_no_stored_position() {
+        // The consumers have started before the feed's creation, and between that and its latest consumer.
+        for session in [50, 150] {
+            for (name, timestamp, expected) in
+                [("f", 300, true), ("g", 300, false), ("g", 100, true)]
+            {
+                let feed_name_hash = Some(hash_feed_name(name));
+                let checkpoint =
+                    Checkpoint { feed_name_hash, ..create_checkpoint(session, timestamp) };
+                let (feed, filter) = (create_feed("a", 100, false), FeedFilter::default());
+                let result =
+                    check_continuity(&feed, None, &checkpoint, Timestamp(timestamp), &filter);
+                assert_eq!(result.is_ok(), expected, "{checkpoint:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn scan_of_a_feed_with_another_name_skips_no_row_of_the_same_snapshot() {
+        for (scan_key, expected) in [("", true), ("a5", false)] {
+            let checkpoint = Checkpoint {
+                feed_name_hash: Some(hash_feed_name("g")),
+                scan_key: Some(scan_key.into()),
+                ..create_checkpoint(150, 100)
+            };
+            let (feed, filter) = (create_feed("a", 100, true), FeedFilter::default());
+            let result = check_continuity(&feed, None, &checkpoint, Timestamp(100), &filter);
+            assert_eq!(result.is_ok(), expected, "{checkpoint:?}");
+        }
+    }
+
+    #[test]
     fn restored_feed_judges_a_checkpoint_by_its_creation_in_the_source() {
         // In the source, the feed had acknowledged 40, which is 100 here. The checkpoint is at 60.
         for (created_ts, has_initial_scan, session, start_ts, expected) in [
@@ -226,6 +341,9 @@ mod tests {
             let (checkpoint, filter) = (create_checkpoint(session, 60), FeedFilter::default());
             let result = check_continuity(&feed, None, &checkpoint, Timestamp(start_ts), &filter);
             assert_eq!(result.is_ok(), expected, "{feed:?}, {checkpoint:?}, {start_ts}");
+            let other = Checkpoint { feed_name_hash: Some(hash_feed_name("g")), ..checkpoint };
+            let result = check_continuity(&feed, None, &other, Timestamp(start_ts), &filter);
+            assert_eq!(result.is_ok(), !has_initial_scan && start_ts == 100, "{feed:?}, {other:?}");
         }
     }
 

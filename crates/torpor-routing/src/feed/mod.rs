@@ -49,6 +49,7 @@ use self::assembler::{OldValueRequest, TxnAssembler};
 pub use self::change_digest::ChangeDigest;
 use self::change_digest::DigestRecorder;
 pub use self::checkpoint::Checkpoint;
+use self::checkpoint::hash_feed_name;
 use self::connection::Connection;
 pub use self::delivered::{CheckpointTable, DeliveredSpan};
 pub use self::event::{FeedEvent, RegionTable};
@@ -194,6 +195,7 @@ impl<N: Network> Feed<N> {
             .then(|| RegionAlignment::new(&mut frontier, until_ts));
         let checkpoint = Checkpoint {
             consumer,
+            feed_name_hash: session.as_ref().map(|session| hash_feed_name(&session.name)),
             skipped_origins: consumer.map_or(Vec::new(), |_| filter.skipped_origins.clone()),
             timeline: timeline_status.timeline,
             delivered_spans,

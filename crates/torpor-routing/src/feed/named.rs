@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use torpor_proto::feed::FeedFilter;
 use torpor_proto::named_feed::{
-    ConsumeRequest, ConsumerId, FeedDefinition, FeedRequest, FeedResponse, FeedTarget, FeedUpdate,
-    NamedFeed, UpdateSource, is_hold_name,
+    ChangeTotal, ConsumeRequest, ConsumerId, FeedDefinition, FeedRequest, FeedResponse, FeedTarget,
+    FeedUpdate, NamedFeed, UpdateSource, is_hold_name,
 };
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
 
 use super::change_digest::hash_selection;
+use super::checkpoint::hash_feed_name;
 use super::options::{Subscription, normalize_ranges};
 use super::restored::list_consumed_ranges;
 use super::session::Session;
@@ -132,10 +133,19 @@ impl<N: Network> Router<N> {
         name: &str,
         timeout: Duration,
     ) -> Result<Arc<FeedDefinition>, Error> {
-        let request =
-            FeedRequest::GetShard { name: name.into(), shard_index: 0, readable_ranges: None };
-        let response = self.call_feeds(request, self.compute_deadline(timeout)).await?;
-        Ok(expect_response!(response, FeedResponse::Shard)?.0)
+        Ok(self.fetch_shard(name, 0, None, self.compute_deadline(timeout)).await?.0)
+    }
+
+    /// Returns the feed's definition, and the total of the latest checkpoint that the shard has stored.
+    pub(super) async fn fetch_shard(
+        &self,
+        name: &str,
+        shard_index: u32,
+        readable_ranges: Option<Vec<KeyRange>>,
+        deadline: MonotonicTime,
+    ) -> Result<(Arc<FeedDefinition>, Option<ChangeTotal>), Error> {
+        let request = FeedRequest::GetShard { name: name.into(), shard_index, readable_ranges };
+        expect_response!(self.call_feeds(request, deadline).await?, FeedResponse::Shard)
     }
 
     /// Durably records that everything up to `checkpoint` has been processed. An earlier checkpoint
@@ -289,8 +299,11 @@ impl<N: Network> Router<N> {
         subscription.fresh_ts = subscription.fresh_ts.max(subscription.start.timestamp);
         subscription.filter.shard = consumer.shard;
         let selection_hash = hash_selection(&subscription.ranges, &subscription.filter);
-        subscription.digest =
+        let digest =
             ChangeDigest::new(subscription.start.timestamp, Timestamp::ZERO, selection_hash);
+        // Two feeds with the same start and keys have different chains of checkpoints.
+        let total_hash = digest.total_hash.map(|hash| hash ^ hash_feed_name(&name));
+        subscription.digest = ChangeDigest { total_hash, ..digest };
         (subscription.session, subscription.consumer) =
             (Some(Session::new(name, send_time)), Some(consumer));
         Ok(())

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join;
 use torpor_proto::feed::{FeedFilter, Shard, TxnIdPrefix};
 use torpor_proto::limits::{
     MAX_ORIGIN_BYTES, MAX_READ_KEYS, MAX_SKIPPED_ORIGINS, check_limit, check_range,
@@ -236,9 +237,16 @@ impl<N: Network> Router<N> {
                     && let FeedStart::Checkpoint(original) = &original_start
                 {
                     let (start_ts, ranges) = (checkpoint.timestamp, readable_ranges.clone());
-                    let check = self
-                        .check_named_start(named, original, start_ts, &filter, ranges, deadline);
+                    let check = self.check_named_start(
+                        named,
+                        original,
+                        start_ts,
+                        &filter,
+                        ranges,
+                        step_timeout,
+                    );
                     Box::pin(check).await?;
+                    deadline = self.compute_deadline(step_timeout);
                 }
                 (Some(checkpoint), status)
             }
@@ -272,18 +280,15 @@ impl<N: Network> Router<N> {
                 until_ts: options.until_ts,
                 expected_shard_count: options.expected_shard_count,
                 needs_full_scan: options.needs_full_scan,
-                readable_ranges,
+                readable_ranges: readable_ranges.clone(),
             };
             self.attach_consumer(name, request, &mut subscription, deadline).await?;
         }
         let has_stored_start = subscription.session.is_some() && options.start == FeedStart::Now;
         if checkpoint.is_some() || has_stored_start {
-            self.prove_start(
-                checkpoint.and_then(Checkpoint::get_digest),
-                &mut subscription,
-                deadline,
-            )
-            .await?;
+            let digest = checkpoint.and_then(Checkpoint::get_digest);
+            Box::pin(self.prove_start(digest, &mut subscription, readable_ranges, deadline))
+                .await?;
         }
         // A call can end before its first periodic bound, with a digest that begins at its start.
         let from_ts = subscription.digest.from_ts;
@@ -295,24 +300,38 @@ impl<N: Network> Router<N> {
         Ok(Feed::new(self.clone(), subscription))
     }
 
-    /// Makes the feed's digests cover what its predecessors have delivered.
+    /// Makes the feed's digests cover what its predecessors have delivered, and continues their total.
     async fn prove_start(
         &self,
         digest: Option<ChangeDigest>,
         subscription: &mut Subscription,
+        readable_ranges: Option<Vec<KeyRange>>,
         deadline: MonotonicTime,
     ) -> Result<(), Error> {
+        let selection_hash = subscription.digest.selection_hash;
+        let digest =
+            digest.filter(|it| it.total_hash.is_some() && it.selection_hash == selection_hash);
         let min_ts = subscription.fresh_ts.saturating_sub(MAX_INHERITED_DIGEST_AGE);
         // Only the digest covers the changes of the delivered spans.
         if let Some(digest) = digest
-            && digest.total_hash.is_some()
-            && digest.selection_hash == subscription.digest.selection_hash
             && (digest.from_ts >= min_ts || !subscription.delivered_spans.is_empty())
         {
             subscription.digest = digest;
             return Ok(());
         }
-        let status = self.raise_bound(None, deadline - self.get_network().now()).await?;
+        let find_total_hash = async {
+            let (None, Some(session)) = (digest, &subscription.session) else {
+                return Ok(digest.and_then(|digest| digest.total_hash));
+            };
+            let index = subscription.filter.shard.index;
+            let (_, total) =
+                self.fetch_shard(&session.name, index, readable_ranges, deadline).await?;
+            let total = total.filter(|total| total.timestamp == subscription.start.timestamp);
+            Ok(total.map(|total| total.total_hash))
+        };
+        let raise_bound = self.raise_bound(None, deadline - self.get_network().now());
+        let (status, total_hash) = try_join(raise_bound, find_total_hash).await?;
+        subscription.digest.total_hash = total_hash.or(subscription.digest.total_hash);
         if status.restart_id != subscription.timeline_status.restart_id {
             let message = "every node has restarted during the start of the feed; repeat it";
             return Err(Error::Unavailable(message.into()));

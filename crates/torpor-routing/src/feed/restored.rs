@@ -5,15 +5,14 @@ use std::time::Duration;
 use torpor_proto::feed::FeedFilter;
 use torpor_proto::keys::subtract_ranges;
 use torpor_proto::named_feed::{
-    FeedDefinition, FeedPurpose, FeedRequest, FeedResponse, RESTORE_MARKER_KEY, RestoredFeed,
-    get_original_ts,
+    FeedDefinition, FeedPurpose, RESTORE_MARKER_KEY, RestoredFeed, get_original_ts,
 };
 use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::{Error, KeyRange, Timestamp};
 
 use super::options::{Subscription, normalize_ranges};
 use super::{Checkpoint, Feed, FeedEvent, FeedStart};
-use crate::network::{expect_response, run_until};
+use crate::network::run_until;
 use crate::{Network, Router};
 
 /// Returns the keys that the consumers of a named feed receive.
@@ -88,9 +87,9 @@ impl<N: Network> Router<N> {
             _ => return Ok(()),
         };
         let shard_index = shard_index.or(checkpoint.consumer.map(|it| it.shard.index)).unwrap_or(0);
-        let request = FeedRequest::GetShard { name: name.into(), shard_index, readable_ranges };
-        let response = self.call_feeds(request, self.compute_deadline(timeout)).await?;
-        let (definition, _) = expect_response!(response, FeedResponse::Shard)?;
+        let deadline = self.compute_deadline(timeout);
+        let (definition, _) =
+            self.fetch_shard(name, shard_index, readable_ranges, deadline).await?;
         let restored = match &definition.purpose {
             Some(FeedPurpose::Restored(it)) if it.source_cluster == checkpoint.cluster => it,
             _ => return Ok(()),

@@ -6,7 +6,7 @@ use futures::channel::mpsc::UnboundedSender;
 use torpor_proto::disaster::Gap;
 use torpor_proto::feed::{FeedFilter, Shard};
 use torpor_proto::keys::{merge_ranges, subtract_ranges};
-use torpor_proto::named_feed::{ChangeTotal, FeedRequest, FeedResponse};
+use torpor_proto::named_feed::ChangeTotal;
 use torpor_proto::timeline::{
     LEGACY_DIGEST_INTERVAL, Restart, TimelineId, TimelineStatus, UnprovenRestart,
 };
@@ -17,7 +17,6 @@ use super::options::Subscription;
 use super::progress::Progress;
 use super::restored::list_consumed_ranges;
 use super::{ChangeDigest, Checkpoint};
-use crate::network::expect_response;
 use crate::{Network, Router};
 
 /// A checkpoint of release 0.2.0 without a digest is compared with the commits this close to the bound.
@@ -148,10 +147,7 @@ impl<N: Network> Router<N> {
             if progress.max_ts <= digest.from_ts || is_stored {
                 return Ok(status);
             }
-            let mut filters = checkpoint.list_filters(&verification.filter).into_iter();
-            let Some(filter) =
-                filters.find(|it| hash_selection(&ranges, it) == digest.selection_hash)
-            else {
+            let Some(filter) = checkpoint.find_filter(digest, &ranges, &verification.filter) else {
                 break 'proof create_doubt(
                     "only a feed with its keys and skipped origins can verify it",
                 );
@@ -201,9 +197,9 @@ impl<N: Network> Router<N> {
             FeedKeys::Named { name, readable_ranges } => (name, readable_ranges),
         };
         let shard_index = verification.checkpoint.get_shard().index;
-        let request = FeedRequest::GetShard { name, shard_index, readable_ranges };
-        let response = self.call_feeds(request, self.compute_deadline(timeout)).await?;
-        let (definition, total) = expect_response!(response, FeedResponse::Shard)?;
+        let deadline = self.compute_deadline(timeout);
+        let (definition, total) =
+            self.fetch_shard(&name, shard_index, readable_ranges, deadline).await?;
         Ok((list_consumed_ranges(&definition)?, total))
     }
 }

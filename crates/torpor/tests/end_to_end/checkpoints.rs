@@ -79,3 +79,34 @@ async fn restored_feed_refuses_the_checkpoint_of_a_dropped_one_until_a_seek_to_i
         target.run_json(&format!("{consume} {dropped}")).await;
     }
 }
+
+#[tokio::test]
+async fn later_checkpoint_of_another_feed_continues_only_a_feed_that_was_created_from_it() {
+    let cluster = TestCluster::start().await;
+    let consume = async |name: &str, flags: &str| {
+        let end_ts = cluster.put("a", "1").await;
+        cluster.run_json(&format!("feed --name {name} --until {end_ts} {flags}")).await
+    };
+    let start_ts = cluster.put("a", "0").await;
+    for name in ["audit", "twin", "rewound"] {
+        cluster.run_json(&format!("feed create {name} --from {start_ts}")).await;
+    }
+    let lines = consume("rewound", "").await;
+    cluster.run_json(&format!("feed seek rewound --to {}", get_checkpoint(&lines))).await;
+    let lines = consume("audit", "").await;
+    cluster.run_json(&format!("feed create copy --from {}", get_checkpoint(&lines))).await;
+    // The consumer of audit restarts from its stored position twice, and then from its own checkpoint.
+    cluster
+        .run_json(&format!("feed ack audit {}", get_checkpoint(&consume("audit", "").await)))
+        .await;
+    let flags = format!("--from {}", get_checkpoint(&consume("audit", "").await));
+    let flags = format!("--from {}", get_checkpoint(&consume("audit", &flags).await));
+    for name in ["twin", "rewound"] {
+        let end_ts = cluster.put("a", "1").await;
+        cluster.run_json(&format!("feed --name {name} --until {end_ts}")).await;
+        let command = format!("feed --name {name} --until {end_ts} {flags}");
+        cluster.run(&command).await.assert_error(&["another or a dropped feed"]);
+    }
+    let lines = consume("copy", &flags).await;
+    assert_eq!(lines.iter().filter(|line| line["type"] == "txn").count(), 3);
+}
