@@ -14,9 +14,6 @@ has been emptied.
 **Cost.** A replayed transaction outside the last region now crosses regions. In one run each on a busy machine, a restore with 1,000 of them took 8.5 s
 instead of 6.1 s.
 
-**What remains.** The batches of the snapshot are fenced by their read sets, since a condition on another region would slow every restore, and the
-marker changes with each saved progress. That is exact for a successor with the same backup, which writes the same keys. If an operator empties the
-cluster and restores another backup beside a suspended run, nothing conflicts. So a run reads the marker before a batch if it has not done so for
-500 ms. A batch that it had already started can still commit, so `bulk/suspended_restore_writes_into_another` is expected to fail.
+The batches of the snapshot have [a fence of their own](suspended-restore-writes-into-another.md).
 
 **Test.** `replaced_run_replays_no_further_transaction` and `suspended_run_adds_no_row_to_the_restore_of_another_backup`.

@@ -11,6 +11,7 @@ use torpor_client::{Client, CommitRequest, Error, Key, KeyRange, Mutation, Outco
 use torpor_proto::keys::get_successor;
 
 use crate::Progress;
+use crate::backup::fence::RunFence;
 use crate::backup::run::{FixedRun, RestoreRun};
 use crate::import::run::ImportRun;
 use crate::pacer::ReplicaPacer;
@@ -199,7 +200,7 @@ impl Writer {
 pub(crate) enum Run {
     Import(Arc<ImportRun>),
     Restore(Arc<RestoreRun>),
-    Fixed(FixedRun),
+    Fixed(FixedRun, Option<Arc<RunFence>>),
 }
 
 /// Commits the batches of all writers of one operation.
@@ -228,7 +229,9 @@ impl Committer {
         match &self.run {
             Run::Import(run) => run.commit_batch(mutations).await,
             Run::Restore(run) => run.commit_batch(mutations, partition_hashes).await,
-            Run::Fixed(run) => run.commit_batch(&self.client, mutations, partition_hashes).await,
+            Run::Fixed(run, fence) => {
+                run.commit_batch(&self.client, fence.as_deref(), mutations, partition_hashes).await
+            }
         }
     }
 }

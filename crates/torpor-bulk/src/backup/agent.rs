@@ -11,8 +11,10 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{OnceCell, Semaphore};
 use torpor_client::{Client, ClientConfig, NamedFeed, Timestamp};
+use torpor_proto::feed::TxnIdPrefix;
 
 use super::bucket::Bucket;
+use super::fence::RunFence;
 use super::jobs::{JOBS_PER_STORE, Job, JobError, JobOutput, JobRequest};
 use super::log::{LogWriters, find_neglected_log};
 use crate::pacer::ReplicaPacer;
@@ -24,6 +26,8 @@ pub struct BackupAgent {
     client: OnceCell<Client>,
     /// Of the latest job, for its connections and its temporary credentials.
     bucket: Mutex<Option<Bucket>>,
+    /// Of the latest run of a restore, so that its later jobs need not lock its marker.
+    fence: Mutex<Option<Arc<RunFence>>>,
     job_permits: Semaphore,
     pacer: Arc<ReplicaPacer>,
     log_writers: LogWriters,
@@ -37,6 +41,7 @@ impl BackupAgent {
             runtime: OnceLock::new(),
             client: OnceCell::new(),
             bucket: Mutex::default(),
+            fence: Mutex::default(),
             job_permits: Semaphore::new(JOBS_PER_STORE),
             pacer: Arc::default(),
             log_writers: LogWriters::default(),
@@ -75,7 +80,13 @@ impl BackupAgent {
             _ => Some(self.job_permits.acquire().await?),
         };
         let client = self.connect_client().await?.with_timeout(timeout).with_overload_wait();
-        job.run(&client, self.open_bucket(&url)?, self.pacer.clone()).await
+        job.run(&client, self.open_bucket(&url)?, self.pacer.clone(), |it| self.get_fence(it)).await
+    }
+
+    fn get_fence(&self, id_prefix: TxnIdPrefix) -> Arc<RunFence> {
+        let mut fence = self.fence.lock();
+        fence.take_if(|fence| fence.id_prefix != id_prefix);
+        fence.get_or_insert_with(|| Arc::new(RunFence::new(id_prefix))).clone()
     }
 
     fn get_runtime(&self) -> &Runtime {

@@ -9,9 +9,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use torpor_client::{Client, Error, KeyRange, Timestamp};
+use torpor_proto::feed::TxnIdPrefix;
 
 use super::bucket::Bucket;
 use super::chunk::Chunk;
+use super::fence::RunFence;
 use super::manifest::MANIFEST_NAME;
 use super::records::RecordEncoder;
 use super::restore::load_chunk;
@@ -79,6 +81,7 @@ impl Job {
         client: &Client,
         bucket: Bucket,
         pacer: Arc<ReplicaPacer>,
+        get_fence: impl FnOnce(TxnIdPrefix) -> Arc<RunFence>,
     ) -> Result<JobOutput> {
         let (storage, progress) = (Storage::Bucket(bucket), Progress::default());
         match self {
@@ -100,7 +103,8 @@ impl Job {
             }
             Self::VerifyChunk(chunk) => chunk.verify_file(&storage).await?,
             Self::LoadChunk { chunk, run } => {
-                let committer = Committer::with_pacer(client, Run::Fixed(run), pacer);
+                let run = Run::Fixed(run, Some(get_fence(run.id_prefix)));
+                let committer = Committer::with_pacer(client, run, pacer);
                 load_chunk(client, &storage, &chunk, &committer, &progress).await?;
             }
         }

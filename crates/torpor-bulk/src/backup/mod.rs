@@ -13,6 +13,7 @@ mod catalog;
 mod changes;
 mod chunk;
 mod create;
+pub(crate) mod fence;
 mod jobs;
 mod json;
 mod log;

@@ -4,7 +4,7 @@
 //! key range as its read set, at a timestamp at which no later run had taken the marker, and up to
 //! which the feed shows no other writer. It conflicts with every later write to those keys. If it
 //! commits before a successor's write, that run has yet to repeat the chunk and all later ones, in
-//! order.
+//! order. The [fence](super::fence) stops it if the successor writes other keys.
 
 use std::time::{Duration, Instant};
 
@@ -23,8 +23,9 @@ pub(super) use torpor_proto::named_feed::RESTORE_ORIGIN;
 use torpor_proto::named_feed::get_feed_poll_interval;
 use torpor_proto::txn::{ReadSet, Txn, TxnHeader};
 
+use super::fence::RunFence;
 use super::read_feed_events;
-use super::restore::read_marker_owner;
+use super::restore::read_marker_condition;
 use crate::writer::get_key_range;
 
 /// The ID prefixes of all runs of one restore share this many leading bytes.
@@ -36,6 +37,7 @@ const OWNERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) struct RestoreRun {
     client: Client,
     id_prefix: TxnIdPrefix,
+    fence: RunFence,
     timestamps: Mutex<Timestamps>,
     /// The transactions of other writers above `checked_ts`, until the first error.
     foreign_writes: tokio::sync::Mutex<Result<Feed, Error>>,
@@ -68,10 +70,12 @@ impl FixedRun {
     }
 
     /// `mutations` is ascending by key, and not empty. A transaction has one partition hash, so each
-    /// distinct one takes its own. Gives `Conflict` after any write to their keys.
+    /// distinct one takes its own. Gives `Conflict` after any write to their keys. The restore of a prefix
+    /// has no `fence`.
     pub async fn commit_batch(
         self,
         client: &Client,
+        fence: Option<&RunFence>,
         mutations: Vec<Mutation>,
         partition_hashes: &[Option<u32>],
     ) -> Result<usize, Error> {
@@ -80,7 +84,7 @@ impl FixedRun {
         let groups = partition_hashes.iter().copied().zip_eq(mutations).into_group_map();
         let is_whole_batch = groups.len() == 1;
         let mut commits = groups.into_iter().map(|(partition_hash, mutations)| {
-            self.commit_group(client, mutations, partition_hash, is_whole_batch)
+            self.commit_group(client, fence, mutations, partition_hash, is_whole_batch)
         });
         let mut running =
             FuturesUnordered::from_iter(commits.by_ref().take(MAX_PARALLEL_TXNS_PER_BATCH));
@@ -96,6 +100,7 @@ impl FixedRun {
     async fn commit_group(
         self,
         client: &Client,
+        fence: Option<&RunFence>,
         mutations: Vec<Mutation>,
         partition_hash: Option<u32>,
         is_whole_batch: bool,
@@ -109,7 +114,10 @@ impl FixedRun {
         let request = CommitRequest { read_set, ..build_request(self.id_prefix, mutations) };
         let mut txn = client.get_router().prepare_dated_txn(request, client.get_timeout()).await?;
         txn.header.partition_hash = partition_hash.unwrap_or(txn.header.partition_hash);
-        commit_prepared_txn(client, &mut txn).await
+        match fence {
+            Some(fence) => fence.commit_txn(client, &mut txn).await,
+            None => commit_prepared_txn(client, &mut txn).await,
+        }
     }
 }
 
@@ -123,10 +131,15 @@ pub(super) async fn commit_prepared_txn(client: &Client, txn: &mut Txn) -> Resul
     router.commit_txn(txn, timeout).await
 }
 
-fn build_request(id_prefix: TxnIdPrefix, mutations: Vec<Mutation>) -> CommitRequest {
+pub(super) fn create_txn_id(id_prefix: TxnIdPrefix) -> TxnId {
     let mut id = TxnId(rand::random());
     id.0[..id_prefix.len()].copy_from_slice(&id_prefix);
-    CommitRequest { mutations, origin: RESTORE_ORIGIN.into(), id: Some(id), ..Default::default() }
+    id
+}
+
+fn build_request(id_prefix: TxnIdPrefix, mutations: Vec<Mutation>) -> CommitRequest {
+    let id = Some(create_txn_id(id_prefix));
+    CommitRequest { mutations, origin: RESTORE_ORIGIN.into(), id, ..Default::default() }
 }
 
 #[derive(Clone, Copy)]
@@ -148,6 +161,7 @@ impl RestoreRun {
         Self {
             client: client.clone(),
             id_prefix,
+            fence: RunFence::new(id_prefix),
             timestamps: Timestamps {
                 owned_ts: checked_ts,
                 confirmation_time: Instant::now(),
@@ -170,7 +184,7 @@ impl RestoreRun {
             self.check_recent_ownership().await?;
             match self
                 .fix_read_ts()
-                .commit_batch(&self.client, mutations.clone(), partition_hashes)
+                .commit_batch(&self.client, Some(&self.fence), mutations.clone(), partition_hashes)
                 .await
             {
                 // The batch is repeated only if it has conflicted with this same restore.
@@ -180,7 +194,7 @@ impl RestoreRun {
         }
     }
 
-    /// Stops a run that was suspended while its cluster was emptied. No write conflicts with its remaining batches.
+    /// Stops a run that was suspended while its marker was deleted, also if its rows remain.
     pub(super) async fn check_recent_ownership(&self) -> Result<(), Error> {
         if self.timestamps.lock().confirmation_time.elapsed() > OWNERSHIP_CHECK_INTERVAL {
             self.confirm_ownership().await?;
@@ -245,9 +259,7 @@ impl RestoreRun {
     /// Returns a fresh timestamp, or fails if another run has taken the marker.
     async fn confirm_ownership(&self) -> Result<Timestamp, Error> {
         let (start_time, timestamp) = (Instant::now(), self.client.get_timestamp().await?);
-        if read_marker_owner(&self.client).await? != Some(self.id_prefix) {
-            return Err(create_replaced_error());
-        }
+        read_marker_condition(&self.client, self.id_prefix).await?;
         self.record_ownership(timestamp);
         self.timestamps.lock().confirmation_time = start_time;
         Ok(timestamp)

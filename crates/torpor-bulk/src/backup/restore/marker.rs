@@ -295,10 +295,17 @@ pub(super) async fn is_restore_complete(
         && writes.await? <= ForeignWrites::Expiries)
 }
 
-/// Returns the ID prefix of the run that holds the marker.
-pub async fn read_marker_owner(client: &Client) -> Result<Option<TxnIdPrefix>, Error> {
-    let row = client.get(RESTORE_MARKER_KEY).await?;
-    Ok(row.and_then(|row| serde_json::from_slice::<MarkerState>(&row.value).ok()?.id_prefix))
+/// Returns a condition on the marker's current version, or fails unless the run with `id_prefix` has written it.
+pub async fn read_marker_condition(
+    client: &Client,
+    id_prefix: TxnIdPrefix,
+) -> Result<Condition, Error> {
+    let row = client.get(RESTORE_MARKER_KEY).await?.filter(|row| {
+        serde_json::from_slice(&row.value)
+            .is_ok_and(|it: MarkerState| it.id_prefix == Some(id_prefix))
+    });
+    let expected = Expected::CommitTs(row.ok_or_else(create_replaced_error)?.commit_ts);
+    Ok(Condition { key: RESTORE_MARKER_KEY.into(), expected })
 }
 
 /// Returns a key other than the marker's.

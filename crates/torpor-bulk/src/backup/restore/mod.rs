@@ -22,7 +22,7 @@ use torpor_client::{Client, Error, Key, KeyRange, Timestamp, Version};
 use torpor_proto::named_feed::RESTORE_HOLD_OWNER;
 
 use self::lanes::Lanes;
-pub(super) use self::marker::read_marker_owner;
+pub(super) use self::marker::read_marker_condition;
 use self::marker::{Marker, is_restore_complete};
 use self::plan::RestorePlan;
 use super::RESTORE_MARKER_KEY;
@@ -187,9 +187,8 @@ async fn run_restore(
     replay::check_catalog(client, plan).await?;
     let pool = StorePool::connect(client, &plan.storage).await?;
     let mut summary = plan.verify_files(&all_keys, pool.as_ref(), progress).await?;
-    // A store of release 0.3.0 would ignore the partition hashes.
-    let has_hashes = chunks.iter().any(|chunk| chunk.has_partition_hashes);
-    let is_loadable = !has_hashes || client.get_status().await?.version.active >= Version::V6;
+    // A store of release 0.3.0 would ignore the partition hashes, and fence no batch.
+    let is_loadable = pool.is_some() && client.get_status().await?.version.active >= Version::V6;
     let pool = pool.filter(|_| is_loadable);
     let mut marker = Marker::read(client, plan, &chunks).await?;
     let (is_resumed, run) = (marker.is_stored(), marker.get_run());

@@ -295,7 +295,8 @@ impl PrefixWriter<'_> {
                     remove_written_rows(&client, range.clone(), absent_rows, interval).await?;
                 let (row_count, byte_count) = count_rows_and_bytes(&unwritten_rows);
                 let deleted_counts = (absent_count - row_count, absent_bytes - byte_count);
-                let committer = Committer::with_pacer(&client, Run::Fixed(run), pacer.clone());
+                let committer =
+                    Committer::with_pacer(&client, Run::Fixed(run, None), pacer.clone());
                 attempt_count += 1;
                 match Writer::write_all(&committer, unwritten_rows, &progress).await {
                     Err(error) if is_conflict(&error) && attempt_count < MAX_WINDOW_ATTEMPTS => {}
