@@ -64,6 +64,7 @@ def encode_balance(balance):
 
 class Recorder:
     def __init__(self, output_directory, role):
+        self.role = role
         self.control_file = output_directory / "control.json"
         self.history_file = (output_directory / f"history-{role}.jsonl").open("w")
         self.control = json.loads(self.control_file.read_text())
@@ -100,6 +101,23 @@ class Recorder:
         while True:
             self.control = json.loads(self.control_file.read_text())
             await asyncio.sleep(0.05)
+
+    async def wait_for_phase(self, phase):
+        while self.control["phase"] != phase:
+            await asyncio.sleep(0.1)
+
+    async def run_and_exit(self, coroutine):
+        """Runs `coroutine`, waits for the spawned tasks, and ends the history and the process."""
+        self.control_task = asyncio.create_task(self.poll_control_file())
+        await coroutine
+        deadline = time.monotonic() + 45
+        while self.tasks and time.monotonic() < deadline:
+            await asyncio.wait(self.tasks, timeout=1)
+        self.write_record("successes", role=self.role, counts=self.success_counts)
+        self.write_record("recorder_end", role=self.role, unfinished_count=len(self.tasks))
+        self.history_file.close()
+        # Skips the interpreter's shutdown, which can block on open gRPC streams.
+        os._exit(0)
 
     def choose_store(self, victim_probability=0.3):
         if self.control["victims"] and random.random() < victim_probability:
@@ -507,6 +525,13 @@ class Workload(Recorder):
         response = await client.GetTimestamp(messages.GetTimestampRequest(), timeout=30)
         request.request_ts = response.timestamp
         await client.CreateFeed(request, timeout=30)
+        response = await client.GetTimestamp(messages.GetTimestampRequest(), timeout=30)
+        request = messages.CreateFeedRequest(
+            name=keyspace.ADD_FEED_NAME,
+            prefixes=[keyspace.ADD_PREFIX.encode()],
+            request_ts=response.timestamp,
+        )
+        await client.CreateFeed(request, timeout=30)
         balance = keyspace.TOTAL_BALANCE // len(ACCOUNT_KEYS)
         await self.commit_transaction({key: encode_balance(balance) for key in ACCOUNT_KEYS})
 
@@ -752,6 +777,7 @@ class FeedRecorder(Recorder):
             await asyncio.sleep(random.uniform(0, 15))
 
     async def consume_feeds(self):
+        self.spawn_task(self.measure_scheduling_delay())
         self.spawn_task(self.cycle_named_feeds())
         for store in self.store_names:
             delivery = "DELIVERY_PER_REGION_COMPACT"
@@ -763,8 +789,7 @@ class FeedRecorder(Recorder):
         self.spawn_task(self.consume_ordered_feed(15, old_values=False))
         for shard in range(keyspace.SHARD_COUNT):
             self.spawn_task(self.consume_named_feed(shard))
-        while self.control["phase"] != "finished":
-            await asyncio.sleep(0.1)
+        await self.wait_for_phase("finished")
         for task in self.tasks:
             task.cancel()
 
@@ -779,27 +804,20 @@ class FeedRecorder(Recorder):
 
 async def run_role(output_directory, role, arrival_rate):
     recorder = (FeedRecorder if role == "feeds" else Workload)(output_directory, role)
-    background_tasks = [asyncio.create_task(recorder.poll_control_file())]
     if role == "setup":
-        await recorder.create_accounts()
+        coroutine = recorder.create_accounts()
     elif role == "feeds":
-        background_tasks.append(asyncio.create_task(recorder.measure_scheduling_delay()))
-        await recorder.consume_feeds()
+        coroutine = recorder.consume_feeds()
     elif role == "final":
         for key in ALL_KEYS:
             recorder.spawn_task(recorder.read_replicas(key))
+        coroutine = asyncio.sleep(0)
     elif role == "contended":
-        await asyncio.gather(*(recorder.run_contended_client() for _ in range(int(arrival_rate))))
+        client_count = int(arrival_rate)
+        coroutine = asyncio.gather(*(recorder.run_contended_client() for _ in range(client_count)))
     else:
-        await recorder.generate_load(arrival_rate)
-    deadline = time.monotonic() + 45
-    while recorder.tasks and time.monotonic() < deadline:
-        await asyncio.wait(recorder.tasks, timeout=1)
-    recorder.write_record("successes", role=role, counts=recorder.success_counts)
-    recorder.write_record("recorder_end", role=role, unfinished_count=len(recorder.tasks))
-    recorder.history_file.close()
-    # Skips the interpreter's shutdown, which can block on open gRPC streams.
-    os._exit(0)
+        coroutine = recorder.generate_load(arrival_rate)
+    await recorder.run_and_exit(coroutine)
 
 
 if __name__ == "__main__":

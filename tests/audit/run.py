@@ -26,6 +26,11 @@ from self_test import run_self_test
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 NAMESPACE_VARIABLE = "AUDIT_IN_NETWORK_NAMESPACE"
 BENCH_WORKLOAD = "[ranges]\nmin_hot_count = 100\nrows_per_hot_range = 300\nwritten_fraction = 0.1\n"
+SCRIPT_BY_ROLE = {
+    "adds": "add_recorder.py",
+    "add_feed": "add_recorder.py",
+    "watches": "watch_recorder.py",
+}
 WARM_UP_SECONDS = 8
 SILENCE_WINDOW_SECONDS = 3
 SILENCE_TIMEOUT_SECONDS = 30
@@ -138,7 +143,7 @@ def record_scenario(binary, scenario, arguments, run_directory):
         return processes[-1]
 
     def start_recorder(role, rate=0):
-        script = SOURCE_DIRECTORY / "recorder.py"
+        script = SOURCE_DIRECTORY / SCRIPT_BY_ROLE.get(role, "recorder.py")
         return start_process(role, [sys.executable, script, run_directory, role, rate])
 
     def start_bench():
@@ -165,11 +170,12 @@ def record_scenario(binary, scenario, arguments, run_directory):
         start_recorder("setup").wait(60)
         bench = start_bench() if scenario.bench_rate else None
         cluster.set_phase("load")
-        feed_recorder = start_recorder("feeds")
+        stream_recorders = [start_recorder(role) for role in ("feeds", "add_feed", "watches")]
         load_recorders = [
             start_recorder("unary", arguments.recorder_rate * 0.25),
             start_recorder("batch", arguments.recorder_rate * 0.75),
             start_recorder("contended", arguments.contended_client_count),
+            start_recorder("adds", arguments.recorder_rate * 0.1),
         ]
         for index in range(scenario.operator_count):
             seed = arguments.seed * 100 + index
@@ -201,7 +207,8 @@ def record_scenario(binary, scenario, arguments, run_directory):
         cluster.wait_until_ready()
         start_recorder("final").wait(90)
         cluster.set_phase("finished")
-        feed_recorder.wait(60)
+        for recorder in stream_recorders:
+            recorder.wait(60)
         measure_silence(cluster, has_feeds=False)
     finally:
         cluster.phase = "finished"
