@@ -20,6 +20,8 @@ CREATE TABLE IF NOT EXISTS position AS SELECT NULL AS checkpoint;
 """
 ADD_CHANGE = """INSERT INTO totals VALUES (?, ?, 1) ON CONFLICT DO UPDATE
 SET cents = cents + excluded.cents, event_count = event_count + 1"""
+MAX_JOIN_TIME_S = 1
+MAX_JOINED_CHANGE_COUNT = 100_000
 
 
 def parse_cents(key: bytes, value: bytes | None) -> int:
@@ -47,17 +49,21 @@ def commit_batch(
 def join_batches(feed: Iterable[torpor.FeedBatch]) -> Iterator[list[torpor.FeedBatch]]:
     """About ten batches arrive each second, and a commit or a round trip can take longer.
 
-    So this collects batches for as long as the caller has taken for the previous ones.
+    So this collects batches for as long as the caller has taken for the previous ones, up to
+    `MAX_JOIN_TIME_S` and `MAX_JOINED_CHANGE_COUNT`.
     """
     batches: list[torpor.FeedBatch] = []
-    due_time, has_changes = 0.0, True
+    due_time, change_count = 0.0, 1
     try:
         for batch in feed:
             batches.append(batch)
-            has_changes |= bool(batch.rows or batch.transactions)
-            if (has_changes or len(batches) >= 10) and (start_time := time.monotonic()) >= due_time:
+            change_count += len(batch.rows) + sum(len(txn.changes) for txn in batch.transactions)
+            start_time = time.monotonic()
+            is_due = (change_count or len(batches) >= 10) and start_time >= due_time
+            if is_due or change_count >= MAX_JOINED_CHANGE_COUNT:
                 yield batches
-                batches, due_time, has_changes = [], 2 * time.monotonic() - start_time, False
+                end_time, batches, change_count = time.monotonic(), [], 0
+                due_time = end_time + min(end_time - start_time, MAX_JOIN_TIME_S)
     except torpor.GapError:
         yield from [batches] if batches else []
         raise

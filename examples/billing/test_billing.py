@@ -225,6 +225,38 @@ def test_second_process_fences_the_first_and_a_refused_start_fences_nobody(clust
     assert second.poll() is None
 
 
+@pytest.mark.parametrize("shard_count", [SHARD_COUNT, SHARD_COUNT + 1])
+def test_database_of_a_dropped_feed_is_refused(cluster, shard_count):
+    cluster.create_feed()
+    consume_until(cluster, cluster.client.put("charge/acme/1", "7"))
+    cluster.client.drop_feed("billing")
+    cluster.client.put("charge/acme/2", "5")
+    cluster.create_feed(shard_count)
+    for shard in range(SHARD_COUNT):
+        process = cluster.start_billing(shard, f"--until={cluster.fetch_timestamp()}")
+        check_failure(process, "checkpoint")
+    assert cluster.read_totals() == [(b"acme", 7, 1)]
+
+
+def test_process_leaves_a_hung_store(cluster):
+    cluster.create_feed(shard_count=1)
+    process = cluster.start_billing(0)
+    for name in ("store-1", "store-2", "store-3"):
+        cluster.wait_for_acknowledgement(0, cluster.fetch_timestamp())
+        cluster.run_command("pause", name)
+        cluster.wait_for_acknowledgement(0, cluster.client.put(f"charge/acme/{name}", "1"))
+        cluster.run_command("resume", name)
+    assert process.poll() is None
+    assert cluster.read_totals() == [(b"acme", 3, 3)]
+
+
+def test_unusable_credentials_end_the_program(cluster):
+    cluster.create_feed()
+    for name, text in [("ca.crt", "x"), ("tls.crt", "x"), ("tls.key", "")]:
+        (cluster.directory / name).write_text(text)
+    check_failure(cluster.start_billing(0, "--tls-dir", cluster.directory), "error: ")
+
+
 def test_gap_stops_the_program(cluster):
     cluster.create_feed()
     cluster.run_command("stop", "store-3")
@@ -309,3 +341,28 @@ def test_slow_commits_join_the_batches_that_have_arrived_meanwhile(monkeypatch):
         commits.append(batches)
         clock.return_value += 1
     assert commits == [backlog[:1], backlog[1:]]
+
+
+def test_join_after_a_stalled_commit_ends_within_a_second(monkeypatch):
+    clock = mock.Mock(return_value=0)
+    monkeypatch.setattr(billing, "time", mock.Mock(monotonic=clock))
+
+    def generate_batches():
+        while True:
+            clock.return_value += 0.125
+            yield build_batch("checkpoint", b"1")
+
+    commits = billing.join_batches(generate_batches())
+    next(commits)
+    clock.return_value += 30
+    assert len(next(commits)) == 8
+
+
+def test_join_of_a_backlog_is_bounded(monkeypatch):
+    clock, batch = mock.Mock(return_value=0), build_batch("checkpoint", *[b"1"] * 10_000)
+    monkeypatch.setattr(billing, "time", mock.Mock(monotonic=clock))
+    batch_counts = []
+    for batches in billing.join_batches([batch] * 26):
+        batch_counts.append(len(batches))
+        clock.return_value += 1
+    assert batch_counts == [1, 10, 10, 5]
