@@ -32,6 +32,8 @@ const RESTART_DELAY: Duration = Duration::from_millis(500);
 /// A partition without an acknowledgement for this long gets a single record first. The client may lack the topic's
 /// metadata by then, and could divide a longer batch when that arrives.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
+/// librdkafka repeats a batch without a report while a broker refuses it with an error that may end.
+const STALL_NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 
 const REMEDY: &str = "nothing was skipped, so correct the cause and start the sink again";
 
@@ -61,6 +63,8 @@ struct Partition {
     /// How many records at the front of `queue` form the batch in progress.
     batch_record_count: usize,
     acknowledgement_time: Option<Instant>,
+    /// When the batch in progress was first sent, by any client.
+    batch_start_time: Option<Instant>,
 }
 
 impl Partition {
@@ -81,6 +85,7 @@ impl Partition {
             batch_bytes <= config.max_batch_bytes
         });
         self.batch_record_count = fitting_records.count().max(1);
+        self.batch_start_time.get_or_insert_with(Instant::now);
         Some(self.list_batch_records().collect())
     }
 }
@@ -166,6 +171,32 @@ impl Producer {
 
     /// Writes the queued records while `session` is confirmed, until a broker refuses one.
     pub async fn write_records(&self, session: &Session) -> Result<Infallible> {
+        tokio::select! {
+            result = self.run_clients(session) => result,
+            never = self.report_stalls(session) => match never {},
+        }
+    }
+
+    async fn report_stalls(&self, session: &Session) -> Infallible {
+        loop {
+            sleep(STALL_NOTICE_INTERVAL).await;
+            let oldest_batch = (self.lock_partitions().iter().enumerate())
+                .filter_map(|(index, it)| Some((it.batch_start_time?.elapsed(), index)))
+                .max();
+            if let Some((age, index)) = oldest_batch
+                && age >= STALL_NOTICE_INTERVAL
+                && session.is_confirmed()
+            {
+                print_notice(format_args!(
+                    "kafka: partition {index}: no acknowledgement for {} s; retrying. Check the brokers, the \
+                     topic's min.insync.replicas and the client's rights",
+                    age.as_secs()
+                ));
+            }
+        }
+    }
+
+    async fn run_clients(&self, session: &Session) -> Result<Infallible> {
         loop {
             self.run_client(session).await?;
             for partition in self.lock_partitions().iter_mut() {
@@ -231,7 +262,7 @@ impl Producer {
         let records = partition.queue.drain(..std::mem::take(&mut partition.batch_record_count));
         let bytes = records.map(|(record, _)| self.count_queue_bytes(&record) as usize).sum();
         self.free_queue_bytes.add_permits(bytes);
-        partition.acknowledgement_time = Some(Instant::now());
+        (partition.acknowledgement_time, partition.batch_start_time) = (Some(Instant::now()), None);
     }
 
     fn handle_failure(&self, index: u32, error: &KafkaError) -> Result<()> {
