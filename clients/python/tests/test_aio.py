@@ -75,6 +75,17 @@ async def test_concurrent_transactions_are_serialized(client, prefix):
 
 
 @run_in_event_loop
+async def test_more_transactions_than_a_key_admits_wait_in_the_client(cluster, prefix):
+    async def increment_counter(txn):
+        txn.put(prefix, str(int(await txn.get(prefix) or 0) + 1))
+
+    # The transactions commit one after another, so the last one waits for all others.
+    async with torpor.aio.Client(cluster.stores.values(), timeout=300) as client:
+        await asyncio.gather(*(client.run_transaction(increment_counter) for _ in range(1500)))
+        assert await client.get(prefix) == b"1500"
+
+
+@run_in_event_loop
 async def test_transactions_above_32_wait_in_the_client_until_the_timeout(cluster, prefix):
     async with torpor.aio.Client(cluster.stores.values(), timeout=2) as client:
         while (await asyncio.gather(client.get(prefix), return_exceptions=True)) != [None]:

@@ -35,6 +35,18 @@ fn regions_stay_silent_until_a_deadline_and_delete_within_a_second() {
 }
 
 #[test]
+fn leader_keeps_a_key_whose_deadline_was_removed() {
+    run_script(|script| {
+        put_with_ttl(script, &[get_key(REGION, 0)], 2 * SECOND);
+        script.put_value("permanent");
+        script.advance(5 * SECOND);
+        assert_eq!(script.find_leader(REGION), Some(script.leader));
+        assert_eq!(script.read_value(script.leader, Fresh), Some("permanent".into()));
+        assert_eq!(script.get_count("expiries"), 0);
+    });
+}
+
+#[test]
 fn removed_deadline_wakes_neither_its_leader_nor_a_later_one() {
     run_script(|script| {
         put_with_ttl(script, &[get_key(REGION, 0)], 15 * SECOND);

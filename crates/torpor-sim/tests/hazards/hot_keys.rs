@@ -3,9 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use torpor_proto::txn::Outcome;
+use torpor_proto::message::NodeMessage;
+use torpor_proto::read::ReserveRequest;
+use torpor_proto::request::{RegionOperation, Request};
+use torpor_proto::txn::{LockRequest, Outcome};
 use torpor_proto::{RegionId, Timestamp};
-use torpor_sim::{Fault, Pending, filters, get_key};
+use torpor_sim::{
+    ClusterConfig, Fault, MessageFilter, NodeSet, Pending, SentMessage, filters, get_key,
+};
 
 use crate::fixture::*;
 
@@ -78,6 +83,73 @@ fn reservation_after_the_decision_gets_a_fresh_snapshot() {
         script.repair(resolutions);
         assert!(script.wait_for_task(read).unwrap() > Some(later_ts));
     });
+}
+
+const LOCKS_OF_NEXT_REGION: MessageFilter = MessageFilter {
+    name: "LOCKS_OF_NEXT_REGION",
+    matches: |message| {
+        matches!(message, NodeMessage::Request { request, .. }
+            if matches!(&**request, Request::Region(it)
+                if it.region == NEXT_REGION && matches!(it.operation, RegionOperation::Lock(_))))
+    },
+};
+
+/// Delivers a copy of the captured `lock` request, with the operation that `convert` returns.
+fn deliver_operation(
+    script: &mut Script,
+    (sent, mut lock): (SentMessage, NodeMessage),
+    convert: impl FnOnce(LockRequest) -> RegionOperation,
+) {
+    if let NodeMessage::Request { request, .. } = &mut lock
+        && let Request::Region(request) = &mut **request
+        && let RegionOperation::Lock(operation) = request.operation.clone()
+    {
+        request.operation = convert(*operation);
+    }
+    script.deliver_message(sent.from, sent.to, lock);
+    script.advance(20 * MILLISECOND);
+}
+
+/// Only a deposed leader gets the resolution of a lock that it has not applied: both are delayed copies,
+/// and later writes may have followed. The script makes up that resolution, so it runs no checker.
+#[test]
+fn resolution_answers_a_reservation_only_if_its_lock_is_applied() {
+    for is_lock_applied in [true, false] {
+        let (mut script, key) = (Script::new(ClusterConfig::default()), get_key(NEXT_REGION, 5));
+        script.hold_all_messages(filters::COMMIT_DECISION_REQUESTS);
+        script.hold_all_messages(LOCKS_OF_NEXT_REGION);
+        script.start_cross_region_commit();
+        let lock = script.capture_message(LOCKS_OF_NEXT_REGION, SECOND).unwrap();
+        script.hold_messages(lock.0.to, lock.0.from, filters::REPLIES);
+        deliver_operation(&mut script, lock.clone(), |lock| {
+            RegionOperation::Reserve(Box::new(ReserveRequest {
+                owner: lock.part.get_identity(),
+                keys: [key.clone()].into_iter().collect(),
+                holds_other_keys: false,
+                needs_read: false,
+                lifetime: SECOND,
+            }))
+        });
+        let client = script.consumer;
+        script.spawn(client, async move |session| {
+            let (router, keys) = (session.get_router(), [key]);
+            let (owner, reserved_keys) = (router.create_identity(), BTreeSet::from(keys.clone()));
+            router.reserve_and_get(owner, &reserved_keys, &keys, 3 * SECOND).await.is_ok()
+        });
+        script.wait_for_count("lock_waits", SECOND);
+        if !is_lock_applied {
+            script.hold_messages(NodeSet::ALL, lock.0.to, MESSAGES_OF_NEXT_REGION);
+        }
+        script.advance(MILLISECOND);
+        deliver_operation(&mut script, lock.clone(), |lock| {
+            RegionOperation::Lock(Box::new(LockRequest { holds_other_keys: true, ..lock }))
+        });
+        let commit_ts = Some(script.fetch_timestamp());
+        deliver_operation(&mut script, lock, |LockRequest { part, attempt, epoch, .. }| {
+            RegionOperation::Resolve { txn: part.header.id, attempt, epoch, commit_ts }
+        });
+        assert_eq!(script.get_count("reservation_handoffs"), u64::from(is_lock_applied));
+    }
 }
 
 /// The key is offered about three quarters of what it can commit.

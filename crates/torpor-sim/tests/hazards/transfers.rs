@@ -127,3 +127,25 @@ fn table_that_a_restart_interrupts_is_pulled_again_from_its_start() {
         }
     });
 }
+
+#[test]
+fn rows_of_a_pull_through_the_write_buffer_survive_a_power_loss() {
+    let mut config = ClusterConfig { checkpoint_interval: 3600 * SECOND, ..create_config(6, 4) };
+    config.store_tuning.min_table_bytes = u64::MAX;
+    run_script_with_config(config, |script| {
+        let keys = Vec::from_iter((0..LIVE_KEY_COUNT).map(|index| get_key(REGION, index)));
+        for key in &keys {
+            script.put(key, "new").unwrap();
+        }
+        let (key, to) = (script.key.clone(), find_move_target(script));
+        let operation = script.start_operation(OperatorRequest::Move { key, to }, 30 * SECOND);
+        script.wait_for_task(operation).unwrap().unwrap();
+        script.restart_node(to);
+        script.advance(MAX_LAG);
+
+        for key in &keys {
+            assert_eq!(script.get(key, to), Ok(Some("new".into())), "{key:?}");
+        }
+        assert_eq!(script.get_count("table_ingestions"), 0);
+    });
+}
