@@ -32,6 +32,7 @@ mod late_leaders;
 mod listed_elections;
 mod lock_waits;
 mod log_only;
+mod log_only_completion;
 mod long_pulls;
 mod malformed_snapshots;
 mod member_elections;

@@ -140,6 +140,10 @@ impl LogOnlyFollowers {
             && leader.is_leader()
             && (term, index) >= (follower.term, follower.index)
         {
+            // A certification needs the answer of a store that it names, and `from` may fail before that.
+            for link in leader.get_links() {
+                output.held_replies.request_store_certification(link.peer.store);
+            }
             let sequence = output.held_replies.request_store_certification(from.store);
             self.by_region.remove(&region);
             self.uncertified_completions.insert(region, (follower, sequence));
