@@ -1,4 +1,4 @@
-"""A Feed call that is refused for the memory of its regions leaves the shard's consumer running."""
+"""A Feed call that is refused for the memory of its regions leaves the shard's consumer at another store running."""
 
 import time
 
@@ -9,7 +9,7 @@ from torpor.v1 import torpor_pb2 as pb
 SHARD_COUNT = 64
 
 
-def start_call(shard_index):
+def start_call(stub, shard_index):
     """Returns `started` at the first event, or the code of an error."""
     request_ts = stub.GetTimestamp(pb.GetTimestampRequest(), timeout=60).timestamp
     request = pb.FeedRequest(name="billing", shard=shard_index, request_ts=request_ts)
@@ -33,8 +33,9 @@ with Cluster(regions=20_000, memory="128MB") as cluster:
     arguments = ["--shards", SHARD_COUNT, "--shard-by", "key"]
     cluster.run_command("feed", "create", "billing", *arguments).check_returncode()
     stub, calls = cluster.create_stub(), []
-    assert any(start_call(index) == "overloaded" for index in range(SHARD_COUNT))
-    outcome = start_call(0)
+    assert start_call(cluster.create_stub(1), 0) == "started"
+    assert any(start_call(stub, index) == "overloaded" for index in range(1, SHARD_COUNT))
+    outcome = start_call(stub, 0)
     # A consumer learns of a fence from its next report.
     time.sleep(4)
     end_ts = stub.GetTimestamp(pb.GetTimestampRequest(), timeout=60).timestamp
