@@ -15,5 +15,5 @@ the process's own certificate. The files of `torpor cert` are now synced before 
 **Other options.** Passing only the newest list to webpki fails for two copies of an authority that have revoked different
 certificates. A check after the handshake sends no TLS alert, so the client would report an outage.
 
-**Test.** `every_list_of_an_authority_applies_and_an_older_file_revives_nothing`. The two authorities of one name, the own certificate
-and the sync have no test.
+**Test.** `every_list_of_an_authority_applies_and_an_older_file_revives_nothing`, `two_keys_of_one_name_keep_their_own_lists_in_one_file`,
+`list_that_names_the_own_certificate_applies` and `operations/certificate_files_are_synced`.

@@ -16,7 +16,7 @@ use rustls::pki_types::{ServerName, UnixTime};
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
 use crate::credentials::{parse_certificates, read_expiry};
-use crate::revocation::{find_key_id, parse_lists, read_revocation_file};
+use crate::revocation::{find_key_id, is_list_of, parse_lists, read_revocation_file};
 use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, Principal, REVOCATION_FILE, Role, SerialNumber};
 
 const CA_KEY_FILE: &str = "ca.key";
@@ -147,7 +147,7 @@ impl Authority {
         let (mut times, mut pem) = (BTreeMap::new(), String::new());
         for der in parse_lists(read_revocation_file(&self.directory)?.as_deref())? {
             let list = parse_x509_crl(&der).context(REVOCATION_FILE)?.1;
-            if list.issuer() == authority.subject() {
+            if is_list_of(&list, &authority) {
                 let entries = list.iter_revoked_certificates();
                 times.extend(
                     entries.map(|it| (it.serial().clone(), it.revocation_date.to_datetime())),

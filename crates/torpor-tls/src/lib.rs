@@ -11,6 +11,8 @@ mod principal;
 mod resolver;
 mod revocation;
 mod socket_writes;
+#[cfg(test)]
+mod tests;
 mod verifier;
 
 pub use authority::{Authority, CertificateRequest};

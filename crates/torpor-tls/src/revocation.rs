@@ -10,7 +10,9 @@ use rustls::CertificateError;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use x509_parser::num_bigint::BigUint;
-use x509_parser::prelude::{ParsedExtension, X509Certificate, X509Error, X509Extension, X509Name};
+use x509_parser::prelude::{
+    CertificateRevocationList, ParsedExtension, X509Certificate, X509Error, X509Extension, X509Name,
+};
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
 use crate::REVOCATION_FILE;
@@ -60,7 +62,11 @@ pub(crate) fn parse_lists(
 
 /// The revoked certificates of all lists.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Revocations(BTreeMap<Issuer, IssuerRevocations>);
+pub(crate) struct Revocations {
+    issuers: BTreeMap<Issuer, IssuerRevocations>,
+    /// Each authority that has been in `ca.crt`, and whether it still is.
+    authorities: BTreeMap<Issuer, bool>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Issuer {
@@ -86,6 +92,10 @@ impl Issuer {
         Self { name: name.as_raw().into(), key_id: key_id.map(|id| id.0.into()) }
     }
 
+    fn from_authority(authority: &X509Certificate) -> Self {
+        Self { name: authority.subject().as_raw().into(), key_id: find_key_id(authority) }
+    }
+
     fn can_equal(&self, other: &Self) -> bool {
         self.name == other.name
             && self
@@ -105,10 +115,7 @@ impl Revocations {
         for der in parse_lists(pem)? {
             let list = parse_x509_crl(&der).context(REVOCATION_FILE)?.1;
             let issuer = Issuer::new(list.issuer(), list.extensions());
-            let signers = authorities.iter().filter(|authority| {
-                let name = authority.subject().as_raw().into();
-                issuer.can_equal(&Issuer { name, key_id: find_key_id(authority) })
-            });
+            let signers = authorities.iter().filter(|authority| is_list_of(&list, authority));
             let signers = Vec::from_iter(signers);
             // A list can only take rights away, so one that cannot be verified applies too.
             let is_signed_by = |authority: &&X509Certificate| {
@@ -127,35 +134,50 @@ impl Revocations {
             entry.version = version.max(entry.version.clone());
             entry.serials.extend(list.iter_revoked_certificates().map(|it| it.serial().clone()));
         }
-        Ok(Self(issuers))
+        let authorities = authorities.iter().map(|it| (Issuer::from_authority(it), true)).collect();
+        Ok(Self { issuers, authorities })
     }
 
-    /// Adds what `loaded` has from a newer list of the same issuer, so that an old copy revives nothing.
+    /// Adds the lists of `loaded` that are newer than these or missing from them, so that neither an old
+    /// copy nor the file of another authority revives a certificate. Only that of a removed authority ends.
     pub fn keep_newer_lists(&mut self, loaded: &Self) {
-        for (issuer, entry) in &mut self.0 {
-            if let Some(newer) = loaded.0.get(issuer).filter(|it| it.version > entry.version) {
+        for authority in loaded.authorities.keys() {
+            self.authorities.entry(authority.clone()).or_insert(false);
+        }
+        for (issuer, loaded_entry) in &loaded.issuers {
+            let is_outdated = match self.issuers.get(issuer) {
+                Some(entry) => entry.version < loaded_entry.version,
+                None => self.authorities.get(issuer) != Some(&false),
+            };
+            if is_outdated {
                 tracing::warn!(
-                    "{REVOCATION_FILE} is older than the loaded list, which stays in effect"
+                    "{REVOCATION_FILE} lacks a loaded list or has an older one; the loaded list stays \
+                     in effect only until this process restarts"
                 );
-                entry.version = newer.version.clone();
-                entry.serials.extend(newer.serials.iter().cloned());
+                let entry = self.issuers.entry(issuer.clone()).or_default();
+                entry.version = loaded_entry.version.clone();
+                entry.serials.extend(loaded_entry.serials.iter().cloned());
             }
         }
     }
 
     pub fn count_certificates(&self) -> usize {
-        self.0.values().map(|entry| entry.serials.len()).sum()
+        self.issuers.values().map(|entry| entry.serials.len()).sum()
     }
 
     pub fn check_certificate(&self, der: &CertificateDer) -> Result<(), CertificateError> {
         let certificate = parse_x509_certificate(der).map_err(|_| CertificateError::BadEncoding)?.1;
         let issuer = Issuer::new(certificate.issuer(), certificate.extensions());
-        let mut entries = self.0.iter().filter(|(it, _)| it.can_equal(&issuer));
+        let mut entries = self.issuers.iter().filter(|(it, _)| it.can_equal(&issuer));
         match entries.any(|(_, entry)| entry.serials.contains(&certificate.serial)) {
             true => Err(CertificateError::Revoked),
             false => Ok(()),
         }
     }
+}
+
+pub(crate) fn is_list_of(list: &CertificateRevocationList, authority: &X509Certificate) -> bool {
+    Issuer::new(list.issuer(), list.extensions()).can_equal(&Issuer::from_authority(authority))
 }
 
 pub(crate) fn find_key_id(authority: &X509Certificate) -> Option<Vec<u8>> {

@@ -1,0 +1,115 @@
+//! Tests of revocation lists, from their creation to their reload.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rcgen::{BasicConstraints, CertificateParams, IsCa, KeyPair};
+use rustls::pki_types::CertificateDer;
+
+use crate::credentials::parse_certificates;
+use crate::revocation::{Revocations, read_revocation_file};
+use crate::{
+    Authority, CA_FILE, CERTIFICATE_FILE, CertificateRequest, Credentials, REVOCATION_FILE,
+};
+
+/// All such authorities have one subject name.
+struct TestAuthority {
+    directory: PathBuf,
+    authority: Authority,
+}
+
+impl TestAuthority {
+    fn create(directory: PathBuf) -> Self {
+        let (key, mut parameters) = (KeyPair::generate().unwrap(), CertificateParams::default());
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        fs::create_dir(&directory).unwrap();
+        fs::write(directory.join(CA_FILE), parameters.self_signed(&key).unwrap().pem()).unwrap();
+        fs::write(directory.join("ca.key"), key.serialize_pem()).unwrap();
+        Self { authority: Authority::open(&directory).unwrap(), directory }
+    }
+
+    fn issue_certificate(&self, name: &str) -> CertificateDer<'static> {
+        let request = CertificateRequest {
+            name: name.into(),
+            principal: "torpor:admin".parse().unwrap(),
+            hosts: Vec::new(),
+            lifetime: Duration::from_secs(3600),
+        };
+        self.authority.issue_credentials(&request, &self.directory.join(name)).unwrap();
+        read_certificate(&self.directory.join(name).join(CERTIFICATE_FILE))
+    }
+
+    fn revoke_certificate(&self, name: &str) {
+        let serial = self.authority.read_serial(&self.directory.join(name)).unwrap();
+        self.authority.revoke_certificates(&[serial]).unwrap();
+    }
+}
+
+fn read_certificate(path: &Path) -> CertificateDer<'static> {
+    parse_certificates(&fs::read(path).unwrap()).unwrap().remove(0)
+}
+
+fn load_lists(directory: &Path, trusted: &[&TestAuthority]) -> Revocations {
+    let authorities = trusted.iter().map(|it| read_certificate(&it.directory.join(CA_FILE)));
+    let pem = read_revocation_file(directory).unwrap();
+    Revocations::parse(pem.as_deref(), &Vec::from_iter(authorities)).unwrap()
+}
+
+#[test]
+fn file_without_the_list_of_a_trusted_authority_revives_nothing() {
+    let root = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|name| TestAuthority::create(root.path().join(name)));
+    let revoked = [&old, &new].map(|it| it.issue_certificate("leaked"));
+    [&old, &new].iter().for_each(|it| it.revoke_certificate("leaked"));
+    let mut loaded = load_lists(&old.directory, &[&old]);
+    for (directory, trusted, expected) in [
+        (&new.directory, &[&old, &new][..], [true, true]),
+        (&root.path().into(), &[&old, &new], [true, true]),
+        (&old.directory, &[&new], [true, true]),
+        (&new.directory, &[&new], [false, true]),
+    ] {
+        let mut reloaded = load_lists(directory, trusted);
+        reloaded.keep_newer_lists(&loaded);
+        loaded = reloaded;
+        let actual = revoked.each_ref().map(|it| loaded.check_certificate(it).is_err());
+        assert_eq!(actual, expected, "{directory:?} with {} authorities", trusted.len());
+    }
+}
+
+#[test]
+fn two_keys_of_one_name_keep_their_own_lists_in_one_file() {
+    let root = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|name| TestAuthority::create(root.path().join(name)));
+    let revoked = [&old, &new].map(|it| it.issue_certificate("leaked"));
+    let valid = [&old, &new].map(|it| it.issue_certificate("valid"));
+    old.revoke_certificate("leaked");
+    fs::copy(old.directory.join(REVOCATION_FILE), new.directory.join(REVOCATION_FILE)).unwrap();
+    new.revoke_certificate("leaked");
+
+    let directory = old.directory.join("valid");
+    let trusted = [&old, &new].map(|it| fs::read(it.directory.join(CA_FILE)).unwrap());
+    fs::write(directory.join(CA_FILE), trusted.concat()).unwrap();
+    fs::copy(new.directory.join(REVOCATION_FILE), directory.join(REVOCATION_FILE)).unwrap();
+    let configuration = Credentials::load(directory).unwrap().get_configuration();
+    let is_accepted = |certificate| configuration.verify_chain(&[certificate]).is_ok();
+    assert_eq!((revoked.map(is_accepted), valid.map(is_accepted)), ([false; 2], [true; 2]));
+}
+
+#[test]
+fn list_that_names_the_own_certificate_applies() {
+    let root = tempfile::tempdir().unwrap();
+    let authority = TestAuthority::create(root.path().join("ca"));
+    let [_, other] = ["own", "other"].map(|name| authority.issue_certificate(name));
+    let credentials = Credentials::load(authority.directory.join("own")).unwrap();
+    ["own", "other"].iter().for_each(|name| authority.revoke_certificate(name));
+    let paths =
+        [&authority.directory, credentials.get_directory()].map(|it| it.join(REVOCATION_FILE));
+    fs::rename(&paths[0], &paths[1]).unwrap();
+    // The reload in progress can have missed the file.
+    let end_count = credentials.get_tick_count() + 2;
+    while credentials.get_tick_count() < end_count {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    credentials.get_configuration().verify_chain(&[other]).unwrap_err();
+}
