@@ -15,5 +15,5 @@ pub use latency::{FAST_LATENCY, SLOW_DURATION, SLOW_LATENCY, SlownessDetector};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryCharge, measure_response};
 pub use rate_limit::AdaptiveRateLimit;
 pub use response_cost::ResponseCostEstimator;
-pub use shedding::{InFlightGuard, RetryBudget, Shedder};
+pub use shedding::{InFlightGuard, RetryBudget, RetryBudgets, Shedder};
 pub use window::{Admission, Permit, Window};

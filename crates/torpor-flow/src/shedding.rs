@@ -29,6 +29,8 @@ pub struct Shedder {
     /// What the store held of those when it last refused one.
     accepted_bulk_cost: AtomicU64,
     bulk_limit_end_time: AtomicU64,
+    /// The clients to which that limit applies, as in `refused_clients`.
+    limited_clients: AtomicU64,
 }
 
 /// Counts a request as unanswered until it is dropped.
@@ -68,7 +70,10 @@ impl Shedder {
     pub fn record_refusal(&self, client: ClientId, cost: Cost, now: MonotonicTime) {
         if cost.is_bulk() {
             self.accepted_bulk_cost.store(self.bulk_cost.load(Relaxed), Relaxed);
-            self.bulk_limit_end_time.store((now + BULK_LIMIT_DURATION).0, Relaxed);
+            if self.bulk_limit_end_time.swap((now + BULK_LIMIT_DURATION).0, Relaxed) <= now.0 {
+                self.limited_clients.store(0, Relaxed);
+            }
+            self.limited_clients.fetch_or(get_client_bit(client), Relaxed);
         }
         if self.end_time.swap((now + SHEDDING_DURATION).0, Relaxed) <= now.0 {
             self.remaining_count.store(0, Relaxed);
@@ -81,7 +86,10 @@ impl Shedder {
     }
 
     pub fn should_shed(&self, client: ClientId, cost: Cost, now: MonotonicTime) -> bool {
-        if cost.is_bulk() && self.exceeds_bulk_limit(cost, now) {
+        if cost.is_bulk()
+            && self.limited_clients.load(Relaxed) & get_client_bit(client) != 0
+            && self.exceeds_bulk_limit(cost, now)
+        {
             return true;
         }
         now.0 < self.end_time.load(Relaxed)
@@ -96,6 +104,18 @@ const SUCCESSES_PER_RETRY: u64 = 10;
 const MAX_RETRY_BURST: u64 = 64;
 /// A store must receive a request to refuse it, so this much of a large one counts as another retry.
 const COST_PER_RETRY: Cost = Cost::of_bytes(500_000);
+
+/// A gateway's clients each have a budget, or share it with few others. The count is a prime.
+const RETRY_BUDGET_COUNT: usize = 31;
+
+#[derive(Default)]
+pub struct RetryBudgets([RetryBudget; RETRY_BUDGET_COUNT]);
+
+impl RetryBudgets {
+    pub fn get_budget(&self, client: ClientId) -> &RetryBudget {
+        &self.0[(client.0 % RETRY_BUDGET_COUNT as u64) as usize]
+    }
+}
 
 /// Limits a client's retries after refusals, so that they add little to an overload.
 #[derive(Default)]
@@ -134,6 +154,24 @@ mod tests {
         shedder.record_refusal(CLIENT, Cost(1), now);
         assert!(!shedder.should_shed(ClientId(2), Cost(1), now));
         assert!(shedder.should_shed(CLIENT, Cost(1), now));
+    }
+
+    #[test]
+    fn bulk_limit_of_one_client_sheds_no_request_of_another() {
+        let (shedder, cost, now) = (Shedder::default(), Cost::of_bytes(200_000), MonotonicTime(1));
+        let _request = shedder.track_request(cost);
+        shedder.record_refusal(CLIENT, cost, now);
+        assert!(!shedder.should_shed(ClientId(2), cost, now));
+        let later_time = now + BULK_LIMIT_DURATION;
+        shedder.record_refusal(ClientId(2), cost, later_time);
+        assert!(!shedder.should_shed(CLIENT, cost, later_time));
+    }
+
+    #[test]
+    fn retries_of_one_client_leave_another_its_budget() {
+        let (budgets, now) = (RetryBudgets::default(), MonotonicTime(1));
+        while budgets.get_budget(CLIENT).try_spend(Cost(1), now) {}
+        assert!(budgets.get_budget(ClientId(2)).try_spend(Cost(1), now));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torpor_flow::{Cost, Shedder};
+use torpor_flow::{Cost, RetryBudget, Shedder};
 use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
@@ -139,6 +139,10 @@ impl<N: Network> Router<N> {
         self.get_network().call(path.get_first_hop(), path.wrap_request(request), deadline)
     }
 
+    fn get_retry_budget(&self) -> &RetryBudget {
+        self.shared.retry_budgets.get_budget(self.caller.client)
+    }
+
     /// Returns the current time, unless the deadline has passed.
     fn check_deadline(&self, retry: &Retry) -> Result<MonotonicTime, Error> {
         let now = self.get_network().now();
@@ -204,7 +208,7 @@ struct RegionCall<'a, N> {
 impl<N: Network> RegionCall<'_, N> {
     fn record_success(&self, path: Path, now: MonotonicTime) {
         let shared = &self.router.shared;
-        shared.retry_budget.record_success(now);
+        self.router.get_retry_budget().record_success(now);
         shared.silence_pings.record_success(now);
         shared.latency_pings.record_success(now);
         if self.target == Target::Leader && path.node != self.route.stores[0] {
@@ -219,7 +223,7 @@ impl<N: Network> RegionCall<'_, N> {
             let message = format!("region {} has no reachable leader", route.region);
             return Err(Error::Unavailable(message));
         }
-        if retry.is_refusable && !router.shared.retry_budget.try_spend(Cost::default(), now) {
+        if retry.is_refusable && !router.get_retry_budget().try_spend(Cost::default(), now) {
             retry.extend_backoff(*target == Target::Nearest);
         }
         router.back_off(retry).await?;
@@ -250,7 +254,7 @@ impl<N: Network> RegionCall<'_, N> {
             }
             Some(TryResult::SendQueueFull) => return router.back_off(self.retry).await,
             Some(_) => return Ok(()),
-            None if router.shared.retry_budget.try_spend(cost, send_time) => {
+            None if router.get_retry_budget().try_spend(cost, send_time) => {
                 return router.back_off(self.retry).await;
             }
             None => {
@@ -308,7 +312,7 @@ impl<N: Network> RegionCall<'_, N> {
         if retry.is_refusable
             && !retry.may_have_effect
             && (retry.overload_wait >= MAX_OVERLOAD_WAIT
-                || !router.shared.retry_budget.try_spend(cost, now))
+                || !router.get_retry_budget().try_spend(cost, now))
         {
             return Err(error);
         }

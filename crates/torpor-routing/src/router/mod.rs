@@ -40,7 +40,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use torpor_flow::RetryBudget;
+use torpor_flow::RetryBudgets;
 use torpor_proto::placement::Topology;
 use torpor_proto::{Key, MonotonicTime, NodeId};
 
@@ -103,7 +103,7 @@ struct Shared<N> {
     slow_link_deadline: AtomicU64,
     /// From this time on, a bounded scan with a stalled snapshot tries to get a fresh one.
     fresh_page_time: AtomicU64,
-    retry_budget: RetryBudget,
+    retry_budgets: RetryBudgets,
     /// Separate budgets, so that the search for a slow node cannot delay a failover.
     silence_pings: PingBudget,
     latency_pings: PingBudget,
@@ -145,7 +145,7 @@ impl<N: Network> Router<N> {
             range_search_time: AtomicU64::new(network.now().0),
             slow_link_deadline: AtomicU64::default(),
             fresh_page_time: AtomicU64::default(),
-            retry_budget: RetryBudget::default(),
+            retry_budgets: RetryBudgets::default(),
             silence_pings: PingBudget::default(),
             latency_pings: PingBudget::default(),
             network,
