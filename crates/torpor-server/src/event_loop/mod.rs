@@ -26,7 +26,7 @@ pub use self::write_gate::WriteGate;
 use crate::clock;
 use crate::metrics::Gauge;
 
-/// After this many tasks the runtime polls its sockets, and lets the loop check its time limit.
+/// After this many tasks the runtime polls its sockets and timers.
 const TASKS_PER_POLL: u32 = 32;
 const NOT_RUNNING: u64 = u64::MAX;
 

@@ -31,12 +31,18 @@ pub struct Runner {
     timeout: Option<MonotonicTime>,
     /// Empty between iterations.
     outputs: Vec<Arc<dyn Output>>,
+    /// Ends [`Self::run_tasks`], which the runtime does not poll while some task keeps yielding.
+    task_timer: Pin<Box<Sleep>>,
 }
 
 impl Runner {
     pub fn new(event_loop: Arc<EventLoop>, load_monitor: Arc<LoadMonitor>) -> Self {
         let (handler, policy, timeout, outputs) = Default::default();
-        Self { event_loop, load_monitor, handler, policy, timeout, outputs }
+        let task_timer = {
+            let _runtime = event_loop.runtime.enter();
+            Box::pin(tokio::time::sleep(Duration::ZERO))
+        };
+        Self { event_loop, load_monitor, handler, policy, timeout, outputs, task_timer }
     }
 
     pub async fn run(mut self) {
@@ -138,15 +144,19 @@ impl Runner {
     }
 
     /// Lets the runtime run until no task is runnable. Returns true if the time limit came first.
-    async fn run_tasks(&self) -> bool {
+    async fn run_tasks(&mut self) -> bool {
         let (signals, deadline) = (&self.event_loop.signals, clock::get_time() + MAX_TASK_DURATION);
         signals.is_running_tasks.store(true, Relaxed);
         poll_fn(|context| {
             signals.waker.register(context.waker());
-            match signals.is_running_tasks.load(Relaxed) && clock::get_time() < deadline {
-                true => Poll::Pending,
-                false => Poll::Ready(signals.is_running_tasks.swap(false, Relaxed)),
+            if !signals.is_running_tasks.load(Relaxed) || clock::get_time() >= deadline {
+                return Poll::Ready(signals.is_running_tasks.swap(false, Relaxed));
             }
+            // A reset can cost a system call, so a timer that is still running is kept.
+            while self.task_timer.as_mut().poll(context).is_ready() {
+                self.task_timer.as_mut().reset(tokio::time::Instant::now() + MAX_TASK_DURATION);
+            }
+            Poll::Pending
         })
         .await
     }
@@ -167,5 +177,43 @@ impl Runner {
             }
         }
         has_woken_tasks
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicBool;
+    use std::sync::mpsc;
+
+    use super::*;
+    use crate::event_loop::BatchResult;
+
+    struct NotifyingHandler(mpsc::Sender<()>);
+
+    impl BatchHandler for NotifyingHandler {
+        fn run_batch(&mut self, _: &mut FlushPolicy) -> BatchResult {
+            _ = self.0.send(());
+            BatchResult::default()
+        }
+
+        fn poll_timeout(&self) -> Option<MonotonicTime> {
+            None
+        }
+    }
+
+    #[test]
+    fn task_that_is_always_runnable_does_not_hold_up_a_batch() {
+        let event_loop = EventLoop::start(0, Arc::default()).unwrap();
+        let ((sender, batches), is_done) = (mpsc::channel(), Arc::new(AtomicBool::new(false)));
+        let (task_loop, is_task_done) = (event_loop.clone(), is_done.clone());
+        event_loop.runtime.spawn(async move {
+            task_loop.set_handler(Box::new(NotifyingHandler(sender)));
+            while !is_task_done.load(Relaxed) {
+                tokio::task::yield_now().await;
+            }
+        });
+        let result = batches.recv_timeout(Duration::from_secs(20));
+        is_done.store(true, Relaxed);
+        result.unwrap();
     }
 }
