@@ -53,7 +53,7 @@ impl Client {
     /// Measures how far the cluster and each consumer are. It takes a few seconds if a region of the
     /// feed has stalled.
     pub async fn get_feed_status(&self, name: &str) -> Result<FeedStatus, Error> {
-        self.get_router().get_feed_status(name, self.get_timeout()).await
+        self.get_router().get_feed_status(name, None, self.get_timeout()).await
     }
 
     /// Durably records that everything up to `checkpoint` has been processed. Gives

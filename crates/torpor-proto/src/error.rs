@@ -77,11 +77,13 @@ pub enum Error {
 
 /// A gRPC status travels in trailers, which clients limit to 8 KiB.
 pub fn abbreviate_key(key: &[u8]) -> String {
-    match key.split_at_checked(256) {
+    match key.split_at_checked(MAX_QUOTED_KEY_BYTES) {
         Some((prefix, [_, ..])) => escape_bytes(prefix) + "...",
         _ => escape_bytes(key),
     }
 }
+
+pub const MAX_QUOTED_KEY_BYTES: usize = 256;
 
 /// The stable code of an [`Error`], as users see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString)]

@@ -21,6 +21,21 @@ pub const MAX_FRAME_WRITE_BYTES: usize = 32 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SubscriptionId(pub u64);
 
+/// Whose share of the reserved subscriptions a poll uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SubscriptionOwner(u64);
+
+impl SubscriptionOwner {
+    /// The feeds of backups and restores.
+    pub const BACKUPS: Self = Self(0);
+    /// The short feeds that measure a named feed, or verify a position of an unnamed one.
+    pub const PROBES: Self = Self(1);
+
+    pub fn from_feed_name(name: &str) -> Self {
+        Self(xxhash_rust::xxh64::xxh64(name.as_bytes(), 0))
+    }
+}
+
 /// A set of idle regions that share one resolved timestamp. Scoped to one subscription.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u32);
@@ -60,7 +75,8 @@ pub struct FeedPoll {
     /// Read only at sequence 0. Such subscriptions have their own limit, so that other feeds cannot lock
     /// out a named feed or a backup. It is cleared unless the caller has the right to one of those.
     pub is_reserved: bool,
-    /// Applied before `added`.
+    /// Applied before `added`. At sequence 0 it holds the [owners](Self::list_owners) instead, since
+    /// release 0.3.0 forwards this field and ignores a region that the subscription lacks.
     pub removed: Vec<RegionId>,
     pub added: Vec<RegionSubscription>,
     /// The store sends no change above this timestamp. A region without changes can pass it.
@@ -69,6 +85,22 @@ pub struct FeedPoll {
     pub is_immediate: bool,
     /// Lowers the size at which a frame of history ends, for a consumer that lacks memory.
     pub max_frame_bytes: Option<u32>,
+}
+
+impl FeedPoll {
+    /// Lists the owners to any of which a store may charge a new reserved subscription. A poll of
+    /// release 0.3.0 has none.
+    pub fn list_owners(&self) -> impl Iterator<Item = SubscriptionOwner> {
+        let ids = if self.sequence == 0 { &self.removed[..] } else { &[] };
+        ids.iter().map(|id| SubscriptionOwner(id.0))
+    }
+
+    /// Has no effect after sequence 0.
+    pub fn set_owners(&mut self, owners: impl IntoIterator<Item = SubscriptionOwner>) {
+        if self.sequence == 0 {
+            self.removed = owners.into_iter().map(|owner| RegionId(owner.0)).collect();
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

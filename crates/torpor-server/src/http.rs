@@ -7,6 +7,7 @@ use axum::extract::{ConnectInfo, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use prometheus::proto::LabelPair;
 use tokio::net::TcpListener;
 use torpor_tls::Service;
 
@@ -14,6 +15,7 @@ use crate::acceptor::Acceptor;
 use crate::access::Caller;
 use crate::access::paths::authorize_http;
 use crate::metrics::Gauge;
+use crate::placement_gauges::FEED_LABEL;
 use crate::process::Process;
 use crate::readiness::UnreadyCause;
 use crate::status_page;
@@ -30,7 +32,10 @@ pub async fn serve_http(listener: TcpListener, process: Arc<Process>) -> std::io
     axum::serve(acceptor, router.into_make_service_with_connect_info::<Caller>()).await
 }
 
-async fn get_metrics(State(process): State<Arc<Process>>) -> Response {
+async fn get_metrics(
+    State(process): State<Arc<Process>>,
+    ConnectInfo(caller): ConnectInfo<Caller>,
+) -> Response {
     let mut samples = process.metrics.collect_samples();
     samples.extend(crate::access::audit::collect_samples());
     let core = process.get_core().ok();
@@ -41,10 +46,17 @@ async fn get_metrics(State(process): State<Arc<Process>>) -> Response {
     gauges.push(Gauge("client_connections", "Open gRPC connections.", count as f64));
     gauges.push(Gauge("client_connection_limit", "The most gRPC connections.", limit as f64));
     gauges.extend(crate::version::collect_gauges(&process.version));
+    let mut families = core.map(|core| core.collect_families()).unwrap_or_default();
+    families.retain_mut(|family| {
+        let is_hidden =
+            |it: &LabelPair| it.name() == FEED_LABEL && !caller.may_see_feed_name(it.value());
+        family.mut_metric().retain(|metric| !metric.get_label().iter().any(is_hidden));
+        !family.get_metric().is_empty()
+    });
     match process.metrics.encode_samples(
         samples,
         gauges,
-        core.map(|core| core.collect_families()).unwrap_or_default(),
+        families,
         core.is_some(),
         process.credentials.as_ref(),
     ) {

@@ -52,10 +52,12 @@ pub fn collect_gauges(member: &Member) -> Vec<Gauge> {
     ]
 }
 
+pub const FEED_LABEL: &str = "feed";
+
 /// Returns the lag of each named feed except the holds. Their number is bounded.
 pub fn collect_feed_lags(member: &Member) -> Vec<MetricFamily> {
     let options = Opts::new("torpor_feed_lag_seconds", "Age of the oldest acknowledgement.");
-    let gauges = GaugeVec::new(options, &["feed"]).expect("the names are valid");
+    let gauges = GaugeVec::new(options, &[FEED_LABEL]).expect("the names are valid");
     let mut summaries = Vec::from_iter(member.summarize_each_feed());
     // Without a feed the metric is 0, with an empty label.
     summaries.extend(summaries.is_empty().then(FeedSummary::default));

@@ -35,6 +35,8 @@ def list_read_cases(now):
         pb.MultiGetRequest(keys=[b"a" * MAX_KEY_BYTES] * MAX_KEY_COUNT),
         "ok",
     )
+    keys = [LARGE_KEY] * 31 + [b"a" * MAX_KEY_BYTES] * (MAX_KEY_COUNT - 31)
+    yield "large rows and absent keys", "MultiGet", pb.MultiGetRequest(keys=keys), "too_large"
     for count in (MAX_KEY_COUNT + 1, 499_000, 600_000):
         yield f"{count} keys", "MultiGet", pb.MultiGetRequest(keys=[b"a"] * count), "too_large"
     yield "largest page", "Scan", pb.ScanRequest(prefix=b"large/", limit=MAX_KEY_COUNT), "ok"

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use torpor_proto::feed::{FeedFilter, Shard};
+use torpor_proto::feed::{FeedFilter, Shard, SubscriptionOwner};
 use torpor_proto::named_feed::{FeedPosition, FeedPurpose, FeedRequest, FeedResponse, NamedFeed};
 use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::version::Version;
@@ -201,7 +201,8 @@ impl<N: Network> Router<N> {
             return Ok(false);
         };
         let status = self.check_history(HistoryPosition::default(), timeout).await?;
-        let subscription = Subscription::new(ranges, filter, stored_ts, status);
+        let owner = Some(SubscriptionOwner::from_feed_name(&feed.name));
+        let subscription = Subscription::new(ranges, filter, stored_ts, status, owner);
         let progress = Progress::new(checkpoint.timestamp, std::iter::empty());
         match self.replay_changes(subscription, progress, None, timeout).await {
             Err(Error::Unavailable(_)) => Err(Error::Unavailable(format!(

@@ -39,7 +39,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use torpor_proto::disaster::Gap;
-use torpor_proto::feed::{FeedFilter, FeedFrame};
+use torpor_proto::feed::{FeedFilter, FeedFrame, SubscriptionOwner};
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::timeline::{TimelineId, TimelineStatus};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp, Value};
@@ -105,7 +105,8 @@ pub struct Feed<N> {
     resolved_ts: Timestamp,
     ranges: Arc<[KeyRange]>,
     filter: FeedFilter,
-    is_reserved: bool,
+    /// Set if the feed uses the reserved subscriptions.
+    owner: Option<SubscriptionOwner>,
     /// Set for the consumer of a named feed.
     session: Option<Session>,
     /// No region is subscribed until the initial scan has been delivered.
@@ -180,7 +181,7 @@ impl<N: Network> Feed<N> {
             timeline_status,
             delivery,
             filter,
-            is_reserved,
+            owner,
             accepted_gaps,
             session,
             consumer,
@@ -219,7 +220,7 @@ impl<N: Network> Feed<N> {
             resolved_ts: start_ts,
             ranges: ranges.into(),
             filter,
-            is_reserved,
+            owner,
             session,
             is_scanning: false,
             frontier,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join;
-use torpor_proto::feed::{FeedFilter, Shard, TxnIdPrefix};
+use torpor_proto::feed::{FeedFilter, Shard, SubscriptionOwner, TxnIdPrefix};
 use torpor_proto::limits::{
     MAX_ORIGIN_BYTES, MAX_READ_KEYS, MAX_SKIPPED_ORIGINS, check_limit, check_range,
 };
@@ -105,7 +105,8 @@ pub(super) struct Subscription {
     pub timeline_status: TimelineStatus,
     pub delivery: Delivery,
     pub filter: FeedFilter,
-    pub is_reserved: bool,
+    /// Set if the feed uses the reserved subscriptions.
+    pub owner: Option<SubscriptionOwner>,
     pub accepted_gaps: Vec<Timestamp>,
     /// Both are set for the consumer of a named feed.
     pub session: Option<Session>,
@@ -124,6 +125,7 @@ impl Subscription {
         filter: FeedFilter,
         start_ts: Timestamp,
         timeline_status: TimelineStatus,
+        owner: Option<SubscriptionOwner>,
     ) -> Self {
         Self {
             digest: ChangeDigest::new(start_ts, Timestamp::ZERO, hash_selection(&ranges, &filter)),
@@ -133,8 +135,7 @@ impl Subscription {
             timeline_status,
             delivery: Delivery::Ordered,
             filter,
-            // The short feeds that verify or measure a named one.
-            is_reserved: true,
+            owner,
             accepted_gaps: Vec::new(),
             session: None,
             max_txn_bytes: None,
@@ -255,12 +256,13 @@ impl<N: Network> Router<N> {
                 (None, self.check_start_ts(start.timestamp, deadline).await?)
             }
         };
-        let plain = Subscription::new(ranges, filter, start.timestamp, status);
+        let owner = (options.named.as_ref().map(|it| SubscriptionOwner::from_feed_name(&it.name)))
+            .or(options.uses_reserved_capacity.then_some(SubscriptionOwner::BACKUPS));
+        let plain = Subscription::new(ranges, filter, start.timestamp, status, owner);
         let mut subscription = Subscription {
             fresh_ts: fresh_ts.max(start.timestamp),
             start,
             delivery,
-            is_reserved: options.uses_reserved_capacity || options.named.is_some(),
             accepted_gaps,
             max_txn_bytes: options.max_txn_bytes,
             until_ts: options.until_ts.unwrap_or(Timestamp::MAX),

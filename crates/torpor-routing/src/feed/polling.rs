@@ -76,7 +76,8 @@ impl<N: Network> Feed<N> {
                 &self.filter,
                 ceiling,
             );
-            poll.is_reserved = self.is_reserved;
+            poll.is_reserved = self.owner.is_some();
+            poll.set_owners(self.owner);
             poll.max_frame_bytes = self.read_limit.get_max_bytes().try_into().ok();
             let is_live = connection.is_established() && connection.is_direct();
             self.calls.push(Box::pin(async move {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torpor_proto::feed::FeedFilter;
+use torpor_proto::feed::{FeedFilter, SubscriptionOwner};
 use torpor_proto::keys::subtract_ranges;
 use torpor_proto::named_feed::{
     FeedDefinition, FeedPurpose, RESTORE_MARKER_KEY, RestoredFeed, get_original_ts,
@@ -98,7 +98,9 @@ impl<N: Network> Router<N> {
         let mut timestamp = find_search_start(restored, checkpoint, &definition, shard_index)?;
         let status = self.check_history(HistoryPosition::default(), timeout).await?;
         let timeline = status.timeline;
-        let subscription = Subscription::new(ranges, FeedFilter::default(), timestamp, status);
+        let owner = Some(SubscriptionOwner::from_feed_name(name));
+        let subscription =
+            Subscription::new(ranges, FeedFilter::default(), timestamp, status, owner);
         let mut feed = Feed::new(self.clone(), subscription);
         'search: loop {
             let events =

@@ -38,15 +38,21 @@ pub struct RegionMemory {
     charge: MemoryCharge,
     /// The regions that were charged before the feed's start. A feed that has them is not refused later.
     reserved_count: Option<usize>,
+    /// The feed's start ends another one of the same regions, so it is charged also above the limit.
+    pub is_replacement: bool,
 }
 
 impl RegionMemory {
     pub fn new(charge: MemoryCharge) -> Self {
-        Self { charge, reserved_count: None }
+        Self { charge, reserved_count: None, is_replacement: false }
     }
 
     /// `total_count` includes the `added_bytes`.
     fn try_add_bytes(&self, added_bytes: usize, total_count: usize) -> Result<(), Error> {
+        if self.is_replacement {
+            self.charge.add_bytes(added_bytes);
+            return Ok(());
+        }
         self.charge.try_add_bytes(added_bytes).map_err(|_| {
             Error::Overloaded(format!(
                 "the store has no memory for another Feed call of {total_count} or more regions; use \

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use torpor_proto::feed::{FeedFilter, Shard};
+use torpor_proto::feed::{FeedFilter, Shard, SubscriptionOwner};
 use torpor_proto::named_feed::{ConsumerProgress, FeedRequest, FeedResponse, NamedFeed};
 use torpor_proto::placement::NodeRole;
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
@@ -14,7 +14,7 @@ use torpor_proto::{Error, KeyRange, MonotonicTime, RegionId, Timestamp};
 use super::Feed;
 use super::options::{Subscription, normalize_ranges};
 use crate::network::run_until;
-use crate::{Network, RegionInfo, Router};
+use crate::{Network, RegionInfo, RegionMemory, Router};
 
 /// A span with a majority passes a fresh timestamp within this time.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -40,10 +40,11 @@ pub struct FeedStatus {
 
 impl<N: Network> Router<N> {
     /// Subscribes to the feed's keys until its first resolved timestamp, so the cost follows their
-    /// region count. It fences no consumer.
+    /// region count. It fences no consumer. A store charges those regions to `memory`.
     pub async fn get_feed_status(
         &self,
         name: &str,
+        memory: Option<RegionMemory>,
         timeout: Duration,
     ) -> Result<FeedStatus, Error> {
         let deadline = self.compute_deadline(timeout);
@@ -57,7 +58,7 @@ impl<N: Network> Router<N> {
         let probe_deadline = self.compute_deadline(PROBE_TIMEOUT.min(remaining_time / 2));
         let ranges = normalize_ranges(feed.definition.ranges.clone())?;
         let (stalled_ranges, retained_bytes) = join(
-            self.list_stalled_ranges(ranges, current_ts, probe_deadline),
+            self.list_stalled_ranges(ranges, current_ts, memory, probe_deadline),
             self.measure_retained_bytes(&feed, probe_deadline),
         )
         .await;
@@ -71,12 +72,17 @@ impl<N: Network> Router<N> {
         &self,
         ranges: Vec<KeyRange>,
         fresh_ts: Timestamp,
+        memory: Option<RegionMemory>,
         deadline: MonotonicTime,
     ) -> Result<Vec<KeyRange>, Error> {
         let filter = FeedFilter { shard: Shard::NONE, ..FeedFilter::default() };
         let status = TimelineStatus { current_ts: fresh_ts, ..Default::default() };
-        let subscription = Subscription::new(ranges, filter, fresh_ts, status);
+        let owner = Some(SubscriptionOwner::PROBES);
+        let subscription = Subscription::new(ranges, filter, fresh_ts, status, owner);
         let mut feed = Feed::new(self.clone(), subscription);
+        if let Some(memory) = memory {
+            feed.charge_regions(memory);
+        }
         // The filter selects no transaction, so the first event is a resolved timestamp.
         match run_until(self.get_network(), deadline, feed.read_events()).await {
             Some(events) => events.map(|_| Vec::new()),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::channel::mpsc::UnboundedSender;
 use torpor_proto::disaster::Gap;
-use torpor_proto::feed::{FeedFilter, Shard};
+use torpor_proto::feed::{FeedFilter, Shard, SubscriptionOwner};
 use torpor_proto::keys::{merge_ranges, subtract_ranges};
 use torpor_proto::named_feed::ChangeTotal;
 use torpor_proto::timeline::{
@@ -121,6 +121,10 @@ impl<N: Network> Router<N> {
         };
         let Verification { checkpoint, progress, stall_sender, .. } = verification;
         let (ranges, acknowledged) = self.resolve_keys(verification, timeout).await?;
+        let owner = Some(match &verification.keys {
+            FeedKeys::Ranges(_) => SubscriptionOwner::PROBES,
+            FeedKeys::Named { name, .. } => SubscriptionOwner::from_feed_name(name),
+        });
         let infer_digest =
             || verification.infer_legacy_digest(restart, &ranges).filter(|_| is_legacy);
         let digest = checkpoint.get_digest().or_else(infer_digest);
@@ -130,7 +134,8 @@ impl<N: Network> Router<N> {
                 // Lost stores can have served it, and their gaps exist only once the regions serve again.
                 let filter = FeedFilter { shard: Shard::NONE, ..FeedFilter::default() };
                 let start_ts = status.current_ts.previous();
-                let probe = Subscription::new(ranges.clone(), filter, start_ts, status.clone());
+                let probe =
+                    Subscription::new(ranges.clone(), filter, start_ts, status.clone(), owner);
                 self.replay_changes(
                     probe,
                     Progress::new(status.current_ts, std::iter::empty()),
@@ -158,8 +163,13 @@ impl<N: Network> Router<N> {
                 None => create_doubt("release 0.2.0 has recorded no digest of its last changes"),
             };
             for (from_ts, expected_hash) in digest.list_expected_hashes(acknowledged) {
-                let subscription =
-                    Subscription::new(ranges.clone(), filter.clone(), from_ts, status.clone());
+                let subscription = Subscription::new(
+                    ranges.clone(),
+                    filter.clone(),
+                    from_ts,
+                    status.clone(),
+                    owner,
+                );
                 match self
                     .replay_changes(subscription, progress.clone(), stall_sender.as_ref(), timeout)
                     .await

@@ -223,7 +223,10 @@ impl<H: Host> Gateway<H> {
     /// Sends each worker its share of `poll`, and merges their frames.
     async fn poll_workers(&self, mut poll: FeedPoll) -> Reply {
         let host = self.get_host();
-        let (removed, added) = (std::mem::take(&mut poll.removed), std::mem::take(&mut poll.added));
+        // Every worker needs the owners, which a first poll has in `removed`.
+        let removed =
+            if poll.sequence == 0 { Vec::new() } else { std::mem::take(&mut poll.removed) };
+        let added = std::mem::take(&mut poll.added);
         let mut polls = vec![poll; host.get_worker_count()];
         for region in removed {
             polls[host.get_worker_index(region)].removed.push(region);

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
 use torpor_proto::Error;
+use torpor_proto::error::{MAX_QUOTED_KEY_BYTES, abbreviate_key};
 use torpor_proto::named_feed::UNREADABLE_FEED_CAUSE;
 use torpor_tls::{Peer, Role, SerialNumber};
 
@@ -100,8 +102,8 @@ impl Caller {
         }
     }
 
-    fn write_line(&self, mut action: String, denial_reason: Option<&str>) {
-        action.truncate(action.floor_char_boundary(MAX_ACTION_BYTES));
+    fn write_line(&self, action: String, denial_reason: Option<&str>) {
+        let action = abbreviate_action(action);
         let (certificate, is_administrator) = match &self.peer {
             Peer::Certified(it) => (Some(it), it.principal.get_role().includes_role(Role::Admin)),
             peer => (None, matches!(peer, Peer::Plaintext)),
@@ -131,6 +133,27 @@ impl Caller {
                 "audit"
             ),
         }
+    }
+}
+
+/// Ends an abbreviated text, so that two calls that differ only in the omitted part get two lines.
+fn describe_digest(bytes: &[u8]) -> String {
+    let digest = *Sha256::digest(bytes).first_chunk().expect("a digest has 32 bytes");
+    format!("(sha256 {:032x})", u128::from_be_bytes(digest))
+}
+
+fn abbreviate_action(action: String) -> String {
+    if action.len() <= MAX_ACTION_BYTES {
+        return action;
+    }
+    let prefix = &action[..action.floor_char_boundary(MAX_ACTION_BYTES)];
+    format!("{prefix}... {}", describe_digest(action.as_bytes()))
+}
+
+pub(super) fn describe_key(key: &[u8]) -> String {
+    match key.len() > MAX_QUOTED_KEY_BYTES {
+        true => format!("{} {}", abbreviate_key(key), describe_digest(key)),
+        false => abbreviate_key(key),
     }
 }
 
@@ -168,6 +191,19 @@ mod tests {
         assert_eq!(other_count, MAX_DENIAL_LINES - MAX_LINES_PER_CALLER);
         assert_eq!(count_lines(now, 100, false), MAX_DENIAL_LINES);
         assert_eq!(count_lines(now + WINDOW_DURATION, 1, true), MAX_LINES_PER_CALLER);
+    }
+
+    #[test]
+    fn actions_that_differ_only_in_their_omitted_parts_get_two_lines() {
+        let (now, caller) = (Instant::now(), ([127, 0, 0, 1].into(), None));
+        let mut window = LineWindow::new(now);
+        for suffix in ["a", "b"] {
+            let text = "k".repeat(MAX_ACTION_BYTES) + suffix;
+            for action in [describe_key(text.as_bytes()), abbreviate_action(text)] {
+                let admission = window.admit_line(now, caller.clone(), &action, true, false);
+                assert_eq!(admission, Admission::Write, "{action}");
+            }
+        }
     }
 
     #[test]

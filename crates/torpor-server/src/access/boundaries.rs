@@ -2,11 +2,14 @@
 
 use torpor_api::v1::feed_event::Event;
 use torpor_proto::inspection::ContendedKey;
-use torpor_proto::placement::PlacementResponse;
+use torpor_proto::named_feed::is_hold_name;
+use torpor_proto::placement::{ClusterStatus, PlacementResponse};
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::{Key, KeyRange};
 
-use super::Caller;
+use super::{Caller, Role};
+
+const HIDDEN_FEED_NAME: &str = "(hidden)";
 
 impl Caller {
     /// Shrinks a region's `range` to the smallest one that holds all of the caller's keys in it. The
@@ -24,6 +27,24 @@ impl Caller {
     pub fn mask_contended_keys(&self, keys: &mut Vec<ContendedKey>) {
         let Some(ranges) = self.get_ranges() else { return };
         keys.retain(|contended| ranges.iter().any(|range| range.contains(&contended.key)));
+    }
+
+    /// A reader with prefixes learns only the names of its own feeds. The `monitor` role needs all.
+    pub fn may_see_feed_name(&self, name: &str) -> bool {
+        let has_prefixes = self.has_role(Role::ReadOnly) && self.get_ranges().is_some();
+        !has_prefixes
+            || name.is_empty()
+            || is_hold_name(name)
+            || self.has_feed_right(|it| it == name)
+    }
+
+    pub fn mask_feed_names(&self, status: &mut ClusterStatus) {
+        if !self.may_see_feed_name(&status.feeds.slowest_name) {
+            status.feeds.slowest_name = HIDDEN_FEED_NAME.into();
+        }
+        if status.holding_feed.as_ref().is_some_and(|name| !self.may_see_feed_name(name)) {
+            status.holding_feed = Some(HIDDEN_FEED_NAME.into());
+        }
     }
 
     pub fn mask_feed_event(&self, event: &mut Event) {
@@ -69,6 +90,11 @@ impl Caller {
             PlacementResponse::RouteIndex(keys) => PlacementResponse::RouteIndex(
                 keys.iter().map(|it| self.mask_index_key(it)).collect(),
             ),
+            PlacementResponse::Status(status) => {
+                let mut status = status.clone();
+                self.mask_feed_names(&mut status);
+                PlacementResponse::Status(status)
+            }
             _ => return None,
         };
         Some(Ok(Response::Placement(response.into())))

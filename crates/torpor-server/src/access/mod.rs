@@ -18,11 +18,12 @@ mod tests;
 
 use std::net::{IpAddr, Ipv4Addr};
 
-use torpor_proto::error::abbreviate_key;
 use torpor_proto::txn::{Condition, Mutation, ReadSet};
 use torpor_proto::{Error, KeyRange};
 use torpor_tls::Peer;
 pub use torpor_tls::Role;
+
+use self::audit::describe_key;
 
 /// The sender of a request. The default may do nothing.
 #[derive(Clone, Debug)]
@@ -76,7 +77,7 @@ impl Caller {
     }
 
     pub fn check_key(&self, role: Role, key: &[u8]) -> Result<(), Error> {
-        let describe_action = || format!("{role} access to key {}", abbreviate_key(key));
+        let describe_action = || format!("{role} access to key {}", describe_key(key));
         self.find_range(role, describe_action, |allowed| allowed.contains(key)).map(drop)
     }
 
@@ -102,6 +103,14 @@ impl Caller {
         self.check_feed_right(|| format!("consume feed {name:?}"), |feed_name| feed_name == name)
     }
 
+    /// Logs the start or an acknowledgement of a consumer, by its `verb`. The line names neither the shard
+    /// nor the position, so that all such calls of one client give one line in each interval.
+    pub fn authorize_consumer_change(&self, verb: &str, name: &str) -> Result<(), Error> {
+        self.check_named_feed_consumer(name)?;
+        self.audit_action(format!("request to {verb} feed {name:?}"));
+        Ok(())
+    }
+
     fn check_feed_right(
         &self,
         describe_action: impl Fn() -> String,
@@ -116,9 +125,13 @@ impl Caller {
     }
 
     fn has_feed_right(&self, predicate: impl Fn(&String) -> bool) -> bool {
+        self.get_feed_names().iter().any(predicate) || self.has_role(Role::Admin)
+    }
+
+    fn get_feed_names(&self) -> &[String] {
         match &self.peer {
-            Peer::Certified(it) if it.principal.get_feed_names().iter().any(predicate) => true,
-            _ => self.has_role(Role::Admin),
+            Peer::Certified(certificate) => certificate.principal.get_feed_names(),
+            Peer::Plaintext | Peer::Anonymous => &[],
         }
     }
 
@@ -136,7 +149,7 @@ impl Caller {
     ) -> Result<(), Error> {
         let role = Role::ReadWrite;
         self.check_action(role, || match mutations.first() {
-            Some(mutation) => format!("commit to key {}", abbreviate_key(mutation.key())),
+            Some(mutation) => format!("commit to key {}", describe_key(mutation.key())),
             None => "commit".into(),
         })?;
         if self.get_ranges().is_none() {
@@ -183,5 +196,5 @@ impl Caller {
 }
 
 fn describe_range(KeyRange { start, end }: &KeyRange) -> String {
-    format!("keys [{}, {})", abbreviate_key(start), abbreviate_key(end))
+    format!("keys [{}, {})", describe_key(start), describe_key(end))
 }

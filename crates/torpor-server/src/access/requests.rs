@@ -5,8 +5,7 @@
 
 use sha2::{Digest, Sha256};
 use torpor_proto::disaster::RecoveryStep;
-use torpor_proto::error::abbreviate_key;
-use torpor_proto::feed::{FeedPoll, SubscriptionId};
+use torpor_proto::feed::{FeedPoll, SubscriptionId, SubscriptionOwner};
 use torpor_proto::inspection::{Inspection, KeySearch};
 use torpor_proto::named_feed::{
     CHANGE_LOG_NAME_PREFIX, FeedRequest, FeedUpdate, is_hold_name, is_restore_hold_name,
@@ -20,7 +19,7 @@ use torpor_proto::route_request::RouteQuery;
 use torpor_proto::txn::Txn;
 use torpor_proto::{Error, KeyRange, Timestamp, codec};
 
-use super::{Caller, Role, describe_range};
+use super::{Caller, Role, describe_key, describe_range};
 use crate::bootstrap::BootstrapRequest;
 use crate::bootstrap::disaster::RecoveryRequest;
 
@@ -60,7 +59,9 @@ impl Caller {
                 | Inspection::GetTraffic(_)
                 | Inspection::NameClients(_)
                 | Inspection::LocateKeys(KeySearch::Exhaustive(_))
-                | Inspection::ListSurvivors(_) => self.check_role(Role::Admin),
+                | Inspection::ListSurvivors(_) => {
+                    self.check_action(Role::Admin, || "inspect a store's activity or keys".into())
+                }
             },
             Request::GetTimestamp => self.check_role(Role::Monitor),
             Request::Placement(request) => self.authorize_placement(request),
@@ -118,8 +119,11 @@ impl Caller {
             RegionOperation::Release(_) => self.check_role(Role::ReadWrite),
             RegionOperation::GetReplicaStatus => self.check_role(Role::Monitor),
             RegionOperation::MeasureHistory(_) => self.check_every_key(Role::ReadOnly),
-            RegionOperation::DescribeSurvivor | RegionOperation::Checksum(_) => {
-                self.check_role(Role::Admin)
+            RegionOperation::DescribeSurvivor => {
+                self.check_action(Role::Admin, || "describe a surviving replica".into())
+            }
+            RegionOperation::Checksum(_) => {
+                self.check_action(Role::Admin, || "verify replicas".into())
             }
             RegionOperation::Lock(_)
             | RegionOperation::Resolve { .. }
@@ -150,7 +154,24 @@ impl Caller {
         } = poll;
         *is_reserved &= self.has_feed_right(|_| true) || self.has_role(Role::Backup);
         *subscription = self.derive_subscription_id(*subscription);
-        if *sequence == 0 { self.check_feed(ranges) } else { self.check_role(Role::ReadOnly) }
+        if *sequence != 0 {
+            return self.check_role(Role::ReadOnly);
+        }
+        self.check_feed(ranges).map(|()| self.restrict_owners(poll))
+    }
+
+    /// A caller below `admin` uses only the shares of its own feeds, whatever its poll claims.
+    fn restrict_owners(&self, poll: &mut FeedPoll) {
+        let claimed_owner = poll.list_owners().next();
+        if self.has_role(Role::Admin) {
+            return poll.set_owners(claimed_owner);
+        }
+        let owners = (self.get_feed_names().iter().map(|it| SubscriptionOwner::from_feed_name(it)))
+            .chain(self.has_role(Role::Backup).then_some(SubscriptionOwner::BACKUPS));
+        match owners.clone().find(|owner| Some(*owner) == claimed_owner) {
+            Some(owner) => poll.set_owners([owner]),
+            None => poll.set_owners(owners),
+        }
     }
 
     /// Returns the ID under which the stores know the caller's subscription `id`. It is the same on every
@@ -180,8 +201,11 @@ impl Caller {
             PlacementRequest::GetRoutesAround(query) => self.narrow_query(query),
             PlacementRequest::Feed(request) => self.authorize_named_feed_request(request),
             PlacementRequest::Operate(OperatorRequest::ListGaps(ranges)) => self.check_feed(ranges),
-            PlacementRequest::StageSplitKeys { .. } | PlacementRequest::GetRegionSpans => {
-                self.check_role(Role::Admin)
+            PlacementRequest::StageSplitKeys { .. } => {
+                self.check_action(Role::Admin, || "stage split keys".into())
+            }
+            PlacementRequest::GetRegionSpans => {
+                self.check_action(Role::Admin, || "list the spans of all regions".into())
             }
             PlacementRequest::CreateRegions { split_key_count, .. } => self.check_audited_action(
                 Role::Admin,
@@ -267,7 +291,7 @@ impl Caller {
 
     pub fn authorize_prefix_deletion(&self, prefix: &[u8]) -> Result<(), Error> {
         let (range, action) =
-            (KeyRange::from_prefix(prefix), format!("delete prefix {}", abbreviate_key(prefix)));
+            (KeyRange::from_prefix(prefix), format!("delete prefix {}", describe_key(prefix)));
         self.check_audited_range(Role::ReadWrite, &range, action)
     }
 
@@ -293,10 +317,14 @@ impl Caller {
                 self.authorize_consumer(name, readable_ranges)
             }
             FeedRequest::Consume { name, request } => {
-                self.authorize_consumer(name, &mut request.readable_ranges)
+                self.authorize_consumer(name, &mut request.readable_ranges)?;
+                self.authorize_consumer_change("consume", name)
             }
             FeedRequest::Update { name, update, readable_ranges, source: _ } => match update {
-                FeedUpdate::Acknowledge { .. } => self.authorize_consumer(name, readable_ranges),
+                FeedUpdate::Acknowledge { .. } => {
+                    self.authorize_consumer(name, readable_ranges)?;
+                    self.authorize_consumer_change("acknowledge", name)
+                }
                 // It would bypass the checks of `Consume`.
                 FeedUpdate::Attach { .. } => self.check_role(Role::Node),
                 // These decide how much history the whole cluster keeps.
@@ -350,8 +378,8 @@ impl Caller {
     /// So that position must be allowed, and the rest is cut off at the bounds of its prefix.
     fn narrow_range(&self, range: &KeyRange, position: Position) -> Result<KeyRange, Error> {
         let describe_action = || match position {
-            Position::At(key) => format!("route to key {}", abbreviate_key(key)),
-            Position::Before(end) => format!("route to the keys before {}", abbreviate_key(end)),
+            Position::At(key) => format!("route to key {}", describe_key(key)),
+            Position::Before(end) => format!("route to the keys before {}", describe_key(end)),
         };
         let Some(allowed) =
             self.find_range(Role::ReadOnly, describe_action, |it| position.is_within(it))?

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use prost::Message;
-use torpor_proto::feed::{FeedPoll, SubscriptionId};
+use torpor_proto::feed::{FeedPoll, SubscriptionId, SubscriptionOwner};
 use torpor_proto::inspection::{ContendedKey, Inspection, KeySearch, SlowestReplica};
 use torpor_proto::named_feed::{ConsumerId, FeedRequest, FeedUpdate};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
@@ -256,4 +256,25 @@ fn only_an_admin_changes_the_hold_that_pauses_expiry() {
     let (caller, request_ts) = (create_caller("torpor:backup"), Timestamp(1));
     assert!(caller.authorize_feed_change("create", "torpor-hold-export-1", request_ts).is_ok());
     assert!(caller.authorize_feed_change("create", "torpor-hold-restore-1", request_ts).is_err());
+}
+
+#[test]
+fn poll_uses_only_the_shares_of_the_feeds_of_its_caller() {
+    let [audit, billing, other] =
+        ["audit", "billing", "other"].map(SubscriptionOwner::from_feed_name);
+    let consumer = "torpor:read-only?feed=audit&feed=billing";
+    for (uri, claimed, expected) in [
+        (consumer, vec![billing, other], vec![billing]),
+        (consumer, vec![other], vec![audit, billing]),
+        (consumer, vec![], vec![audit, billing]),
+        ("torpor:backup", vec![billing], vec![SubscriptionOwner::BACKUPS]),
+        ("torpor:admin", vec![other], vec![other]),
+    ] {
+        let Request::PollFeed(mut poll) = create_poll(0, true) else { unreachable!() };
+        poll.set_owners(claimed);
+        let mut request = Request::PollFeed(poll);
+        create_caller(uri).authorize_request(&mut request).unwrap();
+        let Request::PollFeed(poll) = request else { unreachable!() };
+        assert_eq!(Vec::from_iter(poll.list_owners()), expected, "{uri}");
+    }
 }

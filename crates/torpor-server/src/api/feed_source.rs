@@ -56,9 +56,10 @@ impl<N: Network> FeedSource<N> {
     pub fn spawn_reader(self, call: Option<SessionCall>) -> impl Stream<Item = EventResult> {
         let (sender, requests) = mpsc::unbounded_channel();
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            let termination = call.as_ref().map(|call| call.termination.wait_for_error());
             tokio::select! {
                 () = self.serve_requests(requests) => None,
-                Some(error) = OptionFuture::from(call.map(SessionCall::wait_for_replacement)) => Some(error),
+                Some(error) = OptionFuture::from(termination) => Some(error),
             }
         }));
         stream::unfold(Some((sender, task)), async |state| {

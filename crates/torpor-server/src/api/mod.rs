@@ -26,7 +26,7 @@ use torpor_api::write::get_try_kind;
 use torpor_api::{MAX_MESSAGE_BYTES, parse_request_ts, v1};
 use torpor_flow::MemoryCharge;
 use torpor_proto::{Error, Timestamp};
-use torpor_routing::{Network, Router};
+use torpor_routing::{Network, RegionMemory, Router};
 
 pub(crate) use self::feed_sessions::FeedSessions;
 use self::isolation::call_placement_unless_isolated;
@@ -244,8 +244,10 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::GetFeedStatusRequest>,
     ) -> GrpcResult<v1::GetFeedStatusResponse> {
-        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
-        build_response(router.get_feed_status(&request.name, timeout).await.map(Into::into))
+        let (Operations { router, timeout, client, .. }, request) = self.begin_call(request);
+        let memory = RegionMemory::new(client.limits.feed_status_region_memory.create_charge(0));
+        let status = router.get_feed_status(&request.name, Some(memory), timeout).await;
+        build_response(status.map(Into::into))
     }
 
     async fn acknowledge_feed(
@@ -253,7 +255,7 @@ impl<N: Network> Torpor for PublicService<N> {
         request: Request<v1::AcknowledgeFeedRequest>,
     ) -> GrpcResult<v1::AcknowledgeFeedResponse> {
         let (Operations { router, timeout, caller, .. }, request) = self.begin_call(request);
-        caller.check_named_feed_consumer(&request.name).map_err(to_status)?;
+        caller.authorize_consumer_change("acknowledge", &request.name).map_err(to_status)?;
         let checkpoint = request.checkpoint.parse().map_err(to_status)?;
         let ranges = caller.get_ranges().map(Vec::from);
         let call = router.acknowledge_feed_within(&request.name, &checkpoint, ranges, timeout);
@@ -308,6 +310,7 @@ impl<N: Network> Torpor for PublicService<N> {
                 caller.mask_region_range(&mut region.descriptor.range);
             }
             caller.mask_contended_keys(&mut overview.contention.keys);
+            caller.mask_feed_names(&mut overview.status);
             overview.into()
         }))
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use prost::Message;
 use torpor_api::error::WriteError;
 use torpor_api::read::{build_scan_response, parse_scan_request};
 use torpor_api::v1;
@@ -10,7 +11,7 @@ use torpor_api::v1::operation::Request;
 use torpor_api::v1::operation_result::Response;
 use torpor_api::write::{get_try_kind, parse_identity};
 use torpor_flow::{MemoryCharge, estimate_coordination_cost};
-use torpor_proto::limits::{MAX_READ_KEYS, MAX_TXN_KEYS};
+use torpor_proto::limits::{MAX_READ_KEYS, MAX_TXN_KEYS, check_limit};
 use torpor_proto::txn::{Outcome, TryKind, Txn};
 use torpor_proto::{Error, ErrorCode, MonotonicTime};
 use torpor_routing::{AddOutcome, CommitRequest, Network, ReadOptions, Router};
@@ -20,6 +21,8 @@ use crate::grpc::ClientConnection;
 
 /// The handles of one key in a decoded request, in its copies for retries, and in its result.
 const ENTRY_BYTES: usize = 256;
+/// It fits the largest message, also as a result of a `Batch` stream.
+const MAX_RESPONSE_BYTES: usize = torpor_api::MAX_MESSAGE_BYTES - (1 << 10);
 
 pub trait DecodedSize {
     /// Returns the memory of the running request, apart from its keys and values. One with more entries
@@ -107,7 +110,14 @@ impl<N: Network> Operations<N> {
         };
         let rows = (request.keys.into_iter().zip(snapshot.results))
             .map(|(key, result)| v1::Row::from_result(key, result));
-        Ok(v1::MultiGetResponse { rows: rows.collect(), read_ts: snapshot.read_ts.0 })
+        let response = v1::MultiGetResponse { rows: rows.collect(), read_ts: snapshot.read_ts.0 };
+        // The router's limit omits the absent keys, which this response repeats.
+        check_limit(
+            "response size in bytes of the read",
+            response.encoded_len(),
+            MAX_RESPONSE_BYTES,
+        )?;
+        Ok(response)
     }
 
     pub async fn scan(&self, request: v1::ScanRequest) -> Result<v1::ScanResponse, Error> {

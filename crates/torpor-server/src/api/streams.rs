@@ -14,7 +14,9 @@ use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
 use torpor_api::{parse_request_ts, v1};
 use torpor_proto::Error;
 use torpor_proto::limits::MAX_READ_KEYS;
-use torpor_routing::{DeletePrefixOptions, DeletionCounts, Network, RegionMemory};
+use torpor_routing::{
+    DeletePrefixOptions, DeletionCounts, FeedOptions, FeedStart, Network, RegionMemory,
+};
 
 use super::feed_encoding::FeedEncoder;
 use super::feed_source::FeedSource;
@@ -37,9 +39,17 @@ pub async fn serve_feed<N: Network>(
     let (Operations { router, timeout, caller, client }, is_auto_ack) =
         (operations, request.auto_ack);
     let name = Some(request.name.clone()).filter(|name| !name.is_empty());
-    name.iter().try_for_each(|name| caller.check_named_feed_consumer(name))?;
-    let permit = request.old_values.then(|| client.limits.admit_old_value_feed()).transpose()?;
+    name.iter().try_for_each(|name| caller.authorize_consumer_change("consume", name))?;
     let (options, format) = parse_feed_request(request)?;
+    let predecessor = (name.as_ref()).and_then(|name| {
+        client.limits.feed_sessions.find_predecessor(name, get_shard_index(&options))
+    });
+    let is_replacement = predecessor.is_some();
+    let permit = match (options.has_old_values, predecessor.flatten()) {
+        (false, _) => None,
+        (true, None) => Some(Arc::new(client.limits.admit_old_value_feed()?)),
+        (true, permit) => permit,
+    };
     let request_charge = client.limits.feed_request_memory.open_account().create_charge(0);
     let range_count = options.ranges.len().min(MAX_READ_KEYS);
     request_charge.try_add_bytes(request_bytes + range_count * FEED_RANGE_BYTES)?;
@@ -48,6 +58,7 @@ pub async fn serve_feed<N: Network>(
     }
     let mut region_memory =
         RegionMemory::new(client.limits.create_feed_region_charge(name.is_some()));
+    region_memory.is_replacement = is_replacement;
     if let Some(name) = &name {
         let reserve = Box::pin(router.reserve_feed_regions(name, &mut region_memory, timeout));
         call_placement_unless_isolated(&router, reserve).await?;
@@ -73,8 +84,13 @@ pub async fn serve_feed<N: Network>(
     let empty_response = Ok(encode_message(&v1::FeedResponse { events: Vec::new(), session }));
     let first_chunks = stream::iter(start.consumer.map(|_| empty_response));
     let (limits, memory) = (client.limits.clone(), client.limits.feed_event_memory.open_account());
-    let call = (recorder.as_ref().zip(start.consumer))
-        .map(|(recorder, consumer)| limits.feed_sessions.register_call(&recorder.name, consumer));
+    let call = (recorder.as_ref().zip(start.consumer)).map(|(recorder, consumer)| {
+        limits.feed_sessions.register_call(&recorder.name, consumer, permit.clone())
+    });
+    let mut extensions = Extensions::new();
+    if let Some(call) = &call {
+        extensions.insert(call.termination.clone());
+    }
     let source = FeedSource { feed, limits, memory: memory.clone() }.spawn_reader(call);
     let later_chunks = record_delivery(convert_feed(source, checkpoints, format)?, recorder)
         .map_ok(move |mut events| {
@@ -83,10 +99,17 @@ pub async fn serve_feed<N: Network>(
             encoder.clone().encode_events(events)
         })
         .try_flatten();
-    let mut extensions = Extensions::new();
     extensions.insert(EncodedMessages::new(first_chunks.chain(later_chunks).map_err(to_status)));
     extensions.insert(ResponseAccount(memory));
     Ok(extensions)
+}
+
+fn get_shard_index(options: &FeedOptions) -> u32 {
+    let start_index = match &options.start {
+        FeedStart::Checkpoint(checkpoint) => checkpoint.consumer.map(|it| it.shard.index),
+        FeedStart::Now | FeedStart::After(_) => None,
+    };
+    options.named.as_ref().and_then(|named| named.shard_index).or(start_index).unwrap_or(0)
 }
 
 /// Runs `source` to its end or its first error, unless the result is dropped. The items wait without

@@ -51,6 +51,8 @@ pub struct SharedLimits {
     feed_region_memory: Arc<MemoryBudget>,
     /// The share of all unnamed feeds, which leaves at least as much to the named ones.
     unnamed_feed_region_memory: Arc<MemoryAccount>,
+    /// The same for all `GetFeedStatus` calls.
+    pub feed_status_region_memory: Arc<MemoryAccount>,
     pub feed_sessions: Arc<FeedSessions>,
     /// Orders the `Feed` calls that wait for `feed_event_memory`.
     pub feed_memory_queue: Mutex<()>,
@@ -125,6 +127,7 @@ impl SharedLimits {
             direct_memory: MemoryBudget::new(input_bytes),
             open_call_memory: MemoryBudget::new(memory_bytes),
             unnamed_feed_region_memory: feed_region_memory.open_account(),
+            feed_status_region_memory: feed_region_memory.open_account(),
             feed_region_memory,
             feed_sessions: Arc::default(),
             feed_memory_queue: Mutex::default(),

@@ -44,7 +44,7 @@ use self::cluster_check::check_cluster;
 use self::direct::DirectService;
 pub use self::pacing::ReadPacer;
 pub use self::reply_queue::ReplyQueue;
-pub use self::response::{EncodedMessages, ResponseAccount, encode_message};
+pub use self::response::{CallTermination, EncodedMessages, ResponseAccount, encode_message};
 pub use self::stream_extension::{StreamExtension, take_request_stream};
 pub use self::unary::{PublicServices, UnaryMethod, UnaryService};
 use crate::acceptor::Acceptor;

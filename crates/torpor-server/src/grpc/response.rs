@@ -4,7 +4,7 @@
 //! chunks a body may hold only charged memory: work that holds a lock, a turn or a request to a node
 //! belongs in a task. If others need that memory and the client reads nothing, the call is ended.
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ use axum::body::{Body, HttpBody};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use bytes::Bytes;
+use futures::channel::oneshot;
+use futures::future::Shared;
 use futures::{StreamExt, TryStreamExt, stream};
 use h2::server::SendResponse;
 use h2::{Reason, SendStream};
@@ -33,10 +35,26 @@ pub const MIN_CHARGED_CHUNK_BYTES: usize = 4 << 10;
 /// frame, which a PING on a slow link waits for.
 const MAX_CLAIMED_WINDOW_BYTES: usize = 32 << 10;
 const SCARCITY_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A client that reads gets the rest of its message before the error of a [`CallTermination`].
+const TERMINATION_DELAY: Duration = Duration::from_secs(1);
 
 /// An extension of a response: the account of its chunks, by default [`ClientConnection::memory`].
 #[derive(Clone)]
 pub struct ResponseAccount(pub Arc<MemoryAccount>);
+
+/// An extension of a response whose body fails with the same error. It ends a call that is not read.
+#[derive(Clone)]
+pub struct CallTermination(pub Shared<oneshot::Receiver<Error>>);
+
+impl CallTermination {
+    /// Never returns if the sender is dropped.
+    pub async fn wait_for_error(&self) -> Error {
+        match self.0.clone().await {
+            Ok(error) => error,
+            Err(oneshot::Canceled) => pending().await,
+        }
+    }
+}
 
 /// An extension of a response that replaces its messages. The chunks are encoded messages with their
 /// prefixes, and a message can span several.
@@ -72,12 +90,14 @@ pub async fn send_response(
     let account = head.extensions.remove::<ResponseAccount>();
     let call_charge = head.extensions.remove().filter(|_| account.is_none());
     let _open_call = head.extensions.remove::<OpenCallCharge>();
+    let termination = head.extensions.remove();
     let stream = responder.send_response(Response::from_parts(head, ()), body.is_end_stream())?;
     if body.is_end_stream() {
         return Ok(());
     }
     let memory = account.as_ref().map_or(&client.memory, |account| &account.0);
-    let mut sender = BodySender { stream, client, memory, call_charge, is_unary_write };
+    let mut sender =
+        BodySender { stream, client, memory, call_charge, termination, is_unary_write };
     match sender.send_chunks(body).await {
         Ok(Some(trailers)) => sender.stream.send_trailers(trailers),
         Ok(None) => sender.stream.send_data(Bytes::new(), true),
@@ -91,6 +111,7 @@ struct BodySender<'a> {
     memory: &'a Arc<MemoryAccount>,
     /// The request and the rows of a unary call. It ends with the first chunk, which encodes them.
     call_charge: Option<Arc<MemoryCharge>>,
+    termination: Option<CallTermination>,
     is_unary_write: bool,
 }
 
@@ -133,7 +154,7 @@ impl BodySender<'_> {
 
     /// Returns how many bytes can be sent, from 1 to `max_bytes`.
     async fn claim_window(&mut self, max_bytes: usize) -> Result<usize, Status> {
-        let Self { stream, client, memory, .. } = self;
+        let Self { stream, client, memory, termination, .. } = self;
         let is_batch = Arc::ptr_eq(memory, &client.batch_memory);
         stream.reserve_capacity(max_bytes);
         while stream.capacity() == 0 {
@@ -143,6 +164,7 @@ impl BodySender<'_> {
                     capacity.unwrap_or(Err(Reason::CANCEL.into()))?;
                 }
                 error = wait_for_eviction(client, memory, is_batch) => return Err(to_status(error)),
+                Some(error) = wait_for_termination(termination) => return Err(to_status(error)),
             }
         }
         memory.record_progress();
@@ -151,6 +173,12 @@ impl BodySender<'_> {
         }
         Ok(stream.capacity().min(max_bytes))
     }
+}
+
+async fn wait_for_termination(termination: &Option<CallTermination>) -> Option<Error> {
+    let error = termination.as_ref()?.wait_for_error().await;
+    tokio::time::sleep(TERMINATION_DELAY).await;
+    Some(error)
 }
 
 /// Returns once a call that sends nothing must give up what it holds.

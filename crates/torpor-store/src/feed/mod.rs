@@ -17,7 +17,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::check::Health;
-use torpor_proto::feed::{FeedPoll, SubscriptionId};
+use torpor_proto::feed::{FeedPoll, SubscriptionId, SubscriptionOwner};
+use torpor_proto::named_feed::{MAX_FEEDS, MAX_SHARDS};
 use torpor_proto::request::Response;
 use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
 
@@ -137,13 +138,22 @@ impl Feeds {
         self.subscriptions.get_mut(&id).expect("a subscription with an open poll is kept")
     }
 
+    fn count_subscriptions_of(&self, owner: SubscriptionOwner) -> usize {
+        self.subscriptions.values().filter(|it| it.owner == Some(owner)).count()
+    }
+
+    /// An owner above `MAX_SHARDS` subscriptions may hold only as many as are still free.
     fn check_capacity(&self, added: &Subscription) -> Result<(), Error> {
         let count_bytes =
             |it: &Subscription| it.range_bytes.saturating_sub(MAX_UNCOUNTED_RANGE_BYTES);
         let others = self.subscriptions.values().filter(|it| it.is_reserved == added.is_reserved);
         let range_bytes: usize = others.clone().chain([added]).map(count_bytes).sum();
-        let cause = if others.count() >= MAX_SUBSCRIPTIONS {
+        let free_count = MAX_SUBSCRIPTIONS.saturating_sub(others.count());
+        let own_count = added.owner.map_or(0, |owner| self.count_subscriptions_of(owner));
+        let cause = if free_count == 0 {
             format!("the store already serves {MAX_SUBSCRIPTIONS} feeds")
+        } else if own_count >= free_count.max(MAX_SHARDS as usize) {
+            format!("the store already serves {own_count} subscriptions of this feed")
         } else if range_bytes > MAX_TOTAL_RANGE_BYTES {
             format!(
                 "the key ranges of the store's feeds would exceed {MAX_TOTAL_RANGE_BYTES} bytes"
@@ -162,8 +172,11 @@ impl Feeds {
         let id = poll.subscription;
         if poll.sequence == 0 && !self.subscriptions.contains_key(&id) {
             let (ranges, filter) = (mem::take(&mut poll.ranges), mem::take(&mut poll.filter));
-            let subscription =
+            let mut subscription =
                 Subscription::new(Selection { ranges, filter }, poll.is_reserved, now);
+            let owners = poll.list_owners().take(MAX_FEEDS).filter(|_| poll.is_reserved);
+            subscription.owner = owners.min_by_key(|owner| self.count_subscriptions_of(*owner));
+            poll.set_owners([]);
             self.check_capacity(&subscription).or_else(|_| {
                 self.drop_unpolled_subscriptions(FULL_STORE_SUBSCRIPTION_TIMEOUT, now);
                 self.check_capacity(&subscription)
@@ -389,10 +402,9 @@ mod tests {
         MonotonicTime(1000 * (time_ms + 10_000))
     }
 
-    /// Adds a feed whose consumer polls at time 0, `pause_ms` after a frame that was not full.
-    fn add_feed(feeds: &mut Feeds, pause_ms: u64) -> &mut Subscription {
-        let mut poll = FeedPoll {
-            subscription: SubscriptionId(pause_ms),
+    fn create_first_poll(id: u64) -> FeedPoll {
+        FeedPoll {
+            subscription: SubscriptionId(id),
             sequence: 0,
             ranges: Vec::new(),
             filter: Default::default(),
@@ -402,7 +414,12 @@ mod tests {
             is_immediate: false,
             max_frame_bytes: None,
             is_reserved: false,
-        };
+        }
+    }
+
+    /// Adds a feed whose consumer polls at time 0, `pause_ms` after a frame that was not full.
+    fn add_feed(feeds: &mut Feeds, pause_ms: u64) -> &mut Subscription {
+        let mut poll = create_first_poll(pause_ms);
         feeds.admit_poll(&mut poll, MonotonicTime(create_time(0).0 - 1000 * pause_ms)).unwrap();
         (0..pause_ms / 100).for_each(|_| feeds.record_round(create_time(0)));
         poll.sequence = 1;
@@ -425,6 +442,34 @@ mod tests {
                 feeds.check_capacity(&create_subscription(is_reserved)).is_ok(),
                 is_reserved
             );
+        }
+    }
+
+    /// Returns how many of `poll_count` reserved subscriptions for any of the feeds `names` are admitted.
+    fn count_admissions(feeds: &mut Feeds, names: &[&str], poll_count: usize) -> usize {
+        let admit_poll = |_: &usize| {
+            let mut poll = create_first_poll(feeds.subscriptions.len() as u64);
+            poll.is_reserved = true;
+            poll.set_owners(names.iter().map(|name| SubscriptionOwner::from_feed_name(name)));
+            feeds.admit_poll(&mut poll, create_time(0)).is_ok()
+        };
+        (0..poll_count).filter(admit_poll).count()
+    }
+
+    #[test]
+    fn one_named_feed_leaves_half_of_the_reserved_subscriptions_to_the_others() {
+        let mut feeds = Feeds::default();
+        let counts =
+            ["a", "b", "c"].map(|name| count_admissions(&mut feeds, &[name], MAX_SUBSCRIPTIONS));
+        assert_eq!(counts, [512, 256, 256]);
+    }
+
+    #[test]
+    fn four_feeds_with_the_most_shards_fit_also_if_their_polls_name_no_single_owner() {
+        let (names, mut feeds) = (["a", "b", "c", "d"], Feeds::default());
+        assert_eq!(names.map(|name| count_admissions(&mut feeds, &[name], 256)), [256; 4]);
+        for names in [&names[..], &[]] {
+            assert_eq!(count_admissions(&mut Feeds::default(), names, 2000), MAX_SUBSCRIPTIONS);
         }
     }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 use torpor_proto::cpu_cache::{BATCH_LENGTH, prefetch};
 use torpor_proto::feed::{
     FeedBatch, FeedFrame, FeedPoll, GroupId, MAX_FRAME_WRITE_BYTES, RegionSubscription,
+    SubscriptionOwner,
 };
 use torpor_proto::{Epoch, Error, KeyRange, MonotonicTime, RegionId, Timestamp};
 
@@ -97,6 +98,8 @@ pub(super) struct Subscription {
     pub selection: Arc<Selection>,
     pub range_bytes: usize,
     pub is_reserved: bool,
+    /// Only a reserved subscription can have one.
+    pub owner: Option<SubscriptionOwner>,
     pub next_sequence: u64,
     pub last_poll_at: MonotonicTime,
     pub poll_state: PollState,
@@ -146,6 +149,7 @@ impl Subscription {
                 .sum(),
             selection: Arc::new(selection),
             is_reserved,
+            owner: None,
             next_sequence: 0,
             last_poll_at: now,
             poll_state: PollState::Answered,

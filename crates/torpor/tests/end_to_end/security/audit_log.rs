@@ -2,10 +2,11 @@
 
 use torpor_api::v1::admin_client::AdminClient;
 use torpor_api::v1::torpor_client::TorporClient;
-use torpor_api::v1::{DropFeedRequest, GetRequest, SplitRegionRequest};
+use torpor_api::v1::{DeletePrefixRequest, DropFeedRequest, GetRequest, SplitRegionRequest};
 
 use super::*;
 use crate::harness::wait_until;
+use crate::named_feeds::get_checkpoint;
 
 fn read_audit_lines(secure: &SecureCluster) -> Vec<String> {
     let nodes = secure.cluster.local.get_nodes();
@@ -60,6 +61,27 @@ async fn administrative_and_denied_calls_are_logged_with_their_caller_and_no_val
     let request_ts = secure.cluster.connect().await.get_timestamp().await.unwrap().0;
     admin.split_region(SplitRegionRequest { key: "b/3".into(), request_ts }).await.unwrap();
     wait_for_audit_line(&secure, &["allowed", "SplitRegionRequest", "b/3"]).await;
+
+    let prefixes = ["x", "y"].map(|suffix| format!("d/{}{suffix}", "k".repeat(300)));
+    for prefix in prefixes {
+        let request =
+            DeletePrefixRequest { prefix: prefix.into(), request_ts, ..Default::default() };
+        stub.delete_prefix(request).await.unwrap();
+    }
+    wait_until("each deletion has a line", async || {
+        read_audit_lines(&secure).concat().matches("delete prefix d/kkk").count() == 2
+    })
+    .await;
+
+    secure.cluster.run("feed create tracking").await.assert_success();
+    let consume = format!("feed --name tracking --until {}", secure.cluster.put("a/x", "1").await);
+    let output = secure.cluster.run(&consume).await;
+    let events = output.assert_success().lines().map(|line| serde_json::from_str(line).unwrap());
+    let acknowledge = format!("feed ack tracking {}", get_checkpoint(&Vec::from_iter(events)));
+    secure.cluster.run(&acknowledge).await.assert_success();
+    for action in [r#"consume feed \"tracking\""#, r#"acknowledge feed \"tracking\""#] {
+        wait_for_audit_line(&secure, &["allowed", action]).await;
+    }
 
     let lines = read_audit_lines(&secure).concat();
     assert_eq!(lines.matches("consume ").count(), lines.matches("consume feed").count());

@@ -67,13 +67,17 @@ impl SecureCluster {
     /// Returns the whole HTTP response of `store-1`, or an empty string if there is none.
     async fn fetch_path(&self, path: &str, credentials: Option<&Credentials>) -> String {
         let address = &self.cluster.local.get_node("store-1").unwrap().http_address;
-        let mut connection = Connection::dial(address, Service::Http, credentials).await.unwrap();
-        let request = format!("GET {path} HTTP/1.1\r\nhost: torpor\r\nconnection: close\r\n\r\n");
-        let mut response = Vec::new();
-        let _ = connection.write_all(request.as_bytes()).await;
-        let _ = limit_time(connection.read_to_end(&mut response)).await;
-        String::from_utf8_lossy(&response).into()
+        fetch_path(address, path, credentials).await
     }
+}
+
+async fn fetch_path(address: &str, path: &str, credentials: Option<&Credentials>) -> String {
+    let mut connection = Connection::dial(address, Service::Http, credentials).await.unwrap();
+    let request = format!("GET {path} HTTP/1.1\r\nhost: torpor\r\nconnection: close\r\n\r\n");
+    let mut response = Vec::new();
+    let _ = connection.write_all(request.as_bytes()).await;
+    let _ = limit_time(connection.read_to_end(&mut response)).await;
+    String::from_utf8_lossy(&response).into()
 }
 
 /// `line` is split at whitespace.

@@ -1,6 +1,7 @@
 //! Roles and prefixes in the public gRPC API, through generated stubs and third-party clients.
 
 use futures::stream;
+use prost::Message;
 use tokio::process::Command;
 use tonic::{Code, Status};
 use torpor_api::v1::admin_client::AdminClient;
@@ -132,5 +133,67 @@ async fn third_party_clients_need_a_certificate_except_for_probes() {
     for (body, method) in key_calls.into_iter().chain(other_calls.map(|method| ("{}", method))) {
         let (is_success, text) = call(limited, body, method).await;
         assert!(!is_success && text.contains("permission_denied"), "{method}: {text}");
+    }
+}
+
+/// Returns the paths of all methods of `Admin`.
+fn list_admin_paths() -> Vec<String> {
+    let descriptors = prost_types::FileDescriptorSet::decode(torpor_api::FILE_DESCRIPTOR_SET);
+    let services = descriptors.unwrap().file.into_iter().flat_map(|file| file.service);
+    let methods = services.filter(|it| it.name() == "Admin").flat_map(|it| it.method);
+    methods.map(|method| format!("/torpor.v1.Admin/{}", method.name())).collect()
+}
+
+/// Sends an empty message, which changes nothing.
+async fn is_call_denied(channel: &Channel, path: &str) -> bool {
+    let mut client = tonic::client::Grpc::new(channel.clone());
+    client.ready().await.unwrap();
+    let codec = torpor_api::request_codec::RequestCodec::<(), ()>::default();
+    let call = client.server_streaming(tonic::Request::new(()), path.parse().unwrap(), codec);
+    limit_time(call).await.is_err_and(|status| status.code() == Code::PermissionDenied)
+}
+
+#[tokio::test]
+async fn every_operator_method_needs_the_admin_role() {
+    let (secure, mut paths) = (SecureCluster::start().await, list_admin_paths());
+    assert!(paths.len() > 10, "{paths:?}");
+    // The request names another feed than the certificates.
+    let feed_methods = ["CreateFeed", "SeekFeed", "DropFeed", "AcknowledgeFeed"];
+    paths.extend(feed_methods.map(|method| format!("/torpor.v1.Torpor/{method}")));
+    for role in ["monitor", "read-only --feed a", "backup", "read-write --feed a", "admin"] {
+        let credentials = secure.issue_client("caller", &format!("--role {role}")).await;
+        let channel = secure.open_channel(&credentials).await;
+        for path in &paths {
+            assert_eq!(is_call_denied(&channel, path).await, role != "admin", "{role}: {path}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn client_with_prefixes_learns_only_the_names_of_its_own_feeds() {
+    let secure = SecureCluster::start().await;
+    secure.cluster.run("feed create billing --prefix b/").await.assert_success();
+    for (flags, expected) in [
+        ("--role monitor", true),
+        ("--role read-only --prefix b/ --feed billing", true),
+        (LIMITED_ROLE, false),
+    ] {
+        let credentials = secure.issue_client("caller", flags).await;
+        let mut stub = TorporClient::new(secure.open_channel(&credentials).await);
+        let client = secure.connect(&credentials).await.unwrap();
+        let statuses = [
+            format!("{:?}", stub.get_status(v1::GetStatusRequest {}).await.unwrap()),
+            format!("{:?}", client.get_overview().await.unwrap()),
+        ];
+        let mut metrics = String::new();
+        for node in secure.cluster.local.get_nodes() {
+            metrics += &fetch_path(&node.http_address, "/metrics", Some(&credentials)).await;
+        }
+        assert!(expected || !statuses[0].contains("billing"), "{}", statuses[0]);
+        assert_eq!(
+            [&statuses[1], &metrics].map(|it| it.contains("billing")),
+            [expected; 2],
+            "{flags}"
+        );
     }
 }
