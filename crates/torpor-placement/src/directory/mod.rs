@@ -17,6 +17,7 @@ mod table;
 mod tests;
 mod totals;
 mod update;
+mod zone_inference;
 
 use std::sync::Arc;
 

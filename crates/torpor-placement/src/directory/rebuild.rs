@@ -9,6 +9,7 @@ use torpor_proto::{Epoch, Error, KeyRange, NodeId, RegionId};
 
 use super::layout::Layout;
 use super::record::RegionRecord;
+use super::zone_inference::ZoneConstraints;
 use super::{Directory, Membership, NodeRecord, RegionUpdate, StoreState};
 use crate::config::MEMBER_IDS;
 use crate::rebuild::{REGION_ID_STEP, RecoveredNodes};
@@ -101,40 +102,27 @@ impl Directory {
         self.put_nodes(records);
         let voters = nodes.members.each_ref().map(|(_, info)| info.id);
         self.membership = Membership { voters, replacement: None };
-
-        let is_incomplete = |descriptor: &RegionDescriptor| {
-            descriptor.list_peers().any(|peer| self.find_node(peer.store).is_none())
-        };
-        let descriptors = self.regions.list_regions_from(b"").map(|it| it.into_descriptor());
-        for descriptor in Vec::from_iter(descriptors.filter(is_incomplete)) {
-            self.add_removed_stores(&descriptor);
-        }
+        self.add_removed_stores();
     }
 
-    /// A topology omits a removed store, although a region can still name it. A region has one voter
-    /// in each zone and a move stays in its zone, so the store is in a zone that the other voters lack.
-    fn add_removed_stores(&mut self, descriptor: &RegionDescriptor) {
-        for store in descriptor.list_peers().map(|peer| peer.store) {
-            if self.find_node(store).is_none() {
-                let zone = self.infer_zone(store, descriptor);
-                let (role, addresses) = (NodeRole::Store, Default::default());
-                let info = NodeInfo { id: store, role, zone, addresses };
-                self.put_nodes([create_removed_record(info)]);
+    /// A topology omits a removed store, although a region can still name it.
+    fn add_removed_stores(&mut self) {
+        let mut constraints = ZoneConstraints::default();
+        for descriptor in self.regions.list_regions_from(b"").map(|it| it.into_descriptor()) {
+            if descriptor.list_peers().any(|peer| self.find_node(peer.store).is_none()) {
+                constraints.add_region(&descriptor);
             }
         }
-    }
-
-    fn infer_zone(&self, store: NodeId, descriptor: &RegionDescriptor) -> String {
-        let find_zone = |id: NodeId| self.find_node(id).map(|node| &node.info.zone);
-        let moved_stores = descriptor.replica_move.iter().map(|it| [it.from.store, it.to.store]);
-        let partner_zone =
-            moved_stores.filter(|pair| pair.contains(&store)).flatten().find_map(find_zone);
-        let used_zones =
-            BTreeSet::from_iter(descriptor.voters.iter().filter_map(|it| find_zone(it.store)));
-        let store_zones = self.list_stores().map(|node| &node.info.zone);
+        let find_zone = |id: NodeId| self.find_node(id).map(|node| node.info.zone.as_str());
+        let store_zones = BTreeSet::from_iter(self.list_stores().map(|it| it.info.zone.as_str()));
         let member_zones = self.membership.voters.into_iter().filter_map(find_zone);
-        let unused_zone = store_zones.chain(member_zones).find(|zone| !used_zones.contains(zone));
-        partner_zone.or(unused_zone).cloned().unwrap_or_default()
+        let other_zones = member_zones.filter(|zone| !store_zones.contains(zone));
+        let zones = Vec::from_iter(store_zones.iter().copied().chain(other_zones));
+        let records = constraints.infer_zones(&zones, find_zone).into_iter().map(|(id, zone)| {
+            let (role, addresses) = (NodeRole::Store, Default::default());
+            create_removed_record(NodeInfo { id, role, zone: zone.into(), addresses })
+        });
+        self.put_nodes(Vec::from_iter(records));
     }
 }
 
