@@ -205,8 +205,10 @@ impl Sink {
                     low_response_count += 1;
                     ensure!(
                         low_response_count < MAX_LOW_RESPONSE_COUNT,
-                        "{problem}, so it has probably been deleted and created again; start the \
-                         sink again, after `torpor feed seek` if the new topic needs earlier changes"
+                        "{problem}, so it has probably been deleted and created again, and may hold a \
+                         resolved record that covers deleted changes; create it once more while no \
+                         sink runs, and start the sink, after `torpor feed seek` if the topic needs \
+                         earlier changes"
                     );
                     print_notice(format_args!("kafka: {problem}; retrying"));
                 }

@@ -1,0 +1,48 @@
+"""A sink whose topic is created again with 2 partitions instead of 4 leaves a resolved record in the new topic.
+
+After `feed seek` and a restart, the documented consumer waits for 4 partitions for good, and the earlier
+changes follow that record. --control stops the sink before the topic is deleted.
+"""
+
+import sys
+
+import support
+from harness import Cluster, finish, wait_until
+from torpor import Client
+
+with Cluster(3, 1, support.CLUSTER_OPTIONS) as cluster:
+    client, kafka = Client(cluster.env["TORPOR_ENDPOINTS"], timeout=60), support.Kafka(4)
+    start_ts = client.create_feed("billing").created_ts
+    with support.start_sink(cluster, "billing", kafka) as sink:
+        for index in range(20):
+            client.put(f"charge/{index}", "100")
+        assert wait_until(lambda: len(kafka.list_values("change")) >= 20, 60)
+        if "--control" in sys.argv:
+            sink.terminate()
+            sink.wait()
+        # The deletion falls between two rounds of resolved records.
+        wait_until(lambda: len(kafka.list_values("resolved")) % 4 == 0, 5)
+        with kafka.lock:
+            kafka.partitions, kafka.leaders, kafka.producer_states = [[], []], kafka.leaders[:2], {}
+            kafka.inject_error = lambda batch: (
+                batch.partition >= 2 and support.UNKNOWN_TOPIC_OR_PARTITION
+            )
+        assert wait_until(lambda: sink.poll() is not None, 120), "the sink has not exited"
+        print(sink.stderr.read()[-250:])
+    client.seek_feed("billing", start_ts)
+    status, errors = support.run_sink(cluster, "billing", kafka, "--until", client.put("end", "1"))
+    assert status == 0, errors
+late_count = 0
+for records in kafka.partitions:
+    resolved_ts = 0
+    for record in records:
+        resolved_ts = max(resolved_ts, int(record.value.get("ts", 0)))
+        late_count += (
+            record.value["type"] == "change" and int(record.value["commit_ts"]) <= resolved_ts
+        )
+partition_count = max(value["partition_count"] for value in kafka.list_values("resolved"))
+finish(
+    partition_count == 2 and late_count == 0,
+    f"expected a highest partition_count of 2, and no change after its resolved record; "
+    f"actual {partition_count}, and {late_count} such changes",
+)
