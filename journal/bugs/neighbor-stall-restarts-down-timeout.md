@@ -11,3 +11,7 @@ regions stayed at two copies.
 a working one.
 
 **Test.** `stall_of_a_neighbor_does_not_restart_the_down_timeout_of_a_dead_store`.
+
+**A variant.** A model's independent test of the core paused the zone's only other store for 4 s in every 14 s. Each pause still restarted the timeout,
+and the dead store kept its replicas. While no other store of the zone is better, the timeout is now suspended instead
+(`outage_of_a_neighbor_only_suspends_the_down_timeout_of_a_dead_store`).

@@ -44,9 +44,10 @@ impl Condition {
 struct Outage {
     /// Since when this leader has found the store down, if it is.
     down_since: Option<RunningTime>,
-    /// Since when this leader has found other stores of the zone up, or working, but not this one. So neither a
+    /// For how long this leader has found other stores of the zone up, or working, but not this one. So neither a
     /// failover, a pause, a partition nor the gradual return of a lost zone starts a rebuild early.
-    counted_since: RunningTime,
+    counted_duration: Duration,
+    refreshed_at: RunningTime,
 }
 
 #[derive(Default)]
@@ -111,16 +112,18 @@ impl StoreConditions {
                 self.outages.remove(&id);
                 false
             } else {
-                let outage = self
-                    .outages
-                    .entry(id)
-                    .or_insert(Outage { down_since: None, counted_since: now });
+                let outage = self.outages.entry(id).or_insert(Outage {
+                    down_since: None,
+                    counted_duration: Duration::ZERO,
+                    refreshed_at: now,
+                });
                 outage.down_since = (!is_up).then(|| outage.down_since.unwrap_or(now));
                 let better_zones = if is_up { &working_zones } else { &live_zones };
-                if !better_zones.contains(&store.info.zone[..]) {
-                    outage.counted_since = now;
+                if better_zones.contains(&store.info.zone[..]) {
+                    outage.counted_duration += now - outage.refreshed_at;
                 }
-                now - outage.counted_since >= directory.settings.store_down_timeout
+                outage.refreshed_at = now;
+                outage.counted_duration >= directory.settings.store_down_timeout
             };
             let report = liveness.get_latest_report(id).unwrap_or_default();
             let condition = Condition {

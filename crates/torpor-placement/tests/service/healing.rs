@@ -286,3 +286,19 @@ fn store_that_reaches_only_a_follower_is_neither_lost_nor_retired() {
         mock.run_for_seconds(15);
     }
 }
+
+#[test]
+fn outage_of_a_neighbor_only_suspends_the_down_timeout_of_a_dead_store() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 2, 60);
+    let settings = vec![Setting::StoreDownTimeout(Duration::from_secs(20))];
+    mock.send_operator_request(OperatorRequest::UpdateSettings(settings)).unwrap();
+    let replica_count = mock.count_replicas(4);
+    mock.get_store(4).is_down = true;
+    for expected_count in [replica_count, 0] {
+        mock.get_store(7).is_down = true;
+        mock.run_for_seconds(30);
+        mock.get_store(7).is_down = false;
+        mock.run_for_seconds(18);
+        assert_eq!(mock.count_replicas(4), expected_count);
+    }
+}
