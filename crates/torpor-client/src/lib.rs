@@ -27,6 +27,7 @@ mod network;
 mod operate;
 mod unsent_txns;
 mod watch;
+mod watch_delay;
 
 pub use client::{Client, ScanOptions, Transaction};
 pub use config::ClientConfig;

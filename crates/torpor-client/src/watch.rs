@@ -10,7 +10,7 @@ use futures::channel::mpsc as request_channel;
 use futures::{Stream, StreamExt};
 use rand::seq::SliceRandom;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Endpoint;
 use tonic::{Code, Request, Status, Streaming};
@@ -21,6 +21,7 @@ use torpor_api::v1::{WatchEvent, WatchRequest, WatchResponse, WatchStalled};
 use torpor_proto::limits::{MAX_KEY_BYTES, MAX_RESOLVED_LAG_MS, check_limit};
 use torpor_tls::create_observed_grpc_connector;
 
+use crate::watch_delay::DelayMonitor;
 use crate::{Client, Credentials, Error, ErrorCode, Key, NodeRole};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -247,23 +248,39 @@ impl Session {
         mut responses: Streaming<WatchResponse>,
         read_signal: &Notify,
     ) -> Status {
+        let mut monitor = DelayMonitor::new(Instant::now());
+        // The first answer precedes every snapshot.
+        let _ = monitor.take_probe(Instant::now()).map(|probe| requests.unbounded_send(probe));
         self.add_prefixes(requests, self.prefixes.clone()).await;
         let (mut failed_prefixes, mut retry_timer) = (BTreeSet::new(), interval(RETRY_DELAY));
         retry_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let mut silence = pin!(wait_for_silence(read_signal));
         loop {
+            let monitor_time = monitor.poll_timeout();
             tokio::select! {
                 () = &mut silence => return Status::unavailable("the store is silent"),
-                Some(change) = self.changes.recv() => self.apply_change(change, requests).await,
+                Some(change) = self.changes.recv() => {
+                    if let PrefixChange::Remove(prefix) = &change {
+                        monitor.remove_prefix(prefix);
+                    }
+                    self.apply_change(change, requests).await
+                }
+                () = sleep_until(monitor_time.unwrap_or_else(Instant::now)), if monitor_time.is_some() => {
+                    self.check_delay(&mut monitor, requests).await
+                }
                 _ = retry_timer.tick(), if !failed_prefixes.is_empty() => {
                     send_additions(requests, &std::mem::take(&mut failed_prefixes) & &self.prefixes);
                 }
                 response = responses.next() => match response {
-                    Some(Ok(WatchResponse { mut events })) => {
+                    Some(Ok(WatchResponse { mut events, probe_id })) => {
                         // A cancellation must not lose the event of a prefix that has been removed.
                         let Ok(permit) = self.sender.clone().reserve_owned().await else { continue };
                         events.iter_mut().for_each(|it| self.handle_failure(it, &mut failed_prefixes));
-                        permit.send(Ok(events));
+                        let is_watched = |prefix: &Key| self.prefixes.contains(prefix);
+                        let events = monitor.handle_response(events, probe_id, is_watched, Instant::now());
+                        if !events.is_empty() {
+                            permit.send(Ok(events));
+                        }
                         // HTTP/2 sends no ping while a slow reader takes buffered responses.
                         silence.set(wait_for_silence(read_signal));
                     }
@@ -271,6 +288,14 @@ impl Session {
                     None => return Status::unavailable("the store has ended the call"),
                 },
             }
+        }
+    }
+
+    async fn check_delay(&self, monitor: &mut DelayMonitor, requests: &RequestSender) {
+        let _ = monitor.take_probe(Instant::now()).map(|probe| requests.unbounded_send(probe));
+        let stalls = monitor.take_stalls(Instant::now());
+        if !stalls.is_empty() {
+            let _ = self.sender.send(Ok(stalls)).await;
         }
     }
 

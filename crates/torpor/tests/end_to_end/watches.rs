@@ -78,7 +78,7 @@ impl Views {
 }
 
 async fn open_call(cluster: &TestCluster, add_prefixes: Vec<Key>) -> Streaming<WatchResponse> {
-    let requests = stream::iter([WatchRequest { add_prefixes, remove_prefixes: Vec::new() }]);
+    let requests = stream::iter([WatchRequest { add_prefixes, ..Default::default() }]);
     TorporClient::new(open_channel(cluster, 0).await).watch(requests).await.unwrap().into_inner()
 }
 

@@ -55,6 +55,7 @@ pub fn create_overload_error() -> Error {
 pub fn wrap_event(prefix: &Key, event: Event) -> v1::WatchResponse {
     v1::WatchResponse {
         events: vec![v1::WatchEvent { prefix: prefix.clone(), event: Some(event) }],
+        probe_id: 0,
     }
 }
 

@@ -26,7 +26,7 @@ use torpor_proto::limits::{MAX_KEY_BYTES, check_limit};
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
 use torpor_routing::{Freshness, Network, ScanPage};
 
-use self::change::{ChangeMemory, SharedChange};
+use self::change::{ChangeMemory, SharedChange, wrap_event};
 use self::groups::{Notice, NoticeSender, WatchId};
 use self::hub::Registration;
 pub use self::hub::WatchHub;
@@ -161,7 +161,7 @@ impl<N: Network> WatchCall<N> {
                     self.send_chunk(permit, sender)
                 }
                 _ = checks.tick(), if needs_check => self.check_progress(),
-                Some(request) = requests.next(), if self.outbox.has_room() => self.handle_request(request?),
+                Some(request) = requests.next(), if self.outbox.has_room_for_replies() => self.handle_request(request?),
             };
             result.map_err(to_status)?;
         }
@@ -191,8 +191,12 @@ impl<N: Network> WatchCall<N> {
                 if prefix.len() > 2 * MAX_KEY_BYTES {
                     self.snapshot_memory.check_capacity(prefix.len())?;
                 }
-                self.outbox.add_event(&prefix, Event::Failed(error.into()));
+                self.outbox.add_reply(wrap_event(&prefix, Event::Failed(error.into())));
             }
+        }
+        if request.probe_id != 0 {
+            self.outbox
+                .add_reply(v1::WatchResponse { events: Vec::new(), probe_id: request.probe_id });
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes};
 use prost::Message;
 use tokio::time::Instant;
+use torpor_api::v1::WatchResponse;
 use torpor_api::v1::watch_event::Event;
 use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::{Error, Key};
@@ -27,8 +28,19 @@ struct Entry {
     bytes: Bytes,
     /// Its share of `change_bytes`, which is 0 for the events of a snapshot.
     change_bytes: usize,
+    /// Its share of `reply_bytes`.
+    reply_bytes: usize,
+    /// The answer to a probe, which no event may follow in its message.
+    ends_message: bool,
     creation_time: Instant,
     _charge: MemoryCharge,
+}
+
+impl Entry {
+    fn new(bytes: Bytes, _charge: MemoryCharge) -> Self {
+        let creation_time = Instant::now();
+        Self { bytes, change_bytes: 0, reply_bytes: 0, ends_message: false, creation_time, _charge }
+    }
 }
 
 pub struct Outbox {
@@ -41,6 +53,8 @@ pub struct Outbox {
     /// Of the events after a snapshot, including the held ones.
     change_bytes: usize,
     held_bytes: usize,
+    /// Of the entries that answer requests.
+    reply_bytes: usize,
     memory: Arc<MemoryAccount>,
     change_memory: ChangeMemory,
 }
@@ -56,6 +70,7 @@ impl Outbox {
             held_entries,
             change_bytes,
             held_bytes,
+            reply_bytes: 0,
             memory,
             change_memory,
         }
@@ -80,6 +95,12 @@ impl Outbox {
         bytes < CHUNK_BYTES || bytes < TARGET_MESSAGE_BYTES && self.memory.check_capacity(0).is_ok()
     }
 
+    /// Returns whether the call may read a request. A backlog of changes must not prevent that, since the
+    /// request can remove the prefix that causes it.
+    pub fn has_room_for_replies(&self) -> bool {
+        self.reply_bytes < CHUNK_BYTES || self.has_room()
+    }
+
     /// Snapshots wait for the client, but a shared feed cannot. So a call is ended if it is too far behind,
     /// or if the store is short of memory and has less free than the call keeps waiting. `queued_bytes` have
     /// not been added yet.
@@ -97,9 +118,20 @@ impl Outbox {
 
     /// Adds an event of a snapshot, or a failure.
     pub fn add_event(&mut self, prefix: &Key, event: Event) {
-        let bytes = Bytes::from(wrap_event(prefix, event).encode_to_vec());
-        let _charge = self.memory.create_charge(size_of::<Entry>() + bytes.len());
-        self.push_entry(Entry { bytes, change_bytes: 0, creation_time: Instant::now(), _charge });
+        self.push_entry(self.encode_entry(&wrap_event(prefix, event)));
+    }
+
+    pub fn add_reply(&mut self, reply: WatchResponse) {
+        let entry = self.encode_entry(&reply);
+        let reply_bytes = size_of::<Entry>() + entry.bytes.len();
+        self.reply_bytes += reply_bytes;
+        self.push_entry(Entry { reply_bytes, ends_message: reply.probe_id != 0, ..entry });
+    }
+
+    fn encode_entry(&self, response: &WatchResponse) -> Entry {
+        let bytes = Bytes::from(response.encode_to_vec());
+        let charge = self.memory.create_charge(size_of::<Entry>() + bytes.len());
+        Entry::new(bytes, charge)
     }
 
     /// Adds `stalled`, or the `synced` that ends it.
@@ -116,9 +148,9 @@ impl Outbox {
     }
 
     fn add_later_event(&mut self, id: WatchId, bytes: Bytes, unshared_bytes: usize) {
-        let _charge = self.change_memory.account.create_charge(size_of::<Entry>() + unshared_bytes);
+        let charge = self.change_memory.account.create_charge(size_of::<Entry>() + unshared_bytes);
         let change_bytes = size_of::<Entry>() + bytes.len();
-        let entry = Entry { bytes, change_bytes, creation_time: Instant::now(), _charge };
+        let entry = Entry { change_bytes, ..Entry::new(bytes, charge) };
         self.change_bytes += change_bytes;
         match self.held_entries.get_mut(&id) {
             Some(entries) => {
@@ -158,10 +190,10 @@ impl Outbox {
         let mut chunk = Vec::new();
         if self.message_bytes == 0 {
             for entry in &self.entries {
-                if self.message_bytes >= TARGET_MESSAGE_BYTES {
+                self.message_bytes += entry.bytes.len();
+                if self.message_bytes >= TARGET_MESSAGE_BYTES || entry.ends_message {
                     break;
                 }
-                self.message_bytes += entry.bytes.len();
             }
             chunk.extend(encode_prefix(self.message_bytes));
         }
@@ -173,6 +205,7 @@ impl Outbox {
             chunk.put((&mut entry.bytes).take(length - chunk.len()));
             if entry.bytes.is_empty() {
                 self.change_bytes -= entry.change_bytes;
+                self.reply_bytes -= entry.reply_bytes;
                 self.entries.pop_front();
             }
         }
@@ -264,6 +297,30 @@ mod tests {
                 assert_eq!(outbox.check_backlog(0).is_ok(), change_count < 6, "{change_count}");
             }
         }
+    }
+
+    #[test]
+    fn only_unread_replies_keep_a_call_that_is_behind_from_reading_requests() {
+        let outbox = &mut create_outboxes(&MemoryBudget::new(4 * MIB), 1)[0];
+        outbox.add_change(ID, &create_change(MIB)).unwrap();
+        let mut probe_id = 0;
+        while outbox.has_room_for_replies() {
+            probe_id += 1;
+            outbox.add_reply(WatchResponse { events: Vec::new(), probe_id });
+        }
+        assert!((100..1000).contains(&probe_id), "{probe_id}");
+        take_events(outbox);
+        outbox.add_change(ID, &create_change(MIB)).unwrap();
+        assert!(outbox.has_room_for_replies());
+    }
+
+    #[test]
+    fn answer_to_a_probe_ends_its_message() {
+        let outbox = &mut create_outboxes(&MemoryBudget::new(4 * MIB), 1)[0];
+        let reply = WatchResponse { events: Vec::new(), probe_id: 7 };
+        outbox.add_reply(reply.clone());
+        outbox.add_change(ID, &create_change(1)).unwrap();
+        assert_eq!(outbox.take_chunk(), crate::grpc::encode_message(&reply));
     }
 
     #[test]
