@@ -147,7 +147,8 @@ impl Subscription {
 }
 
 impl FeedOptions {
-    fn validate(&self) -> Result<(), Error> {
+    /// Checks what needs no request. [`Router::subscribe`] does so too.
+    pub fn validate(&self) -> Result<(), Error> {
         check_limit("accepted gap count", self.accepted_gaps.len(), MAX_READ_KEYS)?;
         check_limit("skipped origin count", self.skipped_origins.len(), MAX_SKIPPED_ORIGINS)?;
         for origin in &self.skipped_origins {

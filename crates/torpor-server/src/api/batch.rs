@@ -2,12 +2,13 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, poll};
 use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
@@ -51,18 +52,45 @@ struct Admission {
 }
 
 impl Admission {
-    async fn admit_operation(&mut self, operation: &v1::Operation) -> Result<Admitted, Error> {
+    /// An operation with lists waits in its encoded form, since only that is charged until its admission.
+    async fn admit_operation(
+        &mut self,
+        operation: v1::Operation,
+    ) -> (v1::Operation, Result<Admitted, Error>) {
+        // It can wait for a commit that comes later in this stream.
+        let is_reservation =
+            matches!(&operation.request, Some(Request::MultiGet(it)) if it.reserve_for.is_some());
+        let list_bytes = operation.estimate_decoded_bytes();
+        let mut wait =
+            pin!(self.wait_for_capacity(is_reservation, list_bytes, operation.encoded_len()));
+        if list_bytes <= OPERATION_BYTES {
+            return (operation, wait.await);
+        }
+        if let Poll::Ready(admitted) = poll!(&mut wait) {
+            return (operation, admitted);
+        }
+        let encoded = Bytes::from(operation.encode_to_vec());
+        drop(operation);
+        let admitted = wait.await;
+        (v1::Operation::decode(encoded).expect("it is the encoding of an operation"), admitted)
+    }
+
+    async fn wait_for_capacity(
+        &mut self,
+        is_reservation: bool,
+        list_bytes: usize,
+        encoded_bytes: usize,
+    ) -> Result<Admitted, Error> {
         self.operation_count += 1;
         if self.operation_count.is_multiple_of(OPERATIONS_PER_TURN) {
             self.client.limits.call_turns.acquire_permit().await;
         }
-        let permit = match &operation.request {
-            // It can wait for a commit that comes later in this stream.
-            Some(Request::MultiGet(request)) if request.reserve_for.is_some() => None,
-            _ => self.permits.clone().acquire_owned().await.ok(),
+        let permit = match is_reservation {
+            true => None,
+            false => self.permits.clone().acquire_owned().await.ok(),
         };
-        let decoded_bytes = OPERATION_BYTES + operation.estimate_decoded_bytes();
-        let (memory, bytes) = (&self.memory, decoded_bytes + operation.encoded_len());
+        let decoded_bytes = OPERATION_BYTES + list_bytes;
+        let (memory, bytes) = (&self.memory, decoded_bytes + encoded_bytes);
         while memory.check_capacity(bytes).is_err() && Arc::strong_count(&self.marker) > 1 {
             tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
         }
@@ -128,8 +156,8 @@ pub fn serve_batches<N: Network>(
             .await?
         {
             Ok(operation) => {
-                let admitted = admission.admit_operation(&operation).await;
-                Some(((operation, admitted), (requests, admission, status_sender)))
+                let admitted = admission.admit_operation(operation).await;
+                Some((admitted, (requests, admission, status_sender)))
             }
             Err(status) => {
                 _ = status_sender.send(status);

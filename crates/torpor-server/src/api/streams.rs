@@ -41,6 +41,8 @@ pub async fn serve_feed<N: Network>(
     let name = Some(request.name.clone()).filter(|name| !name.is_empty());
     name.iter().try_for_each(|name| caller.authorize_consumer_change("consume", name))?;
     let (options, format) = parse_feed_request(request)?;
+    // Lists above their limits are not charged, so they must not wait for anything.
+    options.validate()?;
     let predecessor = (name.as_ref()).and_then(|name| {
         client.limits.feed_sessions.find_predecessor(name, get_shard_index(&options))
     });
