@@ -26,7 +26,15 @@ paused `Batch` streams, a store with `--memory 512MB` ends some of them, and pea
   decoded, and its subscription stays for 10 s. The documented 100 MiB of ranges, the 80 MiB for requests and one such copy exceed the
   limit by themselves, so a fix needs one budget for workers and connections. That was not built.
 
-`tests/processes/open_bugs.toml` names its test.
+`tests/processes/open_bugs.toml` names its test. With four such calls at a time, that store peaks at 542 MiB, and a cgroup of 256 MB kills it. The allocator is not
+the cause: returning each page at once gave 451 and 456 MiB. By the code, a feed that its own store refuses also encodes its ranges twice for each other store. Sending the stores only a
+few covering ranges, and filtering in the gateway, would leave about 220 to 250 MiB by estimate, and would not cover a Rust client's polls. It was not built.
+
+A paused replay of a transaction with megabytes of keys still delays others, or is ended. Writing its unsent chunks to a file was considered. It would not free the next frame, which
+the feed has already requested, and it would take space from a full disk's reserve.
+
+A store that is stopped for 8 s under puts of 900 KB, with eight workers, raised its two peers' peaks by 27 and 20 MiB over a run without the stop. That is within the stated 64 MiB, although the
+limit applies to each of a peer's links.
 
 `DeletePrefix` and the operator's streams still run inside their responses, so they pause with their readers. `paused_progress_streams.py` shows that three of them delay
 no other call meanwhile, and finish afterwards.

@@ -11,9 +11,9 @@
 | A consumer's start and its acknowledgements have no audit line | Fixed. The line omits the shard and the position, so a client adds one of each kind in 10 s | `administrative_and_denied_calls_…` |
 | Two deletions whose prefixes share 256 bytes give one audit line | Fixed: a key or an action that is cut gets 128 bits of its SHA-256 digest | The same, and `actions_that_differ_only_in_their_omitted_parts_get_two_lines` |
 | A denial hides a later success with the same text | [Fixed](denials-suppress-audit-lines.md) | `denials_hide_no_allowed_call` |
-| A connection outlasts an intermediate authority | [Fixed](expired-authority-stays-trusted.md) | Only for a root authority |
+| A connection outlasts an intermediate authority | [Fixed](expired-authority-stays-trusted.md) | `verification_holds_only_until_the_expiry_of_an_intermediate_authority` |
 | A node ignores a list with its own certificate, or accepts an older list | [Fixed](second-revocation-list-is-ignored.md) | `list_that_names_the_own_certificate_applies`, `every_list_of_an_authority_applies_…` |
-| `GetFeedStatus` takes reserved subscriptions, and memory for each region | Fixed: all such calls share [one owner](one-consumer-locks-out-named-feeds.md), and one account for their regions | Only of the owners' shares |
+| `GetFeedStatus` takes reserved subscriptions, and memory for each region | Fixed: all such calls share [one owner](one-consumer-locks-out-named-feeds.md), and one account for their regions | `limits/hung_consumer_blocks_no_successor`, for the memory |
 | A self-made scan token replays the changes of all keys | [Fixed](oversized-checkpoint-hangs-store.md): only its position is used | None |
 | A multi-key get's response exceeds 64 MiB through absent keys | Fixed: it gets `too_large`. Counting absent keys toward the 32 MiB would refuse 10,000 of the longest, which work | `limits/every_call_at_its_limits` |
 | `status` and the members' metrics name feeds to clients with prefixes | Fixed: they see only their own feeds and the holds. `disk_full` still names the one feed that holds the history, which the manual now says | `client_with_prefixes_learns_only_the_names_of_its_own_feeds` |

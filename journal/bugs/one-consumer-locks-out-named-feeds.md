@@ -36,5 +36,6 @@ The owners travel in `removed`, which means nothing in a first poll, and which r
 
 ## Tests
 
-`limits/resumed_session_replaces_call`, `one_named_feed_leaves_half_of_the_reserved_subscriptions_to_the_others` and
+`limits/resumed_session_replaces_call`, `polls_with_the_right_to_one_feed_leave_subscriptions_to_another`,
+`one_named_feed_leaves_half_of_the_reserved_subscriptions_to_the_others` and
 `poll_uses_only_the_shares_of_the_feeds_of_its_caller`.

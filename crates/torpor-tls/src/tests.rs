@@ -2,9 +2,9 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use rcgen::{BasicConstraints, CertificateParams, IsCa, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use rustls::pki_types::CertificateDer;
 
 use crate::credentials::parse_certificates;
@@ -112,4 +112,27 @@ fn list_that_names_the_own_certificate_applies() {
         std::thread::sleep(Duration::from_millis(10));
     }
     credentials.get_configuration().verify_chain(&[other]).unwrap_err();
+}
+
+#[test]
+fn verification_holds_only_until_the_expiry_of_an_intermediate_authority() {
+    let root = tempfile::tempdir().unwrap();
+    let authority = TestAuthority::create(root.path().join("ca"));
+    authority.issue_certificate("own");
+    let read_file = |name| fs::read_to_string(authority.directory.join(name)).unwrap();
+    let root_key = KeyPair::from_pem(&read_file("ca.key")).unwrap();
+    let root_issuer = Issuer::from_ca_cert_pem(&read_file(CA_FILE), root_key).unwrap();
+    let ([key, leaf_key], mut parameters) =
+        ([(); 2].map(|()| KeyPair::generate().unwrap()), CertificateParams::default());
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    parameters.distinguished_name.push(DnType::CommonName, "intermediate");
+    parameters.not_after = (SystemTime::now() + Duration::from_secs(600)).into();
+    let expected = parameters.not_after.unix_timestamp() as u64;
+    let intermediate = parameters.signed_by(&key, &root_issuer).unwrap();
+    let leaf =
+        CertificateParams::default().signed_by(&leaf_key, &Issuer::new(parameters, key)).unwrap();
+    let configuration =
+        Credentials::load(authority.directory.join("own")).unwrap().get_configuration();
+    let expiry = configuration.verify_chain(&[leaf.into(), intermediate.into()]).unwrap();
+    assert_eq!(expiry.as_secs(), expected);
 }

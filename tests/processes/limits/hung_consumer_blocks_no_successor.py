@@ -1,4 +1,7 @@
-"""A shard's new consumer starts at a store whose capacity the feed's unread calls hold, and ends the old call."""
+"""A shard's new consumer starts at a store whose capacity the feed's unread calls hold, and ends the old call.
+
+`GetFeedStatus` needs the memory of the regions too, and replaces nothing.
+"""
 
 import grpc
 from support import Cluster, finish, get_error_code
@@ -19,15 +22,15 @@ def start_call(shard_index, **fields):
         return get_error_code(error)
 
 
-def read_error_code(call):
+def find_error_code(function, argument):
     try:
-        list(call)
+        function(argument)
     except grpc.RpcError as error:
         return get_error_code(error)
 
 
 with Cluster(regions=20_000, memory="128MB") as cluster:
-    stub, actual = cluster.create_stub(), {}
+    stub, actual, status_codes = cluster.create_stub(), {}, {}
     for limit, flags, fields in [
         ("old values", ["--prefix", "invoice/"], {"old_values": True}),
         ("regions", [], {}),
@@ -37,9 +40,13 @@ with Cluster(regions=20_000, memory="128MB") as cluster:
         calls = []
         assert any(start_call(index, **fields) == "overloaded" for index in range(SHARD_COUNT))
         outcome = start_call(0, **fields)
-        actual[limit] = (outcome, outcome == "started" and read_error_code(calls[0]))
+        actual[limit] = (outcome, outcome == "started" and find_error_code(list, calls[0]))
+        status_codes[limit] = find_error_code(
+            stub.GetFeedStatus, pb.GetFeedStatusRequest(name="billing")
+        )
         for call in calls:
             call.cancel()
         cluster.run_command("feed", "drop", "billing").check_returncode()
 expected = dict.fromkeys(actual, ("started", "fenced"))
+expected["status"], actual["status"] = {"old values": None, "regions": "overloaded"}, status_codes
 finish(actual != expected, expected, actual)

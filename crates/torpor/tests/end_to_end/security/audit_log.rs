@@ -28,6 +28,7 @@ async fn administrative_and_denied_calls_are_logged_with_their_caller_and_no_val
     let secure = SecureCluster::start().await;
     let limited = secure.issue_client("limited", LIMITED_ROLE).await;
     secure.issue_client("other-keys", "--role read-only --prefix b/ --feed billing").await;
+    secure.issue_client("reader", "--role read-only").await;
     secure.run_as("limited", "put b/ordinary private-value").await.assert_success();
     for (name, line, result, action) in [
         ("admin", "feed create billing --prefix a/", "allowed", r#"create feed \"billing\""#),
@@ -37,6 +38,7 @@ async fn administrative_and_denied_calls_are_logged_with_their_caller_and_no_val
         ("admin", "backup backup", "allowed", r#"action="backup""#),
         ("admin", "settings --merging off", "allowed", "Merging(false)"),
         ("limited", "node remove 4 --yes", "denied", "Remove(NodeId(4))"),
+        ("reader", "verify", "denied", "verify replicas"),
         ("limited", "put a/x private-value", "denied", "a/x"),
         ("limited", "delete --prefix a/ --yes", "denied", "delete prefix a/"),
         ("limited", "export --prefix a/", "denied", "export keys [a/, a0)"),

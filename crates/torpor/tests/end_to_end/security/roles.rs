@@ -25,14 +25,23 @@ use crate::named_feeds::get_checkpoint;
 
 /// Sends `request` without the Rust client, whose routing would be refused first.
 async fn send_request(channel: &Channel, request: &Request) -> Reply {
+    send_requests(channel, std::slice::from_ref(request)).await.remove(0)
+}
+
+/// Sends one batch, and returns the replies in the order of their arrival.
+async fn send_requests(channel: &Channel, requests: &[Request]) -> Vec<Reply> {
     let mut payload = Vec::new();
-    direct::append_entry(&mut payload, 1, request);
+    (1..).zip(requests).for_each(|(id, request)| direct::append_entry(&mut payload, id, request));
     let envelopes = stream::iter([Envelope::new(payload)]).chain(stream::pending());
     let mut call = tonic::Request::new(envelopes);
     Handshake::default().write(call.metadata_mut());
     let mut replies = DirectClient::new(channel.clone()).exchange(call).await.unwrap().into_inner();
-    let envelope = limit_time(replies.message()).await.unwrap().unwrap();
-    direct::decode_batch::<Reply>(&envelope.payload).next().unwrap().unwrap().1
+    let mut results = Vec::new();
+    while results.len() < requests.len() {
+        let envelope = limit_time(replies.message()).await.unwrap().unwrap();
+        results.extend(direct::decode_batch::<Reply>(&envelope.payload).map(|it| it.unwrap().1));
+    }
+    results
 }
 
 fn build_put(key: &'static str) -> Mutation {
@@ -282,4 +291,32 @@ async fn named_feeds_and_prefix_deletion_need_their_roles() {
     }
     // No refused request has fenced the consumer.
     run_as(&consumer, &acknowledge).await.assert_success();
+}
+
+#[tokio::test]
+async fn polls_with_the_right_to_one_feed_leave_subscriptions_to_another() {
+    let secure = SecureCluster::start().await;
+    let build_reserved_poll = |id| {
+        let Request::PollFeed(poll) = build_poll(vec![KeyRange::default()]) else { unreachable!() };
+        let poll = FeedPoll { subscription: SubscriptionId(id), is_reserved: true, ..*poll };
+        Request::PollFeed(poll.into())
+    };
+    let mut channels = Vec::new();
+    for name in ["audit", "billing"] {
+        let credentials =
+            secure.issue_client(name, &format!("--role read-only --feed {name}")).await;
+        channels.push(secure.open_channel(&credentials).await);
+    }
+    // A store frees the subscriptions that have not been polled for a second, so a slow one refuses none.
+    let first_id = std::cell::Cell::new(1);
+    crate::harness::wait_until("a poll is refused for the share of its feed", async || {
+        let ids = first_id.replace(first_id.get() + 1100)..first_id.get();
+        let replies =
+            send_requests(&channels[0], &Vec::from_iter(ids.map(build_reserved_poll))).await;
+        replies
+            .iter()
+            .any(|it| matches!(it, Err(Error::Overloaded(cause)) if cause.contains("of this feed")))
+    })
+    .await;
+    send_request(&channels[1], &build_reserved_poll(0)).await.unwrap();
 }
