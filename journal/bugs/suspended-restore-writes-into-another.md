@@ -10,6 +10,9 @@
 its run's marker. Every later one requires a row that the run has written, if possible in its own region. A restore starts only in an empty cluster, so by
 induction no earlier run can commit after that check. If the condition fails, because the run itself has changed the row, the marker decides again.
 
+The restore of a prefix had the same bug: 3,105 of 4,000 rows followed the second restore. It has no marker, so its first transaction has the whole prefix as its
+read set. After a failed condition it takes any row that precedes its last commit. If none is left, it fails, unless all its rows could expire.
+
 **Options.**
 
 - A condition on the marker in every batch would make each a transaction across regions, with thousands of shared locks on one key. Each saved progress
@@ -18,6 +21,6 @@ induction no earlier run can commit after that check. If the condition fails, be
 - A deadline for each batch would need a new field in every transaction, and a wait in each restore.
 
 **Cost.** The first transaction of a run commits alone, and the first ones in each region cross regions. Before the upgrade is finalized, the command loads every
-chunk itself, since a store of 0.3.0 has no fence.
+chunk itself, since a store of 0.3.0 has no fence. A prefix restore fails if a consumer deletes every row that it has written so far.
 
-**Test.** `bulk/suspended_restore_writes_into_another`.
+**Tests.** `bulk/suspended_restore_writes_into_another` and `bulk/suspended_prefix_restore_writes_into_another`.

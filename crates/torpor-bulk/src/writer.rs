@@ -200,7 +200,7 @@ impl Writer {
 pub(crate) enum Run {
     Import(Arc<ImportRun>),
     Restore(Arc<RestoreRun>),
-    Fixed(FixedRun, Option<Arc<RunFence>>),
+    Fixed(FixedRun, Arc<RunFence>),
 }
 
 /// Commits the batches of all writers of one operation.
@@ -230,7 +230,7 @@ impl Committer {
             Run::Import(run) => run.commit_batch(mutations).await,
             Run::Restore(run) => run.commit_batch(mutations, partition_hashes).await,
             Run::Fixed(run, fence) => {
-                run.commit_batch(&self.client, fence.as_deref(), mutations, partition_hashes).await
+                run.commit_batch(&self.client, fence, mutations, partition_hashes).await
             }
         }
     }

@@ -86,7 +86,7 @@ impl BackupAgent {
     fn get_fence(&self, id_prefix: TxnIdPrefix) -> Arc<RunFence> {
         let mut fence = self.fence.lock();
         fence.take_if(|fence| fence.id_prefix != id_prefix);
-        fence.get_or_insert_with(|| Arc::new(RunFence::new(id_prefix))).clone()
+        fence.get_or_insert_with(|| Arc::new(RunFence::for_cluster(id_prefix))).clone()
     }
 
     fn get_runtime(&self) -> &Runtime {

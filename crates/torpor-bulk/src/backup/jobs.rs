@@ -103,7 +103,7 @@ impl Job {
             }
             Self::VerifyChunk(chunk) => chunk.verify_file(&storage).await?,
             Self::LoadChunk { chunk, run } => {
-                let run = Run::Fixed(run, Some(get_fence(run.id_prefix)));
+                let run = Run::Fixed(run, get_fence(run.id_prefix));
                 let committer = Committer::with_pacer(client, run, pacer);
                 load_chunk(client, &storage, &chunk, &committer, &progress).await?;
             }

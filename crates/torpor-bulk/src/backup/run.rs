@@ -70,12 +70,11 @@ impl FixedRun {
     }
 
     /// `mutations` is ascending by key, and not empty. A transaction has one partition hash, so each
-    /// distinct one takes its own. Gives `Conflict` after any write to their keys. The restore of a prefix
-    /// has no `fence`.
+    /// distinct one takes its own. Gives `Conflict` after any write to their keys.
     pub async fn commit_batch(
         self,
         client: &Client,
-        fence: Option<&RunFence>,
+        fence: &RunFence,
         mutations: Vec<Mutation>,
         partition_hashes: &[Option<u32>],
     ) -> Result<usize, Error> {
@@ -100,7 +99,7 @@ impl FixedRun {
     async fn commit_group(
         self,
         client: &Client,
-        fence: Option<&RunFence>,
+        fence: &RunFence,
         mutations: Vec<Mutation>,
         partition_hash: Option<u32>,
         is_whole_batch: bool,
@@ -114,10 +113,7 @@ impl FixedRun {
         let request = CommitRequest { read_set, ..build_request(self.id_prefix, mutations) };
         let mut txn = client.get_router().prepare_dated_txn(request, client.get_timeout()).await?;
         txn.header.partition_hash = partition_hash.unwrap_or(txn.header.partition_hash);
-        match fence {
-            Some(fence) => fence.commit_txn(client, &mut txn).await,
-            None => commit_prepared_txn(client, &mut txn).await,
-        }
+        fence.commit_txn(client, &mut txn).await
     }
 }
 
@@ -161,7 +157,7 @@ impl RestoreRun {
         Self {
             client: client.clone(),
             id_prefix,
-            fence: RunFence::new(id_prefix),
+            fence: RunFence::for_cluster(id_prefix),
             timestamps: Timestamps {
                 owned_ts: checked_ts,
                 confirmation_time: Instant::now(),
@@ -184,7 +180,7 @@ impl RestoreRun {
             self.check_recent_ownership().await?;
             match self
                 .fix_read_ts()
-                .commit_batch(&self.client, Some(&self.fence), mutations.clone(), partition_hashes)
+                .commit_batch(&self.client, &self.fence, mutations.clone(), partition_hashes)
                 .await
             {
                 // The batch is repeated only if it has conflicted with this same restore.

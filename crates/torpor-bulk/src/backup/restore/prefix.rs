@@ -4,11 +4,13 @@
 //! Each window of rows first reads its range, and commits the absent rows with that read as its read set.
 //! So it overwrites nothing, and an interrupted restore needs no stored progress. The history since the prefix
 //! was empty, which the restore holds, tells an unwritten row from one that has been deleted since.
-//! A restore whose rows have all been deleted is abandoned, and no later run resumes it.
+//! A restore whose rows have all been deleted is abandoned: its run commits nothing more, and no later one
+//! resumes it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -25,6 +27,7 @@ use super::change_sorter::ChangeSorter;
 use super::plan::RestorePlan;
 use super::{PrefixOptions, RestoreSummary, UNRELEASED_HOLD, is_conflict};
 use crate::backup::chunk::compute_sha256;
+use crate::backup::fence::RunFence;
 use crate::backup::records::decode_snapshot_rows;
 use crate::backup::run::{FixedRun, RESTORE_ORIGIN};
 use crate::backup::store_pool::StorePool;
@@ -70,10 +73,11 @@ pub(super) async fn restore_prefix(
     let pool = StorePool::connect(client, &plan.storage).await?;
     let summary = plan.verify_files(&source_range, pool.as_ref(), progress).await?;
     let changes = sort_changes(plan, &source_range, progress).await?.into_sorted()?;
+    let resumed_ts = client.get_timestamp().await?;
     if let Some(key) = &first_key
         && let Some(emptied_ts) = find_emptied_ts(client, &target_range, empty_ts).await?
     {
-        return Err(create_occupied_error(key).context(format!(
+        return Err(anyhow::Error::new(create_occupied_error(key)).context(format!(
             "the interrupted restore cannot resume, since all its rows were deleted by {emptied_ts}"
         )));
     }
@@ -82,7 +86,7 @@ pub(super) async fn restore_prefix(
     if first_key.is_none() && matches!(renewal, Err(Error::TooOld(_))) {
         empty_ts = client.get_timestamp().await?;
         if let Some(key) = find_first_key(client, &target_range, ScanOptions::default()).await? {
-            return Err(create_occupied_error(&key));
+            return Err(create_occupied_error(&key).into());
         }
         renewal = hold.renew_lease(empty_ts).await;
     }
@@ -92,6 +96,7 @@ pub(super) async fn restore_prefix(
         prefixes,
         progress,
         pacer: Default::default(),
+        fence: RunFence::for_prefix(target_range.clone(), first_key.map(|_| resumed_ts)).into(),
         range: target_range,
         rows: Vec::new(),
         window_bytes: 0,
@@ -161,8 +166,8 @@ async fn find_emptied_ts(
     }
 }
 
-fn create_occupied_error(key: &Key) -> anyhow::Error {
-    invalid_argument(format!(
+pub fn create_occupied_error(key: &Key) -> Error {
+    Error::InvalidArgument(format!(
         "the prefix is not empty: it has the key \"{}\", and a restore overwrites nothing; delete the prefix, \
          or give another one in --into-prefix",
         key.escape_ascii()
@@ -197,7 +202,8 @@ struct PrefixWriter<'a> {
     client: &'a Client,
     prefixes: &'a PrefixOptions,
     progress: &'a Progress,
-    pacer: std::sync::Arc<ReplicaPacer>,
+    pacer: Arc<ReplicaPacer>,
+    fence: Arc<RunFence>,
     /// When the prefix was empty. `None` if the history is not held.
     empty_ts: Option<Timestamp>,
     /// The target keys that no started window covers.
@@ -278,13 +284,14 @@ impl PrefixWriter<'_> {
         let (client, pacer, progress) =
             (self.client.clone(), self.pacer.clone(), self.progress.clone());
         let (rows, mut empty_ts) = (std::mem::take(&mut self.rows), self.empty_ts);
+        let fence = self.fence.clone();
         self.window_bytes = 0;
         self.tasks.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
             split_before(&client, &rows).await;
             let mut attempt_count = 0;
             loop {
                 let run = FixedRun {
-                    id_prefix: rand::random(),
+                    id_prefix: fence.id_prefix,
                     expiry_pause_ts: Timestamp::ZERO,
                     read_ts: client.get_timestamp().await?,
                 };
@@ -296,7 +303,7 @@ impl PrefixWriter<'_> {
                 let (row_count, byte_count) = count_rows_and_bytes(&unwritten_rows);
                 let deleted_counts = (absent_count - row_count, absent_bytes - byte_count);
                 let committer =
-                    Committer::with_pacer(&client, Run::Fixed(run, None), pacer.clone());
+                    Committer::with_pacer(&client, Run::Fixed(run, fence.clone()), pacer.clone());
                 attempt_count += 1;
                 match Writer::write_all(&committer, unwritten_rows, &progress).await {
                     Err(error) if is_conflict(&error) && attempt_count < MAX_WINDOW_ATTEMPTS => {}
@@ -342,7 +349,7 @@ async fn list_absent_rows(
                 EitherOrBoth::Both(row, stored)
                     if row.mutation.value() == Some(&stored.row.value) => {}
                 EitherOrBoth::Both(_, stored) | EitherOrBoth::Right(stored) => {
-                    return Err(create_occupied_error(&stored.row.key));
+                    return Err(create_occupied_error(&stored.row.key).into());
                 }
             }
         }
