@@ -633,3 +633,20 @@ fn new_feed_does_not_wait_for_a_store_that_its_router_suspects() {
         assert!(duration < SECOND / 4, "the first event took {duration:?}");
     });
 }
+
+#[test]
+fn feed_that_starts_in_the_past_holds_its_start_before_its_first_event() {
+    run_test(0, REGION_COUNT, async move |cluster| {
+        let router = cluster.create_router("a");
+        let start_ts = router.get_timestamp(TIMEOUT).await.unwrap();
+        for (delay, expected_count) in [(Duration::ZERO, 0), (5 * SECOND, 1)] {
+            cluster.sleep(delay).await;
+            let options = FeedOptions { start: FeedStart::After(start_ts), ..Default::default() };
+            router.subscribe(options, TIMEOUT).await.unwrap();
+            let hold_count = cluster.take_call_count(|_, request| {
+                matches!(request, Request::Placement(it) if matches!(**it, PlacementRequest::RaiseBound(ts) if ts == start_ts))
+            });
+            assert_eq!(hold_count, expected_count);
+        }
+    });
+}

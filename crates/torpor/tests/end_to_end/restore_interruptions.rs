@@ -183,3 +183,31 @@ async fn suspended_run_adds_no_row_to_the_restore_of_another_backup() {
     first_run.await.unwrap_err();
     assert_eq!(list_keys(&client, "").await, [""; 0]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_fails_if_it_cannot_release_its_hold() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let directory = source.directory.path().join("backup");
+    source.put("a", "1").await;
+    source.run_json(&format!("backup {}", directory.display())).await;
+    let (client, progress) = (target.connect().await, Progress::default());
+    let run_client = client.with_timeout(Duration::from_secs(15));
+    let mut run =
+        pin!(restore_backup(&run_client, &directory, RestoreOptions::default(), &progress));
+    let keys = [b"a", RESTORE_MARKER_KEY].map(Into::into);
+    // The release takes several polls after the deletion of the marker.
+    limit_time(async {
+        loop {
+            assert!(futures::poll!(run.as_mut()).is_pending(), "the run ended too early");
+            let rows = client.get_many(&keys, Default::default()).await.unwrap().results;
+            if rows[0].row.is_some() && rows[1].row.is_none() {
+                break;
+            }
+        }
+    })
+    .await;
+    // The answer to that commit arrives meanwhile.
+    client.get_timestamp().await.unwrap();
+    target.local.kill_all_nodes();
+    limit_time(run).await.unwrap_err();
+}
