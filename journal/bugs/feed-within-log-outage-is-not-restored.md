@@ -1,13 +1,24 @@
-# A feed that exists only while a change log is behind is not restored
+# A feed that exists only while a change log is behind was not restored
 
 **Found by** a model's independent test of the merge of late catalogs. The bucket was down, a feed was created, a key was put, and the feed was dropped.
 A restore to the put's timestamp had no feed, and printed no warning. A setting that is changed and changed back has the same effect.
 
 **Cause.** A segment's catalog is read at its upload. The restore warned only if the catalogs before and after the outage differed, and equal catalogs prove nothing about the time in between.
 
-**Fixed:** the restore warns whenever the catalog was read more than 5 s after its timestamp, and says what it cannot know.
+**First attempt.** The restore warned whenever the catalog was read more than 5 s after its timestamp. The feed was still missing.
 
-**Open:** the feed is still missing. The placement service keeps no history of feeds and settings, and adding one changes its stored state.
-A writer could buffer catalogs during the outage, but would lose them at each takeover, and an outage causes takeovers. Neither was built.
+**Fix.** From version 6 on, the placement service records the previous state at each drop, seek and change of the settings (`catalog_history.rs`). It keeps
+a record for as long as the stores keep the changes of its time, which a log's feed or a backup's hold extends. Each segment and each increment
+stores the records of its own interval, and a restore undoes those after its timestamp. So it is also exact within an increment, where it used to take
+the state at the end: a restore to the minute before a mistaken `feed drop` lacked that feed.
 
-`tests/processes/change_log/restore_lacks_feed_within_outage.py` is expected to fail at the feed. It fails unexpectedly without the warning.
+**Options.** A writer could buffer catalogs during the outage, but would lose them at each takeover, and an outage causes takeovers. A record of each
+acknowledgement would grow with the consumers' rate, and a restore needs none: a consumer has processed whatever it acknowledged later.
+
+**What remains.** Version 5 has no record, and the record has at most 4 MiB, so that it fits in one message. A catalog says from when it is complete. Below that, a
+restore merges two catalogs and warns, as before.
+
+**Cost.** One log entry, one image chunk and one request are new in version 6. Each segment of a log's first shard takes two more requests to the placement service.
+
+**Tests.** `change_log/restore_lacks_feed_within_outage`, `timestamp_within_an_increment_has_the_feeds_and_the_settings_of_its_time`, and
+`feeds/tests/catalog_history.rs`.

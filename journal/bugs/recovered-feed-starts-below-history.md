@@ -6,7 +6,7 @@
 
 **Cause.** The survivor's stored position was below what the stores had collected.
 
-**Fix.** The recovery raises it to the collection point of the feed's keys. The stores collect only what a feed has released, so that skips nothing,
-unless the shard had failed at its `max_hold`. A shard whose stale position is beyond that limit therefore stays, and fails.
+**Fix.** The recovery takes each shard's position from the excerpt that the stores save. The first fix raised the position to the collection point instead, and
+[skipped changes](recovery-moves-feed-forward.md).
 
-**Test.** `recovery_raises_a_stale_position_unless_its_shard_may_have_failed`.
+**Test.** `stale_feed_moves_only_to_what_the_excerpt_shows_and_a_change_log_is_kept`.

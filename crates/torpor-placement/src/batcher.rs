@@ -81,7 +81,11 @@ impl BatchRequest {
             Self::CheckHistory(_) => 9,
             Self::Feed(FeedRequest::Report { .. }) => 10,
             Self::Feed(FeedRequest::Update { update: FeedUpdate::Acknowledge { .. }, .. }) => 11,
-            Self::Feed(FeedRequest::List | FeedRequest::Update { .. }) => 4,
+            Self::Feed(
+                FeedRequest::List
+                | FeedRequest::ListCatalogChanges { .. }
+                | FeedRequest::Update { .. },
+            ) => 4,
             Self::Feed(_) => 12,
         }
     }

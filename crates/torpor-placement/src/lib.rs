@@ -4,6 +4,7 @@
 //! of its log. `journal/internals/placement.md` describes the protocols and why they are safe.
 
 mod batcher;
+mod catalog_history;
 mod clock;
 mod config;
 mod counters;

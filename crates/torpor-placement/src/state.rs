@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use torpor_proto::catalog_change::{CatalogChanges, CatalogEntry, is_user_feed};
 use torpor_proto::disaster::Gap;
 use torpor_proto::elapsed_time::{ElapsedTime, Tick};
 use torpor_proto::named_feed::{FeedUpdate, NamedFeed};
+use torpor_proto::operator::ClusterSettings;
 use torpor_proto::placement::GcSafePoint;
 use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::stamp::Observation;
@@ -18,6 +20,7 @@ use torpor_proto::version::{ClusterVersion, Version};
 use torpor_proto::{Timestamp, codec};
 use torpor_witness::StampRegistry;
 
+use crate::catalog_history::CatalogHistory;
 use crate::decisions::{DecisionPage, DecisionRecord, DecisionTable};
 use crate::digest_holds::DigestHolds;
 use crate::directory::{
@@ -81,6 +84,11 @@ pub(crate) enum Command {
     },
     /// The digest of a running feed begins at this timestamp.
     HoldDigest(Timestamp),
+    /// From version 6 on. Is `SetSettings` for a change that the [`CatalogHistory`] records.
+    ChangeSettings {
+        settings: ClusterSettings,
+        received_ts: Timestamp,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -106,6 +114,7 @@ impl Command {
             | Self::UpdateFeed { .. }
             | Self::AcknowledgeFeed { .. }
             | Self::HoldDigest(_)
+            | Self::ChangeSettings { .. }
             | Self::CollectSpans(_)
             | Self::CollectHistory(_)
             | Self::Tick(_)
@@ -147,6 +156,8 @@ pub(crate) enum Chunk {
     FeedTotals(String, ChangeTotals),
     DigestHolds(DigestHolds),
     Version(ClusterVersion),
+    /// From version 6 on.
+    CatalogChanges(CatalogChanges),
 }
 
 pub(crate) struct State {
@@ -164,6 +175,7 @@ pub(crate) struct State {
     /// `None` until the first tick, so that the entries of earlier formats keep their effect.
     pub elapsed_time: Option<Arc<ElapsedTime>>,
     pub digest_holds: DigestHolds,
+    pub catalog_history: CatalogHistory,
 }
 
 impl Default for State {
@@ -180,6 +192,7 @@ impl Default for State {
             timelines: Timelines::default(),
             elapsed_time: None,
             digest_holds: DigestHolds::default(),
+            catalog_history: CatalogHistory::default(),
         }
     }
 }
@@ -208,18 +221,23 @@ impl State {
                 self.apply_command(Command::StartStrictTimeline(timeline));
             }
             Command::AcknowledgeFeed { name, update, received_ts, total_hash } => {
-                self.feeds.apply_ordered_update(
-                    name.clone(),
-                    &update,
-                    received_ts,
-                    &self.get_history(),
-                );
+                self.update_feed(&name, &update, received_ts);
                 self.feeds.record_total(name, &update, total_hash);
             }
             Command::HoldDigest(held_ts) => {
                 self.digest_holds.add_hold(held_ts, self.timestamp_bound)
             }
-            Command::Directory(command) => self.directory.apply_command(command),
+            Command::Directory(command) => {
+                let had_catalog_history = self.has_catalog_history();
+                self.directory.apply_command(command);
+                if self.has_catalog_history() && !had_catalog_history {
+                    self.catalog_history.raise_complete_ts(self.timestamp_bound);
+                }
+            }
+            Command::ChangeSettings { settings, received_ts } => {
+                let previous = std::mem::replace(&mut self.directory.settings, settings);
+                self.catalog_history.record_change(received_ts, CatalogEntry::Settings(previous));
+            }
             Command::CollectSpans(point) => self.replay_collection(point, MAX_COLLECTION_STEP),
             Command::CollectHistory(point) => self.replay_collection(point, Duration::ZERO),
             Command::Collect(current_ts) => {
@@ -229,11 +247,28 @@ impl State {
                 Arc::make_mut(self.elapsed_time.get_or_insert_default()).apply_tick(tick)
             }
             Command::UpdateFeedInOrder { name, update, received_ts } => {
-                self.feeds.apply_ordered_update(name, &update, received_ts, &self.get_history());
+                self.update_feed(&name, &update, received_ts);
             }
             Command::UpdateFeed { name, update } => {
                 self.feeds.apply_update(name, &update, &self.get_history());
             }
+        }
+    }
+
+    fn has_catalog_history(&self) -> bool {
+        self.directory.version.active >= Version::V6
+    }
+
+    fn update_feed(&mut self, name: &str, update: &FeedUpdate, received_ts: Timestamp) {
+        let is_recorded = self.has_catalog_history()
+            && matches!(update, FeedUpdate::Drop { .. } | FeedUpdate::Seek { .. });
+        let previous = is_recorded.then(|| self.feeds.get_feed(name).ok().cloned()).flatten();
+        self.feeds.apply_ordered_update(name.into(), update, received_ts, &self.get_history());
+        if let Some(previous) = previous
+            && is_user_feed(&previous)
+            && self.feeds.get_feed(name).ok() != Some(&previous)
+        {
+            self.catalog_history.record_change(received_ts, CatalogEntry::Feed(previous));
         }
     }
 
@@ -272,6 +307,7 @@ impl State {
         let held_point =
             self.feeds.limit_collection(point, &History { current_ts, ..self.get_history() });
         self.store_gc_safe_point = self.store_gc_safe_point.merge(held_point);
+        self.catalog_history.drop_changes_below(self.store_gc_safe_point.history_ts);
         self.range_safe_points
             .apply_collection(self.feeds.limit_range_safe_points(point.history_ts));
     }
@@ -326,6 +362,15 @@ impl State {
         chunks.extend(feeds.map(|(feed, usage)| Chunk::Feed(feed, usage)));
         chunks
             .extend(self.feeds.list_totals().map(|(name, totals)| Chunk::FeedTotals(name, totals)));
+        if self.has_catalog_history() {
+            let CatalogChanges { complete_ts, changes } =
+                self.catalog_history.list_changes(Timestamp::ZERO);
+            let mut groups =
+                group_pages(changes.into_iter(), chunk_bytes, codec::count_encoded_bytes);
+            groups.resize(groups.len().max(1), Vec::new());
+            let parts = groups.into_iter().map(|changes| CatalogChanges { complete_ts, changes });
+            chunks.extend(parts.map(Chunk::CatalogChanges));
+        }
         Image(chunks)
     }
 
@@ -353,6 +398,7 @@ impl State {
             Chunk::FeedTotals(name, totals) => self.feeds.load_totals(name, totals),
             Chunk::DigestHolds(holds) => self.digest_holds = holds,
             Chunk::Version(version) => self.directory.version = version,
+            Chunk::CatalogChanges(part) => self.catalog_history.load_changes(part),
             Chunk::Feeds(feeds) => self.feeds = feeds,
             Chunk::Feed(feed, usage) => self.feeds.load_feed(feed, usage),
             Chunk::Stamps(stamps) => self.stamps.record_observations(stamps),

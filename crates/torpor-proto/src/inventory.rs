@@ -2,13 +2,14 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::disaster::Gap;
 use crate::elapsed_time::ElapsedTime;
-use crate::named_feed::ShardState;
+use crate::named_feed::{FeedDefinition, ShardState};
 use crate::placement::GcSafePoint;
 use crate::raft::LogPosition;
 use crate::range_safe_points::RangeSafePoints;
@@ -74,13 +75,15 @@ impl PlacementExcerpt {
     }
 }
 
-/// One named feed, with the shards that a seek has moved. `shards` can be empty.
+/// One named feed, with the positions of its shards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedSeeks {
     pub name: String,
     pub created_ts: Timestamp,
     /// Each with its index. An unfinished initial scan is at its start, which bounds the size.
     pub shards: Vec<(u32, ShardState)>,
+    /// Set for the feed of a change log, which no consumer would miss and create again.
+    pub log_definition: Option<Arc<FeedDefinition>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

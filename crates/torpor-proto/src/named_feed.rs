@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::catalog_change::CatalogChanges;
 use crate::feed::{Shard, ShardBy};
 pub use crate::feed_purpose::{
     FeedPurpose, RESTORE_HOLD_OWNER, RESTORE_MARKER_KEY, RESTORE_ORIGIN, RestoredFeed,
@@ -204,6 +205,8 @@ pub enum FeedRequest {
     GetShard { name: String, shard_index: u32, readable_ranges: Option<Vec<KeyRange>> },
     /// From version 6 on. Gives `Feed` to a caller that may consume it.
     Describe { name: String, readable_ranges: Option<Vec<KeyRange>> },
+    /// From version 6 on. Gives `CatalogChanges`, with those that were received at or above `from_ts`.
+    ListCatalogChanges { from_ts: Timestamp },
 }
 
 /// Describes the checkpoint whose position an update stores. The default stands for none.
@@ -309,13 +312,14 @@ pub enum FeedResponse {
     Unproven,
     /// Holds the total of the latest checkpoint that the shard has stored.
     Shard((Arc<FeedDefinition>, Option<ChangeTotal>)),
+    CatalogChanges(CatalogChanges),
 }
 
 impl FeedRequest {
     /// Checks what does not depend on the stored feeds, and so bounds the request's size.
     pub fn validate(&self) -> Result<(), Error> {
         let (name, update) = match self {
-            Self::List => return Ok(()),
+            Self::List | Self::ListCatalogChanges { .. } => return Ok(()),
             Self::GetStatus { name }
             | Self::Report { name, .. }
             | Self::GetShard { name, .. }

@@ -4,13 +4,11 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use torpor_client::{
     Client, ClusterSettings, Error, FeedDefinition, HistoryPosition, NamedFeed, Setting,
-    TimelineId, Timestamp,
+    TimelineId, Timestamp, Version,
 };
-use torpor_proto::named_feed::{
-    ConsumerProgress, FeedPosition, FeedPurpose, FeedRequest, FeedResponse, is_hold_name,
-};
+use torpor_proto::catalog_change::{CatalogChanges, CatalogEntry, is_user_feed};
+use torpor_proto::named_feed::{ConsumerProgress, FeedPosition, FeedRequest, FeedResponse};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
-use torpor_proto::recovery_hold::is_recovery_hold;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Catalog {
@@ -25,6 +23,12 @@ pub(super) struct Catalog {
     /// When it was read. Zero in a catalog of release 0.3.0.
     #[serde(default)]
     pub read_ts: Timestamp,
+    /// What its layer or segment has changed, the oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<SavedChange>,
+    /// [`Self::rewind_to`] is exact from this timestamp on. `None` before version 6, and without the backup role.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub complete_ts: Option<Timestamp>,
     /// It was read long after the restored timestamp. What began and ended in between has left no trace.
     #[serde(skip)]
     pub is_uncertain: bool,
@@ -37,6 +41,31 @@ pub(super) struct SavedFeed {
     pub definition: FeedDefinition,
     /// What each shard has acknowledged.
     pub positions: Vec<FeedPosition>,
+}
+
+/// See [`CatalogChange`](torpor_proto::catalog_change::CatalogChange).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct SavedChange {
+    pub received_ts: Timestamp,
+    previous: SavedEntry,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum SavedEntry {
+    Feed(SavedFeed),
+    Settings(Vec<Setting>),
+}
+
+impl From<NamedFeed> for SavedFeed {
+    fn from(feed: NamedFeed) -> Self {
+        Self {
+            name: feed.name,
+            created_ts: feed.created_ts,
+            definition: FeedDefinition { purpose: None, ..FeedDefinition::clone(&feed.definition) },
+            positions: feed.shards.into_iter().map(|shard| shard.acknowledged).collect(),
+        }
+    }
 }
 
 impl SavedFeed {
@@ -68,36 +97,66 @@ impl Catalog {
             if feed.shards.iter().any(|shard| shard.acknowledged.scan_key.is_some()) {
                 feed = read_feed_state(client, &feed.name).await?.0;
             }
-            catalog.feeds.push(SavedFeed {
-                name: feed.name,
-                created_ts: feed.created_ts,
-                definition: FeedDefinition {
-                    purpose: None,
-                    ..FeedDefinition::clone(&feed.definition)
-                },
-                positions: feed.shards.into_iter().map(|shard| shard.acknowledged).collect(),
-            });
+            catalog.feeds.push(feed.into());
         }
         Ok(catalog)
+    }
+
+    /// Returns the catalog at `to_ts`, which can be rewound as far as `from_ts`.
+    pub async fn read_interval(
+        client: &Client,
+        from_ts: Timestamp,
+        to_ts: Timestamp,
+    ) -> Result<Self> {
+        let (catalog, status) = tokio::join!(Self::read(client), client.get_status());
+        let mut catalog = catalog?;
+        if catalog.lacks_settings || status?.version.active < Version::V6 {
+            return Ok(catalog);
+        }
+        // They are read second, so they have every change that the catalog shows.
+        let request = FeedRequest::ListCatalogChanges { from_ts };
+        let FeedResponse::CatalogChanges(CatalogChanges { complete_ts, changes }) =
+            call_feeds(client, request).await?
+        else {
+            return Err(create_response_error("CatalogChanges"));
+        };
+        catalog.changes.extend(changes.iter().map(|change| {
+            let previous = match change.previous.clone() {
+                CatalogEntry::Feed(feed) => SavedEntry::Feed(feed.into()),
+                CatalogEntry::Settings(all) => SavedEntry::Settings(list_changed_settings(all)),
+            };
+            SavedChange { received_ts: change.received_ts, previous }
+        }));
+        catalog.complete_ts = Some(complete_ts.max(from_ts));
+        catalog.rewind_to(to_ts);
+        Ok(catalog)
+    }
+
+    /// Undoes the recorded changes that follow `timestamp`. Acknowledgements remain.
+    pub fn rewind_to(&mut self, timestamp: Timestamp) {
+        while let Some(change) = self.changes.pop_if(|change| change.received_ts >= timestamp) {
+            match change.previous {
+                SavedEntry::Settings(settings) => self.settings = settings,
+                SavedEntry::Feed(feed) => {
+                    self.feeds.retain(|other| other.name != feed.name);
+                    self.feeds.push(feed);
+                }
+            }
+        }
+        self.feeds.retain(|feed| feed.created_ts <= timestamp);
     }
 
     /// Estimates the catalog at `timestamp`, which lies between the reads of `earlier` and of this one. A feed that
     /// was dropped in between may have existed then, so it is kept. The settings stay the later ones, which
     /// lack no change from before `timestamp`.
     pub fn merge_earlier(&mut self, earlier: Self, timestamp: Timestamp) {
-        self.feeds.retain(|feed| feed.created_ts <= timestamp);
+        self.rewind_to(timestamp);
         for feed in earlier.feeds {
             if self.feeds.iter().all(|other| other.name != feed.name) {
                 self.feeds.push(feed);
             }
         }
     }
-}
-
-fn is_user_feed(feed: &NamedFeed) -> bool {
-    !is_hold_name(&feed.name)
-        && !is_recovery_hold(feed)
-        && !matches!(feed.definition.purpose, Some(FeedPurpose::ChangeLog { .. }))
 }
 
 fn list_changed_settings(settings: ClusterSettings) -> Vec<Setting> {
@@ -126,11 +185,22 @@ pub(super) async fn read_feed_state(
     client: &Client,
     name: &str,
 ) -> Result<(NamedFeed, Vec<Option<ConsumerProgress>>)> {
-    let request = PlacementRequest::Feed(FeedRequest::GetStatus { name: name.into() });
-    match client.get_router().call_placement(request, client.get_timeout()).await? {
-        PlacementResponse::Feed(FeedResponse::Status { feed, progress }) => Ok((feed, progress)),
-        _ => Err(Error::Unavailable("a node's response is not the expected Status".into()).into()),
+    match call_feeds(client, FeedRequest::GetStatus { name: name.into() }).await? {
+        FeedResponse::Status { feed, progress } => Ok((feed, progress)),
+        _ => Err(create_response_error("Status")),
     }
+}
+
+async fn call_feeds(client: &Client, request: FeedRequest) -> Result<FeedResponse> {
+    let request = PlacementRequest::Feed(request);
+    match client.get_router().call_placement(request, client.get_timeout()).await? {
+        PlacementResponse::Feed(response) => Ok(response),
+        _ => Err(create_response_error("Feed")),
+    }
+}
+
+fn create_response_error(expected: &str) -> anyhow::Error {
+    Error::Unavailable(format!("a node's response is not the expected {expected}")).into()
 }
 
 #[cfg(test)]

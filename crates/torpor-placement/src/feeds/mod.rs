@@ -252,8 +252,32 @@ impl FeedTable {
         SpanCollection { history_ts, holds: holds.collect() }
     }
 
-    /// Takes each shard of `seeks` whose seek this table has missed. Removes the feed if its `created_ts`
-    /// is lower: it was dropped, and the consumers of its successor must not get its checkpoints.
+    /// `later_feeds` lists every feed of a later state. Removes those that were dropped by then, and adds the
+    /// change logs that this table lacks.
+    pub fn adopt_feed_list(&mut self, later_feeds: &[FeedSeeks]) {
+        let is_listed = |feed: &&NamedFeed| {
+            later_feeds.iter().any(|it| it.name == feed.name && it.created_ts == feed.created_ts)
+        };
+        let dropped_feeds = self.list_feeds().filter(|feed| !is_listed(feed));
+        for name in Vec::from_iter(dropped_feeds.map(|feed| feed.name.clone())) {
+            self.remove_feed(&name);
+        }
+        for FeedSeeks { name, created_ts, shards, log_definition } in later_feeds.iter().cloned() {
+            if let Some(definition) = log_definition
+                && self.feeds.get(&name).is_none_or(|feed| feed.created_ts < created_ts)
+            {
+                let shards = shards.into_iter().map(|(_, shard)| shard).collect();
+                let feed = NamedFeed { name: name.clone(), created_ts, definition, shards };
+                self.feeds.insert(name, Arc::new(feed));
+            }
+        }
+    }
+
+    /// Takes the seeks, acknowledgements and failures of `seeks` that this table has missed. Nothing else moves
+    /// a position: a drop or a failure releases history too, so the stores' collection proves no acknowledgement.
+    ///
+    /// Removes the feed if its `created_ts` is lower: it was dropped, and the consumers of its successor must
+    /// not get its checkpoints.
     pub fn adopt_seeks(&mut self, seeks: FeedSeeks) {
         let Some(feed) = self.feeds.get_mut(&seeks.name) else { return };
         if feed.created_ts < seeks.created_ts {
@@ -263,6 +287,12 @@ impl FeedTable {
                 let known = &mut Arc::make_mut(feed).shards[index as usize];
                 if shard.seek_ts > known.seek_ts {
                     *known = shard;
+                } else if shard.seek_ts == known.seek_ts {
+                    known.failed_ts = known.failed_ts.or(shard.failed_ts);
+                    if shard.acknowledged > known.acknowledged {
+                        (known.acknowledged, known.retained_ts) =
+                            (shard.acknowledged, shard.retained_ts);
+                    }
                 }
             }
         }
@@ -278,27 +308,6 @@ impl FeedTable {
         let definition = Arc::new(recovery_hold::build_definition(history_ts, recovery_ts));
         let feed = new_feed(&name, recovery_ts, &definition, history_ts);
         self.feeds.insert(name, Arc::new(feed));
-    }
-
-    /// Moves the shards of a stale table up to the stores' history. The stores have collected only what
-    /// the feeds had released, so no change is skipped. A shard beyond its `max_hold` may have failed
-    /// instead, so it stays, and fails again.
-    pub fn raise_stale_positions(&mut self, history: &History) {
-        for feed in self.feeds.values_mut().filter(|feed| !is_hold_name(&feed.name)) {
-            let NamedFeed { definition, shards, .. } = Arc::make_mut(feed);
-            let ranges = list_held_ranges(definition);
-            let points = ranges.iter().map(|it| history.range_safe_points.get_range_ts(it));
-            let history_ts = points.fold(history.gc_safe_point.history_ts, Timestamp::max);
-            let limit_ts = history.get_hold_limit(definition);
-            for shard in shards.iter_mut().filter(|shard| shard.failed_ts.is_none()) {
-                if (limit_ts..history_ts).contains(&shard.retained_ts) {
-                    shard.retained_ts = history_ts;
-                    if shard.acknowledged.timestamp < history_ts {
-                        shard.acknowledged = history_ts.into();
-                    }
-                }
-            }
-        }
     }
 
     /// A consumer that creates its feed on demand would silently skip the changes of a lost one.

@@ -3,6 +3,7 @@ use torpor_proto::ErrorCode;
 use super::*;
 use crate::state::{Command, State};
 
+mod catalog_history;
 mod late_requests;
 mod limits;
 mod stored_positions;

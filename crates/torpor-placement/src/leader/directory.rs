@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::region::MovePhase;
+use torpor_proto::version::Version;
 use torpor_proto::{LogIndex, codec};
 use torpor_raft::RaftGroup;
 
@@ -65,7 +66,15 @@ impl Leadership {
             if matches!(command, DirectoryCommand::SetMembership { .. }) {
                 self.membership_index = raft.get_last_index().next();
             }
-            self.directory_index = raft.propose(Command::Directory(command).encode());
+            let command = match command {
+                DirectoryCommand::SetSettings(settings)
+                    if context.directory.version.active >= Version::V6 =>
+                {
+                    Command::ChangeSettings { settings, received_ts: context.current_ts }
+                }
+                command => Command::Directory(command),
+            };
+            self.directory_index = raft.propose(command.encode());
         }
         self.scheduler.run_due_work(context);
     }

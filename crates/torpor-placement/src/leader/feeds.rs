@@ -96,6 +96,9 @@ impl FeedPipeline {
             FeedRequest::List => {
                 FeedResponse::Feeds(feeds.list_feeds().map(omit_scan_keys).collect())
             }
+            FeedRequest::ListCatalogChanges { from_ts } => {
+                FeedResponse::CatalogChanges(state.catalog_history.list_changes(*from_ts))
+            }
             FeedRequest::GetStatus { name } => {
                 let feed = feeds.get_feed(name)?.clone();
                 let progress = (0..).zip(&feed.shards).map(|(index, shard)| {

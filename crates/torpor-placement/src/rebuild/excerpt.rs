@@ -4,18 +4,19 @@ use std::sync::Arc;
 
 use torpor_proto::Key;
 use torpor_proto::inventory::{FeedSeeks, PlacementExcerpt};
-use torpor_proto::named_feed::{NamedFeed, ShardState};
+use torpor_proto::named_feed::{FeedPurpose, NamedFeed, ShardState};
 
 use crate::state::State;
 
 fn find_seeks(feed: &NamedFeed) -> FeedSeeks {
-    let shards = (0..).zip(&feed.shards).filter(|(_, shard)| shard.seek_ts > feed.created_ts);
-    let shards = Vec::from_iter(shards.map(|(index, shard)| {
+    let shards = Vec::from_iter((0..).zip(&feed.shards).map(|(index, shard)| {
         let mut shard = ShardState::clone(shard);
         shard.acknowledged.scan_key = shard.acknowledged.scan_key.map(|_| Key::new());
         (index, shard)
     }));
-    FeedSeeks { name: feed.name.clone(), created_ts: feed.created_ts, shards }
+    let is_log = matches!(feed.definition.purpose, Some(FeedPurpose::ChangeLog { .. }));
+    let log_definition = is_log.then(|| feed.definition.clone());
+    FeedSeeks { name: feed.name.clone(), created_ts: feed.created_ts, shards, log_definition }
 }
 
 impl State {
@@ -31,6 +32,7 @@ impl State {
     pub(super) fn adopt_excerpt(&mut self, excerpt: PlacementExcerpt) {
         if excerpt.bound_ts > self.timestamp_bound {
             self.elapsed_time = excerpt.elapsed_time.map(Arc::new);
+            self.feeds.adopt_feed_list(&excerpt.seeks);
         }
         excerpt.seeks.into_iter().for_each(|seeks| self.feeds.adopt_seeks(seeks));
     }

@@ -30,7 +30,6 @@ pub use self::rollback::{RollbackPlan, plan_rollback};
 use crate::config::Tuning;
 use crate::decisions::DecisionRecord;
 use crate::directory::StoreState;
-use crate::feeds::History;
 use crate::log::Record;
 use crate::state::State;
 use crate::timelines::Timelines;
@@ -135,6 +134,12 @@ impl Rebuild {
         let newest_ts = gap_ends.fold(state.timestamp_bound.max(stored_ts), Timestamp::max);
         let end_ts =
             newest_ts.max(Timestamp::from_physical_ms(unix_ms)).saturating_add(TIMESTAMP_MARGIN);
+        // The survivor can be from another history than restored stores, whose own continues.
+        let record = &inventory.timeline_record;
+        if losses.pending_from_ts.is_some() && !record.timelines.is_empty() {
+            (state.timestamp_bound, state.timelines) =
+                (record.bound_ts, Timelines::from_record(record.clone()));
+        }
         let is_restart = !inventory.is_record_current || losses.pending_from_ts.is_some();
         // Only the stores' own timestamps count, since a survivor can be newer than their copies.
         let restart = is_restart
@@ -185,9 +190,9 @@ impl Rebuild {
         let mut earlier_gaps = self.losses.gaps;
         state.directory.gaps = Vec::from_iter(earlier_gaps.iter().chain(&gap).cloned()).into();
         earlier_gaps.retain(|gap| gap.to_ts > history_ts);
-        state.feeds.raise_stale_positions(&History { current_ts: end_ts, ..state.get_history() });
         let feeds = state.feeds.list_feeds().cloned().collect();
         state.feeds.adopt_recovery(history_ts, end_ts);
+        state.catalog_history.raise_complete_ts(end_ts);
         let (id, previous_end_ts) = (TimelineId(end_ts), state.timestamp_bound);
         state.start_timeline(Timeline { id, previous_end_ts, is_contiguous: false });
         state.timelines.restarts.extend(self.restart);

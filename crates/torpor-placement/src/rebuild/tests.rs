@@ -2,7 +2,10 @@ use std::sync::Arc;
 
 use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
 use torpor_proto::elapsed_time::Tick;
-use torpor_proto::named_feed::{ConsumerId, FeedTarget, FeedUpdate, RECOVERY_FEED_NAME};
+use torpor_proto::feed::Shard;
+use torpor_proto::named_feed::{
+    ConsumerId, FeedDefinition, FeedPurpose, FeedTarget, FeedUpdate, RECOVERY_FEED_NAME,
+};
 use torpor_proto::placement::{Decision, GcSafePoint, NodeRole};
 use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::timeline::{HistoryPosition, TimelineRecord};
@@ -273,6 +276,27 @@ fn abandoned_position_is_refused_after_a_recovery_without_a_survivor() {
     }
 }
 
+/// The stores have reached 50 s. The survivor has continued at 60 s from a copy of 20 s.
+#[test]
+fn restored_stores_keep_their_own_history_beside_a_diverged_survivor() {
+    let create_timeline = |seconds, previous_end_ts| Timeline {
+        id: TimelineId(create_ts(seconds)),
+        previous_end_ts,
+        is_contiguous: true,
+    };
+    let mut survivor = State::default();
+    survivor.apply_command(Command::StartStrictTimeline(create_timeline(10, Timestamp::ZERO)));
+    let mut inventory = create_inventory([create_replica(1, 1, ["", ""], &[])]);
+    (inventory.newest_ts, inventory.reached_ts) = (create_ts(50), create_ts(50));
+    inventory.timeline_record = survivor.timelines.get_record(create_ts(11));
+    inventory.loss_record = Some(LossRecord { gaps: vec![], pending_from_ts: Some(create_ts(1)) });
+    survivor.apply_command(Command::StartTimelineAfterRestart(create_timeline(60, create_ts(20))));
+    let (state, report) =
+        rebuild_state(Some(&survivor), &inventory, &create_nodes(&[4, 5, 6]), &[]).unwrap();
+    assert!(report.gap.unwrap().to_ts > create_ts(60));
+    assert!(state.timelines.check_position(create_position(10, 45), create_ts(100)).is_ok());
+}
+
 /// The stores have reached 50 s. Unless one has kept running, they can have been rolled back from 70 s.
 #[test]
 fn position_needs_a_bound_that_the_restarted_stores_have_reached() {
@@ -413,5 +437,64 @@ fn excerpt_removes_only_a_feed_that_was_dropped_and_created_again() {
         let rebuild = Rebuild::new(&[image], &inventory, excerpt, &nodes, UNIX_MS).unwrap();
         let (_, report) = finish_rebuild(rebuild, &[]).unwrap();
         assert_eq!(Vec::from_iter(report.feeds.iter().map(|it| &it.name)), expected_names);
+    }
+}
+
+#[test]
+fn stale_feed_moves_only_to_what_the_excerpt_shows_and_a_change_log_is_kept() {
+    let mut state = State { timestamp_bound: create_ts(100), ..State::default() };
+    let update_feed = |state: &mut State, name: &str, update: FeedUpdate| {
+        state.feeds.apply_update(name.into(), &update, &state.get_history());
+    };
+    let create_feed = |state: &mut State, name: &str, definition: FeedDefinition| {
+        let (request_ts, definition) = (create_ts(20), Arc::new(definition));
+        let (start_ts, allows_existing) = (request_ts, false);
+        update_feed(
+            state,
+            name,
+            FeedUpdate::Create { request_ts, definition, start_ts, allows_existing },
+        );
+    };
+    let max_hold = Some(Duration::from_secs(3600));
+    create_feed(&mut state, "acknowledged", FeedDefinition::default());
+    create_feed(&mut state, "dropped", FeedDefinition::default());
+    create_feed(&mut state, "failed", FeedDefinition { max_hold, ..FeedDefinition::default() });
+    let old_image = Vec::from_iter(state.take_image(256).encode_chunks());
+
+    state.timestamp_bound = create_ts(100).saturating_add(Duration::from_secs(7200));
+    let purpose = Some(FeedPurpose::ChangeLog { url: "s3://b".into(), start_ts: create_ts(20) });
+    create_feed(&mut state, "log", FeedDefinition { purpose, ..FeedDefinition::default() });
+    update_feed(&mut state, "dropped", FeedUpdate::Drop { request_ts: create_ts(30) });
+    let consumer = ConsumerId { shard: Shard::ALL, session: create_ts(30) };
+    for name in ["acknowledged", "log"] {
+        let (request_ts, position) = (consumer.session, create_ts(90).into());
+        update_feed(
+            &mut state,
+            name,
+            FeedUpdate::Attach { request_ts, shard_index: None, start: None },
+        );
+        update_feed(&mut state, name, FeedUpdate::Acknowledge { consumer, position });
+    }
+    state.apply_command(Command::Collect(state.timestamp_bound));
+    let mut inventory = create_inventory([create_replica(1, 1, ["", ""], &[])]);
+    inventory.gc_safe_point = state.store_gc_safe_point;
+    assert_eq!(inventory.gc_safe_point.history_ts, create_ts(90));
+
+    let unmoved = vec![("acknowledged", 20, false), ("dropped", 20, false), ("failed", 20, false)];
+    let current = vec![("acknowledged", 90, false), ("failed", 20, true), ("log", 90, false)];
+    for (images, excerpt, expected) in [
+        (vec![old_image.clone()], PlacementExcerpt::default(), unmoved),
+        (vec![old_image], state.take_excerpt(), current),
+        (vec![], state.take_excerpt(), vec![("log", 90, false)]),
+    ] {
+        let nodes = create_nodes(&[4, 5, 6]);
+        let rebuild = Rebuild::new(&images, &inventory, excerpt, &nodes, UNIX_MS).unwrap();
+        let (_, report) = finish_rebuild(rebuild, &[]).unwrap();
+        let shards = report.feeds.iter().map(|feed| {
+            let shard = &feed.shards[0];
+            (feed.name.as_str(), shard.acknowledged.timestamp, shard.failed_ts.is_some())
+        });
+        let expected = expected.into_iter().map(|it| (it.0, create_ts(it.1), it.2));
+        assert_eq!(Vec::from_iter(shards), Vec::from_iter(expected));
     }
 }

@@ -311,6 +311,8 @@ impl Caller {
             FeedRequest::List | FeedRequest::GetStatus { .. } => {
                 self.check_every_key(Role::ReadOnly)
             }
+            // They include the settings.
+            FeedRequest::ListCatalogChanges { from_ts: _ } => self.check_role(Role::Backup),
             FeedRequest::Report { name, consumer: _, sent_ts: _, readable_ranges }
             | FeedRequest::Describe { name, readable_ranges }
             | FeedRequest::GetShard { name, shard_index: _, readable_ranges } => {

@@ -62,3 +62,43 @@ async fn largest_unacknowledged_transaction_is_replayed_with_the_results_of_its_
     let row = target.connect().await.get(get_key(MAX_TXN_KEYS - 1)).await.unwrap().unwrap();
     assert_eq!(row.value, i64::MIN.to_string());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn timestamp_within_an_increment_has_the_feeds_and_the_settings_of_its_time() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let directory = source.directory.path().join("backup");
+    source.run_json(&format!("backup {}", directory.display())).await;
+    for command in ["feed create dropped", "feed create moved", "settings --retry-window 17m"] {
+        source.run_json(command).await;
+    }
+    let (commit_ts, expected) = (source.put("a", "1").await, source.run_json("settings").await);
+    for command in [
+        "feed drop dropped",
+        "feed create dropped --prefix b",
+        "feed seek moved --to now",
+        "settings --retry-window 18m --history-retention 2h",
+    ] {
+        source.run_json(command).await;
+    }
+    source.run_json(&format!("backup {}", directory.display())).await;
+    target.run_json(&format!("restore {} --at {commit_ts}", directory.display())).await;
+    assert_eq!(target.run_json("settings").await, expected);
+    let end_ts = target.put("b", "1").await;
+    for name in ["dropped", "moved"] {
+        let lines = target.run_json(&format!("feed --name {name} --until {end_ts}")).await;
+        let keys = lines.iter().filter_map(|line| line["changes"][0]["key"].as_str());
+        assert_eq!(Vec::from_iter(keys), ["a", "b"], "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_replayed_transaction_overwrites_a_row_of_the_snapshot() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let directory = source.directory.path().join("backup");
+    source.put("a", "1").await;
+    source.run_json("feed create billing").await;
+    source.put("a", "2").await;
+    source.run_json(&format!("backup {}", directory.display())).await;
+    target.run_json(&format!("restore {}", directory.display())).await;
+    assert_eq!(target.connect().await.get("a").await.unwrap().unwrap().value, "2");
+}

@@ -256,6 +256,9 @@ impl Backup {
         self.begin_layer(is_resumed).await?;
         if !is_resumed && self.manifest.layers.len() == 1 {
             self.move_snapshot_to_oldest_feed(hold).await;
+            let snapshot_ts = self.manifest.layers[0].timestamp;
+            let catalog = self.manifest.get_last_layer_mut().catalog.as_mut();
+            catalog.expect("the layer is new").changes.retain(|it| it.received_ts >= snapshot_ts);
         }
         let layers = &self.manifest.layers;
         let first_index = layers.iter().take_while(|layer| layer.cursor.is_none()).count();
@@ -315,7 +318,8 @@ impl Backup {
             result => result?,
         };
         if !is_resumed {
-            let mut catalog = Catalog::read(client).await?;
+            let mut catalog =
+                Catalog::read_interval(client, checkpoint.timestamp, timestamp).await?;
             if let Some(layer) = manifest.layers.last().filter(|_| catalog.lacks_settings) {
                 let previous = match layer.log.filter(|log| log.start_ts < layer.timestamp) {
                     Some(log) => log.read_catalog(storage, layer.timestamp, None).await?,

@@ -50,8 +50,8 @@ impl ChangeLog {
         ends.min_by_key(|end| end.timestamp).context("the change log has no shard")
     }
 
-    /// Returns the catalog of the segment that holds `timestamp`, which is above the start. If the log was behind,
-    /// that is merged with the last one that was read before `timestamp`, or else with `start_catalog`.
+    /// Returns the catalog of the segment that holds `timestamp`, which is above the start. If the log was behind, and
+    /// the cluster had not recorded the changes since, that is merged with the last one that was read before `timestamp`, or else with `start_catalog`.
     pub async fn read_catalog(
         self,
         storage: &Storage,
@@ -64,7 +64,9 @@ impl ChangeLog {
         let starts = self.list_segments(storage, 0, self.start_ts, timestamp).await?;
         let (mut low, mut high) = (0, starts.len() - 1);
         let Some(mut catalog) = read_catalog(starts[high]).await? else { return Ok(None) };
-        if catalog.read_ts > timestamp.saturating_add(MAX_CATALOG_DELAY) {
+        if catalog.read_ts > timestamp.saturating_add(MAX_CATALOG_DELAY)
+            && catalog.complete_ts.is_none_or(|complete_ts| timestamp < complete_ts)
+        {
             catalog.is_uncertain = true;
             let mut earlier = start_catalog.cloned();
             while low < high {
@@ -183,6 +185,7 @@ mod tests {
     use torpor_client::Mutation;
 
     use super::*;
+    use crate::backup::catalog::SavedFeed;
     use crate::backup::records::RecordEncoder;
 
     /// A shard has a transaction at each timestamp with its remainder.
@@ -209,6 +212,32 @@ mod tests {
             for file in [segment, Segment::create_head(log.get_head_name(shard_index), end)] {
                 storage.write_file(&file.name, file.encode_file().unwrap()).await.unwrap();
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn late_catalog_keeps_earlier_feeds_and_is_uncertain_unless_it_has_every_change() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = Storage::open(directory.path()).unwrap();
+        let log = ChangeLog::new(Timestamp(10), 1);
+        std::fs::create_dir_all(directory.path().join(log.get_shard_directory(0))).unwrap();
+        let (name, created_ts, definition) = ("billing".into(), Timestamp(5), Default::default());
+        let feeds = vec![SavedFeed { name, created_ts, definition, positions: Vec::new() }];
+        let start_catalog = Catalog { feeds, ..Catalog::default() };
+        for (complete_ts, expected) in
+            [(None, (true, 1)), (Some(21), (true, 1)), (Some(20), (false, 0))]
+        {
+            let (read_ts, complete_ts) = (Timestamp::MAX, complete_ts.map(Timestamp));
+            let end = HistoryPosition { timestamp: Timestamp(30), ..HistoryPosition::default() };
+            let catalog = Some(Catalog { read_ts, complete_ts, ..Catalog::default() });
+            let segment = Segment {
+                catalog,
+                ..Segment::create_head(log.get_segment_name(0, log.start_ts), end)
+            };
+            storage.write_file(&segment.name, segment.encode_file().unwrap()).await.unwrap();
+            let catalog = log.read_catalog(&storage, Timestamp(20), Some(&start_catalog)).await;
+            let catalog = catalog.unwrap().unwrap();
+            assert_eq!((catalog.is_uncertain, catalog.feeds.len()), expected);
         }
     }
 

@@ -140,7 +140,7 @@ impl ShardWriter<'_> {
     ) -> Result<HistoryPosition> {
         let Self { client, log, shard_index, .. } = *self;
         let catalog = match shard_index {
-            0 => Some(Catalog::read(client).await?),
+            0 => Some(Catalog::read_interval(client, start.timestamp, timestamp).await?),
             _ => None,
         };
         let end = HistoryPosition { timestamp, ..start };

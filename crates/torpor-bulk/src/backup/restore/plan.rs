@@ -58,7 +58,7 @@ impl RestorePlan {
         let mut catalog = catalog.unwrap_or_default();
         let (min_ts, mut feed_outcomes) = (manifest.get_first_txn_ts(), Vec::new());
         let has_partition_hashes = has_partition_hashes(&manifest);
-        catalog.feeds.retain(|feed| feed.created_ts <= timestamp);
+        catalog.rewind_to(timestamp);
         catalog.feeds.retain_mut(|feed| {
             let mut outcome = FeedOutcome::Restored;
             for position in feed.positions.iter_mut().filter(|it| it.timestamp > timestamp) {

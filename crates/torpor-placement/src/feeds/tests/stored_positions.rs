@@ -37,19 +37,3 @@ fn digest_of_a_feed_that_has_caught_up_is_held_for_up_to_one_more_retention() {
         assert_eq!(fixture.collect_history(1003), 1003);
     }
 }
-
-#[test]
-fn recovery_raises_a_stale_position_unless_its_shard_may_have_failed() {
-    for (max_hold_s, expected_s) in [(None, 500), (Some(950), 500), (Some(901), 100)] {
-        let mut fixture = Fixture::new();
-        let max_hold = max_hold_s.map(Duration::from_secs);
-        let definition = FeedDefinition { max_hold, has_initial_scan: true, ..Default::default() };
-        fixture.create_feed(100, definition).unwrap();
-        fixture.state.store_gc_safe_point.history_ts = build_ts(500);
-        let history = History { current_ts: build_ts(1010), ..fixture.state.get_history() };
-        fixture.state.feeds.raise_stale_positions(&history);
-        let shard = &fixture.state.feeds.get_feed(NAME).unwrap().shards[0];
-        assert_eq!([shard.acknowledged.timestamp, shard.retained_ts], [build_ts(expected_s); 2]);
-        assert_eq!(shard.acknowledged.scan_key.is_some(), expected_s == 100);
-    }
-}
