@@ -19,6 +19,6 @@ with BackupCluster() as cluster:
     cluster.run_backup()
     summary, errors = cluster.try_command("restore", URL, "--at", commit_ts, "--dry-run")
 finish(
-    summary["feeds"] == {"billing": "restored"} and "was behind" in errors,
-    f"expected the feed and a warning; actual {summary['feeds']}, {errors!r}",
+    summary["feeds"] == {"billing": "restored"} and "warning" not in errors,
+    f"expected the feed and no warning; actual {summary['feeds']}, {errors!r}",
 )
