@@ -22,7 +22,10 @@ def restore_into_emptied_prefix(cluster, backup):
 
 
 with Cluster(regions=1, options=("--memory", "256MB", "--workers", "1")) as cluster:
-    client, backup = Client(cluster.env["TORPOR_ENDPOINTS"], timeout=60), cluster.directory / "backup"
+    client, backup = (
+        Client(cluster.env["TORPOR_ENDPOINTS"], timeout=60),
+        cluster.directory / "backup",
+    )
     with ThreadPoolExecutor(32) as pool:
         list(pool.map(lambda index: client.put(f"a/{index:04}", "1"), range(ROW_COUNT)))
     client.put("other/key", "1")
