@@ -100,3 +100,22 @@ fn campaigns_that_saturate_the_workers_elect_every_region() {
     // The lag bound assumes that the nodes get CPU time.
     script.run_checkers_except(&[Property::ResolvedFreshness]);
 }
+
+/// Such campaigns would count toward `max_campaigns`, and delay the regions that have a majority.
+#[test]
+fn voter_does_not_campaign_while_both_other_stores_are_stalled() {
+    run_script_with_config(create_config(3, 6), |script| {
+        for store in [script.leader, script.followers[0]] {
+            for worker_index in 0..2 {
+                script.inject(Fault::PauseWorker { store, worker_index });
+            }
+        }
+        script.advance(MAX_LAG);
+        let campaign_count = script.get_count("campaigns");
+        script.advance(MAX_LAG);
+        assert_eq!(script.get_count("campaigns"), campaign_count);
+
+        script.repair_all();
+        script.put_value("new");
+    });
+}

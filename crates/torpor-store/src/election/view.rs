@@ -198,6 +198,8 @@ impl View {
         let mut voters = self.list_other_voters();
         match claimant {
             _ if self.eligibility == LeaderEligibility::Down => Step::Rest,
+            // A stalled store still reports its links. The campaign would only delay those of other regions.
+            _ if self.peers.iter().all(|peer| peer.link.is_none()) => Step::Rest,
             Some(leader) if self.is_trusted(leader) => Step::Rest,
             _ if trigger == Trigger::Required => Step::Campaign,
             Some(leader) if self.find_peer(leader).is_none_or(|it| it.is_replaceable) => {
@@ -330,6 +332,8 @@ mod tests {
             ("hung-1", first, Change, Campaign),
             ("hung-1 late-2", first, Change, Campaign),
             ("cut-12 cut-13 hung-2", first, Change, Rest),
+            ("hung-1 hung-3", first, Required, Rest),
+            ("hung-1 cut-23", first, Change, Rest),
             ("probation-1", first, Change, Rest),
             ("late-1", first, Change, Campaign),
             ("late-1 unstable-2", first, Change, Rest),

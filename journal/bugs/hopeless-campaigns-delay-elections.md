@@ -1,0 +1,12 @@
+# Campaigns without a voter delayed the election of a region that had one
+
+**Found by** the simulator's seed 94015376, with 3.3 s of lag.
+
+**How it showed.** Two stores had a stalled worker. A third campaigned for all the regions that it shared with both, two at a time, and each campaign ran
+to its timeout. The one region with a working majority waited 1.6 s for its turn.
+
+**Cause.** A store rests if the other voters report no link to it. A stalled store still reports its links, although it grants no vote.
+
+**Fix.** A replica does not campaign while its store can replicate to none of its peers. A link that returns changes the view, which starts the campaign.
+
+**Test.** `voter_does_not_campaign_while_both_other_stores_are_stalled`.
