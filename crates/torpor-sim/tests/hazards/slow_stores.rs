@@ -135,9 +135,7 @@ fn stores_whose_disks_are_all_slow_keep_their_work() {
 
 #[test]
 fn leadership_returns_after_a_claim_response_that_outlasts_the_return_delay() {
-    let mut config = create_config(3, 2);
-    config.store_tuning.leader_return_delay = SECOND;
-    run_script_with_config(config, |script| {
+    run_script_with_config(create_short_return_config(), |script| {
         let node = script.leader;
         script.start_writer(get_key(NEXT_REGION, 1));
         script.advance(3 * SECOND);
@@ -147,5 +145,45 @@ fn leadership_returns_after_a_claim_response_that_outlasts_the_return_delay() {
         script.advance(4 * SECOND);
         assert_ne!(script.find_leader(REGION), Some(node));
         script.wait_until(6 * SECOND, |script| script.find_leader(REGION) == Some(node));
+    });
+}
+
+fn create_short_return_config() -> ClusterConfig {
+    let mut config = create_config(3, 2);
+    config.store_tuning.leader_return_delay = SECOND;
+    config
+}
+
+/// The verdict deposes a leader only while the other voters reach each other.
+#[test]
+fn leadership_does_not_return_to_a_slow_store_while_its_neighbors_are_cut_from_each_other() {
+    run_script_with_config(create_short_return_config(), |script| {
+        let (store, [first, second]) = script.get_roles();
+        script.start_writer(get_key(NEXT_REGION, 1));
+        let fault = script.inject(create_slow_disk(store));
+        script.advance(8 * SECOND);
+        script.repair(fault);
+        let cut = script.cut_links(first, second);
+        script.advance(3 * SECOND);
+        assert_eq!(describe_state(script, store), "slow_syncs");
+        assert_ne!(script.find_leader(REGION), Some(store));
+
+        script.repair(cut);
+        script.wait_until(2 * MAX_LAG, |script| script.find_leader(REGION) == Some(store));
+    });
+}
+
+#[test]
+fn store_is_not_rated_slow_after_its_stall_has_ended() {
+    run_script_with_config(create_short_return_config(), |script| {
+        let store = script.leader;
+        script.start_writer(get_key(NEXT_REGION, 1));
+        script.advance(3 * SECOND);
+        let hang = script.inject(Fault::HangDisk(store));
+        script.advance(1400 * MILLISECOND);
+        script.repair(hang);
+        script.advance(MAX_LAG);
+        assert_eq!(describe_state(script, store), "up");
+        assert_eq!(script.find_leader(REGION), Some(store));
     });
 }

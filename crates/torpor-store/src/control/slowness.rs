@@ -126,6 +126,7 @@ impl SpeedComparison {
         self.slower_since = cause.and(self.slower_since.or(Some(now)));
         if let Some((cause, since)) = cause.zip(self.slower_since)
             && now - since >= CONFIRMATION_DURATION
+            && self.is_latest_delay_slow(cause)
         {
             let relapse_count = self
                 .finding
@@ -134,6 +135,14 @@ impl SpeedComparison {
             self.finding = Some(SlownessFinding { cause, confirmed_at: now, relapse_count });
         }
         self.finding.as_ref().filter(|it| it.is_current(now)).map(|it| it.cause)
+    }
+
+    /// The percentile outlasts a stall by over a second, which must neither begin nor extend a finding.
+    fn is_latest_delay_slow(&self, cause: Slowness) -> bool {
+        let mut samples = self.samples.iter().rev();
+        let delay_ms = samples.find_map(|(_, sample)| sample.delays_ms[cause as usize]);
+        delay_ms
+            .is_some_and(|it| Duration::from_millis(it.into()) >= MIN_SLOW_DELAYS[cause as usize])
     }
 
     fn is_slower(&self, cause: Slowness, neighbors: &[Option<StoreSpeed>]) -> bool {

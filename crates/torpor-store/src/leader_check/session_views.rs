@@ -240,7 +240,9 @@ impl SessionViews {
                 && liveness.find_status(neighbor).is_some_and(|status| status.has_slow_disk);
             view.slower_disk_duration =
                 has_slower_disk.then(|| view.slower_disk_duration.unwrap_or_default() + elapsed);
-            view.is_fit = is_fit(neighbor);
+            // A slow store counts as fit while its neighbors lack a link to each other, and only until then.
+            view.is_fit = is_fit(neighbor)
+                && liveness.find_status(neighbor).is_none_or(|status| status.slowness.is_none());
             view.catch_up_delay =
                 match liveness.can_replicate_to(neighbor) && view.first_unsent_region.is_none() {
                     true => view.catch_up_delay.saturating_sub(elapsed),
