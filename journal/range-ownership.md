@@ -19,7 +19,7 @@ A child's vote waited until its outdated parent had released the keys. A frozen 
 A late local split gives the child its rows. That needs no rule in recovery, since a crash loses only a third copy. Any holder without a
 confirmed split now gives way. If its log may hold the end of its epoch, it returns only from a state that covers that log.
 
-Still open: a target that has missed the rollback of its merge keeps the source's range until it reaches a leader. And a leader repeats
+A target that has missed the rollback of its merge [now releases](bugs/missed-rollback-holds-source-range.md) the source's range. Still open: a leader repeats
 its offer to a blocked voter that the majority does not need. The seeds 9719108, 9701665 and 9708710 passed before this change too,
 because their schedules had changed, so the scripts in `outdated_holders.rs` are the evidence.
 

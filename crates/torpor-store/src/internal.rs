@@ -75,6 +75,10 @@ pub(crate) enum LocalMessage {
         merge: (RegionId, Epoch),
         status: SourceStatus,
     },
+    /// The source has outlived the epoch of this merge, which therefore never commits.
+    MergeAbandoned {
+        merge: (RegionId, Epoch),
+    },
     /// The local target has applied the merge that ends this source.
     Absorbed,
 }

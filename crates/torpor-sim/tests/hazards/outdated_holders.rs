@@ -112,3 +112,39 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
         script.run_checkers();
     }
 }
+
+/// The target's replica keeps its prepared merge, because it cannot reach its leader.
+#[test]
+fn target_that_missed_the_rollback_vacates_the_range_of_its_source() {
+    for is_restarted in [false, true] {
+        run_script_with_config(create_collection_config(), |script| {
+            let (source_leader, missing) = script.get_next_region_roles();
+            let (target_leader, keys) = (script.leader, [0, 1].map(|it| get_key(NEXT_REGION, it)));
+            keys.iter().for_each(|key| _ = script.put(key, "source").unwrap());
+            script.hold_messages(missing, target_leader, filters::MERGE_REPORTS);
+            script.start_merge();
+            while script.expect_message(filters::MERGE_REPORTS).from != missing {}
+            let target_cut = script.cut_links(target_leader, missing);
+            let source_cut = script.cut_links(source_leader, missing);
+            script.wait_for_count("merge_rollbacks", MAX_LAG);
+            script.advance(SECOND);
+            // A replica that has missed a collected deletion must be rebuilt.
+            script.delete_key(keys[1].clone());
+            script.advance(15 * SECOND);
+            script.repair(source_cut);
+            script.wait_for_count("replicas_discarded", MAX_LAG);
+            if is_restarted {
+                script.wait_for_count("ranges_released", MAX_LAG);
+                script.restart_node(missing);
+            }
+
+            script.advance(MAX_LAG);
+            assert!(script.inspect_replica(NEXT_REGION, missing).is_some(), "the offer is blocked");
+            script.repair(target_cut);
+            script.advance(MAX_LAG);
+            assert_eq!(script.get(&keys[0], missing).unwrap().unwrap(), "source");
+            assert_eq!(script.get(&keys[1], missing), Ok(None));
+            assert_eq!(script.get(&get_key(REGION, 0), missing).unwrap().unwrap(), "old");
+        });
+    }
+}

@@ -202,6 +202,22 @@ impl Replica {
         }
     }
 
+    /// On a target that cannot learn of the rollback from a leader: gives up the source's keys, so that a
+    /// snapshot can replace their rows. The checkpoint that precedes their deletion stores this state.
+    pub(crate) fn release_merge_source(&mut self, merge: (RegionId, Epoch), context: &mut Context) {
+        if self.is_leader() || self.is_log_only() || !self.needs_membership_check(context) {
+            return;
+        }
+        let previous = self.state.get_shape();
+        if let Some(MergeState::Prepared(source)) = self.state.merge.as_deref_mut()
+            && (source.id, source.epoch) == merge
+        {
+            source.end_key = self.state.descriptor.range.end.clone();
+            context.regions.dirty.insert(self.get_region_id());
+            self.handle_new_shape(previous, context);
+        }
+    }
+
     /// A replica that is cut from its leader misses the merge's end, and would relay in every round.
     /// A slow log sync releases the local messages of many rounds at once, of which one is relayed.
     fn relay_to_leader(&mut self, leader: Peer, body: RegionBody, context: &mut Context) {
@@ -278,6 +294,20 @@ impl Replica {
 
 impl Worker {
     pub(crate) fn handle_merge_query(&mut self, source: RegionId, query: MergeQuery) {
+        let local_epoch = self.replicas.get(&source).map(|it| it.state.descriptor.epoch);
+        // A source outlives its epoch only if the merge does not commit, or through a recovery.
+        let has_outlived_merge = |epoch: Epoch| {
+            epoch > query.source_epoch
+                && epoch.count_recoveries() == query.source_epoch.count_recoveries()
+        };
+        if !query.is_rolled_back
+            && local_epoch
+                .max(self.blocked_offers.find_epoch(source))
+                .is_some_and(has_outlived_merge)
+        {
+            let message = LocalMessage::MergeAbandoned { merge: (source, query.source_epoch) };
+            self.context.output.send_local_after_sync(query.target, message);
+        }
         let status = match self.replicas.get_mut(&source) {
             Some(replica) => replica.answer_merge_query(query, &mut self.context),
             // Removing a replica takes a later epoch, or this very merge. The target's leader has

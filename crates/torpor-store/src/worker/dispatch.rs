@@ -203,6 +203,10 @@ impl Worker {
                     replica.relay_source_status(merge, status, context)
                 });
             }
+            LocalMessage::MergeAbandoned { merge } => self
+                .with_replica(region, |replica, context| {
+                    replica.release_merge_source(merge, context)
+                }),
             LocalMessage::Absorbed => self.remove_replica(region),
         }
     }

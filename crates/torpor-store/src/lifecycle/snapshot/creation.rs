@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use torpor_proto::message::RegionBody;
-use torpor_proto::{KeyRange, MonotonicTime, RegionId};
+use torpor_proto::{Epoch, KeyRange, MonotonicTime, RegionId};
 
 use super::Offer;
 use crate::Counter;
@@ -50,6 +50,10 @@ pub(crate) struct BlockedOffers {
 }
 
 impl BlockedOffers {
+    pub fn find_epoch(&self, region: RegionId) -> Option<Epoch> {
+        Some(self.offers.get(&region)?.offer.state.descriptor.epoch)
+    }
+
     pub fn contains(&self, region: RegionId) -> bool {
         self.offers.contains_key(&region) || self.inspected_regions.contains(&region)
     }
