@@ -26,8 +26,8 @@ region needs a new report from learners, which would protect nothing before fina
 
 **Wrong guess.** The first version still counted stalled moves for their target as a *source*, and its test left 13 regions unrepaired.
 
-**What remains.** A move that stalls without a broken link, while its target receives other regions without end, is canceled only by a repair. After a
-store that is cut off has been emptied, balancing adds learners to it again, which stall and keep `broken_link` in the status.
+**What remained.** A move that stalls without a broken link [counted as advancing](stalled-move-counts-as-advancing.md), and balancing
+[refilled a store that is cut off](balancing-refills-cut-off-store.md). Both are fixed.
 
 **Cost.** A partition of one store, or a hung disk, that outlasts the down timeout now moves its data, as a crash does.
 

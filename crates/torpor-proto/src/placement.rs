@@ -43,6 +43,9 @@ pub enum ToPlacement {
     Stamps { id: BatchId, stamps: Vec<Observation> },
 }
 
+/// From release 0.4.0 on, a learner repeats its report at this interval while its snapshot advances.
+pub const PULL_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+
 /// Every replica reports each descriptor that it applies. A replica that has no leader reports to
 /// learn whether it was removed, and a leader reports when its statistics change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

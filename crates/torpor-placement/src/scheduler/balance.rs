@@ -11,7 +11,6 @@ use torpor_proto::NodeId;
 use torpor_proto::region::RegionAction;
 
 use super::Context;
-use super::capacity::SpaceClass;
 use super::pass::Pass;
 use super::view::StoreView;
 use crate::clock::RunningTime;
@@ -229,7 +228,7 @@ impl Pass<'_, '_> {
             let max_deviation = (MAX_COUNTERPART_DEVIATION - other_share).max(0.0);
             if difference <= min_difference
                 || other_deviation > max_deviation
-                || !view.get_store(to).condition.has_space_for(SpaceClass::Balancing)
+                || !view.get_store(to).accepts_balancing_move()
             {
                 continue;
             }

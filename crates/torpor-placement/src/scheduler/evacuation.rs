@@ -75,7 +75,7 @@ impl Pass<'_, '_> {
             .filter(|it| view.get_store(**it).condition.has_space_for(SpaceClass::Repair));
         let (scheduler, now) = (&self.scheduler, self.context.now);
         let find_stall_time = |target: &NodeId| {
-            let transfer = Transfer { voters: copyset, target: *target };
+            let transfer = Transfer { voters: copyset, target: *target, reported_at: now };
             scheduler.operations.stall_history.find_stall_time(transfer, &scheduler.conditions, now)
         };
         let oldest_stall_time = targets.clone().map(find_stall_time).min()?;

@@ -6,7 +6,6 @@ use std::time::Duration;
 use torpor_proto::region::RegionAction;
 use torpor_proto::{NodeId, RegionId};
 
-use super::capacity::SpaceClass;
 use super::hot_regions::{HotRegion, Load};
 use super::pass::Pass;
 use crate::config::MoveLimit;
@@ -150,7 +149,7 @@ impl Pass<'_, '_> {
             |store| self.context.liveness.get_latest_report(store).map(|it| it.cost_rate);
         let targets = view.get_zone(from).iter().copied().filter(|to| {
             let target = view.get_store(*to);
-            target.condition.has_space_for(SpaceClass::Balancing)
+            target.accepts_balancing_move()
                 && !target.condition.is_slow
                 && target.is_below_limit(limit)
                 && is_worth_relocating(

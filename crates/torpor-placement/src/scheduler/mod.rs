@@ -202,6 +202,7 @@ impl Scheduler {
             return;
         }
         self.operations.adopt_move(&region, &self.conditions, context);
+        self.operations.record_learner_report(report, context.now);
         if is_split {
             self.hot_regions.remove_region(descriptor.id);
             self.start_cooldown(descriptor.id, context.now + context.get_tuning().settle_delay);

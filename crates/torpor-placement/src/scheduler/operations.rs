@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use torpor_proto::placement::RegionReport;
 use torpor_proto::region::{MovePhase, RegionAction, RegionCommand, ReplicaMove};
 use torpor_proto::{NodeId, RegionId};
 
@@ -36,6 +37,8 @@ pub(super) struct Operation {
     timeout_factor: u32,
     /// When a move last advanced, or was not waiting for its learner.
     advanced_at: RunningTime,
+    /// When a move started, or its learner last reported.
+    reported_at: RunningTime,
     pub is_stalled: bool,
     /// A split or an operator's request has found the region occupied by this operation.
     is_awaited: bool,
@@ -67,7 +70,8 @@ impl Operation {
     /// Returns `None` unless this is a move.
     pub fn find_transfer(&self) -> Option<Transfer> {
         let Some(RegionAction::Move { to, .. }) = self.action else { return None };
-        Some(Transfer { voters: self.region.record.get_stores(), target: to })
+        let voters = self.region.record.get_stores();
+        Some(Transfer { voters, target: to, reported_at: self.reported_at })
     }
 
     fn find_learning_move(&self) -> Option<&ReplicaMove> {
@@ -234,11 +238,24 @@ impl Operations {
         }
     }
 
+    pub fn record_learner_report(&mut self, report: &RegionReport, now: RunningTime) {
+        if let Some(operation) = self.operations.get_mut(&report.descriptor.id)
+            && operation.find_learning_move().is_some_and(|it| it.to.replica == report.replica)
+        {
+            operation.reported_at = now;
+        }
+    }
+
     /// Ends the operation of region `id` if its epoch is over, unless a move has only advanced.
     pub fn handle_region_change(&mut self, id: RegionId, context: &Context) {
         let Some(operation) = self.operations.get_mut(&id) else { return };
         let region = context.directory.regions.get_region(&operation.region.range.start);
         let record = &region.record;
+        if let Some(Transfer { target, .. }) = operation.find_transfer()
+            && record.get_stores().contains(&target)
+        {
+            self.stall_history.record_promotion(target);
+        }
         let is_same_move = record.replica_move.as_ref().is_some_and(|change| {
             operation.action
                 == Some(RegionAction::Move { from: change.from.store, to: change.to.store })
@@ -260,6 +277,7 @@ impl Operations {
         context: &mut Context,
     ) -> Vec<RegionId> {
         let now = context.now;
+        self.stall_history.record_rebuilt_stores(conditions, context);
         let due = self.operations.iter().filter(|(_, operation)| now >= operation.resend_at);
         let mut failed_regions = Vec::new();
         for id in Vec::from_iter(due.map(|(id, _)| *id)) {
@@ -310,6 +328,7 @@ impl Operations {
             started_at: now,
             timeout_factor: 1 << timeout_count,
             advanced_at: now,
+            reported_at: now,
             is_stalled: false,
             is_awaited: false,
             resend_at: now,

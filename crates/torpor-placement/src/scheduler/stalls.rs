@@ -1,12 +1,14 @@
 //! Decides whether a move advances, and remembers the links on which moves have not.
 //!
-//! A store reports its received snapshot chunks as one count. So a move counts as advancing while its target
-//! receives any chunk, unless that store has no link to the region's leader.
+//! A move advances while its target receives snapshot chunks, has a link to the region's leader, and reports
+//! that this region's pull is among those chunks or queued behind them.
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use torpor_proto::NodeId;
+use torpor_proto::placement::PULL_REPORT_INTERVAL;
+use torpor_proto::version::Version;
 
 use super::Context;
 use super::conditions::StoreConditions;
@@ -14,12 +16,16 @@ use crate::clock::RunningTime;
 
 /// A move that has not advanced for this long is stalled.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Also covers the start of a move, which precedes its pull.
+const PULL_REPORT_TIMEOUT: Duration = PULL_REPORT_INTERVAL.saturating_mul(3);
 
 /// The voters of a region, the preferred leader first, and the store of its learner.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Transfer {
     pub voters: [NodeId; 3],
     pub target: NodeId,
+    /// When the move started, or its learner last reported.
+    pub reported_at: RunningTime,
 }
 
 impl Transfer {
@@ -36,7 +42,10 @@ impl Transfer {
     }
 
     pub fn is_advancing(self, conditions: &StoreConditions, context: &Context) -> bool {
+        let report = context.liveness.get_latest_report(self.target);
+        let reports_pulls = report.is_some_and(|it| it.version.supported >= Version::V6);
         context.liveness.is_receiving_snapshot(self.target)
+            && (!reports_pulls || context.now < self.reported_at + PULL_REPORT_TIMEOUT)
             && self.find_unreachable_leader(conditions).is_none()
     }
 }
@@ -62,12 +71,34 @@ pub(super) fn describe_stalled_moves(
     ))
 }
 
-/// When a move last stalled, by its target and a voter. Stores report a link only while they share a region, so
-/// the reports forget a broken one as soon as its moves are canceled.
+/// Stores report a link only while they share a region, so the reports forget a broken one as soon as its
+/// moves are canceled or its replicas are rebuilt.
 #[derive(Default)]
-pub(super) struct StallHistory(FxHashMap<(NodeId, NodeId), RunningTime>);
+pub(super) struct StallHistory {
+    /// When a move last stalled, by its target and a voter.
+    stall_times: FxHashMap<(NodeId, NodeId), RunningTime>,
+    /// The stores that have been cut off, and have not received a replica since.
+    unreachable_stores: FxHashSet<NodeId>,
+}
 
 impl StallHistory {
+    /// Records the running stores whose replicas are being rebuilt.
+    pub fn record_rebuilt_stores(&mut self, conditions: &StoreConditions, context: &Context) {
+        let stores = context.directory.list_stores().map(|store| store.info.id);
+        self.unreachable_stores.extend(stores.filter(|store| {
+            let condition = conditions.get(*store);
+            condition.is_up && !condition.is_working && condition.is_leaving
+        }));
+    }
+
+    pub fn record_promotion(&mut self, target: NodeId) {
+        self.unreachable_stores.remove(&target);
+    }
+
+    pub fn list_unreachable_stores(&self) -> impl Iterator<Item = NodeId> {
+        self.unreachable_stores.iter().copied()
+    }
+
     pub fn record_stall(
         &mut self,
         transfer: Transfer,
@@ -79,12 +110,15 @@ impl StallHistory {
             conditions.list_working_stores(transfer.voters).any(|it| is_broken(&it));
         let voters = conditions.list_working_stores(transfer.voters);
         for voter in voters.filter(|voter| !is_cause_known || is_broken(voter)) {
-            self.0.insert((transfer.target, voter), now);
+            self.stall_times.insert((transfer.target, voter), now);
+        }
+        if transfer.is_disconnected(conditions) {
+            self.unreachable_stores.insert(transfer.target);
         }
     }
 
     pub fn remove_expired(&mut self, context: &Context) {
-        self.0.retain(|_, time| context.now < *time + context.get_tuning().move_timeout);
+        self.stall_times.retain(|_, time| context.now < *time + context.get_tuning().move_timeout);
     }
 
     /// Returns when a move over one of the links of `transfer` last stalled, or `now` if one is broken.
@@ -97,7 +131,7 @@ impl StallHistory {
         let times = conditions.list_working_stores(transfer.voters).filter_map(|voter| {
             match conditions.is_link_broken(voter, transfer.target) {
                 true => Some(now),
-                false => self.0.get(&(transfer.target, voter)).copied(),
+                false => self.stall_times.get(&(transfer.target, voter)).copied(),
             }
         });
         times.max()

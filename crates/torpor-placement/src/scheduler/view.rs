@@ -3,6 +3,7 @@
 use rustc_hash::FxHashMap;
 use torpor_proto::NodeId;
 
+use super::capacity::SpaceClass;
 use super::conditions::{Condition, StoreConditions};
 use super::hot_regions::{HotRegion, HotRegions, Load};
 use super::operations::Operations;
@@ -29,6 +30,8 @@ pub(super) struct StoreView {
     moves: MoveTotals,
     /// Only those to this store. They transfer nothing, so they limit only the further moves to it.
     stalled_moves: MoveTotals,
+    /// It has been cut off, and has not received a replica since.
+    may_be_unreachable: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -62,6 +65,12 @@ impl StoreView {
         self.moves.is_below_limit(self.stalled_moves, limit)
     }
 
+    /// A store that may be unreachable gets one move, which shows when its links work again.
+    pub fn accepts_balancing_move(&self) -> bool {
+        self.condition.has_space_for(SpaceClass::Balancing)
+            && !(self.may_be_unreachable && self.has_moves())
+    }
+
     pub fn has_moves(&self) -> bool {
         self.moves.count + self.stalled_moves.count > 0
     }
@@ -89,6 +98,9 @@ impl View {
         hot_regions: &HotRegions,
     ) -> Self {
         let mut view = Self::from_directory(directory, conditions);
+        for store in operations.stall_history.list_unreachable_stores() {
+            view.stores.entry(store).and_modify(|it| it.may_be_unreachable = true);
+        }
         for operation in operations.list_operations() {
             view.relocate_region(&operation.region, operation.get_final_stores());
             match operation.find_transfer() {

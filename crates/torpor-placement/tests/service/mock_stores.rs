@@ -9,8 +9,9 @@ use torpor_placement::{MEMBER_IDS, Tuning};
 use torpor_proto::audit::{CopysetAudit, ReplicaAudit};
 use torpor_proto::operator::{OperatorRequest, OperatorResponse, Progress};
 use torpor_proto::placement::{
-    BatchId, DiskSpace, FromPlacement, GcSafePoint, NodeAddresses, PlacementRequest,
-    PlacementResponse, RegionReport, RegionStatistics, ReplicaLoad, StoreReport, ToPlacement,
+    BatchId, DiskSpace, FromPlacement, GcSafePoint, NodeAddresses, PULL_REPORT_INTERVAL,
+    PlacementRequest, PlacementResponse, RegionReport, RegionStatistics, ReplicaLoad, StoreReport,
+    ToPlacement,
 };
 use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::region::{
@@ -305,6 +306,9 @@ impl MockCluster {
         Vec::from_iter(due_moves.map(|(id, _)| *id))
             .into_iter()
             .for_each(|id| self.continue_move(id));
+        if self.tick_count.is_multiple_of(PULL_REPORT_INTERVAL.as_millis() as u64 / TICK_MS) {
+            self.queue_pull_reports();
+        }
         if self.tick_count.is_multiple_of(5000 / TICK_MS) {
             let hot_regions = self.regions.iter().filter(|(_, region)| region.write_rate > 0);
             for (id, size_bytes, write_rate) in
@@ -543,6 +547,17 @@ impl MockCluster {
             is_retained: false,
         };
         self.stores.get_mut(&peer.store).unwrap().queue.push((self.cluster.now + delay, report));
+    }
+
+    fn queue_pull_reports(&mut self) {
+        let transfers = self.moves.iter().filter(|(_, end_time)| self.cluster.now < **end_time);
+        for id in Vec::from_iter(transfers.map(|(id, _)| *id)) {
+            let descriptor = self.regions[&id].descriptor.clone();
+            let learner = descriptor.replica_move.as_ref().unwrap().to;
+            if !self.stores[&learner.store].ignores_snapshots {
+                self.queue_report(learner, descriptor, None);
+            }
+        }
     }
 
     fn queue_load_reports(&mut self) {

@@ -7,6 +7,7 @@ use torpor_proto::NodeId;
 use torpor_proto::check::Health;
 use torpor_proto::operator::{OperatorRequest, OperatorResponse, Setting};
 use torpor_proto::placement::PlacementResponse;
+use torpor_proto::version::Version;
 
 use crate::mock_stores::{MockCluster, make_key};
 
@@ -144,7 +145,6 @@ fn store_that_hangs_or_is_cut_off_is_rebuilt_after_the_down_timeout() {
         mock.run_for_seconds(19);
         assert_eq!(mock.cluster.sum_counter(Counter::MovesOrdered), 0, "{health:?}");
         mock.run_for_seconds(10);
-        // Balancing adds learners to the empty store again, whose links nobody measures any more.
         let mut voters = mock.regions.values().flat_map(|region| &region.descriptor.voters);
         assert!(voters.all(|voter| voter.store != NodeId(4)), "{health:?}");
     }
@@ -171,4 +171,59 @@ fn stall_of_a_neighbor_does_not_restart_the_down_timeout_of_a_dead_store() {
         mock.run_for_seconds(11);
     }
     assert_eq!(mock.count_replicas(4), 0);
+}
+
+fn find_move_blocker(mock: &mut MockCluster, to: u32) -> Option<String> {
+    match mock.send_operator_request(OperatorRequest::Move { key: make_key(1500), to: NodeId(to) })
+    {
+        Ok(OperatorResponse::Progress(progress)) => progress.blocker,
+        response => panic!("expected the progress of the move, got {response:?}"),
+    }
+}
+
+#[test]
+fn move_without_a_broken_link_times_out_while_its_target_receives_other_regions() {
+    let mut mock = start_cluster(false, 0);
+    add_unusable_store(&mut mock, false);
+    mock.run_for_seconds(2);
+    find_move_blocker(&mut mock, NEW_STORE);
+    run_with_incoming_chunks(&mut mock, NEW_STORE, 8);
+    let blocker = find_move_blocker(&mut mock, NEW_STORE);
+    assert!(blocker.is_some_and(|reason| reason.contains("receives no snapshot data")));
+    run_with_incoming_chunks(&mut mock, NEW_STORE, 600);
+    assert!(mock.moves.is_empty());
+}
+
+/// A store of release 0.3.0 reports only its count of chunks.
+#[test]
+fn long_transfer_has_no_blocker() {
+    for is_previous_release in [false, true] {
+        let mut mock = start_cluster(false, 2_000_000_000);
+        add_unusable_store(&mut mock, false);
+        let store = mock.get_store(NEW_STORE);
+        store.ignores_snapshots = is_previous_release;
+        if is_previous_release {
+            store.report.version.supported = Version::FIRST;
+        }
+        mock.run_for_seconds(2);
+        find_move_blocker(&mut mock, NEW_STORE);
+        run_with_incoming_chunks(&mut mock, NEW_STORE, 30);
+        assert_eq!(mock.moves.len(), 1);
+        assert_eq!(find_move_blocker(&mut mock, NEW_STORE), None, "{is_previous_release}");
+    }
+}
+
+#[test]
+fn balancing_sends_one_replica_to_a_store_that_was_cut_off_until_that_arrives() {
+    let mut mock = start_cluster(true, 0);
+    mock.cut_store(4, &STORES[1..]);
+    mock.run_for_seconds(30);
+    // This outlasts the timeout of the first move.
+    for _ in 0..70 {
+        mock.run_for_seconds(10);
+        assert!(mock.count_replicas(4) <= 1, "{} learners", mock.count_replicas(4));
+    }
+    mock.cut_links.clear();
+    mock.run_for_seconds(5);
+    assert!(mock.count_replicas(4) >= 28, "{} replicas", mock.count_replicas(4));
 }

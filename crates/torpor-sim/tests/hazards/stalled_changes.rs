@@ -1,7 +1,10 @@
 //! A merge or a move that a fault keeps from finishing stalls no region, and repeats no election.
 
-use torpor_proto::region::MovePhase;
-use torpor_sim::{NodeSet, filters, get_key};
+use torpor_proto::NodeId;
+use torpor_proto::message::NodeMessage;
+use torpor_proto::placement::ToPlacement;
+use torpor_proto::region::{MovePhase, RegionAction};
+use torpor_sim::{MessageFilter, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 
@@ -55,5 +58,55 @@ fn joint_voters_without_timestamps_do_not_depose_each_other() {
         script.advance(5 * SECOND);
         assert_eq!(script.get_move_phase(leader), Some(MovePhase::Joint));
         assert_eq!(script.get_status(REGION, leader).term, first_term);
+    });
+}
+
+const LEARNER_REPORTS: MessageFilter = MessageFilter {
+    name: "LEARNER_REPORTS",
+    matches: |message| {
+        matches!(message, NodeMessage::ToPlacement(ToPlacement::Regions { reports, .. })
+            if reports.iter().any(|it| !it.descriptor.has_voter(it.replica)))
+    },
+};
+
+/// Runs `steps` with the learner's store, when that has begun a pull of about 20 s.
+fn run_script_with_slow_move(steps: impl Fn(&mut Script, NodeId)) {
+    let mut config = create_config(6, 1);
+    (config.store_tuning.snapshot_chunk_bytes, config.store_tuning.rebalance_bytes_per_second) =
+        (1000, 4000);
+    let value: &str = "v".repeat(1000).leak();
+    run_script_with_config(config, |script| {
+        (1..80).for_each(|key_index| _ = script.put(&get_key(REGION, key_index), value).unwrap());
+        let learner = script.start_move(REGION, script.followers[0]);
+        script.expect_message(filters::SNAPSHOT_CHUNKS);
+        steps(script, learner);
+    });
+}
+
+#[test]
+fn learner_of_a_canceled_move_stops_its_pull() {
+    run_script_with_slow_move(|script, learner| {
+        script.send_action(REGION, RegionAction::CancelMove);
+        script.advance(SECOND);
+        assert_eq!(script.get_move_phase(script.leader), None);
+        let chunk_count = script.get_count("snapshot_chunks");
+        script.advance(MAX_LAG);
+        assert_eq!(script.get_count("snapshot_chunks"), chunk_count);
+        assert!(script.inspect_replica(REGION, learner).is_none());
+    });
+}
+
+#[test]
+fn learner_reports_its_pull_only_while_that_advances() {
+    run_script_with_slow_move(|script, learner| {
+        for _ in 0..3 {
+            assert_eq!(script.expect_message(LEARNER_REPORTS).from, learner);
+            script.advance(SECOND);
+        }
+        let hold = script.hold_messages(NodeSet::ALL, learner, filters::SNAPSHOT_CHUNKS);
+        script.advance(MAX_LAG);
+        assert!(script.wait_for_message(LEARNER_REPORTS, 2 * MAX_LAG).is_none());
+        script.repair(hold);
+        script.wait_until(30 * SECOND, |it| it.inspect_replica(REGION, learner).is_some());
     });
 }

@@ -39,6 +39,7 @@ impl Worker {
         self.exports.remove_finished();
         self.lock_transfers.remove_idle_transfers(self.context.env.now);
         self.context.pulls.probe_sources(&self.context.env, &mut self.context.output);
+        self.context.pulls.report_progress(self.context.env.now, &mut self.context.output);
         self.context.abandon_silent_pulls(SILENT_SOURCE_TIMEOUT);
         self.retry_blocked_offers();
     }

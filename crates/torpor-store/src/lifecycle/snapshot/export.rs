@@ -77,6 +77,8 @@ impl Exports {
         // A restart can put the source behind its offer, and a split can take a part of it away.
         if source.get_applied().index < pull.applied_index
             || !descriptor.range.contains_range(&pull.range)
+            // The offer's state listed the receiver, so its move has been canceled since.
+            || descriptor.find_store(to.replica).is_none()
             || source.is_log_only()
             || may_hide_later_deletion(source, &pull, env)
         {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use torpor_proto::message::QueryId;
+use torpor_proto::placement::{PULL_REPORT_INTERVAL, RegionReport};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::{MonotonicTime, Timestamp};
 
@@ -43,6 +44,9 @@ pub(super) struct Pull {
     pub chunk_size: ChunkSize,
     /// The region commits nothing until this pull ends.
     pub is_blocking: bool,
+    /// A chunk has been imported since the latest report.
+    pub has_new_chunk: bool,
+    pub next_report_at: MonotonicTime,
     /// Present after the source's last chunk. `import` then names the running task.
     pub replay: Option<Replay>,
 }
@@ -75,6 +79,8 @@ impl Pull {
             last_request_at: started_at,
             chunk_size: ChunkSize::default(),
             is_blocking: false,
+            has_new_chunk: false,
+            next_report_at: started_at + PULL_REPORT_INTERVAL,
             replay: None,
             request: None,
             import: None,
@@ -93,6 +99,22 @@ impl Pull {
 
     pub fn get_chunk_divisor(&self) -> usize {
         if self.cursor.is_empty() && self.offer.is_for_voter() { FIRST_CHUNK_DIVISOR } else { 1 }
+    }
+
+    /// Returns the report that is due from a learner's pull, unless that only waits for its source.
+    pub fn take_report(&mut self, now: MonotonicTime) -> Option<RegionReport> {
+        let is_advancing = self.has_new_chunk || self.request.is_none();
+        if now < self.next_report_at || !is_advancing || self.offer.is_for_voter() {
+            return None;
+        }
+        (self.has_new_chunk, self.next_report_at) = (false, now + PULL_REPORT_INTERVAL);
+        Some(RegionReport {
+            descriptor: self.offer.state.descriptor.clone(),
+            replica: self.offer.recipient,
+            statistics: None,
+            load: None,
+            is_retained: false,
+        })
     }
 
     pub fn has_received_data(&self) -> bool {

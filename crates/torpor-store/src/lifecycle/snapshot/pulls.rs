@@ -237,7 +237,7 @@ impl Pulls {
                 (pull.offer.applied, pull.offer.state) = (applied, *state);
             }
             let Some(cursor) = next_cursor else { return self.pulls.remove(&region) };
-            pull.cursor = cursor;
+            (pull.cursor, pull.has_new_chunk) = (cursor, true);
             pull.chunk_size.record_chunk(env.now - pull.last_request_at);
         } else if pull.replay.is_some() {
             return self.pulls.remove(&region);
@@ -253,6 +253,11 @@ impl Pulls {
         }
         self.get_queue(region).push_front(region);
         None
+    }
+
+    /// Once a round: tells the scheduler which moves advance.
+    pub(super) fn report_progress(&mut self, now: MonotonicTime, output: &mut Output) {
+        output.region_reports.extend(self.pulls.values_mut().filter_map(|it| it.take_report(now)));
     }
 
     /// Once a round: asks each source that answers whether its late chunk is lost.
