@@ -1,7 +1,7 @@
 # A pull that a region could not commit without waited for the store's backlog
 
 **Found by** a model that read the pull queue while it examined the stall of an inherited split. That wait is **fixed**. The stall for the region's
-own transfer is **still open**.
+own transfer is [avoided for a running voter](change-during-pull-stalls-majority.md), and **still open** for one that returns later.
 
 **How it showed.** A log-only replica accepts no split, merge or change of the voters. If the third voter fails while such an entry cannot be
 withdrawn, the region commits nothing until the pull ends. With the pulls of other regions queued before it, the lag exceeded 6 s, although its own took 0.3 s.
@@ -11,7 +11,7 @@ withdrawn, the region commits nothing until the pull ends. With the pulls of oth
 **Fix.** A pull is *blocking* if its replica has refused such an entry, or if an urgent offer may not precede its data. It precedes all others in
 its worker's queue and in the store's rate limit.
 
-**What remains.** The region stalls for its own transfer, which is at most about 40 MB with the default split size. None of these options was built:
+**What remains.** The region stalls for its own transfer, which is at most about 40 MB with the default split size. None of these options was built at the time:
 
 | Option | Why not |
 | --- | --- |

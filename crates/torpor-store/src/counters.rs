@@ -146,6 +146,8 @@ pub enum Counter {
     LogOnlyStarts,
     /// Splits, merges and moves that a leader dropped, because only a log-only voter could commit them.
     ChangesWithdrawn,
+    /// Times that a leader began to postpone its splits and promotions for a voter that is far behind.
+    ChangesPostponed,
     /// Replicas created by a split or a snapshot.
     ReplicasCreated,
     /// Replicas removed after a move or a merge.

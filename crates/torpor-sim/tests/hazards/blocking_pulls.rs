@@ -2,7 +2,7 @@
 
 use torpor_proto::region::MovePhase;
 use torpor_proto::{NodeId, RegionId};
-use torpor_sim::{filters, get_key};
+use torpor_sim::{FaultId, filters, get_key};
 
 use crate::fixture::*;
 
@@ -40,9 +40,28 @@ fn run_script_with_backlog(steps: impl Fn(&mut Script, NodeId, NodeId)) {
     });
 }
 
+/// The leader postpones no change for a voter that it does not reach.
+fn disconnect_follower(script: &mut Script) -> FaultId {
+    let cut = script.cut_links(script.leader, script.followers[0]);
+    script.advance(SECOND / 2);
+    cut
+}
+
+#[test]
+fn pull_that_a_postponed_split_waits_for_precedes_the_backlog() {
+    run_script_with_backlog(|script, _, _| {
+        script.start_split();
+        script.advance(3 * SECOND / 2);
+        assert_eq!(script.get_count("splits"), 0);
+        script.start_split();
+        script.wait_until(SECOND, |script| script.get_count("splits") == 3);
+    });
+}
+
 #[test]
 fn pull_that_an_inherited_split_waits_for_precedes_the_backlog() {
     run_script_with_backlog(|script, leader, other| {
+        disconnect_follower(script);
         script.hold_messages(other, leader, filters::APPEND_ACCEPTANCES);
         script.start_split();
         script.advance(20 * MILLISECOND);
@@ -53,8 +72,10 @@ fn pull_that_an_inherited_split_waits_for_precedes_the_backlog() {
 #[test]
 fn pull_that_a_joint_configuration_waits_for_precedes_the_backlog() {
     run_script_with_backlog(|script, leader, other| {
+        let cut = disconnect_follower(script);
         script.start_move(REGION, other);
         script.wait_until(MAX_LAG, |it| it.get_move_phase(leader) == Some(MovePhase::Joint));
         script.cut_power(other);
+        script.repair(cut);
     });
 }

@@ -286,6 +286,7 @@ fn log_only_replica_commits_no_split() {
         script.put(&get_key(REGION, 2), "not blocked").unwrap();
         script.repair(faults.absence);
         script.advance(MAX_LAG);
+        outlast_postponement(script);
         script.hold_messages(leader, other, filters::APPENDS);
         script.start_split();
         script.advance(SECOND / 2);
@@ -305,10 +306,18 @@ pub fn start_endless_pull(script: &mut Script) {
     script.expect_message(filters::SNAPSHOT_CHUNKS);
 }
 
+/// Waits until the leader begins its changes although the first follower still pulls.
+pub fn outlast_postponement(script: &mut Script) {
+    script.start_split();
+    script.advance(30 * SECOND + 100 * MILLISECOND);
+    assert_eq!((script.get_count("changes_postponed"), script.get_count("splits")), (1, 0));
+}
+
 #[test]
 fn split_that_only_a_log_only_replica_could_commit_is_withdrawn() {
     run_script(|script| {
         start_endless_pull(script);
+        outlast_postponement(script);
         script.start_writer(get_key(REGION, 1));
         script.cut_links(script.followers[1], script.get_stores());
         script.start_split();
@@ -324,6 +333,7 @@ fn split_is_withdrawn_although_the_first_answer_of_the_log_only_replica_is_lost(
     run_script(|script| {
         let (leader, [follower, other]) = script.get_roles();
         start_endless_pull(script);
+        outlast_postponement(script);
         let acceptances = script.hold_messages(follower, leader, LOG_ONLY_ACCEPTANCES);
         script.cut_links(other, script.get_stores());
         script.start_split();
@@ -341,6 +351,7 @@ fn withdrawn_split_commits_if_the_voter_that_holds_it_leads_next() {
     run_script(|script| {
         let (leader, [_, other]) = script.get_roles();
         start_endless_pull(script);
+        outlast_postponement(script);
         script.hold_messages(other, leader, filters::APPEND_ACCEPTANCES);
         script.start_split();
         script.advance(20 * MILLISECOND);
@@ -359,6 +370,7 @@ fn split_is_not_withdrawn_after_its_confirmation_is_appended() {
     run_script(|script| {
         let (leader, [_, other]) = script.get_roles();
         start_endless_pull(script);
+        outlast_postponement(script);
         script.start_split();
         while script.expect_message(filters::APPEND_ACCEPTANCES).from != other {}
         script.hold_messages(other, leader, filters::APPEND_ACCEPTANCES);
@@ -376,6 +388,7 @@ fn move_that_only_a_log_only_replica_could_commit_is_withdrawn() {
     run_script_with_config(create_config(6, 1), |script| {
         let (leader, [_, other]) = script.get_roles();
         start_endless_pull(script);
+        outlast_postponement(script);
         let incoming = script.start_move(REGION, other);
         let offers = script.hold_messages(leader, incoming, filters::SNAPSHOT_OFFERS);
         script.wait_until(SECOND, |script| script.get_move_phase(leader).is_some());

@@ -41,6 +41,7 @@ mod old_disks;
 mod operator_commands;
 mod outdated_holders;
 mod overload;
+mod postponed_changes;
 mod prefix_deletions;
 mod reads;
 mod reconnected_feed;

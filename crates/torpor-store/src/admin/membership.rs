@@ -81,6 +81,7 @@ impl Replica {
         match current.phase {
             MovePhase::Learning if !self.is_caught_up(current.to, context) => {}
             MovePhase::Learning if !self.can_begin_change(context) => {}
+            MovePhase::Learning if self.postpone_promotion(context) => {}
             MovePhase::Learning if current.from.replica == self.id => {
                 if let Some(successor) = self.choose_successor(context) {
                     self.start_transfer(successor, context);

@@ -6,6 +6,7 @@ mod inherited_deletions;
 mod measurement;
 mod membership;
 mod merge;
+mod postponement;
 mod sizing;
 mod split_confirmation;
 mod transfer;
@@ -19,6 +20,7 @@ pub(crate) use self::inherited_deletions::InheritedDeletions;
 pub(crate) use self::measurement::{MeasureJob, MeasureResult};
 pub(crate) use self::merge::MergeQuery;
 use self::merge::PreparedMerge;
+use self::postponement::Postponement;
 use self::sizing::Sizing;
 use self::transfer::Transfer;
 use crate::Counter;
@@ -42,6 +44,7 @@ pub(crate) struct Administration {
     pending: Option<PendingChange>,
     /// The empty entry that must commit before the exit from a joint configuration.
     joint_entry_index: Option<LogIndex>,
+    postponement: Option<Postponement>,
     transfer: Option<Transfer>,
     /// Of the latest transfer that timed out.
     failed_successor: Option<Peer>,
@@ -58,6 +61,7 @@ impl Administration {
         Self {
             pending: None,
             joint_entry_index: None,
+            postponement: None,
             transfer: None,
             failed_successor: None,
             prepared_merge: None,
@@ -77,7 +81,8 @@ impl Administration {
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.is_blocking() && self.sizing.is_idle()
+        // Hibernation would restart the delay of a postponed change.
+        !self.is_blocking() && self.sizing.is_idle() && self.postponement.is_none()
     }
 }
 
@@ -146,7 +151,7 @@ impl Replica {
             _ if is_moving => {}
             RegionAction::Split { key, child } => {
                 let range = &self.state.descriptor.range;
-                if key > range.start && range.ends_after(&key) {
+                if key > range.start && range.ends_after(&key) && !self.postpone_split(context) {
                     self.propose_split(key, child, context);
                 }
             }
@@ -172,6 +177,7 @@ impl Replica {
         }
         self.withdraw_blocked_change(context);
         if self.is_leader() {
+            self.check_postponement(context);
             self.check_transfer(context);
             self.continue_changes(context);
             self.check_size(context);

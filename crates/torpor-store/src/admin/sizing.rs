@@ -87,7 +87,7 @@ impl Replica {
         self.get_awake().is_some_and(|awake| context.env.now - awake.last_active_at >= delay)
     }
 
-    fn get_retained_bytes(&self, context: &Context) -> u64 {
+    pub(super) fn get_retained_bytes(&self, context: &Context) -> u64 {
         self.state.get_estimated_bytes(context.env.engine.get_gc_safe_point().history_ts)
     }
 

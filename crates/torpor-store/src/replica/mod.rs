@@ -103,6 +103,8 @@ pub(crate) struct FollowerLink {
     pub is_accepting: bool,
     /// The follower has applied this hibernated leader's log. Unlike `matched_index`, a crash can undo it.
     pub is_current: bool,
+    /// The follower has been offered a snapshot, and has acknowledged nothing new since.
+    pub has_offer: bool,
     /// The follower has requested a chunk since `retransmit_at` last expired.
     pub has_pulled: bool,
     /// The follower's store was too full to create it at the latest offer.
@@ -198,6 +200,7 @@ impl FollowerLink {
             election_position: None,
             is_accepting: false,
             is_current: false,
+            has_offer: false,
             has_pulled: false,
             is_creation_deferred: false,
             is_first_probe_due: false,

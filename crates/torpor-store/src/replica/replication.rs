@@ -281,6 +281,18 @@ impl Replica {
         let is_data_needed =
             context.log_only_followers.is_data_needed(self.get_region_id(), to.replica);
         let offer = build_offer(self, is_urgent, is_data_needed, &context.env);
+        self.send_built_offer(to, offer, context);
+    }
+
+    /// An urgent offer that may not precede its data moves the pull of `to` ahead of its store's backlog.
+    pub fn send_blocking_offer(&mut self, to: Peer, context: &mut Context) {
+        self.send_built_offer(to, build_offer(self, true, true, &context.env), context);
+    }
+
+    fn send_built_offer(&mut self, to: Peer, offer: RegionBody, context: &mut Context) {
+        if let Role::Leader { links } = &mut self.role {
+            links.iter_mut().for_each(|link| link.has_offer |= link.peer == to);
+        }
         let Some(offer) = self.hold_unsafe_offer(to, offer) else {
             return self.request_certification(context);
         };
@@ -337,6 +349,7 @@ impl Replica {
             let has_progress =
                 mem::replace(&mut link.matched_index, matched_index) != matched_index;
             link.has_pulled &= !has_progress;
+            link.has_offer &= !has_progress && matched_index < awake.group.get_last_index();
             let is_first_probe = mem::take(&mut link.is_first_probe_due);
             let next_retransmit_at = context.env.now + context.env.get_rounds(RETRANSMIT_ROUNDS);
             // A follower that ignores its claim may have dropped its replica, which an append reveals.
