@@ -19,3 +19,13 @@ Three fixes were worked out on paper, and none was built:
 | Delete once the release is synced, and let recovery skip earlier writes to the range | Another worker can have given up its hold without having logged that, and its tasks can still read the range. So the deletion must hear from every worker anyway, and it needs a flush too |
 | Import over the released rows | Nothing records how complete they are. A version whose deletion the source has collected, or one of a history that `recover` has abandoned, would return |
 | End the wait for a failover | It delays elections, which a majority does need |
+
+A later review found two more. Neither was built:
+
+| Option | Why not |
+| --- | --- |
+| Send nothing while the offer is blocked | The pull itself then follows the end of the budget, so only a shorter wait passes the check |
+| A child adopts its parent's retained copy, and pulls only the newer versions | It covers a missed split, but neither a merge nor a rebuild, and a wrong bound would bring deleted keys back |
+
+ff7dd3ce had shortened the flush of an idle child from 5 s to 3.1 s. The case of 5 s is back, as the expected failure
+`idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds`.

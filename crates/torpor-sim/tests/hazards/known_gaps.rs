@@ -2,22 +2,25 @@
 //! is closed. Then remove `should_panic`, and move the script to the file of its topic.
 
 use torpor_routing::Freshness;
-use torpor_sim::filters;
+use torpor_sim::{Fault, Links, NodeSet, filters};
 
 use crate::fixture::*;
-use crate::log_only::start_endless_pull;
+use crate::missing_voters::check_child_during_flush;
 
-/// The failed leader may have committed the split, so its successor cannot withdraw it.
+/// The voter is absent when the split begins. The failed leader may have committed it, so its successor
+/// cannot withdraw it.
 #[test]
 #[should_panic(expected = "the feed has stalled")]
 fn feed_stays_fresh_if_only_a_log_only_replica_can_commit_an_inherited_split() {
     run_script(|script| {
-        let (leader, [_, other]) = script.get_roles();
-        start_endless_pull(script);
+        let (leader, [returning, other]) = script.get_roles();
+        let absence = script.make_snapshot_necessary(returning);
+        script.hold_messages(NodeSet::ALL, returning, filters::SNAPSHOT_CHUNKS);
         script.hold_messages(other, leader, filters::APPEND_ACCEPTANCES);
         script.start_split();
         script.advance(20 * MILLISECOND);
         script.cut_power(leader);
+        script.repair(absence);
         assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG, "the feed has stalled");
     });
 }
@@ -60,4 +63,85 @@ fn region_keeps_a_majority_if_both_peers_saw_a_lost_stamp() {
     script.advance(MAX_LAG);
     let serving_peers = (stores - restored) & script.get_serving_nodes();
     assert!(!serving_peers.is_empty(), "both peers are superseded");
+}
+
+/// Each round carries `max_claims_per_round` claims, however many regions the two stores share.
+#[test]
+#[should_panic(expected = "P4 resolved timestamp freshness")]
+fn feed_stays_fresh_after_a_session_reset_with_hundreds_of_rounds_of_claims() {
+    let mut config = create_config(3, 1000);
+    config.store_tuning.max_claims_per_round = 1;
+    run_script_with_config(config, |script| {
+        let cut = script.cut_links(script.leader, script.followers);
+        script.advance(150 * MILLISECOND);
+        script.repair(cut);
+        script.advance(2 * MAX_LAG);
+    });
+}
+
+/// The failed store has led hundreds of times `max_campaigns` regions.
+#[test]
+#[should_panic(expected = "P4 resolved timestamp freshness")]
+fn feed_stays_fresh_during_a_failover_with_hundreds_of_batches_of_campaigns() {
+    let mut config = create_config(3, 2000);
+    config.store_tuning.max_campaigns = 1;
+    run_script_with_config(config, |script| {
+        script.cut_power(script.leader);
+        script.advance(2 * MAX_LAG);
+    });
+}
+
+/// The leader repeats its query in each round, and each copy is answered when it arrives.
+#[test]
+#[should_panic(expected = "P5 silence")]
+fn read_query_that_arrives_long_after_the_repair_of_its_link_gets_no_answer() {
+    run_script(|script| {
+        let links = Links::one_way(script.leader, script.followers);
+        let delay = script.inject(Fault::DelayLinks(links, 2500 * MILLISECOND));
+        script.start_read(script.leader, Freshness::Fresh);
+        script.advance(100 * MILLISECOND);
+        script.repair(delay);
+        script.advance(2 * MAX_LAG);
+    });
+}
+
+/// The disk is too slow for a store that counts as running, and too fast for the disk probe.
+#[test]
+#[should_panic(expected = "P5 silence")]
+fn leadership_does_not_return_to_a_store_whose_syncs_take_60_ms() {
+    let mut config = create_config(3, 1);
+    config.store_tuning.leader_return_delay = 10 * SECOND;
+    run_script_with_config(config, |script| {
+        let node = script.leader;
+        let crash = script.cut_power(node);
+        script.wait_for_new_leader(MAX_LAG);
+        script.repair(crash);
+        script.advance(6 * SECOND);
+        script.inject(Fault::SlowDisk { node, max_latency: 60 * MILLISECOND });
+        script.advance(12 * SECOND);
+    });
+}
+
+/// The target ends its merge only after the source has, whose leader gets no message until the repair.
+#[test]
+#[should_panic(expected = "P5 silence")]
+fn target_stays_silent_when_its_source_learns_of_a_rollback_late() {
+    run_script(|script| {
+        let (source_leader, other) = script.get_next_region_roles();
+        script.cut_links(script.leader, source_leader);
+        let hold = script.hold_messages(other, source_leader, filters::REGION_MESSAGES);
+        script.start_merge();
+        script.advance(8 * SECOND);
+        script.repair(hold);
+        script.advance(SECOND);
+    });
+}
+
+/// The child's voter gets its rows only after the flush, and the leader probes it meanwhile.
+#[test]
+#[should_panic(expected = "P5 silence")]
+fn idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds() {
+    for is_leader_lost in [false, true] {
+        check_child_during_flush(is_leader_lost, false, 5 * SECOND);
+    }
 }

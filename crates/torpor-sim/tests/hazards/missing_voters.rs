@@ -304,29 +304,32 @@ fn stalled_leader_leaves_its_successor_the_time_to_create_a_voter() {
 }
 
 /// The deletion of the parent's rows follows a checkpoint, whose flush can take seconds.
+pub fn check_child_during_flush(is_leader_lost: bool, has_writes: bool, flush_duration: Duration) {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, [missing, other]) = script.get_roles();
+        let isolation = script.cut_links(missing, script.get_stores());
+        script.start_split();
+        script.advance(SECOND);
+        // Without writes, the child offers the first state of the split.
+        if has_writes {
+            script.start_writer(get_key(REGION, SPLIT_KEY_INDEX));
+        }
+        script.advance(MAX_LAG);
+
+        script.start_skewed_checkpoint(missing, 0, flush_duration);
+        script.cut_power(if is_leader_lost { leader } else { other });
+        script.repair(isolation);
+        let lag = script.measure_max_lag(2 * MAX_LAG);
+        assert!(lag < MAX_LAG, "the feed has stalled for {lag:?}");
+    });
+}
+
+/// An idle child with a flush of 5 s is an expected failure in `known_gaps.rs`.
 #[test]
 fn child_that_needs_a_returning_voter_does_not_wait_for_its_checkpoint() {
-    // Without writes, the child offers the first state of the split.
-    for (is_leader_lost, has_writes) in [(false, true), (true, true), (false, false), (true, false)]
-    {
-        run_script_with_config(create_config(3, 1), |script| {
-            let (leader, [missing, other]) = script.get_roles();
-            let isolation = script.cut_links(missing, script.get_stores());
-            script.start_split();
-            script.advance(SECOND);
-            if has_writes {
-                script.start_writer(get_key(REGION, SPLIT_KEY_INDEX));
-            }
-            script.advance(MAX_LAG);
-
-            // The flush is no fault to the silence checker, so an idle child's offers must end within its budget.
-            let flush_duration = if has_writes { 5 * SECOND } else { 3100 * MILLISECOND };
-            script.start_skewed_checkpoint(missing, 0, flush_duration);
-            script.cut_power(if is_leader_lost { leader } else { other });
-            script.repair(isolation);
-            let lag = script.measure_max_lag(2 * MAX_LAG);
-            assert!(lag < MAX_LAG, "the feed has stalled for {lag:?}");
-        });
+    for is_leader_lost in [false, true] {
+        check_child_during_flush(is_leader_lost, true, 5 * SECOND);
+        check_child_during_flush(is_leader_lost, false, 3100 * MILLISECOND);
     }
 }
 
