@@ -33,6 +33,8 @@ pub(crate) struct Connectivity {
     pub correct_clocks: NodeSet,
     /// Every node that is a placement member at some instant.
     pub members: Members,
+    /// The stores of each zone that is large enough to send its requests through relays.
+    pub relaying_zones: [NodeSet; 3],
     /// No fault is active, not even one that is mild enough to leave the other facts true.
     pub is_faultless: bool,
     /// For each sender, the nodes that receive its messages with at most mild loss and delay.
@@ -56,6 +58,7 @@ impl Connectivity {
             full_disks: NodeSet::EMPTY,
             correct_clocks: NodeSet::ALL,
             members,
+            relaying_zones: Default::default(),
             is_faultless: true,
             receivers: [NodeSet::ALL; NODE_ID_LIMIT],
             cut_receivers: Default::default(),
@@ -179,6 +182,14 @@ impl Connectivity {
         members.iter().any(|member| {
             !self.are_separated(node, member)
                 && (members - member).iter().any(|peer| !self.are_separated(member, peer))
+        })
+    }
+
+    /// Is [`Self::may_reach_timestamp_service`] through another store of the zone of `store`.
+    pub fn may_reach_timestamp_relay(&self, store: NodeId) -> bool {
+        let zones = self.relaying_zones.iter().filter(|zone| zone.contains(store));
+        zones.flat_map(|zone| (*zone - store).iter()).any(|relay| {
+            !self.are_separated(store, relay) && self.may_reach_timestamp_service(relay)
         })
     }
 

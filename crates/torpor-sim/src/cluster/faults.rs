@@ -172,11 +172,19 @@ impl Cluster {
     }
 
     pub(super) fn record_connectivity(&mut self) {
-        let connectivity = Connectivity::new(
+        let mut connectivity = Connectivity::new(
             self.get_serving_nodes(),
             self.environment.members,
             self.faults.values(),
         );
+        for (zone_index, zone) in connectivity.relaying_zones.iter_mut().enumerate() {
+            let is_in_zone =
+                |it: &NodeId| self.environment.network.get_zone_index(*it) == zone_index;
+            let stores: NodeSet = self.stores.iter().filter(is_in_zone).collect();
+            if stores.iter().count() > self.environment.config.store_tuning.max_direct_stores {
+                *zone = stores;
+            }
+        }
         let mut history = self.environment.recorder.history.borrow_mut();
         history.timeline.record_change(self.get_time(), connectivity);
     }

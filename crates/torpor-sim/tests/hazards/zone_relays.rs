@@ -5,7 +5,7 @@ use std::time::Duration;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::ToPlacement;
 use torpor_proto::request::{Request, Response};
-use torpor_proto::{NodeId, Timestamp};
+use torpor_proto::{NodeId, RegionId, Timestamp};
 use torpor_routing::Network;
 use torpor_sim::{Fault, Links, MessageFilter, NodeSet, filters};
 
@@ -139,4 +139,24 @@ fn timestamp_through_a_relay_exceeds_every_earlier_one() {
             previous_ts = timestamp;
         }
     });
+}
+
+/// The silence checker must know that path too, or it reports the election.
+#[test]
+fn voter_that_has_timestamps_only_from_its_relay_replaces_a_leader_without_any() {
+    let mut script = create_script();
+    let relays = NodeSet::from([4, 5, 6, 13, 14, 15].map(NodeId));
+    let list_followers = |script: &Script, region| {
+        script.get_replica_stores(region) - script.find_leader(region).unwrap()
+    };
+    let mut regions = (1..=6).map(RegionId);
+    let region = regions.find(|it| !relays.contains_all(list_followers(&script, *it))).unwrap();
+    let (leader, voters) = (script.find_leader(region).unwrap(), script.get_replica_stores(region));
+    let (stores, members) = (script.get_stores(), script.get_members());
+    script.advance(20 * SECOND);
+    script.cut_links(voters, members);
+    script.cut_links(leader, stores - voters);
+
+    script.wait_until(MAX_LAG, |it| it.find_leader(region).is_some_and(|new| new != leader));
+    script.run_checkers();
 }

@@ -100,6 +100,18 @@ fn is_lost(connectivity: &Connectivity, region: &RegionDescriptor, leader: NodeI
             && followers.any(|follower| connectivity.may_reach_timestamp_service(follower)))
 }
 
+/// Returns whether `leader` lacks timestamps while another voter may get them from its zone's relay.
+/// That pays for one election, and unlike [`is_lost`] for no retry.
+pub(super) fn has_relayed_successor(
+    connectivity: &Connectivity,
+    region: &RegionDescriptor,
+    leader: NodeId,
+) -> bool {
+    let mut followers = (get_voter_stores(region) - leader).iter();
+    !connectivity.reaches_timestamp_service(leader)
+        && followers.any(|follower| connectivity.may_reach_timestamp_relay(follower))
+}
+
 /// Returns whether every commit or timestamp of `leader` can cross a degraded link.
 fn is_slow(connectivity: &Connectivity, region: &RegionDescriptor, leader: NodeId) -> bool {
     let is_degraded = |node| connectivity.is_link_degraded(leader, node);

@@ -7,7 +7,7 @@ use torpor_proto::txn::{Mutation, slice_mutations};
 use torpor_proto::{KeyRange, NodeId, Term};
 
 use super::budget::{Budgets, Cause, HIBERNATION_DURATION};
-use super::obstacles::{Obstacles, has_majority};
+use super::obstacles::{Obstacles, has_majority, has_relayed_successor};
 use crate::checker::{CheckResult, Property};
 use crate::config::ClusterConfig;
 use crate::connectivity::{Connectivity, Timeline};
@@ -216,8 +216,9 @@ impl<'a> RegionActivity<'a> {
         self.disconnected_stores = self.stores.iter().filter(is_disconnected).collect();
         self.obstacles = Obstacles::new(&current, self.descriptor, self.leader, self.stores);
         // A suspicion outlasts its fault, so two faults that do not overlap can depose a leader.
-        let is_lost =
-            self.obstacles.is_leader_lost || !has_majority(&recent, self.descriptor, self.leader);
+        let is_lost = self.obstacles.is_leader_lost
+            || !has_majority(&recent, self.descriptor, self.leader)
+            || has_relayed_successor(&current, self.descriptor, self.leader);
         if (is_lost || self.obstacles.is_leader_slow)
             && !self.troubled_leaders.contains(self.leader)
         {
