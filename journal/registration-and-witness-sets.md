@@ -116,5 +116,3 @@ These cases stop nodes, and lose nothing.
   would need a durable mark on every term that is not yet safe.
 - A superseded store stops in all its regions. If a whole zone is restored, one of its stores can supersede a peer while another is refused, and a region of
   those two then needs an operator. Holding a registration while a store of its zone is refused would not help if that one starts later. The fix is the same.
-- After a start that the stores registered, the log can hold a later stamp of the previous incarnation. Sending a request to the log only
-  after both syncs would exclude that, at the cost of a round trip for each degraded write.

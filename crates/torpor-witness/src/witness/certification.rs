@@ -61,6 +61,9 @@ pub(super) struct Certification {
     certified_stamps: FxHashMap<NodeId, Stamp>,
     /// The end of the incarnation that the placement log has, if that is not among the recent ones.
     registered_end: Option<Stamp>,
+    /// The stamps in the placement log that a registration by every store has excluded since. No store had synced
+    /// them, so none is ever certified. A request names each as an end, since the log would refuse the lineage.
+    excluded_stamps: FxHashMap<NodeId, Stamp>,
 }
 
 impl Certification {
@@ -228,6 +231,7 @@ impl RollbackDetector {
                 refused_nodes.push(node);
             } else {
                 state.certified_stamps.insert(node, stamp);
+                state.excluded_stamps.remove(&node);
             }
         }
         for WriterRequests { stores, accepted_number, .. } in state.writers.values_mut() {
@@ -246,7 +250,9 @@ impl RollbackDetector {
     /// Stops this store if the placement log has a stamp that it lacks, or a lineage that supersedes it.
     pub(super) fn check_refusals(&mut self, member: NodeId, result: &CertificationResult) {
         for registered in result.refusals.iter().map(|refusal| &refusal.registered) {
-            if registered.node != self.config.node {
+            if self.is_excluded_by_stores(registered) {
+                self.certification.excluded_stamps.insert(registered.node, registered.stamp);
+            } else if registered.node != self.config.node {
                 if registered.stamp.is_serving() {
                     self.check_divergence(registered);
                 } else if self.proves_divergence(registered)
@@ -262,6 +268,17 @@ impl RollbackDetector {
                     self.history.find_end(registered.stamp.incarnation);
             }
         }
+    }
+
+    /// Returns whether a later incarnation than that of the log's `registered` stamp was registered without it.
+    fn is_excluded_by_stores(&self, &Observation { node, stamp, .. }: &Observation) -> bool {
+        if node == self.config.node {
+            return self.is_stamp_excluded(stamp) && self.check_own_stamp(node, stamp).is_err();
+        }
+        self.peers.find_observation(node).is_some_and(|serving| {
+            stamp.incarnation.counter < serving.stamp.incarnation.counter
+                && serving.contradicts_stamp(stamp)
+        })
     }
 
     /// Repeats a certification that was refused, and tells the placement log that this store
@@ -299,6 +316,7 @@ impl RollbackDetector {
         let mut observations = vec![self.create_own_observation(state.registered_end)];
         observations.extend(peer_observations);
         observations.retain_mut(|Observation { node, stamp, ends }| {
+            ends.splice(..0, state.excluded_stamps.get(node).copied());
             let Some(certified) = state.certified_stamps.get(node) else { return true };
             if certified.incarnation == stamp.incarnation {
                 ends.clear();

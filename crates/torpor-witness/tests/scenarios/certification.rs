@@ -269,3 +269,47 @@ fn contradicted_node_that_has_missed_the_announcement_is_superseded() {
         Status::Stale(StaleReason::Superseded { peer: restored })
     );
 }
+
+/// Returns a cluster in which every store has registered a disk of `STORES[0]` without a stamp that the log has.
+fn start_without_logged_stamp() -> Cluster {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.cut_links(STORES[0], [STORES[1], STORES[2], COORDINATOR]);
+    cluster.run_for(100);
+    let old_disk = cluster.copy_disk(STORES[0]);
+    cluster.write_data(STORES[0]);
+    assert!(!cluster.certify_follower(STORES[0], STORES[1], 0));
+    cluster.discard_frames();
+    MEMBERS.into_iter().for_each(|member| cluster.crash_node(member));
+    cluster.heal_links();
+    cluster.start_with_disk(STORES[0], old_disk);
+    cluster.run_for(2000);
+    cluster.assert_all_serving();
+    cluster
+}
+
+#[test]
+fn store_that_the_stores_have_registered_continues_without_an_uncertified_stamp_of_the_log() {
+    for is_restarted in [false, true] {
+        let mut cluster = start_without_logged_stamp();
+        if is_restarted {
+            cluster.crash_node(STORES[0]);
+        }
+        MEMBERS.into_iter().for_each(|member| cluster.start_node(member));
+        if is_restarted {
+            cluster.crash_node(COORDINATOR);
+            cluster.start_node(STORES[0]);
+        }
+        cluster.run_for(4000);
+        cluster.assert_all_serving();
+        assert!(cluster.certify_position(STORES[0]));
+    }
+}
+
+#[test]
+fn leader_certifies_a_failed_follower_that_the_stores_have_registered() {
+    let mut cluster = start_without_logged_stamp();
+    cluster.crash_node(STORES[0]);
+    MEMBERS.into_iter().for_each(|member| cluster.start_node(member));
+    cluster.run_for(3000);
+    assert!(cluster.certify_position(STORES[1]));
+}
