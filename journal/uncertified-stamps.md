@@ -48,8 +48,24 @@ Of 1,000 new seeds, 2 failed before and 3 afterwards, none in a safety property.
 with release 0.3.0. [One was fixed](bugs/delayed-append-answered-without-replica.md). The four others that were traced are answers to delayed messages, and late
 returns of leadership. No link to this rule was found, and none was excluded.
 
-`torpor-model/src/uncertified_stamps.rs` has three voters, a learner, a merge, appends of any length and lost requests, with up to 2.9 million states.
-Omitting any of its seven rules gives a counterexample. It has no joint configuration and no log-only replica.
+## What the models find
+
+`torpor-model/src/uncertified_stamps.rs` has three voters, a learner of a region or of the placement log, a merge, listed elections, appends of any
+length, and lost or overtaken requests, with up to 3.5 million states. It has no joint configuration and no log-only replica. Each case of release 0.3.0
+has a rule whose omission gives a counterexample. The random schedules are not relied on for these.
+
+| Case | Model | Rule |
+| --- | --- | --- |
+| A merge absorbs a stale source | `uncertified_stamps` | `MergeAwaitsCertifiedReport` |
+| A listed election skips its certification | The same | `RequestKeepsStores` |
+| A learner applies uncertified entries | The same | `AppendToLearnerHasSafeCommit`, `OfferToLearnerIsSafe` |
+| A voter applies entries of an earlier term | The same | `SafeIndexIncludesFirstEntry`, `CommitIncludesFirstEntry`, `ShortAppendHasSafeCommit` |
+| A new member applies uncertified entries | The same | `ReplacementCommitsSafeEntries` |
+| Removed witnesses confirm an old disk | `witness_sets`, `member_replacement` | `StartAsksMember`, `MembersSyncJointEpoch` |
+| A replaced member resumes beside an old disk | `member_replacement` | `PhaseAwaitsSafeEntry` |
+
+The first version lacked the new member and the replaced one, and had one request at a time. It also took a request's stamps when it was answered instead
+of when it was sent, so an answer certified too much. The corrected model has no violation either.
 
 ## The second defense
 

@@ -5,6 +5,7 @@
 
 pub mod election;
 mod lineage;
+pub mod member_replacement;
 pub mod member_starts;
 mod rules;
 pub mod store_starts;

@@ -3,7 +3,7 @@
 //! Every term has one leader, which `election` checks. A certified stamp excludes the old disk, which `store_starts`
 //! checks. A node that has heard voter 0 since the copy is superseded by the restore, and stops.
 //!
-//! A listed election is an election whose first entry becomes safe through a request that names its voter once.
+//! The requests for certifications can be lost, and their answers can overtake each other.
 
 use stateright::{Model, Property};
 
@@ -25,6 +25,20 @@ pub enum Rule {
     MergeAwaitsCertifiedReport,
     /// A request also names the stores of the unanswered ones, which its answer releases.
     RequestKeepsStores,
+    /// An answer releases no later request.
+    AnswerCoversEarlierRequests,
+    /// Replaces the rules for a learner in the placement log, where every member passes its commit on.
+    ReplacementCommitsSafeEntries,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Variant {
+    Region,
+    RegionWithLearner,
+    /// The placement log during the replacement of a member.
+    PlacementWithLearner,
+    /// The vote for a hibernated region also accepts the term's first entry, and one request names that voter.
+    ListedElections,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,7 +55,9 @@ pub struct UncertifiedStamps {
     /// The leader of the first term, or any leader for a merge, proposes each in turn.
     pub commands: &'static [Command],
     pub max_term: u8,
-    pub has_learner: bool,
+    pub variant: Variant,
+    /// The most unanswered requests of a leader. A further one replaces the latest.
+    pub max_request_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -54,7 +70,8 @@ struct Entry {
 struct Request {
     length: usize,
     has_report: bool,
-    names_restored_node: bool,
+    /// It names a stamp of voter 0 that the copy lacks.
+    has_later_stamp: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -63,7 +80,7 @@ struct Leader {
     first_length: usize,
     matched_lengths: [usize; VOTER_COUNT],
     safe_length: usize,
-    request: Option<Request>,
+    requests: Vec<Request>,
     /// Voter 0 has reported its frozen source.
     has_report: bool,
     is_report_certified: bool,
@@ -161,12 +178,14 @@ pub enum Action {
     RequestCertification {
         leader: usize,
     },
-    /// The request is lost, and one for another region of the same worker follows.
+    /// The latest request is lost, and one for another region of the same worker follows.
     ReplaceRequest {
         leader: usize,
     },
+    /// The earlier requests are lost, or their answers come too late.
     AnswerRequest {
         leader: usize,
+        request_index: usize,
     },
     CopyDisk,
     RestoreDisk,
@@ -179,6 +198,10 @@ fn get_majority_length(node: &Node, leader: &Leader) -> usize {
 }
 
 impl UncertifiedStamps {
+    fn is_region_learner(&self, id: usize) -> bool {
+        id == LEARNER && self.variant == Variant::RegionWithLearner
+    }
+
     fn advance_commit(&self, state: &mut State, id: usize, certified_length: usize) -> Option<()> {
         let node = &mut state.nodes[id];
         node.leader.as_mut()?.matched_lengths[id] = node.log.len();
@@ -191,7 +214,12 @@ impl UncertifiedStamps {
             leader.safe_length = leader.safe_length.max(safe_length.min(majority_length));
         }
         let mut length = leader.safe_length.max(node.commit_length);
-        while length < majority_length && node.log[length].command == Command::Replaceable {
+        let is_held = self.variant == Variant::PlacementWithLearner
+            && self.rules.has_rule(Rule::ReplacementCommitsSafeEntries);
+        while length < majority_length
+            && node.log[length].command == Command::Replaceable
+            && !is_held
+        {
             length += 1;
         }
         if length >= leader.first_length || !self.rules.has_rule(Rule::CommitIncludesFirstEntry) {
@@ -214,7 +242,8 @@ impl UncertifiedStamps {
         let leader = leader?;
         let is_restricted = (length < leader.first_length
             && self.rules.has_rule(Rule::ShortAppendHasSafeCommit))
-            || (follower == LEARNER && self.rules.has_rule(Rule::AppendToLearnerHasSafeCommit));
+            || (self.is_region_learner(follower)
+                && self.rules.has_rule(Rule::AppendToLearnerHasSafeCommit));
         let commit_length =
             if is_restricted { commit_length.min(leader.safe_length) } else { commit_length };
         state.nodes[follower].accept_entries(term, &log[..length], commit_length);
@@ -231,7 +260,7 @@ impl UncertifiedStamps {
     fn send_offer(&self, state: &mut State, from: usize, to: usize) -> Option<()> {
         let Node { term, log, commit_length, leader, .. } = state.nodes[from].clone();
         (commit_length > state.nodes[to].commit_length).then_some(())?;
-        if to == LEARNER {
+        if self.is_region_learner(to) {
             self.rules
                 .check_rule(Rule::OfferToLearnerIsSafe, commit_length <= leader?.safe_length)?;
         }
@@ -256,17 +285,54 @@ impl UncertifiedStamps {
         self.advance_commit(state, id, 0)
     }
 
-    fn answer_request(&self, state: &mut State, id: usize) -> Option<()> {
+    fn elect_leader(&self, state: &mut State, [candidate, voter]: [usize; 2]) -> Option<()> {
+        state.last_term += 1;
+        for (from, to) in [(candidate, voter), (voter, candidate)] {
+            state.nodes[to].observe_term(state.last_term);
+            state.record_message(from, to);
+        }
+        let node = &mut state.nodes[candidate];
+        node.log.push(Entry { term: node.term, command: Command::Replaceable });
+        let first_length = node.log.len();
+        node.leader = Some(Leader { first_length, ..Leader::default() });
+        self.advance_commit(state, candidate, 0)?;
+        if self.variant == Variant::ListedElections {
+            self.send_append(state, candidate, voter, first_length)?;
+            self.send_request(state, candidate)?;
+        }
+        Some(())
+    }
+
+    fn send_request(&self, state: &mut State, id: usize) -> Option<()> {
         let node = &mut state.nodes[id];
+        let length = get_majority_length(node, node.leader.as_ref()?);
+        let has_later_stamp = node.has_seen_later_stamp
+            || (id == RESTORED_NODE && matches!(state.old_disk, OldDisk::Copied(_)));
         let leader = node.leader.as_mut()?;
-        let request = leader.request.take()?;
+        let has_report = leader.has_report && !leader.is_report_certified;
+        (has_report || length > leader.safe_length).then_some(())?;
+        leader.requests.truncate(self.max_request_count - 1);
+        leader.requests.push(Request { length, has_report, has_later_stamp });
+        Some(())
+    }
+
+    fn answer_request(&self, state: &mut State, id: usize, request_index: usize) -> Option<()> {
+        let leader = state.nodes[id].leader.as_mut()?;
+        let has_later_stamp = leader.requests.get(request_index)?.has_later_stamp;
+        let released_count = match self.rules.has_rule(Rule::AnswerCoversEarlierRequests) {
+            true => request_index + 1,
+            false => leader.requests.len(),
+        };
+        let request = leader.requests.drain(..released_count).next_back()?;
         leader.is_report_certified |= request.has_report;
-        let has_later_stamp =
-            id == RESTORED_NODE || (request.names_restored_node && node.has_seen_later_stamp);
         // The copy can no longer start, so it equals no copy.
-        if has_later_stamp && matches!(state.old_disk, OldDisk::Copied(_)) {
+        if has_later_stamp {
             state.old_disk = OldDisk::Absent;
-            state.nodes.iter_mut().for_each(|node| node.has_seen_later_stamp = false);
+            for node in &mut state.nodes {
+                node.has_seen_later_stamp = false;
+                let requests = node.leader.iter_mut().flat_map(|it| &mut it.requests);
+                requests.for_each(|request| request.has_later_stamp = false);
+            }
         }
         self.advance_commit(state, id, request.length)
     }
@@ -280,7 +346,8 @@ impl Model for UncertifiedStamps {
         let create_state = |leader: usize| {
             let mut state = State::default();
             state.nodes[leader].leader = Some(Leader::default());
-            state.nodes[LEARNER].is_stopped = !self.has_learner;
+            state.nodes[LEARNER].is_stopped =
+                matches!(self.variant, Variant::Region | Variant::ListedElections);
             state
         };
         vec![create_state(RESTORED_NODE), create_state(1)]
@@ -306,8 +373,11 @@ impl Model for UncertifiedStamps {
                     Action::Propose { leader },
                     Action::RequestCertification { leader },
                     Action::ReplaceRequest { leader },
-                    Action::AnswerRequest { leader },
                 ]);
+                actions.extend(
+                    (0..self.max_request_count)
+                        .map(|request_index| Action::AnswerRequest { leader, request_index }),
+                );
                 actions.extend(
                     self.commands
                         .contains(&Command::CommitMerge)
@@ -328,17 +398,7 @@ impl Model for UncertifiedStamps {
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
         let mut state = previous.clone();
         match action {
-            Action::Elect { majority: [candidate, voter] } => {
-                state.last_term += 1;
-                for (from, to) in [(candidate, voter), (voter, candidate)] {
-                    state.nodes[to].observe_term(state.last_term);
-                    state.record_message(from, to);
-                }
-                let node = &mut state.nodes[candidate];
-                node.log.push(Entry { term: node.term, command: Command::Replaceable });
-                node.leader = Some(Leader { first_length: node.log.len(), ..Leader::default() });
-                self.advance_commit(&mut state, candidate, 0)?;
-            }
+            Action::Elect { majority } => self.elect_leader(&mut state, majority)?,
             Action::Propose { leader } => self.propose_entry(&mut state, leader)?,
             Action::Append { leader, follower, length } => {
                 self.send_append(&mut state, leader, follower, length)?
@@ -349,19 +409,15 @@ impl Model for UncertifiedStamps {
                 state.nodes[leader].leader.as_mut()?.has_report = true;
                 state.record_message(RESTORED_NODE, leader);
             }
-            Action::RequestCertification { leader: id } => {
-                let length =
-                    get_majority_length(&state.nodes[id], state.nodes[id].leader.as_ref()?);
-                let leader = state.nodes[id].leader.as_mut()?;
-                let has_report = leader.has_report && !leader.is_report_certified;
-                (has_report || length > leader.safe_length).then_some(())?;
-                leader.request = Some(Request { length, has_report, names_restored_node: true });
-            }
+            Action::RequestCertification { leader } => self.send_request(&mut state, leader)?,
             Action::ReplaceRequest { leader } => {
-                let request = state.nodes[leader].leader.as_mut()?.request.as_mut()?;
-                request.names_restored_node = self.rules.has_rule(Rule::RequestKeepsStores);
+                let request = state.nodes[leader].leader.as_mut()?.requests.last_mut()?;
+                request.has_later_stamp &=
+                    leader == RESTORED_NODE || self.rules.has_rule(Rule::RequestKeepsStores);
             }
-            Action::AnswerRequest { leader } => self.answer_request(&mut state, leader)?,
+            Action::AnswerRequest { leader, request_index } => {
+                self.answer_request(&mut state, leader, request_index)?
+            }
             Action::CopyDisk => {
                 state.old_disk =
                     OldDisk::Copied(Node { leader: None, ..state.nodes[RESTORED_NODE].clone() });
