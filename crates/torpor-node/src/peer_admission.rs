@@ -75,6 +75,10 @@ impl PeerAdmission {
             && !matches!(self.witness.get_status(), Status::Stale(_))
     }
 
+    fn is_confirmed(&self) -> bool {
+        self.witness.get_status() == Status::Serving
+    }
+
     /// Returns what a fenced node tells the other replaced nodes, which may reach no survivor and still
     /// form majorities.
     pub fn create_fence_relay(&self) -> Option<NodeMessage> {
@@ -95,7 +99,7 @@ impl PeerAdmission {
     }
 
     /// Handles the frame's witness messages and fences, and decides about its other messages. A routed
-    /// message that is forwarded or refused is replaced by one that [`Self::consumes_message`].
+    /// or member message that is forwarded or refused is replaced by one that [`Self::consumes_message`].
     pub fn admit_frame<'a>(
         &mut self,
         now: MonotonicTime,
@@ -123,6 +127,9 @@ impl PeerAdmission {
                         *message = NodeMessage::Witness(Default::default());
                     }
                 }
+                NodeMessage::Member(_) if !self.witness.admits_member_message(from, stamp) => {
+                    *message = NodeMessage::Witness(Default::default());
+                }
                 // Every store that a recovery keeps has restarted before the new generation serves.
                 NodeMessage::Superseded { generation } if generation <= self.generation => {}
                 NodeMessage::Fenced { generation } | NodeMessage::Superseded { generation } => {
@@ -147,7 +154,8 @@ impl PeerAdmission {
         view: &mut impl TopologyView,
     ) {
         view.record_contact(from);
-        if self.is_serving() && is_outsider_rejection(&self.witness, from, payload, view) {
+        let is_serving = self.is_serving() && self.is_confirmed();
+        if is_serving && is_outsider_rejection(&self.witness, from, payload, view) {
             view.request_refresh();
         } else if let Err(error) = self.witness.handle_message(now, from, stamp, payload) {
             tracing::warn!(%from, %error, "ignoring a malformed witness message");
@@ -163,7 +171,7 @@ impl PeerAdmission {
         routed: &mut Routed,
         view: &mut impl TopologyView,
     ) -> bool {
-        let (generation, is_serving) = (self.generation, self.is_serving());
+        let (generation, is_serving) = (self.generation, self.is_serving() && self.is_confirmed());
         if matches!(routed.payload, RoutedPayload::Witness(_)) {
             view.record_contact(from);
         }
@@ -239,6 +247,7 @@ pub(crate) mod tests {
             node,
             zone,
             placement_members: [1, 2, 3].map(|id| (NodeId(id), zone)).into(),
+            voters: [1, 2, 3].map(NodeId),
             neighbors: Vec::new(),
             random_id: 1,
             leader_timeout: Duration::from_secs(1),
@@ -272,6 +281,23 @@ pub(crate) mod tests {
             let stamp = create_witness(LISTED_PEER).get_stamp();
             admission.admit_frame(NOW, LISTED_PEER, stamp, [&mut message], &mut FixedView);
             assert_eq!(!PeerAdmission::consumes_message(&message), is_delivered);
+        }
+    }
+
+    #[test]
+    fn member_message_needs_a_registered_sender_and_receiver() {
+        for (is_sender_serving, is_receiver_serving) in [(true, true), (true, false), (false, true)]
+        {
+            let mut admission = PeerAdmission::new(create_witness(NodeId(1)), 0);
+            if is_receiver_serving {
+                admission.get_rollback_detector_mut().attest_disk(NOW);
+            }
+            let position = SyncPosition(is_sender_serving.into());
+            let stamp = Stamp { position, ..create_witness(NodeId(2)).get_stamp() };
+            let mut message = NodeMessage::Member(Default::default());
+            admission.admit_frame(NOW, NodeId(2), stamp, [&mut message], &mut FixedView);
+            let is_delivered = !PeerAdmission::consumes_message(&message);
+            assert_eq!(is_delivered, is_sender_serving && is_receiver_serving);
         }
     }
 

@@ -7,9 +7,10 @@ use torpor_raft::{DurableState, HardState, LogAppend};
 
 use crate::clock::Clock;
 use crate::config::{MEMBER_IDS, MemberConfig, Tuning};
+use crate::directory::DirectoryCommand;
 use crate::log::{FORMAT_VERSION, MIN_FORMAT_VERSION, Record};
 use crate::member::Member;
-use crate::state::State;
+use crate::state::{Command, State};
 
 /// The log position of the empty state, the same on all members.
 const GENESIS_POSITION: LogPosition = LogPosition { index: LogIndex(1), term: Term(1) };
@@ -112,6 +113,25 @@ impl Recovery {
             }
         }
         Ok(state.take_image(Tuning::default().chunk_bytes).encode_chunks().collect())
+    }
+
+    /// Returns what [`Member::get_voters`] will return.
+    pub fn get_voters(&self) -> [NodeId; 3] {
+        let Some(RecoveredState { state, raft, .. }) = &self.complete else { return MEMBER_IDS };
+        let membership = state.directory.membership;
+        let sample =
+            Command::Directory(DirectoryCommand::SetMembership { membership, joined: None });
+        // Only the entries that start with its two variant indexes are decoded.
+        let prefix = &sample.encode()[..2];
+        let committed = raft.entries.iter().take((raft.commit.0 - raft.applied.index.0) as usize);
+        let entry = committed.rev().find(|entry| entry.data.starts_with(prefix));
+        match entry.map(|entry| codec::decode(&entry.data)) {
+            Some(Ok(Command::Directory(DirectoryCommand::SetMembership {
+                membership, ..
+            }))) => membership,
+            _ => membership,
+        }
+        .get_incoming_voters()
     }
 
     /// Builds a follower. Every replayed record must be durable.

@@ -29,6 +29,17 @@ pub(crate) struct WitnessChange {
 }
 
 impl WitnessChange {
+    /// Includes the entries that are not applied.
+    pub fn find_latest(raft: &RaftGroup, state: &State) -> Self {
+        let entries = raft.get_unapplied_append().entries;
+        let unapplied_change =
+            entries.iter().rev().find_map(|entry| match codec::decode(&entry.data) {
+                Ok(Command::ChangeWitnesses(change)) => Some(change),
+                _ => None,
+            });
+        unapplied_change.unwrap_or_else(|| state.witnesses.clone())
+    }
+
     /// A store gets replicas only once stores of two zones know of it. Otherwise an old disk could be
     /// registered by every store that it knows of, but not by the one that has seen its last stamp.
     pub fn allows_command(&self, command: &RegionCommand) -> bool {
@@ -56,14 +67,8 @@ pub(crate) struct WitnessPlanner {
 impl WitnessPlanner {
     /// `raft` has just won its election.
     pub fn new(raft: &RaftGroup, state: &State) -> Self {
-        let entries = raft.get_unapplied_append().entries;
-        let unapplied_change =
-            entries.iter().rev().find_map(|entry| match codec::decode(&entry.data) {
-                Ok(Command::ChangeWitnesses(change)) => Some(change),
-                _ => None,
-            });
         Self {
-            change: unapplied_change.unwrap_or_else(|| state.witnesses.clone()),
+            change: WitnessChange::find_latest(raft, state),
             change_index: raft.get_last_index(),
             published_epoch: WitnessEpoch::default(),
             certified_epoch: WitnessEpoch::default(),
@@ -89,9 +94,11 @@ impl WitnessPlanner {
 
     fn is_change_logged_by_every_member(&self, context: &Context) -> bool {
         let membership = context.directory.membership;
-        let mut others = membership
-            .list_members()
-            .filter(|it| *it != context.config.id && membership.can_lead(*it));
+        // A learner is included, since its answer counts as soon as its predecessor has left.
+        let is_successor = |member| membership.replacement.is_some_and(|it| it.to == member);
+        let mut others = (membership.list_members()).filter(|it| {
+            *it != context.config.id && (membership.can_lead(*it) || is_successor(*it))
+        });
         others.all(|member| self.logged_epochs.get(&member) >= Some(&self.change.sets.epoch))
     }
 

@@ -164,6 +164,8 @@ impl RecoveredLog {
 pub struct NodeConfig {
     pub membership: Membership,
     pub topology: Topology,
+    /// See [`RollbackDetectorConfig::voters`].
+    pub voters: [NodeId; 3],
     /// The stores that share a region with this one.
     pub neighbors: Vec<NodeId>,
     pub leader_timeout: Duration,
@@ -184,6 +186,8 @@ pub struct Node {
     /// A copy of [`PeerAdmission::is_serving`] that is read without the lock.
     is_serving: AtomicBool,
     is_stale: AtomicBool,
+    /// A copy of [`RollbackDetector::get_safe_epoch`] that is read without the witness's lock.
+    safe_epoch: Mutex<WitnessEpoch>,
     core: OnceLock<Arc<dyn Core>>,
 }
 
@@ -195,11 +199,12 @@ impl Node {
         config: NodeConfig,
         peer_listener: std::net::TcpListener,
     ) -> Result<Arc<Self>> {
-        let NodeConfig { membership, topology, neighbors, leader_timeout } = config;
+        let NodeConfig { membership, topology, voters, neighbors, leader_timeout } = config;
         let witness_config = RollbackDetectorConfig {
             node: membership.node,
             zone: ZoneId::from_name(&process.get_identity().zone),
             placement_members: list_member_zones(&topology),
+            voters,
             neighbors,
             random_id: rand::random(),
             leader_timeout,
@@ -236,6 +241,7 @@ impl Node {
             fenced: Notify::new(),
             is_serving: AtomicBool::new(false),
             is_stale: AtomicBool::new(false),
+            safe_epoch: Mutex::default(),
             core: OnceLock::new(),
         });
         let log_writer = LogWriter::new(process.clone(), node.clone(), log);
@@ -338,8 +344,12 @@ impl Node {
         self.update_witness(|it| it.handle_registered_store(store, incarnation, result));
     }
 
-    pub fn record_empty_member(&self, member: NodeId) {
-        self.update_witness(|witness| witness.record_empty_member(clock::get_time(), member));
+    pub fn get_safe_epoch(&self) -> WitnessEpoch {
+        *self.safe_epoch.lock()
+    }
+
+    pub fn set_voters(&self, voters: [NodeId; 3]) {
+        self.update_witness(|witness| witness.set_voters(voters));
     }
 
     pub fn record_divergence(&self, peer: NodeId) {
@@ -404,6 +414,8 @@ impl Node {
         }
         let witness = admission.get_rollback_detector_mut();
         self.transport.set_stamp(witness.get_stamp());
+        *self.safe_epoch.lock() = witness.get_safe_epoch();
+        let is_starting = witness.get_status() == Status::Starting;
         let (mut outbox, mut core_actions) = (self.create_outbox(), Vec::new());
         for action in witness.drain_actions() {
             match action {
@@ -431,7 +443,13 @@ impl Node {
                     core_actions.push(action);
                 }
                 Action::Restart => {
-                    tracing::warn!("restarting, because a peer has registered an old disk");
+                    let cause = match is_starting {
+                        true => {
+                            "the witnesses that another member names have not confirmed this disk"
+                        }
+                        false => "a peer has registered an old disk",
+                    };
+                    tracing::warn!("restarting, because {cause}");
                     self.log_commands.push_items([(LogCommand::Restart, 0)]);
                 }
                 Action::AppendLog { record } => {
@@ -440,8 +458,8 @@ impl Node {
             }
         }
         match witness.get_status() {
-            Status::Starting => {}
-            Status::Serving => self.confirmed.notify_one(),
+            Status::Starting if !witness.can_run_core() => {}
+            Status::Starting | Status::Serving => self.confirmed.notify_one(),
             Status::Stale(_) if self.is_stale.swap(true, Ordering::AcqRel) => {}
             Status::Stale(reason) => {
                 tracing::warn!(

@@ -100,7 +100,8 @@ async fn start_node(
     let log = RecoveredLog::open(process, |record| Ok(recovery.replay(record)?))?;
     process.update_identity(|identity| identity.is_bootstrapped = true)?;
     let leader_timeout = torpor_store::Tuning::default().get_response_timeout();
-    let config = NodeConfig { membership, topology, neighbors: Vec::new(), leader_timeout };
+    let voters = recovery.get_voters();
+    let config = NodeConfig { membership, topology, voters, neighbors: Vec::new(), leader_timeout };
     let replayed_member = &process.recovery_state.replayed_member;
     *replayed_member.lock() = Some(recovery);
     let node =
@@ -259,6 +260,7 @@ impl MemberDriver {
         let mut state = self.state.lock();
         let (now, unix_ms) = (clock::get_time(), clock::get_unix_ms());
         state.member.set_route_capacity(self.route_reader.get_capacity());
+        state.member.set_safe_epoch(self.node.get_safe_epoch());
         give_inputs(&mut state, (now, unix_ms));
         state.member.flush(now, unix_ms);
         while self.perform_actions(&mut state) {
@@ -353,6 +355,7 @@ impl MemberDriver {
             }
         }
         if is_topology_changed {
+            self.node.set_voters(state.member.get_voters());
             self.node.topology.merge_topology(&state.member.get_topology());
         }
         is_segment_started

@@ -52,7 +52,7 @@ pub enum StartupPhase {
     #[error("the node is waiting for the placement service to confirm that its disk is current")]
     AwaitingWitnesses,
     #[error(
-        "every other placement member, or one and the stores of two zones, must confirm that this member's \
+        "every other placement member, or the stores of two zones, must confirm that this member's \
          disk is current. The stores of its own zone cannot if they have restarted with it, since the \
          zone may have been restored from a snapshot. Start the nodes that are down. If no disk of this \
          zone was restored, `torpor node attest ZONE --yes` ends the wait. If two members are lost, run \

@@ -25,6 +25,13 @@
 //! A witness in the node's own zone may have been restored together with it. So it counts for a store only
 //! while it serves, and for a member only once it has also heard that member serve since its own start.
 //!
+//! Removed stores and replaced members may still answer. A set of stores is retired only once it or every voter has
+//! logged that. A voter is replaced only once it has logged that, or the other voters' stamps are certified. So the
+//! one member's answer counts only if neither its own log nor the starting member's shows its replacement.
+//!
+//! A member that only its stores confirm is *provisional*: it answers requests like a member without peers. Its
+//! stamps supersede nobody, and no message of the placement log is delivered to it or from it.
+//!
 //! # Superseded peers
 //!
 //! A disk that lacks only uncertified stamps can register. Nothing beyond it was acknowledged, but a peer of
@@ -41,8 +48,8 @@
 //! every `NodeMessage::Witness`, [`RollbackDetector::handle_routed`] for every `NodeMessage::Routed`,
 //! [`RollbackDetector::admit`] for every other frame,
 //! [`RollbackDetector::handle_log_synced`] after every sync, and [`RollbackDetector::flush`] at [`RollbackDetector::poll_timeout`], and
-//! performs the resulting [`Action`]s. It runs the store or the placement member only while the status is
-//! [`Status::Serving`].
+//! performs the resulting [`Action`]s. It runs the store or the placement member only while
+//! [`RollbackDetector::can_run_core`].
 
 mod history;
 mod message;
@@ -95,6 +102,9 @@ pub struct RollbackDetectorConfig {
     pub node: NodeId,
     pub zone: ZoneId,
     pub placement_members: BTreeMap<NodeId, ZoneId>,
+    /// The voters by the committed entries of this member's log, with a successor from the joint phase on.
+    /// A store ignores them.
+    pub voters: [NodeId; 3],
     /// The stores that share a region with this store. `node` is ignored.
     pub neighbors: Vec<NodeId>,
     /// Drawn anew at each start, and not derived from anything on the disk.
@@ -109,6 +119,18 @@ impl RollbackDetectorConfig {
 
     fn get_other_members(&self) -> impl Iterator<Item = NodeId> {
         self.placement_members.keys().copied().filter(|member| *member != self.node)
+    }
+
+    /// A successor has a higher ID than every earlier member.
+    fn is_replaced(&self, member: NodeId) -> bool {
+        !self.voters.contains(&member) && self.voters.iter().any(|voter| *voter > member)
+    }
+
+    /// Excludes a learner, which may be blank or canceled. The topology lists it after its predecessor.
+    fn is_voter(&self, member: NodeId) -> bool {
+        let Some(zone) = self.placement_members.get(&member) else { return false };
+        let is_first = self.placement_members.range(..member).all(|it| it.1 != zone);
+        self.voters.contains(&member) || (is_first && !self.is_replaced(member))
     }
 
     fn get_last_member(&self) -> NodeId {
@@ -198,6 +220,7 @@ pub enum Action {
     RegisterStore(StoreRegistration),
     /// Restarts the process. Its leaders count acknowledgements that can never be certified, because their sender
     /// has registered a disk without them. That disk may never serve, so this store need not be superseded.
+    /// Or it is a provisional member that another member cannot confirm, and must wait like any starting one.
     Restart,
     /// Appends `record` to the log's witness stream, and syncs it.
     AppendLog { record: Vec<u8> },

@@ -20,7 +20,8 @@ pub(crate) struct Message {
     pub answer: Option<Answer>,
     /// That of the origin.
     pub zone: ZoneId,
-    /// The origin's role. A store's topology can lack a new member, and lacks a removed one.
+    /// The origin's role. A store's topology can lack a new member, and lacks a removed one. A member that is being
+    /// replaced clears this in its answers to other members, since it may miss later changes of the sets.
     pub is_from_member: bool,
     /// That of the sender's witness sets.
     pub epoch: WitnessEpoch,

@@ -33,8 +33,8 @@ pub(crate) struct Peer {
     /// While serving, the peer has answered a probe of this node's present incarnation. So `remembered` covers
     /// every certified stamp that an old disk of this node can lack.
     pub has_answered_while_serving: bool,
-    /// That of the peer's witness sets, according to its latest message.
-    pub epoch: WitnessEpoch,
+    /// That of the peer's witness sets, in the incarnation of its latest message.
+    epoch: Option<(Incarnation, WitnessEpoch)>,
     pub zone: Option<ZoneId>,
     contact_time: Option<MonotonicTime>,
     next_request_time: MonotonicTime,
@@ -52,6 +52,13 @@ impl Peer {
             self.remember_stamp(stamp);
         }
         true
+    }
+
+    /// A restart can forget the newest sets, but a delayed message lowers nothing.
+    pub fn record_epoch(&mut self, incarnation: Incarnation, epoch: WitnessEpoch) {
+        if self.epoch.is_none_or(|old| old.0 != incarnation || old.1 < epoch) {
+            self.epoch = Some((incarnation, epoch));
+        }
     }
 
     /// From now on, the frames of every earlier incarnation than that of the verified `stamp` are dropped.
@@ -212,7 +219,7 @@ impl Peers {
     }
 
     pub fn get_epoch(&self, node: NodeId) -> WitnessEpoch {
-        self.0.get(&node).map(|peer| peer.epoch).unwrap_or_default()
+        self.0.get(&node).and_then(|peer| peer.epoch).map(|it| it.1).unwrap_or_default()
     }
 
     pub fn find_zone(&self, node: NodeId) -> Option<ZoneId> {

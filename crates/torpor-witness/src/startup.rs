@@ -1,6 +1,7 @@
 //! Decides whom a starting node asks, when it registers, and when it may serve.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use torpor_proto::routed::Route;
@@ -26,6 +27,10 @@ const INTERVAL_PER_REQUEST: Duration = Duration::from_millis(2);
 const MEMBER_RELAY_COUNT: usize = 8;
 /// Links can change during a long wait, so the routes are then searched anew.
 const ROUNDS_PER_ROUTE_SEARCH: usize = 100;
+/// A provisional member restarts once it has heard other members for this long without being registered.
+const PROVISIONAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer than the time between two searches for routes, in which every running member answers again.
+const MEMBER_CONTACT_TIMEOUT: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum RequestKind {
@@ -50,6 +55,11 @@ pub(crate) struct Startup {
     /// The members of other zones that have answered, with their sets. Stores alone cannot confirm a member, since
     /// they may have been removed and replaced without learning of it.
     answered_members: BTreeSet<NodeId>,
+    /// `silence_duration` at the first and the latest message from the members of other zones, while those run.
+    member_contact: Option<Range<Duration>>,
+    /// The stores' quorum has registered this member while it heard no other member.
+    is_provisional: bool,
+    has_requested_restart: bool,
     has_requested_registration: bool,
     /// The stores that this disk lists. One that has been removed since may have certified a later stamp.
     recorded_stores: BTreeSet<NodeId>,
@@ -104,9 +114,12 @@ impl Startup {
         }
         let is_probe_complete =
             self.unanswered.is_empty() || self.silence_duration >= config.leader_timeout;
+        self.is_provisional |= self.is_provisional_quorum(&self.registrars, config, sets);
         if is_probe_complete && (is_round_due || !self.has_requested_registration) {
             let mut receivers = Vec::new();
-            if self.is_quorum(&self.approvers, config, sets) {
+            if self.is_quorum(&self.approvers, config, sets)
+                || self.is_provisional_quorum(&self.approvers, config, sets)
+            {
                 let witnesses = self.approvers.difference(&self.registrars);
                 receivers.extend(witnesses.map(|witness| (*witness, RequestKind::Registration)));
             }
@@ -138,6 +151,7 @@ impl Startup {
         self.silence_duration += std::mem::replace(&mut self.round_interval, RETRY_INTERVAL);
         self.store_count =
             sets.filter(|_| !config.is_member(config.node)).map_or(0, |it| it.stores.len());
+        self.member_contact.take_if(|it| self.silence_duration >= it.end + MEMBER_CONTACT_TIMEOUT);
         self.round_count += 1;
         self.next_request_time = now + RETRY_INTERVAL;
         if self.round_count.is_multiple_of(ROUNDS_PER_ROUTE_SEARCH) {
@@ -203,13 +217,28 @@ impl Startup {
         self.answered_members.insert(member);
     }
 
-    /// A successor counts only once its predecessor has left, since no change of the sets waits for a learner.
+    pub fn record_member_contact(&mut self) {
+        let time = self.silence_duration;
+        self.member_contact.get_or_insert(time..time).end = time;
+    }
+
+    pub fn is_provisional(&self) -> bool {
+        self.is_provisional
+    }
+
+    /// Returns true once, if this provisional member would otherwise be ready although it keeps another member
+    /// from a majority. After the restart it reports its wait, and an operator can attest its disk.
+    pub fn take_restart_request(&mut self) -> bool {
+        self.is_provisional
+            && self
+                .member_contact
+                .as_ref()
+                .is_some_and(|it| it.end - it.start >= PROVISIONAL_TIMEOUT)
+            && !std::mem::replace(&mut self.has_requested_restart, true)
+    }
+
     fn has_answer_of_other_voter(&self, config: &RollbackDetectorConfig) -> bool {
-        let find_first_member =
-            |zone| config.placement_members.iter().find(|it| it.1 == zone).map(|it| it.0);
-        self.answered_members.iter().any(|member| {
-            config.placement_members.get(member).and_then(find_first_member) == Some(member)
-        })
+        self.answered_members.iter().any(|member| config.is_voter(*member))
     }
 
     pub fn record_registration(&mut self, node: NodeId) {
@@ -223,6 +252,18 @@ impl Startup {
         sets: Option<&WitnessSets>,
     ) -> bool {
         self.is_quorum(&self.registrars, config, sets)
+    }
+
+    /// Returns whether `nodes` are the stores' quorum for a member that hears no other one.
+    fn is_provisional_quorum(
+        &self,
+        nodes: &BTreeSet<NodeId>,
+        config: &RollbackDetectorConfig,
+        sets: Option<&WitnessSets>,
+    ) -> bool {
+        config.is_member(config.node)
+            && self.member_contact.is_none()
+            && sets.is_some_and(|sets| sets.can_register(|store| nodes.contains(&store)))
     }
 
     /// Returns whether one of `nodes` has a part in every certification of this node's stamps.

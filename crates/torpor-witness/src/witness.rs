@@ -52,6 +52,8 @@ pub struct RollbackDetector {
     recorded_epoch: WitnessEpoch,
     /// The newest epoch when this store was registered. Its disk may lack those up to there.
     registration_epoch: WitnessEpoch,
+    /// The safe epoch when this member was registered.
+    start_epoch: WitnessEpoch,
     /// `None` once the node serves or is stale.
     startup: Option<Startup>,
     /// At a member, the route to each store that waits for the placement log.
@@ -87,6 +89,7 @@ impl RollbackDetector {
             recorded_epoch: sets.epoch,
             sets,
             registration_epoch: WitnessEpoch::default(),
+            start_epoch: WitnessEpoch::default(),
             registration_routes: BTreeMap::new(),
             synced_position: SyncPosition(0),
             record_position: SyncPosition(0),
@@ -106,6 +109,12 @@ impl RollbackDetector {
             (None, Some(_)) => Status::Starting,
             (None, None) => Status::Serving,
         }
+    }
+
+    /// Returns whether this node serves, or is a provisional member.
+    pub fn can_run_core(&self) -> bool {
+        self.get_status() == Status::Serving
+            || self.startup.as_ref().is_some_and(Startup::is_provisional)
     }
 
     pub fn get_incarnation(&self) -> Incarnation {
@@ -133,6 +142,11 @@ impl RollbackDetector {
         }
     }
 
+    /// Updates [`RollbackDetectorConfig::voters`], before this member acknowledges a later entry.
+    pub fn set_voters(&mut self, voters: [NodeId; 3]) {
+        self.config.voters = voters;
+    }
+
     /// Adopts `sets` unless this node has newer ones. They spread from the placement leader to every node.
     pub fn adopt_sets(&mut self, sets: Arc<WitnessSets>) {
         if sets.epoch > self.sets.epoch {
@@ -145,6 +159,24 @@ impl RollbackDetector {
     fn find_current_sets(&self) -> Option<&Arc<WitnessSets>> {
         let generation = self.config.get_last_member().get_generation();
         Some(&self.sets).filter(|sets| sets.epoch > WitnessEpoch { generation, number: 0 })
+    }
+
+    /// Returns the newest epoch whose entry is known to be safe. A member whose log lacks that entry must not lead.
+    ///
+    /// Otherwise an old disk and a replaced member could elect one of them. Only a set that has been retired
+    /// since may have certified the replacement's entries.
+    pub fn get_safe_epoch(&self) -> WitnessEpoch {
+        // The first sets of a generation are published without a certification.
+        let epoch = self.find_current_sets().map(|sets| sets.epoch);
+        epoch.filter(|epoch| epoch.number > 1).unwrap_or_default()
+    }
+
+    /// Returns whether a message of the placement log from `member` may be delivered. Neither side may be
+    /// provisional, and the sender must have learned of the [safe epoch](Self::get_safe_epoch) of this start.
+    pub fn admits_member_message(&self, member: NodeId, stamp: Stamp) -> bool {
+        stamp.is_serving()
+            && self.get_status() == Status::Serving
+            && self.peers.get_epoch(member) >= self.start_epoch
     }
 
     /// Takes the result of every log sync, before anything that depends on it is acknowledged.
@@ -223,7 +255,11 @@ impl RollbackDetector {
         }
 
         let peer = self.peers.get_or_insert(node);
-        (peer.epoch, peer.zone) = (message.epoch, Some(message.zone));
+        peer.zone = Some(message.zone);
+        // A relay passes a position on with its own epoch.
+        if sender.route.is_empty() || !matches!(message.body, Body::MemberPosition { .. }) {
+            peer.record_epoch(stamp.incarnation, message.epoch);
+        }
         if can_supersede {
             peer.record_ends(stamp.incarnation, &message.ends);
         }
@@ -263,9 +299,13 @@ impl RollbackDetector {
             self.send_through(&sender.route, node, reply);
         }
         if let Some(startup) = &mut self.startup {
+            let is_other_zone = sender.zone != self.config.zone;
+            if is_verified && is_other_zone && (sender.is_member || self.config.is_member(node)) {
+                startup.record_member_contact();
+            }
             match answer {
                 Some(answer) => {
-                    if sender.is_member && sender.zone != self.config.zone && has_senders_sets {
+                    if sender.is_member && is_other_zone && has_senders_sets {
                         startup.record_other_member(node);
                     }
                     startup.record_answer(&self.config, node, stamp, sender.route, answer)
@@ -524,7 +564,10 @@ impl RollbackDetector {
             || matches!(message.body, Body::Registered(_) | Body::MemberPosition { .. });
         let sets =
             (needs_sets && self.peers.get_epoch(to) < self.sets.epoch).then(|| self.sets.clone());
-        let (zone, is_from_member) = (self.config.zone, self.is_member());
+        let is_answer_to_member = message.answer.is_some() && self.config.is_member(to);
+        let is_from_member =
+            self.is_member() && !(is_answer_to_member && self.config.is_replaced(self.config.node));
+        let zone = self.config.zone;
         Message { zone, is_from_member, epoch: self.sets.epoch, sets, ..message }
     }
 

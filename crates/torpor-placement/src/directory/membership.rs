@@ -85,6 +85,11 @@ impl Membership {
         Configuration { voters, outgoing_voters, learners: learners.map(to_replica_id).collect() }
     }
 
+    /// Returns the voters that remain once a joint configuration has ended.
+    pub fn get_incoming_voters(self) -> [NodeId; 3] {
+        self.get_joint_voters().unwrap_or(self.voters)
+    }
+
     /// Returns the new half of a joint configuration.
     fn get_joint_voters(self) -> Option<[NodeId; 3]> {
         let change = self.replacement.filter(|change| change.phase == MovePhase::Joint)?;

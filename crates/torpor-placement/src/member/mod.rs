@@ -17,6 +17,7 @@ use torpor_flow::SlownessDetector;
 use torpor_proto::elapsed_time::{OutageObserver, TimestampAge};
 use torpor_proto::placement::{FromPlacement, GcSafePoint};
 use torpor_proto::raft::LogPosition;
+use torpor_proto::stamp::WitnessEpoch;
 use torpor_proto::version::ClusterVersion;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, Timestamp};
 use torpor_raft::RaftGroup;
@@ -95,6 +96,8 @@ pub struct Member {
     is_removal_reported: bool,
     /// Set once the process is stopping: when a leader next asks a follower to take over.
     hand_over_at: Option<RunningTime>,
+    /// Every possible leader has the entry of these witness sets.
+    safe_epoch: WitnessEpoch,
     /// The driver has been asked to store this version.
     requested_version: ClusterVersion,
     /// The last flush stopped early to stay short.
@@ -151,6 +154,7 @@ impl Member {
             has_seen_live_timeline: false,
             is_removal_reported: false,
             hand_over_at: None,
+            safe_epoch: WitnessEpoch::default(),
             requested_version: config.version.get_stored(),
             has_unfinished_work: true,
             outbox: Outbox::new(),
@@ -280,6 +284,12 @@ impl Member {
     pub fn is_joining(&self) -> bool {
         let (id, membership) = (self.config.id, self.state.directory.membership);
         !membership.has_member(id) || membership.replacement.is_some_and(|change| change.to == id)
+    }
+
+    /// Returns the value for [`torpor_witness::RollbackDetector::set_voters`]. It can change with each
+    /// [`Action::TopologyChanged`].
+    pub fn get_voters(&self) -> [NodeId; 3] {
+        self.state.directory.membership.get_incoming_voters()
     }
 
     /// Returns whether another member has replaced this one. Its process should then exit.

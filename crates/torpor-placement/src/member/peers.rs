@@ -6,6 +6,7 @@ use std::time::Duration;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
 use torpor_proto::region::MovePhase;
+use torpor_proto::stamp::WitnessEpoch;
 use torpor_proto::{NodeId, Term, codec};
 
 use super::Member;
@@ -16,6 +17,7 @@ use crate::election::ElectionLatencies;
 use crate::io::Action;
 use crate::leader::{Leadership, MAX_PROMPT_ROUND_TRIP};
 use crate::message::{Body, Envelope};
+use crate::witnesses::WitnessChange;
 
 /// The longest silence toward another member, which needs this one's liveness, clock and probe.
 pub(super) const PRESENCE_INTERVAL: Duration = Duration::from_millis(100);
@@ -177,7 +179,9 @@ impl Member {
         let now = self.clock.running;
         match message.body {
             RaftBody::Append { .. } => _ = self.accept_leader(from, message.term),
-            RaftBody::TimeoutNow if self.hand_over_at.is_some() => return,
+            RaftBody::TimeoutNow if self.hand_over_at.is_some() || self.lacks_safe_epoch() => {
+                return;
+            }
             RaftBody::PreVoteRequest { last } => {
                 // Two pre-candidates that grant each other would split the vote, so only one does.
                 let has_precedence = self.raft.is_pre_candidate()
@@ -215,6 +219,25 @@ impl Member {
         }
     }
 
+    /// Takes [`torpor_witness::RollbackDetector::get_safe_epoch`], before the inputs that have arrived since it rose.
+    pub fn set_safe_epoch(&mut self, epoch: WitnessEpoch) {
+        if mem::replace(&mut self.safe_epoch, epoch) < epoch
+            && (self.is_leader() || self.election.is_election_running())
+            && self.lacks_safe_epoch()
+        {
+            match self.is_leader() {
+                true => self.resign_leadership(),
+                false => self.raft.step_down(),
+            }
+        }
+    }
+
+    /// Such a member can win only with the vote of an old disk.
+    fn lacks_safe_epoch(&self) -> bool {
+        self.state.witnesses.sets.epoch < self.safe_epoch
+            && WitnessChange::find_latest(&self.raft, &self.state).sets.epoch < self.safe_epoch
+    }
+
     /// Campaigns or resigns when that is due.
     pub(super) fn check_leadership(&mut self) {
         let (now, id, term) = (self.clock.running, self.config.id, self.get_term());
@@ -230,8 +253,10 @@ impl Member {
             && now >= self.election.get_deadline(self.get_election_latencies())
         {
             self.election.restart_election(now);
-            self.raft.campaign();
-            self.counters.add(Counter::Campaigns, 1);
+            if !self.lacks_safe_epoch() {
+                self.raft.campaign();
+                self.counters.add(Counter::Campaigns, 1);
+            }
         }
         if self.election.take_resignation_announcement(now) {
             self.announce_resignation(id, term);

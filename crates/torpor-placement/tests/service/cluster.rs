@@ -188,7 +188,9 @@ impl Cluster {
         };
         let mut recovery = Recovery::new();
         node.records.iter().for_each(|record| recovery.replay(record).unwrap());
-        node.member = Some(recovery.finish(config, now, unix_ms).unwrap());
+        let voters = recovery.get_voters();
+        let member = node.member.insert(recovery.finish(config, now, unix_ms).unwrap());
+        assert_eq!(voters, member.get_voters());
     }
 
     #[allow(dead_code, reason = "the examples do not use it")]

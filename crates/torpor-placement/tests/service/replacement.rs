@@ -143,3 +143,25 @@ fn timestamps_and_decisions_are_consistent_while_all_members_are_replaced() {
             .unwrap_or_else(|_| panic!("seed {seed} failed"));
     }
 }
+
+#[test]
+fn member_whose_log_lacks_a_published_epoch_does_not_lead() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    let [leader, follower, third] = cluster.get_roles();
+    let epoch = torpor_proto::stamp::WitnessEpoch { generation: 0, number: 2 };
+    for id in [leader, follower, third] {
+        cluster.get_node(id).member.as_mut().unwrap().set_safe_epoch(epoch);
+    }
+    for _ in 0..50 {
+        cluster.run_for_ms(100);
+        for id in MEMBER_IDS {
+            assert!(
+                !cluster.get_node(id).member.as_ref().unwrap().is_leader(),
+                "member {id} leads"
+            );
+        }
+    }
+    cluster.restart_member(third);
+    cluster.run_for_ms(3000);
+    assert_eq!(cluster.get_roles()[0], third);
+}

@@ -112,7 +112,8 @@ async fn start_store(
     let placement_members = list_nearest_members(&topology, &options.node.zone);
     let (neighbors, leader_timeout) =
         (recovery.get_stores(), options.tuning.get_response_timeout());
-    let config = NodeConfig { membership, topology, neighbors, leader_timeout };
+    let config =
+        NodeConfig { membership, topology, voters: Default::default(), neighbors, leader_timeout };
     // A recovery of the placement service reads the replicas while the store waits for a member.
     let recovery_state = &process.recovery_state;
     recovery_state.engine.get_or_init(|| engine.clone());

@@ -53,6 +53,7 @@ impl MemberDriver {
     }
 
     fn publish_topology(&mut self, context: &mut Context<'_>) {
+        context.get_server().get_rollback_detector().set_voters(self.member.get_voters());
         self.topology = self.topology.merge(&self.member.get_topology());
         context.get_server().set_members(Members::from_topology(&self.topology));
         context.environment.learn_members(&self.topology);
@@ -115,6 +116,7 @@ impl MemberDriver {
             return;
         }
         let (now, unix_ms) = (context.get_now(), context.get_unix_ms());
+        self.member.set_safe_epoch(context.get_server().get_rollback_detector().get_safe_epoch());
         self.thread.take_inputs().for_each(|input| self.member.handle_input(now, unix_ms, input));
         self.member.flush(now, unix_ms);
         context.observe_timestamp(self.member.estimate_current_ts());

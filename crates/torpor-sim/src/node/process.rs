@@ -89,8 +89,13 @@ impl Process {
         process
     }
 
+    /// A provisional member completes no majority, so it does not count.
     pub fn is_serving(&self) -> bool {
+        let is_starting = |server: &ServerState| {
+            server.admission.get_rollback_detector().get_status() == Status::Starting
+        };
         !matches!(self.role, Role::Starting(_) | Role::Exiting)
+            && !self.machine.server.as_ref().is_some_and(is_starting)
     }
 
     pub fn has_exited(&self) -> bool {
@@ -348,7 +353,7 @@ impl Process {
         let Some(server) = &mut self.machine.server else { return };
         let actions: Vec<_> = server.get_rollback_detector().drain_actions().collect();
         let timeout = server.get_rollback_detector().poll_timeout();
-        let is_serving = matches!(server.get_rollback_detector().get_status(), Status::Serving);
+        let can_run_core = server.get_rollback_detector().can_run_core();
         let status = server.get_rollback_detector().get_status();
         let is_stale = matches!(server.get_rollback_detector().get_status(), Status::Stale(_));
         let context = &mut Context { environment, machine: &mut self.machine };
@@ -430,7 +435,7 @@ impl Process {
                 context.environment.stale_nodes = context.environment.stale_nodes | node;
             }
             self.role = Role::Exiting;
-        } else if is_serving && matches!(self.role, Role::Starting(_)) {
+        } else if can_run_core && matches!(self.role, Role::Starting(_)) {
             let Role::Starting(recovery) = std::mem::replace(&mut self.role, Role::Exiting) else {
                 unreachable!("the role was just matched")
             };
@@ -523,6 +528,10 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
         node: node.id,
         // A replaced member keeps its role until it learns of its removal.
         placement_members: members.list_zones().into_iter().chain(own_member).collect(),
+        voters: match &recovery {
+            Recovery::Store { .. } => Default::default(),
+            Recovery::Member(recovery) => recovery.get_voters(),
+        },
         neighbors: match &recovery {
             Recovery::Store { recovery, .. } => recovery.get_stores(),
             Recovery::Member(_) => Vec::new(),

@@ -55,9 +55,9 @@ impl LoggedEnds {
         }
         let end = self.ends.entry(witness).or_default();
         *end = (answer.position.term, answer.position.index).max(*end);
-        let member_ends =
-            config.placement_members.keys().filter_map(|member| self.ends.get(member));
-        let max_end = member_ends.max()?;
+        // A start that every member confirms may ask neither a learner nor a member that is about to leave.
+        let member_ends = self.ends.iter().filter(|(node, _)| config.is_voter(**node));
+        let max_end = member_ends.map(|(_, end)| end).max()?;
         let candidates = BTreeSet::from_iter(self.ends.values().map(|end| *end.min(max_end)));
         let (term, index) = (candidates.into_iter())
             .rfind(|end| sets.can_certify(|store| self.ends.get(&store) >= Some(end)))?;

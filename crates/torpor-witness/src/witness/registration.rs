@@ -21,20 +21,7 @@ impl RollbackDetector {
     /// more requests. If it is in another zone, this member's disk is current, since only one zone has old disks.
     pub fn record_old_disk(&mut self, now: MonotonicTime, node: NodeId, zone: ZoneId) {
         if zone != self.config.zone && self.is_member() {
-            if let Some(startup) = &mut self.startup {
-                startup.record_registration(node);
-                startup.record_other_member(node);
-            }
-            self.advance_startup(now);
-        }
-    }
-
-    /// Takes the report of a process with an empty disk at the address of `member`. It stands in for that member's
-    /// answer, since only one zone has old disks. The stores must still confirm this member.
-    pub fn record_empty_member(&mut self, now: MonotonicTime, member: NodeId) {
-        if self.config.placement_members.get(&member).is_some_and(|zone| *zone != self.config.zone)
-        {
-            self.startup.iter_mut().for_each(|startup| startup.record_other_member(member));
+            self.startup.iter_mut().for_each(|startup| startup.record_registration(node));
             self.advance_startup(now);
         }
     }
@@ -45,6 +32,9 @@ impl RollbackDetector {
             self.finish_startup();
         }
         let Some(startup) = &mut self.startup else { return };
+        if startup.take_restart_request() {
+            self.actions.push(Action::Restart);
+        }
         for (to, route, kind) in startup.poll_requests(now, &self.config, sets.as_deref()) {
             match kind {
                 RequestKind::Probe => self.send_probe(&route, to, Body::Empty),
@@ -65,6 +55,7 @@ impl RollbackDetector {
             return;
         }
         self.disk_state.registered_counter = self.history.current.counter;
+        self.start_epoch = self.get_safe_epoch();
         if self.history.get_recent_ends().is_empty() {
             self.start_serving();
         } else {

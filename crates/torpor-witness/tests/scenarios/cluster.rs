@@ -52,6 +52,7 @@ pub fn create_config(node: NodeId, random_id: u64) -> RollbackDetectorConfig {
         node,
         zone: get_zone(node),
         placement_members: list_zones(&MEMBERS),
+        voters: MEMBERS,
         neighbors: if STORES.contains(&node) { STORES.to_vec() } else { Vec::new() },
         random_id,
         leader_timeout: Duration::from_millis(LEADER_TIMEOUT_MS),
@@ -80,6 +81,8 @@ pub struct Cluster {
     pub max_extra_delay_ms: u64,
     /// The number of admitted data frames, by sender and receiver.
     pub admitted_counts: BTreeMap<(NodeId, NodeId), usize>,
+    /// The members whose log has other voters than `MEMBERS`.
+    voters: BTreeMap<NodeId, [NodeId; 3]>,
     registry: StampRegistry,
     sets: Arc<WitnessSets>,
     /// Links whose witness messages arrive only after [`Cluster::heal_links`], even if they are cut.
@@ -104,6 +107,7 @@ impl Cluster {
             loss_probability: 0.0,
             max_extra_delay_ms: 0,
             admitted_counts: BTreeMap::new(),
+            voters: BTreeMap::new(),
             registry: StampRegistry::default(),
             sets: Arc::default(),
             held_links: BTreeSet::new(),
@@ -185,6 +189,7 @@ impl Cluster {
         .unwrap();
         let config = RollbackDetectorConfig {
             placement_members: self.list_known_members(node),
+            voters: self.voters.get(&node).copied().unwrap_or(MEMBERS),
             ..create_config(node, self.random.random())
         };
         let (mut witness, record) = recovery.finish(config, log.get_synced_position(), self.now);
@@ -208,6 +213,13 @@ impl Cluster {
         }
         self.disks.insert(SUCCESSOR, MemoryDisk::default());
         self.start_node(SUCCESSOR);
+    }
+
+    /// Lets `member` commit the joint phase in which `SUCCESSOR` replaces the first member.
+    pub fn commit_replacement(&mut self, member: NodeId) {
+        let voters = [SUCCESSOR, MEMBERS[1], MEMBERS[2]];
+        self.voters.insert(member, voters);
+        self.get_rollback_detector_mut(member).set_voters(voters);
     }
 
     fn list_known_members(&self, node: NodeId) -> BTreeMap<NodeId, ZoneId> {
@@ -287,6 +299,10 @@ impl Cluster {
 
     /// Runs until a leader could acknowledge the writes of `node`. Returns false after 1 s without that.
     pub fn certify_position(&mut self, node: NodeId) -> bool {
+        self.certify_position_at(node, MEMBERS[0])
+    }
+
+    pub fn certify_position_at(&mut self, node: NodeId, placement_leader: NodeId) -> bool {
         let witness = &mut self.processes.get_mut(&node).unwrap().witness;
         if !MEMBERS.contains(&node) {
             let followers = STORES.into_iter().filter(|store| *store != node).collect();
@@ -297,7 +313,7 @@ impl Cluster {
             if MEMBERS.contains(&node) {
                 let position = LogPosition { index: LogIndex(self.now.0), term: Term(1) };
                 let witness = &mut self.processes.get_mut(&node).unwrap().witness;
-                witness.certify_member_log(self.now, MEMBERS[0], position);
+                witness.certify_member_log(self.now, placement_leader, position);
             }
             self.perform_actions(node);
             self.run_for(LATENCY_MS);
@@ -325,6 +341,24 @@ impl Cluster {
         for node in self.processes.keys() {
             assert_eq!(self.get_status(*node), Status::Serving, "node {node}");
         }
+    }
+
+    /// Only a member that has no running peer may be provisional.
+    #[track_caller]
+    pub fn assert_all_cores_run(&self) {
+        let member_count = self.members.iter().filter(|it| self.processes.contains_key(it)).count();
+        for node in self.processes.keys().copied() {
+            if self.get_status(node) != Status::Serving {
+                assert!(self.members.contains(&node) && member_count == 1, "node {node} waits");
+                self.assert_provisional(node);
+            }
+        }
+    }
+
+    #[track_caller]
+    pub fn assert_provisional(&self, member: NodeId) {
+        assert_eq!(self.get_status(member), Status::Starting);
+        assert!(self.get_rollback_detector(member).can_run_core(), "member {member} waits");
     }
 
     #[track_caller]

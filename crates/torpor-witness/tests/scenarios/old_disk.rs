@@ -33,7 +33,8 @@ fn only_other_reachable_replica_missed_the_same_writes() {
             cluster.run_for(3000);
             cluster.assert_stale_without_serving(nodes[2]);
             if nodes == MEMBERS {
-                // A member needs the answer of another one.
+                cluster.run_for(4000);
+                assert!(cluster.get_rollback_detector(nodes[1]).can_run_core());
                 cluster.start_node(nodes[0]);
                 cluster.run_for(3000);
             }
@@ -48,12 +49,8 @@ fn answer_of_the_uninformed_replica_is_not_enough() {
         let (mut cluster, old_disk) = miss_same_writes(nodes);
         cluster.cut_links(nodes[2], get_all_nodes().filter(|node| *node != nodes[1]));
         cluster.start_node(nodes[1]);
-        if nodes == MEMBERS {
-            // No other member runs to answer it.
-            cluster.attest_disk(nodes[1]);
-        }
         cluster.run_for(3000);
-        assert_eq!(cluster.get_status(nodes[1]), Status::Serving);
+        assert!(cluster.get_rollback_detector(nodes[1]).can_run_core());
         // Otherwise it would relay the rejection of a placement member.
         cluster.cut_links(nodes[1], get_all_nodes().filter(|node| *node != nodes[2]));
         cluster.start_with_disk(nodes[2], old_disk);

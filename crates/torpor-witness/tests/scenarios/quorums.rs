@@ -38,7 +38,7 @@ fn assert_only_current_disk_serves(
     before_write: impl Fn(&mut Cluster),
     before_start: impl Fn(&mut Cluster),
 ) {
-    restart_after_write(node, false, &before_write, &before_start).assert_all_serving();
+    restart_after_write(node, false, &before_write, &before_start).assert_all_cores_run();
     restart_after_write(node, true, before_write, before_start).assert_stale_without_serving(node);
 }
 
@@ -68,8 +68,6 @@ fn all_stores_confirm_a_store_without_a_placement_majority() {
             |cluster| crash_nodes(cluster, &MEMBERS),
             |cluster| {
                 cluster.start_node(MEMBERS[0]);
-                // No other member runs to answer it.
-                cluster.attest_disk(MEMBERS[0]);
                 crash_nodes(cluster, down_members);
             },
         );

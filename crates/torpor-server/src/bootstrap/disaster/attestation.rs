@@ -57,16 +57,11 @@ pub async fn attest_zones(
     Ok(attestations)
 }
 
-/// Tells the waiting member `node` of each node whose disk was refused or is empty, which has left the peer network.
+/// Tells the waiting member `node` of each node whose disk was refused, which has left the peer network.
 pub async fn find_old_disks(process: &Process, node: &Node) {
     let calls = node.topology.get_topology().nodes.into_iter().map(async |info| {
         let endpoint = Endpoint::parse(&info.addresses.client, process.credentials.clone()).ok()?;
         let report = endpoint.describe_for_recovery().await.ok()?;
-        if report.membership.is_none()
-            && (report.role, &report.zone) == (NodeRole::Placement, &info.zone)
-        {
-            node.record_empty_member(info.id);
-        }
         let membership = Membership { node: info.id, ..node.membership };
         (report.is_disk_refused && report.membership == Some(membership))
             .then(|| node.record_old_disk(info.id, &info.zone))
