@@ -563,3 +563,19 @@ fn store_that_is_down_and_still_being_removed_counts_as_lost() {
     assert_eq!(recover_regions(script, &[lost]).0.len(), 2);
     assert_keys_are_served(script);
 }
+
+#[test]
+fn recovery_waits_for_a_survivor_that_is_restarting() {
+    let script = &mut create_script();
+    let [survivor, lost @ ..]: [NodeId; 3] =
+        script.get_replica_stores(REGION).to_vec().try_into().unwrap();
+    lost.into_iter().for_each(|store| _ = script.cut_power(store));
+    script.advance(LOSS_DURATION);
+    let (outage, client) = (script.cut_power(survivor), script.get_clients()[0]);
+    let plan = script
+        .spawn(client, async move |it| it.get_router().plan_recovery(&lost, 5 * SECOND).await);
+    script.advance(500 * MILLISECOND);
+    script.repair(outage);
+    let plan = script.wait_for_task(plan).unwrap().unwrap();
+    assert!(!plan.is_empty() && plan.iter().all(|region| region.survivor.is_ok()), "{plan:?}");
+}

@@ -17,6 +17,7 @@ use crate::network::expect_response;
 use crate::{Network, Router};
 
 const MAX_CONCURRENT_INSPECTIONS: usize = 64;
+const MAX_SURVIVOR_RETRY_DURATION: Duration = Duration::from_secs(3);
 
 /// A region of the directory, and the replicas that have been found for it.
 #[derive(Clone)]
@@ -214,19 +215,33 @@ impl<N: Network> Router<N> {
         }
     }
 
+    /// Repeats `request`, which changes nothing. The store may have joined after this router's topology, or may be
+    /// starting, and an operator who named it as lost would discard its replicas.
     async fn call_survivor(
         &self,
         store: NodeId,
         request: Request,
         timeout: Duration,
     ) -> Result<Response, Error> {
-        let reply = self.get_network().call(store, request, self.compute_deadline(timeout)).await;
-        reply.map_err(|_| {
-            Error::Unavailable(format!(
-                "store {store}, which may hold the last replica of a region, does not answer; start \
-                 it, or name it as lost"
-            ))
-        })?
+        let (network, deadline) = (self.get_network(), self.compute_deadline(timeout));
+        let retry_deadline = deadline.min(self.compute_deadline(MAX_SURVIVOR_RETRY_DURATION));
+        loop {
+            let error = match network.call(store, request.clone(), deadline).await {
+                Ok(Err(error @ Error::Unavailable(_))) => error,
+                Ok(reply) => return reply,
+                Err(_) => Error::Unavailable(format!(
+                    "store {store}, which may hold the last replica of a region, does not answer; start \
+                     it, or name it as lost"
+                )),
+            };
+            if network.now() >= retry_deadline {
+                return Err(error);
+            }
+            network.sleep_until(network.now() + PROGRESS_INTERVAL).await;
+            if self.get_topology().find_node(store).is_none() {
+                self.refresh_topology(timeout).await?;
+            }
+        }
     }
 }
 
