@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torpor_proto::NodeId;
+use torpor_proto::check::Health;
 use torpor_proto::operator::{ClusterSettings, NodeList, NodeSummary, Progress, Setting};
 use torpor_proto::region::RegionDescriptor;
 use torpor_routing::ClusterChange;
@@ -41,6 +42,7 @@ impl From<NodeSummary> for v1::NodeSummary {
             down_ms: node.down_duration.map_or(0, convert_to_ms),
             disk_full: report.is_disk_full,
             disk_stalled: node.is_disk_stalled,
+            stopping: report.health == Health::Stopping,
             replica_count: node.replica_count,
             leader_count: report.leader_count,
             size_bytes: node.size_bytes,

@@ -153,6 +153,15 @@ fn stopping_member_does_not_count_toward_the_majority_until_it_has_restarted() {
                 assert_eq!(node.describe_state(), expected, "observer {observer}");
             }
         }
+        let Ok(OperatorResponse::Nodes(list)) =
+            mock.send_operator_request(OperatorRequest::ListNodes)
+        else {
+            panic!("the nodes are not listed")
+        };
+        for node in list.nodes {
+            let is_stopping = node.report.is_some_and(|it| it.health == Health::Stopping);
+            assert_eq!(is_stopping, node.info.id == stopping, "node {}", node.info.id);
+        }
         mock.cluster.restart_member(stopping);
         mock.run_for_seconds(1);
         assert!(can_stop(&mut mock, &[first.0]));

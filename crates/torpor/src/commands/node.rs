@@ -185,6 +185,7 @@ fn format_json(node: &v1::NodeSummary, leader_id: u32) -> JsonObject {
         .add("down_ms", (!node.up).then_some(node.down_ms))
         .add("membership", &*node.membership)
         .add("disk_stalled", node.disk_stalled)
+        .add("stopping", node.stopping)
         .add_node_version(&node.version);
     if node.role != "store" {
         return object.add("leader", node.id == leader_id);
@@ -205,6 +206,7 @@ fn format_row(node: &v1::NodeSummary, leader_id: u32) -> [String; 11] {
     let mut states = vec![match get_state(node) {
         "down" => format!("down for {down_duration}"),
         _ if node.disk_stalled => "disk stalled".into(),
+        _ if node.stopping => "stopping".into(),
         state => state.into(),
     }];
     states.extend(Some(node.membership.clone()).filter(|membership| membership != "active"));
