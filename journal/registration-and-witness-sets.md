@@ -110,9 +110,23 @@ shared batches with other stores' commits. With batches of their own, the median
 
 ## What remains
 
-These cases stop nodes, and lose nothing.
+A superseded store that a region needs [repairs itself](bugs/superseded-store-leaves-region-to-operator.md). A member starts only on the answer of
+another one that has not seen its lost stamp, so it supersedes at most the third, which is then replaced.
 
-- If both other replicas saw the lost stamp and were silent during the start, both stop. Repairing single replicas instead of whole nodes
-  would need a durable mark on every term that is not yet safe.
-- A superseded store stops in all its regions. If a whole zone is restored, one of its stores can supersede a peer while another is refused, and a region of
-  those two then needs an operator. Holding a registration while a store of its zone is refused would not help if that one starts later. The fix is the same.
+## Waits that safety needs
+
+Each argument compares two runs in which the running nodes see the same. They must wait in one, so they wait in both. L, F and T are the members.
+
+**A member restarts beside a failed zone and a failed store.** The zone of T and store x of another zone fail, and L restarts at once. In the
+other run, those nodes and L were only cut off from the rest. They are a majority of the members, and x is the second replica of some region, so they
+must commit. They then fail, and L returns to a disk from the moment of the cut. `member_waits_for_an_attestation_if_the_silent_nodes_can_have_certified_it`
+plays both runs. Only a weaker promise of freshness would allow the start.
+
+**A store returns, and the only witness of its zone fails with another zone before it has joined the set.** Let x be the witness in the zone of F, and y the returned
+store. Suppose that L and F commit with x and y. Then the zone of F and y fail, the failed nodes return, and L starts from a disk from before the return of y. For all
+that the running nodes know, y has been dead since then and one zone is down, so L must start, and it loses that commit with T. So either a dead store blocks a start, or a returned
+store counts only after a quorum of the old set knows of it. That takes its first report and one change of the sets.
+
+**A write is pending without a placement majority, while the third replica is down.** A get that showed the write could lose it: once the members return, the log registers the
+follower's old disk, which continues with the third replica if the leader has failed. A get that omitted it would precede a write with an earlier timestamp, and canceling the
+write needs an entry that is just as easy to lose. With [only a link down](bugs/gaps-of-the-commit-hold.md), that wait is not needed, and is still a bug.

@@ -57,6 +57,7 @@ impl DirectoryRequest {
             OperatorRequest::ListNodes
             | OperatorRequest::FinalizeUpgrade
             | OperatorRequest::CheckRetirement(_)
+            | OperatorRequest::CheckRepair(_)
             | OperatorRequest::Drain(_)
             | OperatorRequest::UndoDrain(_)
             | OperatorRequest::Remove(_) => {}

@@ -6,6 +6,7 @@ mod bootstrap;
 mod faults;
 mod load;
 mod operator;
+mod repair;
 mod replacement;
 mod requests;
 

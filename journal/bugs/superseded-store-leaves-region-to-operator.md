@@ -1,0 +1,65 @@
+# A superseded store left its regions to an operator
+
+**Found by** the simulator's random restores, and by the argument for the registration.
+
+## Problem
+
+A store that [saw a lost stamp](../registration-and-witness-sets.md#a-peer-that-saw-a-lost-stamp) stopped in all its regions until it could be
+retired. Two cases then needed an operator, although every acknowledged write had a current copy:
+
+1. In a restored zone, one store serves and supersedes a peer, and another is refused. A region of those two has no majority (seeds 31002899,
+   31005995 and 54000867).
+2. Both other voters of a region saw the lost stamp.
+
+Neither is a conflict between safety and availability, since the stopped stores hold what is needed.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A start waits for its silent neighbors, or for one voter of each region | Rejected: dead stores would block restarts again |
+| Supersede only if the lost records include a vote or an empty entry | Our first plan, and unsound: locks and their resolutions also commit before they are safe. With those it helps only idle stores |
+| Hold every commit, and certify each election before its first append | Rejected: one more placement commit in each failover, which [exceeded 3 s](../uncertified-terms.md#a-terms-first-entry) before |
+| Keep the affected replicas loaded, and drop their messages | Rejected: every path for claims, lists and ranges would need the rule |
+| Chosen: discard them while the store is stopped | It reuses the tombstones of discarded replicas, and the evidence of `ok-to-stop` |
+
+## The rules
+
+A retirement is tried first, because it keeps the files. After 5 s the store asks the placement leader for a repair.
+
+1. Only replicas that name the old disk's store can have diverged, in their descriptor or in an unapplied change.
+2. Such a replica is discarded once the two other voters have shown that they continue together. It returns only through the leader of a
+   term that it had not entered. Positions cannot be compared, so that costs one election for each region.
+3. If the third voter was superseded by the same loss, the old disk has had no majority there. The store with the lower ID keeps its replica.
+4. One log batch holds the tombstones and the end of the verdict.
+
+`torpor-model/src/repairs.rs` checks rules 2 and 3, and each omission has a counterexample. CI explores three terms and three
+entries. Four entries gave 8.9 million states, and no violation.
+
+## What went wrong
+
+- A diverged log can have higher indexes than its rebuilt successor. After a crash within the next checkpoint, recovery would have applied
+  uncommitted entries up to the old commit index. We found that by reading, and recovery now skips those items. Two simulator scripts passed without the fix, so a unit test replaced them:
+  applying an old entry makes the tombstone current again, so only an applied index without its entries does harm.
+- A region's first leader has won no election, so the gate did not end its term, and it offered a refused snapshot for ever. Forcing a repair
+  in place of every replacement showed that in about 30 of 1,000 restore seeds.
+- A hibernated leader took the discarded follower for current. The tombstone now rejects its claim.
+- Forcing repairs in the middle of the faults failed 128 of 1,000 seeds, for lag, silence or recovery, and none for safety. The schedule and the
+  checkers take a store that serves for complete, and we did not trace those failures. So the random schedules repair only after the last fault.
+- Beside the later [second defense](../uncertified-stamps.md#the-second-defense), one of 188 seeds with forced repairs stopped a current store. It got a delayed append of the
+  superseded leader, which by then served again and so confirmed the contradiction. A contradiction now ends with its sender's incarnation, and none counts for 3 s after that.
+
+## Encodings
+
+The first version added the lost incarnation to every witness record, which version 5 has since frozen. The remembered stamp already names it. The stamp that
+replaces it now comes with the grant: the log's newest certified one, which is all that a witness must defend. The verdict ends with the existing reset record and a
+snapshot. The request and the tombstone are new, so a store asks only once version 6 is active.
+
+**Cost.** Unlike a rebuild, a repair keeps no copy of the discarded replicas. Each costs a snapshot and an election.
+
+**Tests.** The simulator's `superseded_stores.rs`, and `operations/superseded_stores_are_repaired`.
+
+## What remains
+
+A region that is being moved keeps no replica under rule 3, which the model checks only for three voters.
+`moving_region_keeps_a_majority_if_both_peers_saw_a_lost_stamp` is the expected failure. Members need no repair, since a start supersedes at most one.
