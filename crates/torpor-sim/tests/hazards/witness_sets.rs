@@ -135,3 +135,44 @@ fn first_store_that_returns_does_not_become_the_only_witness_of_its_zone() {
         assert!(script.measure_max_lag(MAX_LAG) < MAX_LAG, "the feed has stalled");
     });
 }
+
+/// Returns a member, and nodes that alone can certify it: a zone, and one of the two stores of another.
+fn list_certifying_nodes(script: &Script) -> (NodeId, NodeSet) {
+    let stores = script.get_stores();
+    let spare = (stores - script.get_replica_stores(REGION)).to_vec()[0];
+    let [running, failed] = (stores - list_zone(script, spare)).to_vec().try_into().unwrap();
+    (find_member(script, running), list_zone(script, failed) | spare)
+}
+
+/// The running nodes see the same in both cases: every other node becomes silent, and the member restarts.
+#[test]
+fn member_waits_for_an_attestation_if_the_silent_nodes_can_have_certified_it() {
+    for is_disk_old in [false, true] {
+        let script = &mut Script::new(create_config(4, 4));
+        let (member, silent_nodes) = list_certifying_nodes(script);
+        let running_nodes = (script.get_stores() | script.get_members()) - silent_nodes - member;
+        let old_disk = script.copy_disk(member);
+        let cut = script.cut_links(running_nodes, silent_nodes | member);
+        if is_disk_old {
+            // That side has a majority of the members and of this region, so it must keep committing.
+            let mut regions = (1..=4).map(torpor_proto::RegionId);
+            let region = regions
+                .find(|it| (script.get_replica_stores(*it) & silent_nodes).count_nodes() == 2);
+            script.advance(MAX_LAG);
+            script.put(&torpor_sim::get_key(region.unwrap(), 0), "acknowledged").unwrap();
+            stop_nodes(script, silent_nodes);
+            script.replace_disk(member, old_disk);
+        } else {
+            stop_nodes(script, silent_nodes);
+            restart_nodes(script, member.into());
+        }
+        script.repair(cut);
+        script.advance(10 * SECOND);
+        assert!(!script.get_serving_nodes().contains(member), "is_disk_old: {is_disk_old}");
+        if !is_disk_old {
+            script.attest_disk(member);
+            script.advance(MAX_LAG);
+            script.put_value("new");
+        }
+    }
+}
