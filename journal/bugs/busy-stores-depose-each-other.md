@@ -1,13 +1,75 @@
-# Open: saturated stores depose each other, and the lag exceeds 3 s
+# Saturated stores deposed each other, and the lag exceeded 3 s
 
 **Found by.** A model's independent stress test, on nine cores.
 
 **How it showed.** Overload alone gave up to 11.5 s of lag, a zone's failure 8.6 s, its return 9.8 s, and transactions of 8 MB on disks
 of 125 MB/s 9.4 s. Without a zone, a hot region's survivors fell to 40% of their rate.
 
-**Cause.** Partly inferred. Repeated read confirmations and clients' retries bypass admission. Returned stores without the log count as
-a faster majority. The budget of campaigns shrinks while they are slow. Log syncs wait behind flushes and compactions.
+## Causes
 
-**Fix.** None yet, and none has been built.
+A temporary trace of each worker's batches, queues and step-downs showed these.
 
-**Test.** The five scripts in `tests/processes/stress` that `open_bugs.toml` lists. `make stress-test` runs them.
+1. **The windows were sized for a whole core.** A worker with a quarter of one had 2,000 requests in progress and ran 7 batches in 500 ms. A read's
+   confirmation took up to 1 s and a commit as long, so leaders counted as late, and their followers as faster, since no inbox had a backlog.
+2. **Repetitions bypassed admission.** A leader asked both followers again in every round, for up to 20 messages a served read. A read that
+   timed out was `unavailable`, which a client repeats until its deadline. So was every write after one unknown outcome.
+3. **The campaign budget also held back listed campaigns**, to four for each batch, while 14,000 regions waited.
+4. **Timeouts took a shared delay for one store's fault.** With syncs of 0.6 to 1.2 s at all three stores, one called its disk stalled. The
+   followers of a split's child campaigned after 250 ms, while its leader still waited for the sync that creates it.
+5. **Leaderships moved to saturated stores**, and each transfer stalled its region for several of their syncs.
+
+The guess that returned stores count as a faster majority for lack of the log needed no rule of its own: the other survivor is saturated.
+
+## Fix
+
+- A worker's [windows shrink](../../crates/torpor-flow/src/window_scale.rs) while its batches are long, and at once while it has a backlog of elections.
+- Stores judge from the speeds in their checks which of them are [saturated](../internals/elections.md#saturated-stores). Such a store is no
+  faster successor and gets no leadership, and the timeouts beside it grow.
+- Large log records behind a slow sync count as congestion, which holds back bulk writes.
+- [Repetitions](../internals/flow-control.md#retries) are spaced, shed and charged to the retry budget. Listed campaigns need no budget.
+
+No encoding changed. The window rule began as the one of the commit a20891d3, which was never released.
+
+## Measurements
+
+The worst lag of each run, on nine cores beside compilers on the others. "Before" is 69b4a36e, and then 1f50f569 with the trace.
+
+| Script in `tests/processes/stress` | Before, s | After, s |
+| --- | --- | --- |
+| `overload_leaves_region_without_leader` | 30.4, 40.8 | 1.4 |
+| `zone_failure_on_busy_stores_lags` | 8.5, 7.6 | 2.2, 1.9, 1.9 |
+| `zone_return_deposes_busy_store` | 13.5, 10.6 | 2.7 |
+| `large_transactions_stall_limited_disk` | 4.9, 5.7 | 2.3 |
+| `hot_region_collapses_without_zone` | 2.3, 2.8, at 19 and 24% of the first rate | 2.3, 1.8, at 95 and 38% |
+
+## What was tried
+
+One run each, so differences below a second or a third are noise.
+
+| Windows shrink by | Zone failure, s of lag | Hot region, operations/s at the end |
+| --- | --- | --- |
+| Nothing | 7.6 to 8.5 | 4,300 to 5,500 |
+| The age of the oldest queued input, above 20 ms, by 30% a round | 5.3 and 7.0 | 3,000 |
+| The same above 45 ms, to a quarter at most | | 8,400 |
+| The same above 40 ms, and to a sixty-fourth during elections | 4.4 | |
+| The same above 15 ms, by half a round | 1.7 | |
+| The duration of the loop's iteration, without the refusals' share | 1.4 | 3,200 |
+| **The duration of the worker's batch, without the refusals' share** | 2.4 | 6,000 |
+| And failed tries charged to the retry budget | 1.9 and 2.2 | 10,300 and 13,800 |
+
+- The age of an input misses the backlog in the sockets, and one store never shrank.
+- With 720 connections, packets and refusals fill an iteration, and a smaller window only serves less: 3,000 operations a second beside 50,000 refusals.
+  This probably also explains why the stores of a20891d3 served 84% instead of 95% to 300 clients. That case was not run again.
+- Giving the socket tasks as much time as the batch, or 30 ms, lengthened every hop: 2,200 operations a second, and 4.5 to 5.0 s of lag.
+- Refusing at arrival while the request queue is 300 ms old gave 7,500. Shedding for 1 s with a tenth of the retry budget gave 15,500 in one run,
+  but would fail more requests in a brief overload. Not forwarding to a store that has just refused gave 8,500.
+- RocksDB's `strict_bytes_per_sync` would bound the write-back that a log sync waits for. The script's disk model ignores its flags, so it was not built.
+
+## Cost
+
+- While survivors are saturated, they serve about a tenth of their rate until their elections have ended, for about a second.
+- A hung disk or a stalled leader among saturated stores is replaced after 2.3 s instead of 1.15 s.
+- A transfer of leadership to a saturated store waits until its load falls.
+
+**Tests.** `crates/torpor-sim/tests/hazards/saturated_stores.rs`, the last two of `crates/torpor-routing/tests/routing/retries.rs`, and the
+unit tests of `window_scale.rs`, `timers.rs`, `speed_meter.rs` and `failure_detector.rs`. `make stress-test` runs the five scripts.

@@ -46,6 +46,19 @@ that leader's next check was due, since the checks that reach an isolated store 
 Once a neighbor has been suspected for the response timeout, its Raft messages are [deferred](../../crates/torpor-store/src/worker/deferred_messages.rs)
 until it answers, and dropped after that timeout.
 
+## Saturated stores
+
+A store is [saturated](../../crates/torpor-store/src/control/saturation.rs) for 3 s after it has reported rounds of 90 ms or log syncs of 200 ms,
+at a load above 1,000 gets a second. Both are the 85th percentile over 2 s, which its checks carry.
+
+| While | Then |
+| --- | --- |
+| A voter is saturated | Turns and the timeouts of elections grow by twice its delay, up to 1.5 s |
+| A follower is saturated | It is no part of a majority that could commit sooner |
+| Both followers are saturated | A leader may commit nothing for two stall timeouts |
+| Half of the neighbors have saturated disks | A log sync may take two stall timeouts |
+| A preferred leader is saturated | No leadership returns to it |
+
 ## The rules
 
 1. **Fitness.** A store is *down* if it is stalled, or if neither other voter has a link to it. It is *unfit* if it is
@@ -60,10 +73,10 @@ until it answers, and dropped after that timeout.
 4. **Trust.** A voter ignores candidates while its own link to the leader is good, unless their log ends in a later term.
 5. **Progress.** A leader that commits nothing for the stall timeout steps down. So does the winner of a listed election
    whose entry neither linked voter accepts within the response timeout, and a leader whose oldest uncommitted entry is older
-   than the stall timeout. The latter needs two other voters that have a good link, are not congested, and have not both stalled.
+   than the stall timeout. The latter needs two other voters that have a good link, are neither congested nor saturated, and have not both stalled.
    It then leaves the election to two such voters for the stall timeout. Without two such voters, congestion delays the step-down to four stall timeouts, which is a [known issue](../../docs/known-issues.md).
 6. **Budget.** If 16 of a worker's campaigns expire in one congested round, it [starts](../../crates/torpor-store/src/election/budget.rs) only four
-   a round, and one more for each that wins. Each round without congestion doubles that number.
+   a round, and one more for each that wins. Each round without congestion doubles that number. Listed campaigns need no budget.
 
 A replica without a claim that hears only one voter [asks it](../../crates/torpor-store/src/election/replica_query.rs), inside
 the check, whether it has a current replica. If not, it campaigns, which creates that replica. A replica that

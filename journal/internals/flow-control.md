@@ -22,6 +22,8 @@ a window follows the slowest step on the path of the fastest majority.
 | Lock | Parts of an admitted transaction | 500 ms | The same |
 | Bulk write (twice the window) | Large commits and parts | 1.5 s | This store or a neighbor is [congested](#congestion) |
 
+- A worker whose batches of over 20 ms take half of a round [shrinks its windows](../../crates/torpor-flow/src/window_scale.rs), down to a
+  sixteenth. The time for refusals does not count. While it also has 1,024 elections to hold, they shrink to a sixty-fourth at once.
 - Waiting clients share a window evenly, by cost. A client whose queue would take half the limit to drain gets its
   next requests refused at once. A short scan waits only 500 ms.
 - Requests of 100 KB, and those of a Rust client with 512 unanswered, reach the windows through a separate queue.
@@ -39,7 +41,7 @@ react as it does itself.
 
 | A store is congested while | Besides bulk writes, which wait |
 | --- | --- |
-| It has 12 MiB queued, a batch leaves a message that is 50 ms old, or its flush is behind | Writes above 7 KB or a dozen keys are throttled |
+| It has 12 MiB queued, 1 MiB of its log has waited 200 ms for a sync, a batch leaves a message that is 50 ms old, or its flush is behind | Writes above 7 KB or a dozen keys are throttled |
 | It delays its live feeds: a poll has waited 100 ms for the engine, or a feed thread is 60% busy, mostly with their full frames | All writes get a [rate limit](../../crates/torpor-flow/src/rate_limit.rs). It starts at a quarter of their rate, halves in each further such round, and then grows again |
 
 At a store with twelve live feeds and at its neighbors, writes also *start slowly*: above about 5,000 small ones a second for
@@ -61,7 +63,9 @@ in up to a quarter of that budget.
 | A region is changing its leader | The store [keeps the request](../../crates/torpor-store/src/worker/leader_wait.rs) for up to 1 s |
 | A reply is late | The client pings the store, and sends the request again only after silence, or after 5 s |
 | A store refuses | The client retries within its [budget](../../crates/torpor-flow/src/shedding.rs): 20 a second and one for ten successes, in bursts of 64. Each 500 KB counts as another retry. Otherwise, or once refused tries have taken 900 ms, the caller gets `overloaded` |
-| A store has just refused | For 100 ms the client itself refuses four more requests of that class for each refusal. For 2 s, its bulk requests in flight grow by only 16 MB a second |
+| A read times out at [saturated](elections.md#saturated-stores) stores | It gets `overloaded` instead of `unavailable`. Before that, a leader repeats its request to the followers at doubling intervals |
+| A try fails within 2 s of a refusal by one of the region's stores | It counts as refused. A write whose outcome is unknown continues, with a backoff of up to 1 s |
+| A store has just refused | For 100 ms the client itself refuses four more tries of that class for each refusal. For 2 s, its bulk requests in flight grow by only 16 MB a second |
 | A Rust client has 32 MiB unsent for a store | It refuses further requests itself |
 | Every replica is unavailable, and the budget is spent | A write backs off for up to 128 ms, and a read for up to 1 s |
 

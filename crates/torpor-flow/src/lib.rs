@@ -8,6 +8,7 @@ mod rate_limit;
 mod response_cost;
 mod shedding;
 mod window;
+mod window_scale;
 
 pub use cost::{Cost, WorkClass, classify_operation, estimate_coordination_cost};
 pub use frame_rate::FrameRateLimit;
@@ -15,5 +16,6 @@ pub use latency::{FAST_LATENCY, SLOW_DURATION, SLOW_LATENCY, SlownessDetector};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryCharge, measure_response};
 pub use rate_limit::AdaptiveRateLimit;
 pub use response_cost::ResponseCostEstimator;
-pub use shedding::{InFlightGuard, RetryBudget, RetryBudgets, Shedder};
+pub use shedding::{InFlightGuard, RecentRefusals, RetryBudget, RetryBudgets, Shedder};
 pub use window::{Admission, Permit, Window};
+pub use window_scale::WindowScale;

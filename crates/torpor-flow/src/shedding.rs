@@ -98,6 +98,31 @@ impl Shedder {
     }
 }
 
+/// A store counts as overloaded for this long after a refusal.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
+
+/// The clients that one store has refused during its current overload.
+#[derive(Default)]
+pub struct RecentRefusals {
+    end_time: AtomicU64,
+    /// Each has one bit.
+    clients: AtomicU64,
+}
+
+impl RecentRefusals {
+    pub fn record_refusal(&self, client: ClientId, now: MonotonicTime) {
+        if self.end_time.swap((now + OVERLOAD_DURATION).0, Relaxed) <= now.0 {
+            self.clients.store(0, Relaxed);
+        }
+        self.clients.fetch_or(get_client_bit(client), Relaxed);
+    }
+
+    pub fn has_client(&self, client: ClientId, now: MonotonicTime) -> bool {
+        now.0 < self.end_time.load(Relaxed)
+            && self.clients.load(Relaxed) & get_client_bit(client) != 0
+    }
+}
+
 /// A retry costs this much of the budget, which time and every tenth success restore.
 const RETRY_COST_US: u64 = 50_000;
 const SUCCESSES_PER_RETRY: u64 = 10;

@@ -101,6 +101,11 @@ impl<T> Window<T> {
         }
     }
 
+    /// Work that is already admitted continues.
+    pub fn set_size(&mut self, size: Cost) {
+        self.size = size;
+    }
+
     pub fn has_waiters(&self) -> bool {
         !self.schedule.is_empty()
     }

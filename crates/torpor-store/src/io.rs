@@ -3,6 +3,7 @@
 //! A store is one [`Control`](crate::Control) and a few [`Worker`](crate::Worker)s. The driver must
 //! deliver what one of them sends to another in order and without loss.
 
+use std::time::Duration;
 use torpor_proto::check::{CheckMessage, DiskState, Health};
 use torpor_proto::election::ElectionList;
 use torpor_proto::feed::FeedPoll;
@@ -48,6 +49,8 @@ pub enum WorkerInput {
     FromControl(ToWorker),
     /// Whether the driver's queues hold much data or old messages for this worker, or much data for the log.
     SetBacklog(bool),
+    /// Follows each batch, with its duration. That includes any time for which the thread had no core.
+    RecordBatch(Duration),
     /// Whether a thread that encodes and sends feed frames is busy for most of its time.
     SetFeedThreadSaturation(bool),
     /// Every [`WorkerAction::AppendLog`] of this worker up to `sequence` is durable.

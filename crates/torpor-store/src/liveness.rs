@@ -1,11 +1,22 @@
 //! What a store knows about itself and its neighbors.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use torpor_proto::check::{Congestion, DiskState, Health, LinkState, Probation, StoreStatus};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::slowness::Slowness;
 use torpor_proto::{Error, NodeId};
+
+/// Beside saturated neighbors, a log sync or a commit may take this many stall timeouts.
+pub(crate) const SATURATED_TIMEOUT_FACTOR: u32 = 2;
+
+/// The recent long delays of a store's rounds and log syncs. Each is zero unless a load saturates that part.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct LoadDelays {
+    pub round: Duration,
+    pub sync: Duration,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct NeighborLiveness {
@@ -21,6 +32,7 @@ pub(crate) struct NeighborLiveness {
     pub has_new_health: bool,
     /// A recent long round trip, in whole round intervals.
     pub round_trip_rounds: u32,
+    pub load_delays: LoadDelays,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -28,6 +40,7 @@ pub(crate) struct Liveness {
     pub store: NodeId,
     pub status: StoreStatus,
     pub disk_state: DiskState,
+    pub load_delays: LoadDelays,
     /// The named feed that keeps deletes from freeing a full disk.
     pub holding_feed: Option<Box<str>>,
     /// This store has had timestamps and log syncs throughout the last response timeout.
@@ -47,6 +60,24 @@ impl Liveness {
 
     pub fn is_answering(&self, store: NodeId) -> bool {
         self.find_answering(store).is_some()
+    }
+
+    /// Returns those of this store or of a neighbor that answers, and otherwise zeros.
+    pub fn get_load_delays(&self, store: NodeId) -> LoadDelays {
+        match self.find_answering(store) {
+            None if store == self.store => self.load_delays,
+            neighbor => neighbor.map(|it| it.load_delays).unwrap_or_default(),
+        }
+    }
+
+    pub fn is_saturated(&self, store: NodeId) -> bool {
+        self.get_load_delays(store) != LoadDelays::default()
+    }
+
+    /// Returns how long one step that needs the voters of `region` waits in their queues.
+    pub fn get_region_load_delay(&self, region: &RegionDescriptor) -> Duration {
+        let delays = region.voters.iter().map(|voter| self.get_load_delays(voter.store));
+        delays.map(|it| it.round.max(it.sync)).max().unwrap_or_default()
     }
 
     /// Returns `false` for a store that is not a neighbor.

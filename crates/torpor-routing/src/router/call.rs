@@ -58,7 +58,7 @@ impl<N: Network> Router<N> {
                     let request = build_request();
                     (shedder, cost) = self.shared.nodes.get_health(path.node).get_shedder(&request);
                     if call.retry.is_refusable
-                        && call.retry.is_first_try()
+                        && call.retry.is_sheddable()
                         && shedder.should_shed(self.caller.client, cost, now)
                     {
                         break 'admitted None;
@@ -243,6 +243,12 @@ impl<N: Network> RegionCall<'_, N> {
         (shedder, cost): (&Shedder, Cost),
     ) -> Result<(), Error> {
         let (router, key, route) = (self.router, self.key, self.route);
+        if matches!(
+            result,
+            Some(TryResult::Unanswered { .. } | TryResult::Refused(Error::Unavailable(_)))
+        ) {
+            self.charge_repetition(send_time, cost).await?;
+        }
         let error = match result {
             Some(TryResult::Refused(error)) => error,
             Some(TryResult::Unanswered { is_node_slow: false }) => {
@@ -270,12 +276,45 @@ impl<N: Network> RegionCall<'_, N> {
             Error::Busy(_) if self.retry.holds_keys || self.retry.is_reservation => Err(error),
             Error::Overloaded(_) if self.retry.holds_keys => Err(error),
             Error::Overloaded(_) => {
-                shedder.record_refusal(router.caller.client, cost, router.get_network().now());
-                self.handle_overload(error, send_time, cost).await
+                let now = router.get_network().now();
+                shedder.record_refusal(router.caller.client, cost, now);
+                if self.retry.is_refusable && !cost.is_bulk() {
+                    router
+                        .shared
+                        .nodes
+                        .get_health(path.node)
+                        .refusals
+                        .record_refusal(router.caller.client, now);
+                }
+                self.handle_overload(error, send_time, cost).await?;
+                if self.target != Target::Nearest {
+                    self.retry.start_pass();
+                }
+                Ok(())
             }
             Error::Contended(_) => {
                 self.retry.start_pass();
                 router.back_off(self.retry).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// In an overloaded region, a try that times out counts like a refused one. Otherwise the operations
+    /// of the whole timeout would collect in the client, and their repetitions would displace all work.
+    async fn charge_repetition(
+        &mut self,
+        send_time: MonotonicTime,
+        cost: Cost,
+    ) -> Result<(), Error> {
+        let (nodes, now) = (&self.router.shared.nodes, self.router.get_network().now());
+        let mut stores = self.route.stores.into_iter();
+        match stores.find(|store| {
+            nodes.get_health(*store).refusals.has_client(self.router.caller.client, now)
+        }) {
+            Some(store) if self.retry.is_refusable && !self.retry.holds_keys => {
+                let message = format!("store {store} is overloaded; lower the request rate");
+                self.handle_overload(Error::Overloaded(message), send_time, cost).await
             }
             _ => Ok(()),
         }
@@ -309,17 +348,16 @@ impl<N: Network> RegionCall<'_, N> {
             retry.extend_backoff(*target == Target::Nearest);
         }
         // After a try with an unknown outcome, only another try can tell the caller what happened.
+        // A reservation just expires.
         if retry.is_refusable
-            && !retry.may_have_effect
             && (retry.overload_wait >= MAX_OVERLOAD_WAIT
                 || !router.get_retry_budget().try_spend(cost, now))
         {
-            return Err(error);
+            if !retry.may_have_effect || !retry.is_write || retry.is_reservation {
+                return Err(error);
+            }
+            retry.extend_backoff(true);
         }
-        router.back_off(retry).await?;
-        if *target != Target::Nearest {
-            retry.start_pass();
-        }
-        Ok(())
+        router.back_off(retry).await
     }
 }

@@ -4,7 +4,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use torpor_flow::{Cost, Shedder, WorkClass, classify_operation, estimate_coordination_cost};
+use torpor_flow::{
+    Cost, RecentRefusals, Shedder, WorkClass, classify_operation, estimate_coordination_cost,
+};
 use torpor_proto::request::Request;
 use torpor_proto::{MonotonicTime, NodeId};
 
@@ -117,6 +119,8 @@ pub(super) struct NodeHealth {
     pub direct: Breaker,
     pub forwarded: Breaker,
     pub preference: Preference,
+    /// Of the small requests whose callers take an `Overloaded` error.
+    pub refusals: RecentRefusals,
     /// One for each class of the workers' requests, and one for coordination.
     shedders: [Shedder; WorkClass::ALL.len() + 1],
     /// The proxy of the latest forwarded call if that was answered, or else 0.

@@ -93,6 +93,12 @@ impl Retry {
         self.last_failure.is_none()
     }
 
+    /// A retry after `Overloaded` has been charged to the budget already.
+    pub(super) fn is_sheddable(&self) -> bool {
+        !self.may_have_effect
+            && !matches!(self.last_failure.as_deref(), Some((_, Error::Overloaded(_))))
+    }
+
     pub fn record_error(&mut self, node: Option<NodeId>, error: Error) {
         self.last_failure = Some(Box::new((node, error)));
     }
@@ -200,7 +206,12 @@ impl Retry {
         if path.is_none() && needs_first && nodes.get_health(first).get_proxy().is_some() {
             path = admit_forwarded(first, PROBE_INTERVAL);
         }
-        [PROBE_INTERVAL, SILENCE_TIMEOUT].into_iter().fold(path, |path, interval| {
+        // An overloaded replica shows that the region serves. A probe would cost it another request, as a proxy.
+        let is_overloaded =
+            !self.is_write && !self.overload_wait.is_zero() && !self.refusing_nodes.is_empty();
+        let intervals: &[_] =
+            if is_overloaded { &[Duration::MAX] } else { &[PROBE_INTERVAL, SILENCE_TIMEOUT] };
+        intervals.iter().copied().fold(path, |path, interval| {
             path.or_else(|| candidates.iter().find_map(|node| admit_direct(*node, interval)))
                 .or_else(|| candidates.iter().find_map(|node| admit_forwarded(*node, interval)))
         })

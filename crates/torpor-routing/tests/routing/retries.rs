@@ -259,3 +259,48 @@ fn commit_fails_once_its_refused_tries_have_taken_900_ms() {
         assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
     });
 }
+
+#[test]
+fn reads_that_time_out_in_an_overloaded_region_do_not_collect_in_the_client() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        let get_after = async |delay| {
+            cluster.sleep(delay).await;
+            cluster.measure(router.get(make_key(0), ReadOptions::default(), TIMEOUT)).await
+        };
+        cluster.lock().model.overloaded_store = Some(NodeId(1));
+        let commit = || router.commit(make_commit(&[0], "v"), TIMEOUT);
+        assert!(matches!(commit().await, Err(Error::Overloaded(_))));
+        cluster.lock().faults.catching_up.extend([1, 2, 3].map(NodeId));
+        cluster.take_call_count(|_, _| true);
+        let results = join_all((0..1000).map(|index| get_after(SECOND / 1000 * index))).await;
+        let refused_count =
+            results.iter().filter(|it| matches!(it.0, Err(Error::Overloaded(_)))).count();
+        assert!(refused_count > 980, "{refused_count} of 1,000 reads were refused");
+        let call_count = cluster.take_call_count(|_, _| true);
+        assert!(call_count < 2000, "{call_count} calls for 1,000 reads");
+    });
+}
+
+#[test]
+fn commits_with_an_unknown_outcome_are_repeated_rarely_at_an_overloaded_store() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        cluster.lock().faults.catching_up.extend([1, 2, 3].map(NodeId));
+        let commits = join_all((0..200).map(|_| router.commit(make_commit(&[0], "v"), TIMEOUT)));
+        let count_calls = async {
+            cluster.sleep(SECOND).await;
+            cluster.lock().faults.catching_up.clear();
+            cluster.lock().model.overloaded_store = Some(NodeId(1));
+            cluster.sleep(3 * SECOND).await;
+            cluster.take_call_count(|_, _| true);
+            cluster.sleep(SECOND).await;
+            cluster.lock().model.overloaded_store = None;
+            cluster.take_call_count(|_, _| true)
+        };
+        let (results, call_count) = futures::join!(commits, count_calls);
+        assert!(call_count < 400, "{call_count} calls a second for 200 commits");
+        assert_eq!(results.into_iter().find_map(Result::err), None);
+        assert_eq!(cluster.lock().model.writes.len(), 200);
+    });
+}

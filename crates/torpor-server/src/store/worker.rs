@@ -179,6 +179,8 @@ impl BatchHandler for WorkerDriver {
         self.items = items;
         self.worker.flush(clock::get_time());
         let has_woken_tasks = self.perform_actions(clock::get_time(), policy);
+        let end_time = clock::get_time();
+        self.worker.handle_input(end_time, WorkerInput::RecordBatch(end_time - now));
         store.node.metrics.add(Metric::WorkerBatches, 1);
         store.node.metrics.add(Metric::WorkerInputs, item_count as u64);
         let mut samples = handle.samples.lock();

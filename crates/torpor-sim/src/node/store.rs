@@ -455,6 +455,8 @@ impl StoreDriver {
             }
         }
         cpu_time.add_time(self.engine.take_cpu_time());
+        let duration = cpu_time.convert_to_duration(context.environment.cpu_slowdown);
+        worker.handle_input(now, WorkerInput::RecordBatch(duration));
         inbox.finish_batch(context, cpu_time);
         inbox.thread.set_timeout(context, worker.poll_timeout());
         self.trace_state_changes(context);

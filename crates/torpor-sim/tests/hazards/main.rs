@@ -52,6 +52,7 @@ mod resolved_timestamps;
 mod restarts;
 mod rollbacks;
 mod routes;
+mod saturated_stores;
 mod silent_merges;
 mod slow_nodes;
 mod slow_stores;

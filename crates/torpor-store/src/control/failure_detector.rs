@@ -13,7 +13,8 @@ use torpor_proto::check::{
 use torpor_proto::slowness::{Slowness, StoreSpeed};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
-use crate::liveness::{Liveness, NeighborLiveness};
+use super::saturation::SaturationDetector;
+use crate::liveness::{Liveness, LoadDelays, NeighborLiveness, SATURATED_TIMEOUT_FACTOR};
 use crate::{StoreConfig, Tuning};
 
 /// A neighbor whose sessions keep ending before they are established does not answer.
@@ -44,6 +45,7 @@ struct Neighbor {
     round_trip: Duration,
     liveness: NeighborLiveness,
     speed: StoreSpeed,
+    saturation: SaturationDetector,
     /// The sessions that began since the last established one.
     unestablished_session_count: u32,
     session_started_at: Duration,
@@ -97,6 +99,7 @@ pub(super) struct FailureDetector {
     stall_series_end: Duration,
     late_commits_end: Duration,
     slow_disk_end: Duration,
+    saturation: SaturationDetector,
     pub disk_state: DiskState,
     pub holding_feed: Option<Box<str>>,
     pub engine_health: Health,
@@ -129,6 +132,7 @@ impl FailureDetector {
             stall_series_end: Duration::ZERO,
             late_commits_end: Duration::ZERO,
             slow_disk_end: Duration::ZERO,
+            saturation: SaturationDetector::default(),
             disk_state: DiskState::Normal,
             holding_feed: None,
             engine_health: Health::Healthy,
@@ -235,6 +239,7 @@ impl FailureDetector {
         neighbor.liveness.disk_state = message.disk_state;
         neighbor.liveness.congestion = message.congestion;
         neighbor.speed = message.speed;
+        neighbor.saturation.record_speed(now, &message.speed);
         is_changed
     }
 
@@ -314,6 +319,10 @@ impl FailureDetector {
         self.late_commits_end = self.running_time + self.tuning.get_stall_timeout();
     }
 
+    pub fn record_own_speed(&mut self, speed: &StoreSpeed) {
+        self.saturation.record_speed(self.running_time, speed);
+    }
+
     pub fn record_slow_disk(&mut self) {
         self.slow_disk_end = self.running_time + SLOW_DISK_DURATION;
     }
@@ -364,13 +373,29 @@ impl FailureDetector {
         (self.running_time - self.last_timestamp_at).max(self.decision_wait)
     }
 
+    fn get_load_delays(&self, saturation: &SaturationDetector) -> LoadDelays {
+        saturation.get_delays(self.running_time, self.tuning.round_interval)
+    }
+
+    /// If half of the neighbors' disks are saturated too, a successor would wait for syncs as slow.
+    fn is_sync_stalled(&self) -> bool {
+        let has_saturated_neighbors = || {
+            let neighbors = self.neighbors.values().filter(|it| self.is_answering(it));
+            let is_saturated =
+                |it: &&Neighbor| !self.get_load_delays(&it.saturation).sync.is_zero();
+            let saturated_count = neighbors.clone().filter(is_saturated).count();
+            saturated_count > 0 && 2 * saturated_count >= neighbors.count()
+        };
+        let timeout = self.tuning.get_stall_timeout();
+        self.sync_wait > timeout
+            && (self.sync_wait > SATURATED_TIMEOUT_FACTOR * timeout || !has_saturated_neighbors())
+    }
+
     pub fn get_health(&self) -> Health {
         let round_duration = self.round_started_at.map(|time| self.running_time - time);
         if round_duration > Some(self.tuning.get_stall_timeout()) {
             Health::WorkerStalled
-        } else if !self.engine_health.can_follow()
-            || self.sync_wait > self.tuning.get_stall_timeout()
-        {
+        } else if !self.engine_health.can_follow() || self.is_sync_stalled() {
             Health::DiskStalled
         } else if self.get_placement_wait() > self.tuning.get_response_timeout() {
             Health::NoTimestamps
@@ -421,6 +446,7 @@ impl FailureDetector {
                     < neighbor.health_changed_at + self.tuning.leader_timeout,
                 round_trip_rounds: neighbor.round_trip.div_duration_f32(self.tuning.round_interval)
                     as u32,
+                load_delays: self.get_load_delays(&neighbor.saturation),
                 ..neighbor.liveness.clone()
             });
             (id, liveness)
@@ -429,6 +455,7 @@ impl FailureDetector {
             store: self.store,
             status: self.get_status(),
             disk_state: self.disk_state,
+            load_delays: self.get_load_delays(&self.saturation),
             holding_feed: self.holding_feed.clone(),
             is_stable: self.running_time - self.stable_since >= timeout,
             has_service_stalled: self.running_time < self.service_stall_end,
@@ -457,6 +484,29 @@ mod tests {
 
     fn is_neighbor_starved(detector: &FailureDetector) -> bool {
         detector.get_liveness(|_| true).neighbors[&NEIGHBOR].as_ref().unwrap().is_starved
+    }
+
+    #[test]
+    fn late_sync_is_a_stall_unless_a_load_delays_the_neighbors_syncs_too() {
+        for (neighbor_delay_ms, cost_rate, sync_wait_ms, expected) in [
+            (600, 1_000_000, 1500, Health::Healthy),
+            (600, 1_000_000, 2400, Health::DiskStalled),
+            (600, 1000, 1500, Health::DiskStalled),
+            (100, 1_000_000, 1500, Health::DiskStalled),
+        ] {
+            let mut detector =
+                FailureDetector::new(&StoreConfig::create_for_test(), MonotonicTime(0));
+            detector.add_neighbor(NEIGHBOR, Duration::from_secs(3600));
+            let speed = StoreSpeed { delays_ms: [Some(neighbor_delay_ms); 3], cost_rate };
+            let neighbor = detector.neighbors.get_mut(&NEIGHBOR).unwrap();
+            neighbor.saturation.record_speed(Duration::ZERO, &speed);
+            detector.finish_round(Duration::from_millis(sync_wait_ms));
+            assert_eq!(detector.get_health(), expected, "{speed:?}, {sync_wait_ms} ms");
+
+            run_rounds(&mut detector, 30, true);
+            detector.finish_round(Duration::from_millis(sync_wait_ms));
+            assert_eq!(detector.get_health(), Health::DiskStalled);
+        }
     }
 
     #[test]

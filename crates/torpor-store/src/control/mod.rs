@@ -10,6 +10,7 @@ mod failure_detector;
 mod latest_report;
 mod placement_client;
 mod reporter;
+mod saturation;
 mod session;
 mod slowness;
 
@@ -694,6 +695,7 @@ impl Control {
             mem::take(&mut comparison.timer_delay) + (now - running.started_at),
         );
         self.summary.speed = comparison.record_round(now, sample);
+        self.detector.record_own_speed(&self.summary.speed);
         // A returning store examines every claim, and catches up.
         let has_uncounted_work = self.detector.find_probation() == Some(Probation::AfterAbsence)
             || matches!(running.congestion, Congestion::ManyFeeds | Congestion::Feeds);

@@ -18,7 +18,7 @@ const MAX_LOAD_RATIO: f64 = 1.1;
 /// This many faster neighbors must have that load. A single one may share this store's hot regions.
 const MIN_COMPARABLE_NEIGHBORS: usize = 2;
 /// No store is busy at this cost per second.
-const LIGHT_LOAD: Cost = Cost::of_gets(1000);
+pub(super) const LIGHT_LOAD: Cost = Cost::of_gets(1000);
 /// A store compares a typical delay of its own with a long one of each neighbor. A delay that begins
 /// or ends everywhere then shows in the neighbors' figures earlier and for longer.
 const OWN_PERCENTILE: usize = 40;

@@ -118,7 +118,15 @@ impl Replica {
         let voters = self.state.descriptor.voters.iter();
         let neighbors = voters.filter_map(|voter| context.env.liveness.find_answering(voter.store));
         let round_count = neighbors.map(|neighbor| neighbor.round_trip_rounds).min().unwrap_or(0);
-        context.env.config.tuning.election_duration + context.env.get_rounds(round_count.min(4))
+        context.env.config.tuning.election_duration
+            + context.env.get_rounds(round_count.min(4))
+            + self.get_load_allowance(context)
+    }
+
+    /// Returns how much longer an election takes because voters are saturated. A vote waits for two syncs.
+    pub(crate) fn get_load_allowance(&self, context: &Context) -> Duration {
+        let delay = context.env.liveness.get_region_load_delay(&self.state.descriptor);
+        2 * delay.min(context.env.config.tuning.get_response_timeout())
     }
 
     /// Returns the time for the turns of the better-ranked voters, other than the leader and `loser`.
@@ -139,7 +147,11 @@ impl Replica {
         duration + duration.mul_f32(context.random.random::<f32>() / 2.0)
     }
 
-    pub(super) fn handle_election_timer(&mut self, trigger: Trigger, context: &mut Context) {
+    pub(super) fn handle_election_timer(
+        &mut self,
+        (deadline, trigger): (MonotonicTime, Trigger),
+        context: &mut Context,
+    ) {
         if !self.needs_campaign(trigger, context) {
             return;
         }
@@ -169,6 +181,14 @@ impl Replica {
             }
         };
         let must_wait = is_catching_up || is_voting;
+        if !must_wait && context.elections.timers.budget.get_remaining_count() == 0 {
+            return context.elections.timers.schedule(
+                region,
+                deadline,
+                TimerKind::OverBudget,
+                trigger,
+            );
+        }
         let kind = if must_wait { TimerKind::Waiting } else { TimerKind::Campaigning };
         context.elections.timers.schedule(
             region,

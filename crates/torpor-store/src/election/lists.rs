@@ -168,7 +168,9 @@ impl Replica {
 
     /// An ordinary campaign follows. It waits long, since it would wake every region of a late list.
     fn start_list_timer(&self, context: &mut Context) {
-        let deadline = context.env.now + context.env.config.tuning.get_response_timeout();
+        let deadline = context.env.now
+            + context.env.config.tuning.get_response_timeout()
+            + self.get_load_allowance(context);
         context.elections.timers.schedule(
             self.get_region_id(),
             deadline,
@@ -342,7 +344,10 @@ impl Replica {
         context: &mut Context,
     ) {
         self.enter_list_phase(phase, hard_state, context);
-        self.postpone_campaign(context.env.config.tuning.get_response_timeout(), context);
+        self.postpone_campaign(
+            context.env.config.tuning.get_response_timeout() + self.get_load_allowance(context),
+            context,
+        );
     }
 
     fn enter_list_phase(&mut self, phase: ListPhase, hard_state: HardState, context: &mut Context) {

@@ -87,9 +87,9 @@ impl Worker {
         self.visit_prefetched(
             &due,
             |timer| timer.0,
-            |worker, &(region, trigger)| {
+            |worker, &(region, timer)| {
                 worker.with_replica(region, |replica, context| {
-                    replica.handle_election_timer(trigger, context)
+                    replica.handle_election_timer(timer, context)
                 });
             },
         );

@@ -8,6 +8,7 @@ use torpor_proto::check::{Congestion, LinkState, Probation};
 
 use super::{LeaderEligibility, ListPhase};
 use crate::Counter;
+use crate::liveness::SATURATED_TIMEOUT_FACTOR;
 use crate::replica::{Activity, Replica};
 use crate::worker::Context;
 
@@ -67,6 +68,7 @@ impl Replica {
             && self.get_empty_entry_count() == 0
             && !self.has_slow_link(context)
             && self.has_faster_majority(context);
+        let has_saturated_followers = can_commit && self.are_followers_saturated(context);
         let Activity::Awake(awake) = &mut self.activity else { return };
         let commit_index = awake.group.get_majority_index();
         let has_uncommitted_entry = commit_index < awake.group.get_last_index();
@@ -97,7 +99,13 @@ impl Replica {
         // Without a faster majority, an election would only add to the queues that delay the commit.
         let is_congested =
             can_commit && has_uncommitted_entry && now < context.elections.congestion_end;
-        let progress_timeout = timeout * if is_congested { CONGESTED_TIMEOUT_FACTOR } else { 1 };
+        let progress_timeout = if is_congested {
+            timeout * CONGESTED_TIMEOUT_FACTOR
+        } else if has_saturated_followers && has_uncommitted_entry {
+            timeout * SATURATED_TIMEOUT_FACTOR
+        } else {
+            timeout
+        };
         if progress_wait > progress_timeout || (is_late && commit_wait > timeout) {
             context.output.counters.increment(Counter::StalledLeaders);
             context.elections.has_stalled_leader |= can_commit && has_uncommitted_entry;
@@ -105,6 +113,15 @@ impl Replica {
             self.update_group(context, |group| group.step_down());
             self.postpone_campaign(self.get_abstention_duration(context), context);
         }
+    }
+
+    /// Returns whether every follower that could acknowledge an entry is saturated.
+    fn are_followers_saturated(&self, context: &Context) -> bool {
+        let liveness = &context.env.liveness;
+        let stores = self.get_links().iter().map(|link| link.peer.store);
+        stores
+            .filter(|store| liveness.can_replicate_to(*store))
+            .all(|store| liveness.is_saturated(store))
     }
 
     /// Returns how long a stalled leader leaves the election to the others. With its longer log it would
@@ -117,11 +134,12 @@ impl Replica {
     }
 
     /// Returns whether two other voters can be expected to commit sooner than this leader. Under a load
-    /// that is too high for every store, the followers are congested, or all end up on probation.
+    /// that is too high for every store, the followers are congested or saturated, or all end up on probation.
     pub(super) fn has_faster_majority(&self, context: &Context) -> bool {
         let (view, liveness) = (self.get_view(context), &context.env.liveness);
         let followers = self.state.descriptor.voters.iter().map(|voter| voter.store).filter(|it| {
             liveness.find_answering(*it).is_some_and(|it| it.congestion < Congestion::Storage)
+                && !liveness.is_saturated(*it)
         });
         followers.clone().any(|successor| {
             let is_fast = |voter| liveness.find_link(voter, successor) == Some(LinkState::Good);

@@ -19,6 +19,8 @@ pub(super) enum TimerKind {
     Yielding,
     /// The campaign counts as in progress until its timer fires, moves or is cancelled.
     Campaigning,
+    /// The replica's turn has come, and its campaign waits for the budget. Listed campaigns need none.
+    OverBudget,
 }
 
 #[derive(Default)]
@@ -26,7 +28,7 @@ pub(crate) struct Timers {
     /// Regions are elected in ascending order, in which a tree has fewer cache misses than a hash table.
     timers: BTreeMap<RegionId, (MonotonicTime, TimerKind, Trigger)>,
     /// For each kind.
-    deadlines: [BTreeSet<(MonotonicTime, RegionId)>; 3],
+    deadlines: [BTreeSet<(MonotonicTime, RegionId)>; 4],
     /// No yielding timer fires before this time.
     pub(super) yield_until: MonotonicTime,
     pub budget: CampaignBudget,
@@ -96,24 +98,27 @@ impl Timers {
         ))
     }
 
-    fn find_first_turn(&self) -> Option<(MonotonicTime, RegionId)> {
+    /// `taken_count` timers have just fired, and may each use the budget.
+    fn find_first_turn(&self, taken_count: usize) -> Option<(MonotonicTime, RegionId)> {
+        let has_budget = taken_count < self.budget.get_remaining_count();
         [TimerKind::Waiting, TimerKind::Yielding]
             .into_iter()
+            .chain(has_budget.then_some(TimerKind::OverBudget))
             .filter_map(|kind| self.find_first(kind))
             .min()
     }
 
     fn count_permitted_campaigns(&self, max_campaigns: usize) -> usize {
         let campaign_count = self.deadlines[TimerKind::Campaigning as usize].len();
-        max_campaigns.saturating_sub(campaign_count).min(self.budget.get_remaining_count())
+        max_campaigns.saturating_sub(campaign_count)
     }
 
-    /// Removes and returns the timers that have fired, as long as further campaigns may start.
+    /// Removes and returns the timers that have fired, each with its deadline, as long as further campaigns may start.
     pub(super) fn take_due(
         &mut self,
         now: MonotonicTime,
         max_campaigns: usize,
-    ) -> Vec<(RegionId, Trigger)> {
+    ) -> Vec<(RegionId, (MonotonicTime, Trigger))> {
         let is_due = |timer: &(MonotonicTime, RegionId)| timer.0 <= now;
         while let Some((deadline, region)) = self.find_first(TimerKind::Campaigning).filter(is_due)
         {
@@ -122,16 +127,16 @@ impl Timers {
         }
         let mut due = Vec::new();
         while due.len() < self.count_permitted_campaigns(max_campaigns).min(MAX_BATCH_LENGTH)
-            && let Some((_, region)) = self.find_first_turn().filter(is_due)
+            && let Some((deadline, region)) = self.find_first_turn(due.len()).filter(is_due)
         {
-            due.extend(self.cancel(region).map(|trigger| (region, trigger)));
+            due.extend(self.cancel(region).map(|trigger| (region, (deadline, trigger))));
         }
         due
     }
 
     pub fn poll_timeout(&self, max_campaigns: usize) -> Option<MonotonicTime> {
         let turn =
-            self.find_first_turn().filter(|_| self.count_permitted_campaigns(max_campaigns) > 0);
+            self.find_first_turn(0).filter(|_| self.count_permitted_campaigns(max_campaigns) > 0);
         turn.into_iter().chain(self.find_first(TimerKind::Campaigning)).map(|timer| timer.0).min()
     }
 }
@@ -140,16 +145,41 @@ impl Timers {
 mod tests {
     use super::*;
 
+    fn take_triggers(
+        timers: &mut Timers,
+        now: MonotonicTime,
+        max_campaigns: usize,
+    ) -> Vec<(RegionId, Trigger)> {
+        let due = timers.take_due(now, max_campaigns).into_iter();
+        due.map(|(region, (_, trigger))| (region, trigger)).collect()
+    }
+
+    #[test]
+    fn exhausted_budget_holds_back_only_the_campaigns_that_need_it() {
+        let (mut timers, now) = (Timers::default(), MonotonicTime(1));
+        timers.budget.expired_count = 100;
+        timers.budget.finish_round(true);
+        timers.budget.started_count = 4;
+        timers.schedule(RegionId(0), now, TimerKind::OverBudget, Trigger::Required);
+        for region in (1..=100).map(RegionId) {
+            timers.schedule(region, now, TimerKind::Waiting, Trigger::Timeout);
+        }
+        assert_eq!(timers.take_due(now, 1000).len(), 100);
+        assert_eq!(timers.poll_timeout(1000), None);
+        timers.budget.record_win();
+        assert_eq!(take_triggers(&mut timers, now, 1000), [(RegionId(0), Trigger::Required)]);
+    }
+
     #[test]
     fn expired_campaign_yields_to_the_regions_that_waited() {
         let (mut timers, [start, expiry]) = (Timers::default(), [1, 9].map(MonotonicTime));
         let [first, second] = [1, 2].map(RegionId);
         timers.schedule(first, expiry, TimerKind::Campaigning, Trigger::Timeout);
         timers.require_campaign(second, start);
-        assert_eq!(timers.take_due(start, 1), []);
+        assert_eq!(take_triggers(&mut timers, start, 1), []);
         assert_eq!(timers.poll_timeout(1), Some(expiry));
-        assert_eq!(timers.take_due(expiry, 1), [(second, Trigger::Required)]);
-        assert_eq!(timers.take_due(expiry, 1), [(first, Trigger::Timeout)]);
+        assert_eq!(take_triggers(&mut timers, expiry, 1), [(second, Trigger::Required)]);
+        assert_eq!(take_triggers(&mut timers, expiry, 1), [(first, Trigger::Timeout)]);
         assert_eq!(timers.poll_timeout(1), None);
     }
 
@@ -164,7 +194,7 @@ mod tests {
         timers.schedule(requested, turn, TimerKind::Yielding, Trigger::Timeout);
         for (now, expected) in [(start, first), (turn, requested)] {
             timers.advance_turn_time(requested, now);
-            assert_eq!(timers.take_due(now, 1), [(expected, Trigger::Timeout)]);
+            assert_eq!(take_triggers(&mut timers, now, 1), [(expected, Trigger::Timeout)]);
         }
     }
 
@@ -174,7 +204,7 @@ mod tests {
         let mut timers = Timers { yield_until: end, ..Timers::default() };
         timers.schedule(RegionId(1), start, TimerKind::Yielding, Trigger::Timeout);
         timers.schedule(RegionId(2), start, TimerKind::Waiting, Trigger::Timeout);
-        assert_eq!(timers.take_due(start, 2), [(RegionId(2), Trigger::Timeout)]);
+        assert_eq!(take_triggers(&mut timers, start, 2), [(RegionId(2), Trigger::Timeout)]);
         assert_eq!(timers.poll_timeout(2), Some(end));
     }
 }

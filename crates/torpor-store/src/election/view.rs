@@ -305,6 +305,7 @@ mod tests {
             store: local,
             status: get_status(local),
             disk_state: Default::default(),
+            load_delays: Default::default(),
             holding_feed: None,
             is_stable: get_health(local) == Health::Healthy && !has_fact("unstable", local),
             has_service_stalled: false,

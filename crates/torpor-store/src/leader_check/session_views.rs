@@ -241,7 +241,9 @@ impl SessionViews {
             view.slower_disk_duration =
                 has_slower_disk.then(|| view.slower_disk_duration.unwrap_or_default() + elapsed);
             // A slow store counts as fit while its neighbors lack a link to each other, and only until then.
+            // A transfer stalls its region for several rounds and syncs of the successor.
             view.is_fit = is_fit(neighbor)
+                && !liveness.is_saturated(neighbor)
                 && liveness.find_status(neighbor).is_none_or(|status| status.slowness.is_none());
             view.catch_up_delay =
                 match liveness.can_replicate_to(neighbor) && view.first_unsent_region.is_none() {

@@ -139,7 +139,10 @@ impl Worker {
             if is_leader {
                 return replica.start_as_leader(context);
             }
-            replica.postpone_campaign(context.env.config.tuning.election_duration, context);
+            replica.postpone_campaign(
+                context.env.config.tuning.election_duration + replica.get_load_allowance(context),
+                context,
+            );
             if let Some(leader) = leader {
                 replica.send_message_after_sync(
                     leader,

@@ -87,6 +87,8 @@ struct PendingRead {
     tokens: Tokens,
     /// When the read began to wait for its timestamp, its read index or its decisions.
     started_at: MonotonicTime,
+    /// How often a leader has asked its followers again.
+    repetition_count: u8,
     lookup: Lookup,
     awaiting: Awaiting,
 }
@@ -119,6 +121,20 @@ impl Reader<'_> {
             let message =
                 format!("store {store} cannot confirm a read of region {region}: {cause}");
             self.reply_to_all(&read.tokens, Err(Error::Unavailable(message)));
+        }
+    }
+
+    /// A client retries an unavailable read until its deadline, and an overloaded one only within its budget.
+    fn refuse_late_read(&mut self, id: ReadId, replica: Option<&Replica>) {
+        if replica.is_none_or(|it| {
+            self.env.liveness.get_region_load_delay(&it.state.descriptor).is_zero()
+        }) {
+            self.refuse_read(id, "timed out");
+        } else if let Some(PendingRead { region, tokens, .. }) = self.reads.pending.remove(&id) {
+            self.output.counters.increment(Counter::Overloads);
+            let message =
+                format!("the stores of region {region} are overloaded; lower the request rate");
+            self.reply_to_all(&tokens, Err(Error::Overloaded(message)));
         }
     }
 
@@ -220,6 +236,7 @@ impl Reader<'_> {
             region,
             tokens: smallvec![token],
             started_at: self.env.now,
+            repetition_count: 0,
             lookup,
             awaiting,
         };
@@ -363,7 +380,7 @@ impl Reader<'_> {
         slow_reads.sort_unstable();
         for (id, region, age) in slow_reads {
             if age >= self.get_timeout_rounds(replicas, id) * interval {
-                self.refuse_read(id, "timed out");
+                self.refuse_late_read(id, replicas.get(&region).map(Box::as_ref));
                 if let Some(Activity::Awake(awake)) =
                     replicas.get_mut(&region).map(|it| &mut it.activity)
                 {

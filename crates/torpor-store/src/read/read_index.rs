@@ -108,15 +108,21 @@ impl Reader<'_> {
 
     /// A leader asks its other follower too, and a follower asks a new leader in the first round that knows it.
     pub(super) fn repeat_confirmation_request(&mut self, replica: &Replica, id: ReadId) {
-        let awaiting = self.reads.pending.get(&id).map(|read| &read.awaiting);
-        let Some(&Awaiting::Confirmation(asked_leader)) = awaiting else { return };
+        let Some(read) = self.reads.pending.get_mut(&id) else { return };
+        let Awaiting::Confirmation(asked_leader) = read.awaiting else { return };
+        // A request that only waits in a queue is repeated a few times, and not in each round.
+        let first_delay = self.env.get_rounds(1)
+            + 2 * self.env.liveness.get_region_load_delay(&replica.state.descriptor);
+        let is_due = self.env.now - read.started_at >= first_delay * (1 << read.repetition_count);
         if replica.find_leader().is_some_and(|leader| Some(leader) != asked_leader) {
             self.request_read_index(replica, id);
-        } else if self.env.is_retry_round {
+        } else if self.env.is_retry_round && is_due {
+            read.repetition_count += 1;
             for link in replica
                 .get_links()
                 .iter()
                 .filter(|link| replica.state.descriptor.has_voter(link.peer.replica))
+                .filter(|link| self.env.liveness.is_answering(link.peer.store))
             {
                 self.send_read_message(replica, link.peer, RegionBody::TermRequest { id });
             }

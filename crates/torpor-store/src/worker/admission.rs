@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_flow::{
-    AdaptiveRateLimit, Admission, Cost, Permit, ResponseCostEstimator, Window, WorkClass,
-    classify_operation, measure_response,
+    AdaptiveRateLimit, Admission, Cost, Permit, ResponseCostEstimator, Window, WindowScale,
+    WorkClass, classify_operation, measure_response,
 };
 use torpor_proto::check::Congestion;
 use torpor_proto::request::{ClientId, RegionRequest, Reply, Response};
@@ -86,15 +86,20 @@ pub(crate) struct AdmissionControl {
     pub neighbor_congestion: Congestion,
     /// Follows [`Congestion::Feeds`].
     feed_rate_limit: AdaptiveRateLimit,
+    pub window_scale: WindowScale,
+}
+
+fn get_full_window_size(class: WorkClass, tuning: &Tuning) -> Cost {
+    // A few large values fill a window, and each spends most of its time in transit.
+    let factor = if class == WorkClass::BulkWrite { 2 } else { 1 };
+    Cost(factor * tuning.admission_window.0)
 }
 
 impl AdmissionControl {
     pub fn new(tuning: &Tuning) -> Self {
         let create_window = |class: WorkClass| {
-            // A few large values fill a window, and each spends most of its time in transit.
-            let factor = if class == WorkClass::BulkWrite { 2 } else { 1 };
             Window::new(
-                Cost(factor * tuning.admission_window.0),
+                get_full_window_size(class, tuning),
                 tuning.max_queued_cost,
                 class.get_max_wait(),
             )
@@ -109,6 +114,7 @@ impl AdmissionControl {
             has_backlog: false,
             neighbor_congestion: Congestion::None,
             feed_rate_limit: AdaptiveRateLimit::new(tuning.admission_window),
+            window_scale: WindowScale::default(),
         }
     }
 
@@ -211,6 +217,19 @@ impl Worker {
     }
 
     /// Is called once a round.
+    pub(super) fn update_window_sizes(&mut self) {
+        let Context { output, env, elections, .. } = &mut self.context;
+        let AdmissionControl { windows, window_scale, .. } = &mut output.admission;
+        if env.is_retry_round {
+            window_scale.finish_period(env.now, elections.timers.has_large_backlog());
+            for class in WorkClass::ALL {
+                let size = get_full_window_size(class, &env.config.tuning);
+                windows[class as usize].set_size(window_scale.scale_window(size));
+            }
+        }
+    }
+
+    /// Is called once a round.
     pub(super) fn update_feed_rate_limit(&mut self) {
         let Context { feeds, output, env, .. } = &mut self.context;
         let admission = &mut output.admission;
@@ -235,6 +254,7 @@ impl Worker {
         if feeds.is_congested {
             Congestion::Feeds
         } else if output.admission.has_backlog
+            || output.speed_meter.has_write_backlog(env.now)
             || env.engine.get_flush_backlog() != FlushBacklog::Small
         {
             Congestion::Storage
@@ -286,6 +306,7 @@ impl Worker {
         };
         let Context { output, env, .. } = &mut self.context;
         let (admission, config) = (&mut output.admission, &env.config);
+        admission.window_scale.record_admission();
         let window_share = throttled_cost as f64 / config.tuning.admission_window.0 as f64;
         let round_share = match class {
             WorkClass::Read | WorkClass::BulkRead => 0.0,
@@ -309,6 +330,7 @@ impl Worker {
 
     fn refuse_request(&mut self, pending: PendingRequest) {
         self.context.output.counters.increment(Counter::Overloads);
+        self.context.output.admission.window_scale.record_refusal();
         let message = format!(
             "store {} is overloaded; lower the request rate",
             self.context.env.config.store

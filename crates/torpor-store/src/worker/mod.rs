@@ -163,6 +163,9 @@ impl Worker {
             WorkerInput::SetBacklog(has_backlog) => {
                 self.context.output.admission.has_backlog = has_backlog
             }
+            WorkerInput::RecordBatch(duration) => {
+                self.context.output.admission.window_scale.record_batch(duration)
+            }
             WorkerInput::Message { from, message } => {
                 self.receive_message(from, PeerMessage::Region(message))
             }

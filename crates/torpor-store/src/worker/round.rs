@@ -147,6 +147,7 @@ impl Worker {
         self.record_congestion();
         self.send_feed_frames();
         self.update_feed_rate_limit();
+        self.update_window_sizes();
         if self.context.env.is_retry_round {
             self.context.validation_budget.start_round();
         }

@@ -1,0 +1,115 @@
+//! Stores whose load saturates their cores or their disks keep their leaders, and the lag its bound.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use torpor_proto::RegionId;
+use torpor_proto::operator::OperatorRequest;
+use torpor_sim::{ClusterConfig, Fault, NodeSet, filters, get_key};
+
+use crate::fixture::*;
+
+fn create_script(region_count: u64) -> Script {
+    Script::new(ClusterConfig { worker_counts: vec![1; 3], ..create_config(3, region_count) })
+}
+
+/// Starts `writer_count` closed loops over the first 12 regions.
+fn start_writers(
+    script: &mut Script,
+    writer_count: usize,
+    value_bytes: usize,
+) -> Vec<Rc<LoopStatistics>> {
+    let start_writer = |index: usize| {
+        let key = get_key(RegionId(1 + index as u64 % 12), index / 12 % 90);
+        script.start_loop(script.get_clients()[index % 3], async move |session, iteration| {
+            let is_committed =
+                session.put(key.clone(), format!("{iteration:value_bytes$}")).await.is_ok();
+            session.sleep(if is_committed { Duration::ZERO } else { SECOND }).await;
+            is_committed
+        })
+    };
+    (0..writer_count).map(start_writer).collect()
+}
+
+fn saturate_disks(script: &mut Script) {
+    start_writers(script, 48, 50_000);
+    for max_latency in [400 * MILLISECOND, 700 * MILLISECOND] {
+        for node in script.get_stores().iter() {
+            script.inject(Fault::SlowDisk { node, max_latency });
+        }
+        script.advance(2 * SECOND);
+    }
+}
+
+#[test]
+fn starved_workers_refuse_requests_instead_of_delaying_commits() {
+    let script = &mut create_script(12);
+    script.set_cpu_slowdown(32);
+    let writers = start_writers(script, 2000, 2000);
+    let lag = script.measure_max_lag(8 * SECOND);
+    assert!(lag < 800 * MILLISECOND, "the lag is {lag:?}");
+    assert_eq!(script.get_count("elections"), 0);
+    // With full windows, the stores commit 1,300 a second.
+    let commit_count: usize = writers.iter().map(|it| it.success_count.get()).sum();
+    assert!(commit_count > 8 * 1000, "{commit_count} commits");
+}
+
+#[test]
+fn elections_of_a_failed_store_go_before_the_requests_at_starved_workers() {
+    let script = &mut create_script(6000);
+    script.set_cpu_slowdown(32);
+    start_writers(script, 1000, 2000);
+    script.advance(3 * SECOND);
+    script.cut_power(script.leader);
+    let lag = script.measure_max_lag(4 * SECOND);
+    assert!(lag < FAILOVER_TIMEOUT, "the lag is {lag:?}");
+}
+
+#[test]
+fn stores_with_saturated_disks_do_not_depose_each_other() {
+    let script = &mut create_script(12);
+    saturate_disks(script);
+    let lag = script.measure_max_lag(20 * SECOND);
+    assert!(lag < MAX_LAG, "the lag is {lag:?}");
+    assert_eq!(script.get_count("campaigns"), 0);
+}
+
+#[test]
+fn child_of_a_split_on_saturated_disks_keeps_its_first_leader() {
+    let script = &mut create_script(12);
+    saturate_disks(script);
+    for region in (1..=6).map(RegionId) {
+        script.operate(OperatorRequest::Split(get_key(region, 2))).unwrap();
+    }
+    script.advance(3 * SECOND);
+    assert_eq!(script.get_count("campaigns"), 0);
+}
+
+#[test]
+fn leadership_moves_to_a_preferred_store_only_once_that_is_not_saturated() {
+    let script = &mut create_script(12);
+    saturate_disks(script);
+    let (leader, [successor, _]) = script.get_roles();
+    let key = script.key.clone();
+    script.start_operation(OperatorRequest::TransferLeader { key, to: successor }, 40 * SECOND);
+    script.wait_until(20 * SECOND, |it| it.find_region(&it.key).voters[0].store == successor);
+    script.advance(5 * SECOND);
+    assert_eq!((script.find_leader(REGION), script.get_count("transfers")), (Some(leader), 0));
+
+    script.repair_all();
+    script.wait_until(8 * SECOND, |it| it.find_leader(REGION) == Some(successor));
+}
+
+#[test]
+fn leader_repeats_the_confirmation_of_a_read_ever_more_rarely() {
+    run_script(|script| {
+        script.hold_messages(NodeSet::ALL, script.leader, filters::READ_CONFIRMATIONS);
+        let (previous_count, key) = (script.get_count("read_messages"), script.key.clone());
+        let leader = script.leader;
+        let _read = script.start_get(&key, leader);
+        script.advance(950 * MILLISECOND);
+        // The first request, and four repetitions to both followers. Each gets a reply.
+        let message_count = script.get_count("read_messages") - previous_count;
+        assert!((6..=18).contains(&message_count), "{message_count} messages");
+    });
+}
