@@ -14,6 +14,9 @@ leader's stamp, and this one named only the dead follower. Any request of anothe
 **The same kind elsewhere,** by reading. A listed election and a merge also name only the stores that have answered. If that store fails, the
 election continues with the other voter, whose acceptance names it, and the merge is rolled back after its timeout.
 
-Keeping the leader's log until the certification was rejected: without a certification, two voters commit nothing anyway.
+**A wrong guess.** Keeping the leader's log until the certification was first rejected, since two voters commit nothing without one. The finder then
+restarted the leader. It loads the uncertified completion as a log-only follower, which only that follower can end, and had released its log. That outage was
+permanent, and two random runs reached it. So one predicate, `find_recorded_follower`, now decides both whether the third voter keeps its data and whether
+the leader keeps its log.
 
-**Test.** `returning_voter_certifies_the_completion_of_a_follower_that_has_failed`.
+**Test.** `returning_voter_replaces_a_follower_that_fails_before_its_completion_is_certified`.

@@ -7,7 +7,7 @@
 //! keeps every entry that it lacks, also across a restart.
 //! The leader can become that third voter itself, so it commits no entry that it could still lose.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_proto::raft::{RaftBody, RaftMessage};
@@ -34,10 +34,15 @@ impl LogOnlyFollowers {
         Some(self.by_region.get(&region)?.replica)
     }
 
-    /// Returns whether a voter other than `replica` is log-only, or would be so again on an old disk.
-    pub fn is_data_needed(&self, region: RegionId, replica: ReplicaId) -> bool {
+    /// Returns the follower that is log-only, or would be so again on an old disk. As long as there is one,
+    /// the third voter keeps its data, and the leader keeps the entries that it lacks.
+    pub fn find_recorded_follower(&self, region: RegionId) -> Option<LogOnlyFollower> {
         let completion = self.uncertified_completions.get(&region).map(|(follower, _)| follower);
-        self.by_region.get(&region).or(completion).is_some_and(|it| it.replica != replica)
+        self.by_region.get(&region).or(completion).copied()
+    }
+
+    pub fn is_data_needed(&self, region: RegionId, replica: ReplicaId) -> bool {
+        self.find_recorded_follower(region).is_some_and(|it| it.replica != replica)
     }
 
     pub fn forget_certified_followers(&mut self, sequence: u64, output: &mut Output) {
@@ -50,7 +55,7 @@ impl LogOnlyFollowers {
 
     /// Returns the last index that `replica` may discard, if it has a log-only follower.
     pub fn find_discard_limit(&self, replica: &Replica) -> Option<LogIndex> {
-        let follower = self.find_follower(replica.get_region_id())?;
+        let follower = self.find_recorded_follower(replica.get_region_id())?.replica;
         let third_voter = replica.get_links().iter().find(|link| {
             link.peer.replica != follower && replica.state.descriptor.has_voter(link.peer.replica)
         });
@@ -70,11 +75,10 @@ impl LogOnlyFollowers {
 
     /// For a checkpoint.
     pub fn log_followers(&self, replicas: &Replicas, output: &mut Output) {
-        for (&region, &(follower, _)) in &self.uncertified_completions {
-            output.log.items.push(LogItem::LogOnlyFollower { region, follower: Some(follower) });
-        }
-        for (&region, &follower) in &self.by_region {
-            output.log.items.push(LogItem::LogOnlyFollower { region, follower: Some(follower) });
+        let regions = self.by_region.keys().chain(self.uncertified_completions.keys());
+        for &region in BTreeSet::from_iter(regions) {
+            let follower = self.find_recorded_follower(region);
+            output.log.items.push(LogItem::LogOnlyFollower { region, follower });
             if let Some(awake) = replicas.get(&region).and_then(|replica| replica.get_awake()) {
                 let entries = awake.group.get_applied_entries();
                 output.log.items.push(LogItem::RetainedEntries { region, entries });

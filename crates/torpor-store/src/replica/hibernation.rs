@@ -167,7 +167,7 @@ impl Replica {
                 || link.is_creation_deferred
         };
         let has_log_only_follower =
-            context.log_only_followers.find_follower(self.get_region_id()).is_some();
+            context.log_only_followers.find_recorded_follower(self.get_region_id()).is_some();
         awake.group.is_idle()
             && awake.group.is_term_safe()
             // Only an awake leader requests and handles the certification that opens the gate.

@@ -128,7 +128,7 @@ fn can_use_stored_log(
 impl Context {
     pub fn is_log_pinned(&self, replica: &Replica) -> bool {
         replica.is_log_only()
-            || self.log_only_followers.find_follower(replica.get_region_id()).is_some()
+            || self.log_only_followers.find_recorded_follower(replica.get_region_id()).is_some()
     }
 }
 
