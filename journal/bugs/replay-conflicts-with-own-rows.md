@@ -8,4 +8,5 @@
 
 **Fix.** The replay first raises that timestamp to the present.
 
-**Test.** None forces this race between two subscriptions of one process.
+**Test.** `first_replayed_transaction_overwrites_a_row_of_the_snapshot` has the case, but does not force the race between the two subscriptions: it passed 6 of 6
+runs without the fix.

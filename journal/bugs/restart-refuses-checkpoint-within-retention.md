@@ -13,4 +13,4 @@ the placement service.
 
 **Cost.** Such a start takes one more commit of the placement service, and the stores can keep up to twice the retention.
 
-**Test.** `digest_of_a_feed_that_has_caught_up_is_held_for_up_to_one_more_retention`.
+**Test.** `digest_of_a_feed_that_has_caught_up_is_held_for_up_to_one_more_retention` and `feed_that_starts_in_the_past_holds_its_start_before_its_first_event`.

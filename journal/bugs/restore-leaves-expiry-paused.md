@@ -11,4 +11,5 @@ after a `backup` certificate created a feed with the name of a restore's hold.
 once the holds of all restores are gone, and it abandons no renewal that could create one later. A run that finds its predecessor complete ignores the
 expiries since then. `status` has the problem `restore_unfinished`.
 
-**Test.** `hold_of_an_abandoned_restore_is_reported_pauses_no_expiry_and_ends_with_the_next` and `only_an_admin_changes_the_hold_that_pauses_expiry`.
+**Test.** `hold_of_an_abandoned_restore_is_reported_pauses_no_expiry_and_ends_with_the_next`, `restore_fails_if_it_cannot_release_its_hold` and
+`only_an_admin_changes_the_hold_that_pauses_expiry`.

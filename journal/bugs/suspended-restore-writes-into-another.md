@@ -20,7 +20,8 @@ read set. After a failed condition it takes any row that precedes its last commi
 - A second reserved key that only a new restore writes has the same locks, and does not stop a run whose cluster is merely emptied.
 - A deadline for each batch would need a new field in every transaction, and a wait in each restore.
 
-**Cost.** The first transaction of a run commits alone, and the first ones in each region cross regions. Before the upgrade is finalized, the command loads every
+**Cost.** In three alternating runs on a busy machine, 100 MB took 4.4 to 4.7 s instead of 4.2 to 4.9 s, and 30,000 rows with their own partition hashes 1.3 to 1.6 s
+instead of 1.2 to 1.4 s. The first transaction of a run commits alone, and the first ones in each region cross regions. Before the upgrade is finalized, the command loads every
 chunk itself, since a store of 0.3.0 has no fence. A prefix restore fails if a consumer deletes every row that it has written so far.
 
 **Tests.** `bulk/suspended_restore_writes_into_another` and `bulk/suspended_prefix_restore_writes_into_another`.

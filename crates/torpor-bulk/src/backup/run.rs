@@ -227,8 +227,8 @@ impl RestoreRun {
         build_request(self.id_prefix, mutations)
     }
 
-    /// Follows the creation of the run's hold, which the stores find in their next poll. One that is late
-    /// makes the run fail, like any other writer.
+    /// Follows the creation of the run's hold, which the stores find in their next poll. One whose poll is
+    /// late pauses expiry by itself.
     pub(super) async fn record_hold(&self) -> Result<(), Error> {
         let delay =
             get_feed_poll_interval(self.client.get_topology().nodes.len()) + Duration::from_secs(1);
