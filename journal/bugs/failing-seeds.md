@@ -25,7 +25,7 @@ Those 22 have not been traced. None lost a write or gave a wrong row. The simula
 | Silence | 131, 905, 2198, 3398, 4658, 8200, 8509, 12757, 13611, 16963 |
 | Freshness | 3441, 3658, 3920, 4737, 5963, 15376 |
 | Service during or after an overload | 7872, 8730, 10310, 13982, 14520 |
-| A feed ended with `too_old` after a restart | 12141 |
+| [A feed ended with `too_old` after a restart](second-restart-ends-feed.md) | 12141 |
 
 ## Fixed
 
