@@ -10,6 +10,7 @@ mod counterexamples;
 mod deferred_resolutions;
 mod delayed_messages;
 mod disasters;
+mod distant_reads;
 mod distant_zones;
 mod exhausted_buffer;
 mod expiry;

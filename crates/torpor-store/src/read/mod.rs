@@ -41,6 +41,9 @@ use crate::worker::{Environment, Output, Replicas, TimestampRequester};
 const READ_TIMEOUT_ROUNDS: u32 = 4;
 /// The same while the read waits for a live leader or for decisions, as every other replica would.
 const CONFIRMATION_TIMEOUT_ROUNDS: u32 = 10;
+/// Distant voters extend both timeouts by their own length for each round in a round trip, up to this count. A read
+/// can wait for seven round trips: its own, and the timestamp, replication and certification of earlier writes.
+const MAX_ROUND_TRIP_ROUNDS: u32 = 2;
 
 /// Joined gets count as one in the admission window, so their number is bounded.
 const MAX_JOINED_GETS: usize = 32;
@@ -85,7 +88,7 @@ struct PendingRead {
     region: RegionId,
     /// Several if gets of one key share this read.
     tokens: Tokens,
-    /// When the read began to wait for its timestamp, its read index or its decisions.
+    /// When the read began to wait for its timestamp, its read index, that index's application or its decisions.
     started_at: MonotonicTime,
     /// How often a leader has asked its followers again.
     repetition_count: u8,
@@ -362,11 +365,24 @@ impl Reader<'_> {
                 replica.find_leader().is_some_and(|it| self.env.liveness.is_answering(it.store))
             }
         };
-        let is_confirming = matches!(read.awaiting, Awaiting::Confirmation(_))
-            && read.find_replica(replicas).is_some_and(has_live_leader);
+        let Some(replica) = read.find_replica(replicas) else { return READ_TIMEOUT_ROUNDS };
+        // A leader applies its own writes in flight, for which a follower would wait before its read index.
+        let is_confirming = match read.awaiting {
+            Awaiting::Confirmation(_) => has_live_leader(replica),
+            Awaiting::Apply => replica.is_leader() && has_live_leader(replica),
+            _ => false,
+        };
         let is_deciding = matches!(read.awaiting, Awaiting::Decisions(_))
             && self.env.liveness.status.health != Health::NoTimestamps;
-        if is_confirming || is_deciding { CONFIRMATION_TIMEOUT_ROUNDS } else { READ_TIMEOUT_ROUNDS }
+        let round_count = if is_confirming || is_deciding {
+            CONFIRMATION_TIMEOUT_ROUNDS
+        } else {
+            READ_TIMEOUT_ROUNDS
+        };
+        let voters = replica.state.descriptor.voters.iter();
+        let neighbors = voters.filter_map(|voter| self.env.liveness.find_answering(voter.store));
+        let round_trip_rounds = neighbors.map(|it| it.round_trip_rounds).min().unwrap_or(0);
+        round_count * (1 + round_trip_rounds.min(MAX_ROUND_TRIP_ROUNDS))
     }
 
     /// Once a round: refuses the reads that timed out, and repeats the requests of the others.

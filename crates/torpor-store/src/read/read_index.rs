@@ -63,7 +63,7 @@ impl Reader<'_> {
     fn confirm_read(&mut self, id: ReadId) -> Option<ReadScope> {
         let read = self.reads.pending.get_mut(&id)?;
         matches!(read.awaiting, Awaiting::Confirmation(_)).then(|| {
-            read.awaiting = Awaiting::Apply;
+            (read.awaiting, read.started_at) = (Awaiting::Apply, self.env.now);
             read.get_scope()
         })
     }
