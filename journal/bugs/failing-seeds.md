@@ -18,7 +18,7 @@ this work. None violated safety. The goal of no failure in 50,000 seeds is **not
 | aed7e6e, in a run of 50,000 that was stopped early | 9,700,000 to 9,728,999 | 11 |
 | 71c55373, in a run that stopped at its limit of failures | 16,957 seeds from 94,000,000 | 22 |
 
-Those 22 have not been traced. None lost a write or gave a wrong row. The simulator runs cluster version 5, so it lacks the fixes that need 6.
+Those for lag and silence are [traced below](#seeds-from-94000000). None lost a write or gave a wrong row. The simulator runs cluster version 5, so it lacks the fixes that need 6.
 
 | Check | Seeds, above 94,000,000 |
 | --- | --- |
@@ -160,3 +160,43 @@ A later build with these fixes failed 8 of 4,000 seeds from 42000000. None is tr
 
 Of 2,500 seeds from 51000000, 4 failed at 6d6ff110. Of 2,500 from 52000000, 2 failed with the changes to the witness sets.
 Of 2,500 from 53000000, 6 failed at ff7dd3ce, and of 1,600 from 54000000, 4 failed at 99087ba9. No failure of these 9,100 seeds was a loss or a wrong answer.
+
+## Seeds from 94000000
+
+These were traced at 1f50f569, where 905, 8509 and 13611 pass, so their causes are unknown. The seeds from 100000 on failed in about 4,000 further
+ones at that commit, and those from 200000 on a build with the fixes of this table. A seed replays only at its own commit, so each link to a script is read from its trace.
+
+| Seeds, above 94,000,000 | Cause | Fix |
+| --- | --- | --- |
+| 15376 | Campaigns of regions without a majority took the two campaigns that the limit allowed | [They no longer start](hopeless-campaigns-delay-elections.md) |
+| 2198, 12757, 103526 | A store was rated slow after its stall had ended, so leadership returned late | [Fixed](slow-verdict-after-stall.md) |
+| 4658 | Leadership returned to a store that was rated slow, and left again | The same entry |
+| 3398, 103060, 201268 | All voters were cut from the members, but one had timestamps through its zone's relay, and replaced the leader. By their descriptions, 41003739, 53000652 and 53000797 resemble these | The election is needed, and the checker did not know relays. It now grants one election there. `voter_that_has_timestamps_only_from_its_relay_replaces_a_leader_without_any` |
+
+These remain open. The expected failures are in `known_gaps.rs`, unless the table names another file.
+
+| Seeds, above 94,000,000 | Cause | What was considered | Expected failure |
+| --- | --- | --- | --- |
+| 3441 | A zone was down and a store had just returned, when the last other store of its zone crashed. The two members then committed nothing | It matches [a running store that is no witness](../registration-and-witness-sets.md#a-running-store-that-is-no-witness) | None added |
+| 4737 | After a session reset, a leader sent one claim in each round, for 2.8 s. The limit was drawn for 8 regions, which had since split many times | Larger chunks would pass the seed, but on processes the time is that of the visits | `feed_stays_fresh_after_a_session_reset_with_hundreds_of_rounds_of_claims` |
+| 3658 | Likewise with a limit of two campaigns. The region's turn then fell into a placement election, and a store with a slow disk won | A limit that grows with the backlog is what saturates large stores | `feed_stays_fresh_during_a_failover_with_hundreds_of_batches_of_campaigns` |
+| 5963 | Over links of up to 163 ms, a leader without followers stepped down just after one had returned. An election, its inherited split and the child's election took 3.4 s | A child that campaigns at once would save 0.25 s, which is too little, and race with its voters' syncs | None |
+| 3920 | A leader's syncs took up to 0.85 s while the third voter was down. After that one's return, the verdict took 2.7 s, and commits with a log-only follower wait for the leader's sync | The region that held the feed back was not identified | None |
+| 131 | A read's repeated queries were delayed by up to 2.5 s, and answered after the repair, as in 3052 | A query has no time, so its receiver cannot tell its age | `read_query_that_arrives_long_after_the_repair_of_its_link_gets_no_answer` |
+| 201248 | An isolated leader had a follower's read waiting for a commit, and answered it after its return 3 s later | | None |
+| 16963 | Leadership returned to a store whose syncs took up to 60 ms. The checker counts that as down, and the disk probe as healthy | Either threshold would move the gap | `leadership_does_not_return_to_a_store_whose_syncs_take_60_ms` |
+| 8200 | A fault kept a merge's source from ending its epoch for 6 s. The target then finished its rollback, after its own budget | The target must wait, and the checker knows no obstacle in another region | `target_stays_silent_when_its_source_learns_of_a_rollback_late` |
+| 103790 | After a paused worker, a store was rated slow for 8 s, as after a relapse. Leadership returned after the budget | Only leading shows that a store has recovered, so an earlier return stalls its regions again | `leadership_returns_soon_after_the_repair_of_repeated_stalls`, in `late_leaders.rs` |
+| 101659 | A restored disk undid an election, and the old leader went on in its term. The checker kept the undone leader, and so refused the return of leadership | The checker was left as it is | None |
+
+## Seeds from 95000000
+
+With those fixes, 6 of 4,000 seeds failed: five for lag and one for silence. None lost a write or gave a wrong row. The goal of 2 in 20,000 is **not reached**.
+Leaders postponed a change in 1,103 of the seeds. None of these causes is fixed, and only the first has a script.
+
+| Seeds, above 95,000,000 | Cause |
+| --- | --- |
+| 585 | A joint configuration was cut in halves for 11 s, which [breaks no promise](#recorded-cases-that-break-no-promise) |
+| 1529, 1726 | One member and stores of two zones were unreachable, and for 5 and 7 s nothing was certified. We infer that the two members waited for their witnesses, as in 94003441. Both pass at 1f50f569, with another schedule |
+| 1548, 2965 | Two members were left, with a link of 156 or 186 ms. The leader resigned, abstained, and won again, since only it had the whole log. In 1548 its follower then needed a snapshot. Ending the abstention early would save about 0.5 s of the 2.4 and 0.7 s in excess. Both fail at 1f50f569 too |
+| 472 | A hold released three old pre-votes together with their sender's checks, so that store was no longer silent, and each got an answer |
