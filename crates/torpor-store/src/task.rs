@@ -7,7 +7,7 @@ use std::time::Duration;
 use torpor_proto::checksum::ChecksumRequest;
 use torpor_proto::message::RegionMessage;
 use torpor_proto::read::ReadTarget;
-use torpor_proto::request::{Reply, Response};
+use torpor_proto::request::{ClientId, Reply, Response};
 use torpor_proto::{Error, KeyRange, MonotonicTime, NodeId, Timestamp};
 
 use crate::admin::{MeasureJob, MeasureResult};
@@ -174,6 +174,11 @@ impl Task {
     /// Returns the request that the task answers. The driver may refuse that instead of running the task.
     pub fn get_token(&self) -> Option<Token> {
         self.job.get_token()
+    }
+
+    /// Returns the sender of the request that the task answers.
+    pub fn get_client(&self) -> Option<ClientId> {
+        self.work.as_ref().map(|work| work.client)
     }
 
     /// Returns whether a client can be waiting for the task. The others can take long, and should not hold

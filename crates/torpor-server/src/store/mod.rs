@@ -8,6 +8,7 @@ mod dispatch;
 mod engine_watchdog;
 mod host;
 mod monitoring;
+mod read_queue;
 mod readiness;
 mod release_timer;
 mod saturation;

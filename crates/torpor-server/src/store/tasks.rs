@@ -8,14 +8,17 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
-use tokio::runtime::{Builder, Handle, Runtime};
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
 use torpor_proto::Error;
 use torpor_store::{Task, TaskOutput, WorkerInput};
 
 use super::Store;
+use super::read_queue::ReadQueue;
 use super::worker::add_message;
 use crate::clock;
 use crate::metrics::Metric;
+use crate::outbox::Outbox;
 
 /// This many reads of one batch share a thread wake-up. More would serialize too many disk reads.
 const READS_PER_THREAD: usize = 8;
@@ -34,6 +37,8 @@ pub struct TaskPools {
     live_feed_runtime: Runtime,
     import_runtime: Runtime,
     long_task_runtime: Runtime,
+    /// The client reads other than cache misses, each with the index of its worker.
+    scans: Mutex<ReadQueue<(usize, Task)>>,
     /// While it is set, reads that need the disk are refused, so that other replicas serve them.
     pub are_reads_stalled: AtomicBool,
 }
@@ -53,6 +58,7 @@ impl TaskPools {
             live_feed_runtime: create_pool("live-feed", thread_count)?,
             import_runtime: create_pool("import", thread_count)?,
             long_task_runtime: create_pool("long-task", thread_count)?,
+            scans: Mutex::default(),
             are_reads_stalled: AtomicBool::new(false),
         })
     }
@@ -67,8 +73,8 @@ impl Store {
         let (reads, long_tasks): (Vec<_>, _) = tasks.into_iter().partition(Task::is_client_read);
 
         let (cache_misses, other_reads) = reads.into_iter().partition(Task::is_cache_miss);
-        self.spawn_reads(self.task_pools.cache_miss_runtime.handle(), worker_index, cache_misses);
-        self.spawn_reads(&self.client_runtime, worker_index, other_reads);
+        self.spawn_cache_misses(worker_index, cache_misses);
+        self.spawn_scans(worker_index, other_reads);
         for task in long_tasks {
             let (store, pools) = (self.clone(), &self.task_pools);
             let runtime = if task.is_live_feed_read() {
@@ -98,8 +104,8 @@ impl Store {
         outbox.send_output();
     }
 
-    fn spawn_reads(self: &Arc<Self>, runtime: &Handle, worker_index: usize, reads: Vec<Task>) {
-        let mut reads = reads.into_iter();
+    fn spawn_cache_misses(self: &Arc<Self>, worker_index: usize, reads: Vec<Task>) {
+        let (mut reads, runtime) = (reads.into_iter(), &self.task_pools.cache_miss_runtime);
         while reads.len() > 0 {
             let batch: Vec<_> = reads.by_ref().take(READS_PER_THREAD).collect();
             let store = self.clone();
@@ -107,30 +113,55 @@ impl Store {
         }
     }
 
-    fn run_tasks(&self, worker_index: usize, tasks: impl IntoIterator<Item = Task>) {
-        let (worker, mut outbox) = (&self.workers[worker_index], self.node.create_outbox());
-        for task in tasks {
-            let bypasses_log = task.bypasses_log();
-            let start_time = clock::get_time();
-            let output = task.run(&*self.engine, start_time);
-            if bypasses_log {
-                self.advance_generations();
+    /// Each job runs as many reads as were queued for it, but those whose turn it is.
+    fn spawn_scans(self: &Arc<Self>, worker_index: usize, reads: Vec<Task>) {
+        let read_count = reads.len();
+        for read in reads {
+            self.task_pools.scans.lock().push_read(read.get_client(), (worker_index, read));
+        }
+        for start_index in (0..read_count).step_by(READS_PER_THREAD) {
+            let (store, count) = (self.clone(), READS_PER_THREAD.min(read_count - start_index));
+            self.client_runtime.spawn_blocking(move || store.run_scans(count));
+        }
+    }
+
+    fn run_scans(&self, count: usize) {
+        let (mut outbox, mut previous_client) = (self.node.create_outbox(), None);
+        for _ in 0..count {
+            let next_scan = self.task_pools.scans.lock().pop_read();
+            let (worker_index, task) = next_scan.expect("each job has queued its reads");
+            // A reply does not wait for the scan of another client.
+            if previous_client.replace(task.get_client()).is_some_and(|it| it != task.get_client())
+            {
+                outbox.send_output();
             }
-            match output {
-                TaskOutput::Reply { token, reply } => {
-                    outbox.add_reply(
-                        self.finish_request(worker_index, token, start_time, &reply),
-                        reply,
-                    );
-                }
-                TaskOutput::Send { to, message } => {
-                    add_message(&mut outbox, worker_index, to, message)
-                }
-                TaskOutput::ToWorker(result) => {
-                    worker.push_input(WorkerInput::TaskFinished(result));
-                }
-            }
+            self.run_task(worker_index, task, &mut outbox);
         }
         outbox.send_output();
+    }
+
+    fn run_tasks(&self, worker_index: usize, tasks: impl IntoIterator<Item = Task>) {
+        let mut outbox = self.node.create_outbox();
+        tasks.into_iter().for_each(|task| self.run_task(worker_index, task, &mut outbox));
+        outbox.send_output();
+    }
+
+    fn run_task(&self, worker_index: usize, task: Task, outbox: &mut Outbox) {
+        let bypasses_log = task.bypasses_log();
+        let start_time = clock::get_time();
+        let output = task.run(&*self.engine, start_time);
+        if bypasses_log {
+            self.advance_generations();
+        }
+        match output {
+            TaskOutput::Reply { token, reply } => {
+                outbox
+                    .add_reply(self.finish_request(worker_index, token, start_time, &reply), reply);
+            }
+            TaskOutput::Send { to, message } => add_message(outbox, worker_index, to, message),
+            TaskOutput::ToWorker(result) => {
+                self.workers[worker_index].push_input(WorkerInput::TaskFinished(result));
+            }
+        }
     }
 }

@@ -41,7 +41,7 @@ enum ClassState {
 /// Accompanies a request from its admission to its reply.
 pub(crate) struct AdmittedWork {
     permit: Permit,
-    client: ClientId,
+    pub client: ClientId,
     /// Set for a read.
     estimator: Option<Arc<ResponseCostEstimator>>,
     /// The caller has left by then.
