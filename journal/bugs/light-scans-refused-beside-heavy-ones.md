@@ -1,12 +1,18 @@
-# A light client's scans are refused beside heavy ones (open)
+# A light client's scans were refused beside heavy ones
 
 **Found by** the benchmark's `queue-head` load. See [overload-edge.md](../overload-edge.md).
 
-**How it shows.** 69 of a light client's 2,188 short scans got `overloaded`, in one run on a busy machine, and 470 of 2,217 on shared cores.
+**How it showed.** Up to 21% of a light client's short scans got `overloaded`. That load stopped being heavy once scans [skipped deletions](scan-visits-flushed-deletions.md) again. Of seven
+other loads, two still refused a light client: pages of 10,000 rows, and scans of an old snapshot that pass 100,000 later rows. Beside the latter, 16 of 17 and 2 of 7 scans failed.
 
-**Probable cause,** from the code. All scans share one admission window, which estimates a scan's cost before it knows how many deleted rows that passes. A short scan expires after 500 ms
-behind the admitted ones, and its client then refuses four more by itself.
+| Cause | Fix |
+| --- | --- |
+| Admission cannot know that a scan is slow, so hundreds were admitted. The read threads took them in order, and refused each that had waited for 1 s | The threads take one scan of each client in turn |
+| After one refusal of a large request, the gateway limited the large requests of all its connections. A scan with the default limit is one | The limit applies only to the connections that were refused |
+| The gateway had one budget for retries | It has 31, by connection |
 
-**No fix was tried.** A longer wait or a smaller window changes every overload result, and a higher charge for deleted rows has only reduced the refusals. They are retryable.
+**Rejected.** Counting the later rows as skipped. It repairs one estimate, and a first burst would pass anyway.
 
-**Test.** `tests/processes/limits/light_scans_refused_beside_heavy_ones.py`, an expected failure.
+**Cost.** A gateway with many refused connections retries up to 620 requests a second instead of 20, beside one for every ten successes. Connections can share a budget, or one of the 64 bits that mark a refusal.
+
+**Tests.** `limits/light_scans_refused_beside_heavy_ones`, now with the old snapshot, and the unit tests of `read_queue.rs` and `shedding.rs`.
