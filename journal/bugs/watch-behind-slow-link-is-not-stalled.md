@@ -20,6 +20,6 @@ each answer. If an answer takes over 2 s, every view that was current gets `stal
 
 **Cost.** An idle call sends a message each second in place of a ping. The difference was not measured. A view can be marked after 2 s instead of 3.
 
-**Still true.** A plain gRPC client must send the probes itself, and a store of release 0.3.0 ignores them.
+**Still true.** A plain gRPC client must send the probes itself, and a store of release 0.3.0 ignores them. The snapshot of an added prefix waits until the backlog has drained.
 
 **Tests.** `watches/watch_behind_slow_link_is_stalled`, the unit tests of `watch_delay.rs`, and `only_unread_replies_keep_a_call_that_is_behind_from_reading_requests`.
