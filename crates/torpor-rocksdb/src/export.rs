@@ -16,7 +16,6 @@ use torpor_proto::placement::GcSafePoint;
 use torpor_proto::txn::{CommittedWrite, RetryRecord};
 use torpor_proto::{KeyRange, Timestamp};
 
-use self::indexed::iterate_indexed_writes;
 use crate::buffer::WriteBuffer;
 use crate::cursor::Cursor;
 use crate::database::Family;
@@ -215,21 +214,11 @@ impl Export<'_> {
         bounds.start = EngineKey::from_slice(position.clamp(&bounds.start, &bounds.end));
         let flushed_writes: Box<dyn Iterator<Item = KeyedWrite>> = if self.should_use_index(&bounds)
         {
-            Box::new(iterate_indexed_writes(view, bounds.clone(), since, until))
+            Box::new(self.iterate_indexed_writes(bounds.clone()))
         } else {
-            let mut cursor =
-                view.database.open_bulk_cursor(Family::Versions, &bounds.start, &bounds.end);
-            cursor.iterator.seek_to_first();
-            let (history_ts, remaining_bytes) = (self.point.history_ts, self.get_read_limit());
-            Box::new(FlushedWrites {
-                view,
-                cursor: Some(cursor),
-                since,
-                until,
-                history_ts,
-                remaining_bytes,
-                row_prefix: EngineKey::new(),
-            })
+            let (history_ts, limit) =
+                (self.point.history_ts, ScanLimit::ReadBytes(self.get_read_limit()));
+            Box::new(FlushedWrites::new(view, &bounds, since, until, history_ts, limit))
         };
         let mut layers = vec![flushed_writes];
         for buffer in view.iterate_buffers() {
@@ -267,6 +256,14 @@ impl Export<'_> {
     }
 }
 
+/// A scan starts no further row once it has used this up.
+#[derive(Clone, Copy)]
+enum ScanLimit {
+    ReadBytes(usize),
+    /// The versions that it yields do not count.
+    SkippedBytes(usize),
+}
+
 struct FlushedWrites<'a> {
     view: &'a View<'a>,
     /// `None` after the end of the chunk.
@@ -274,9 +271,25 @@ struct FlushedWrites<'a> {
     since: Timestamp,
     until: Timestamp,
     history_ts: Timestamp,
-    /// No further row is started at 0.
-    remaining_bytes: usize,
+    limit: ScanLimit,
     row_prefix: EngineKey,
+}
+
+impl<'a> FlushedWrites<'a> {
+    fn new(
+        view: &'a View<'a>,
+        bounds: &Bounds,
+        since: Timestamp,
+        until: Timestamp,
+        history_ts: Timestamp,
+        limit: ScanLimit,
+    ) -> Self {
+        let mut cursor =
+            view.database.open_bulk_cursor(Family::Versions, &bounds.start, &bounds.end);
+        cursor.iterator.seek_to_first();
+        let (cursor, row_prefix) = (Some(cursor), EngineKey::new());
+        Self { view, cursor, since, until, history_ts, limit, row_prefix }
+    }
 }
 
 impl Iterator for FlushedWrites<'_> {
@@ -288,8 +301,11 @@ impl Iterator for FlushedWrites<'_> {
             let cursor = self.cursor.as_mut()?;
             let (key, version) = cursor.get_entry()?;
             if *get_row_prefix(key) != *self.row_prefix {
-                self.row_prefix = get_row_prefix(key).into();
-                if self.remaining_bytes == 0 {
+                let previous_row = mem::replace(&mut self.row_prefix, get_row_prefix(key).into());
+                // The first row can be incomplete, so the scan could not continue at its start.
+                if let ScanLimit::ReadBytes(0) | ScanLimit::SkippedBytes(0) = self.limit
+                    && !previous_row.is_empty()
+                {
                     self.cursor = None;
                     return Some((append_timestamp(&self.row_prefix, Timestamp::MAX), None));
                 }
@@ -304,7 +320,12 @@ impl Iterator for FlushedWrites<'_> {
             } else {
                 cursor.advance_to(&get_row_end(&self.row_prefix))
             };
-            self.remaining_bytes = self.remaining_bytes.saturating_sub(read_bytes);
+            match &mut self.limit {
+                ScanLimit::SkippedBytes(_) if write.is_some() => {}
+                ScanLimit::ReadBytes(bytes) | ScanLimit::SkippedBytes(bytes) => {
+                    *bytes = bytes.saturating_sub(read_bytes)
+                }
+            }
             if write.is_some() {
                 return write;
             }

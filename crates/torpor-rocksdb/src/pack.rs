@@ -182,6 +182,31 @@ impl<'a> PackReader<'a> {
         });
     }
 
+    /// Visits the keys in `bounds` of the first pack of `group` that can hold one. Returns an upper bound of
+    /// that pack's keys, unless no later pack can overlap `bounds`.
+    pub fn read_first_pack(
+        &mut self,
+        group @ (bucket, flush_number): (u64, u64),
+        bounds: &Bounds,
+        mut visit: impl FnMut(&[u8]),
+    ) -> Option<Vec<u8>> {
+        self.cursor.iterator.seek(encode_pack_key(bucket, flush_number, &bounds.start));
+        let (pack_key, entries) =
+            self.cursor.get_entry().filter(|_| self.get_group() == Some(group))?;
+        visit_entries(entries, self.cursor.directory, |key, _| {
+            if bounds.contains(key) {
+                visit(key);
+            }
+        });
+        let last_key = &pack_key[2 * size_of::<u64>()..];
+        (*last_key < *bounds.end).then(|| last_key.to_vec())
+    }
+
+    /// Moves to the group after this one.
+    pub fn skip_group(&mut self, (bucket, flush_number): (u64, u64)) {
+        self.cursor.iterator.seek(encode_pack_key(bucket, flush_number + 1, &[]));
+    }
+
     /// Visits the current group's packs that can overlap `bounds` while `visit` returns `true`, and
     /// moves to the next group.
     fn visit_packs(&mut self, bounds: &Bounds, mut visit: impl FnMut(&[u8], &[u8]) -> bool) {
@@ -191,7 +216,7 @@ impl<'a> PackReader<'a> {
         while self.get_group() == Some(group) {
             let (pack_key, entries) = self.cursor.get_entry().expect("the cursor is in the group");
             if !visit(pack_key, entries) || *pack_key >= *end {
-                return self.cursor.iterator.seek(encode_pack_key(bucket, flush_number + 1, &[]));
+                return self.skip_group(group);
             }
             self.cursor.iterator.next();
         }

@@ -1,5 +1,6 @@
 //! The bytes that the engine reads and writes follow the request or the change, and not the stored data.
 
+mod exports;
 mod garbage;
 mod reads;
 mod scrubbing;
