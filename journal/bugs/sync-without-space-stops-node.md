@@ -23,10 +23,10 @@ RocksDB writes a new file after such an error. The fix copies nothing, since the
 
 **Test.** `two_syncs_without_space_at_any_step_lose_no_record`.
 
-## Open: a quota that `engine/` exceeds
+## A quota that `engine/` exceeds
 
 RocksDB 11.8 treats only ENOSPC as a lack of space (`IOError` in `env/io_posix.cc`). EDQUOT in a flush or a compaction is a fatal background
-error, after which that instance takes no write. The store exits, and loses nothing, since its log holds every unflushed write.
+error, after which that instance takes no write. The store exited, and lost nothing, since its log holds every unflushed write.
 
 | Option | Why not |
 | --- | --- |
@@ -34,6 +34,10 @@ error, after which that instance takes no write. The store exits, and loses noth
 | `paranoid_checks=false` | It ignores corruption too |
 | Reopen the database | Every worker and every read borrows it, so that is a restart |
 | Stay up without flushes | The store would never resume, while a supervisor restarts one that exits |
-| Turn EDQUOT into ENOSPC below RocksDB | Possible, with a patched RocksDB or wrapped system calls. Not built |
+| Patch RocksDB | Each build would need that source |
 
-`limits/engine_quota_stops_store.py` is expected to fail.
+**Fix.** The program defines `open`, `write`, `sync_file_range`, `fdatasync`, `close` and `rename`, as it already defined `fsync`. Each calls the C library's, and
+turns EDQUOT into ENOSPC once the process has opened an engine. So the store's messages name a lack of space for a quota too, and each of those calls costs one more
+indirect call. The tests inject the error; none has used a file system's own quota.
+
+**Tests.** `engine_survives_an_exceeded_quota_at_each_call_of_a_flush`, and `limits/engine_quota_stops_store.py`.

@@ -3,11 +3,35 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use rocksdb::{DB, IngestExternalFileOptions};
+use rocksdb::{DB, IngestExternalFileOptions, Options};
+use tempfile::TempDir;
 
 const CURRENT_FILE: &str = "CURRENT";
 /// No record of a MANIFEST crosses the boundary of a block.
 pub const BLOCK_BYTES: usize = 32 << 10;
+
+/// Opens single table files through an empty database, since only an ingestion does that.
+pub struct TableOpener {
+    database: DB,
+    _directory: TempDir,
+}
+
+impl TableOpener {
+    /// Returns `None` if the system's temporary directory cannot hold a database.
+    pub fn new(mut options: Options) -> Option<Self> {
+        options.create_if_missing(true);
+        let directory = tempfile::tempdir().ok()?;
+        Some(Self { database: DB::open(&options, directory.path()).ok()?, _directory: directory })
+    }
+
+    /// Reads the table's properties, its index and, with a filter policy in the options, its filter. It
+    /// then refuses an intact table too before it copies it, since the table overlaps itself.
+    pub fn open_table(&self, path: &Path) -> Result<(), rocksdb::Error> {
+        let mut options = IngestExternalFileOptions::default();
+        options.set_allow_global_seqno(false);
+        self.database.ingest_external_file_opts(&options, vec![path, path])
+    }
+}
 
 /// Returns the path that the file `CURRENT` names.
 pub fn find_manifest_path(directory: &Path) -> Option<PathBuf> {
@@ -24,17 +48,9 @@ pub fn find_damaged_file(directory: &Path, message: &str) -> Option<PathBuf> {
     if message.contains(".sst") || message.starts_with("IO error") {
         return None;
     }
-    // Only an ingestion opens a single table. It then refuses an intact one too before it copies it,
-    // since the table overlaps itself.
-    let mut options = IngestExternalFileOptions::default();
-    options.set_allow_global_seqno(false);
-    let scratch_directory = tempfile::tempdir().ok()?;
-    let scratch = DB::open_default(scratch_directory.path()).ok()?;
-    let is_damaged = |path: &PathBuf| {
-        scratch
-            .ingest_external_file_opts(&options, vec![path, path])
-            .is_err_and(|error| message.contains(error.as_ref()))
-    };
+    let opener = TableOpener::new(Options::default())?;
+    let is_damaged =
+        |path: &PathBuf| opener.open_table(path).is_err_and(|it| message.contains(it.as_ref()));
     let paths = fs::read_dir(directory).ok()?.flatten().map(|entry| entry.path());
     paths.filter(|path| path.extension().is_some_and(|it| it == "sst")).find(is_damaged)
 }

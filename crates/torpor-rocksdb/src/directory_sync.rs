@@ -7,9 +7,8 @@
 
 #![expect(unsafe_code, reason = "it defines a function of the C library")]
 
-use std::ffi::{c_int, c_void};
+use std::ffi::c_int;
 use std::os::fd::BorrowedFd;
-use std::sync::LazyLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::{io, mem, thread};
@@ -17,20 +16,12 @@ use std::{io, mem, thread};
 use rustix::fs::FileType;
 use torpor_files::SPACE_RETRY_INTERVAL;
 
-type SyncFunction = unsafe extern "C" fn(c_int) -> c_int;
+use crate::quota_errors::call_original;
 
 /// The name of the threads that run RocksDB's flushes.
 const FLUSH_THREAD_NAME: &[u8] = b"rocksdb:high";
 
 static BLOCKED_THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
-
-static LIBRARY_FSYNC: LazyLock<SyncFunction> = LazyLock::new(|| {
-    // SAFETY: The name ends with a zero byte.
-    let address = unsafe { libc::dlsym(libc::RTLD_NEXT, c"fsync".as_ptr()) };
-    assert!(!address.is_null(), "the C library has no fsync");
-    // SAFETY: `SyncFunction` is the type of `fsync`.
-    unsafe { mem::transmute::<*mut c_void, SyncFunction>(address) }
-});
 
 /// It covers all engines of the process, as RocksDB's threads do.
 pub fn is_directory_sync_blocked() -> bool {
@@ -48,8 +39,7 @@ fn is_directory_of_flush(descriptor: BorrowedFd) -> bool {
 unsafe extern "C" fn fsync(descriptor: c_int) -> c_int {
     let mut is_blocked = false;
     loop {
-        // SAFETY: The function accepts any number.
-        let result = unsafe { LIBRARY_FSYNC(descriptor) };
+        let result = call_original!(fsync(descriptor: c_int) -> c_int);
         let must_repeat = result != 0
             && io::Error::last_os_error().kind() == io::ErrorKind::StorageFull
             // SAFETY: Only an open descriptor gives that error, and the caller keeps it open.

@@ -27,6 +27,7 @@ mod marker;
 mod options;
 mod pack;
 mod partition;
+mod quota_errors;
 mod range_safe_points;
 mod read_tracker;
 mod row_cache;
@@ -98,6 +99,7 @@ pub struct RocksEngine {
 impl RocksEngine {
     /// Opens or creates the engine in `directory`. Buffers and caches share `memory_bytes`.
     pub fn open(directory: &Path, memory_bytes: usize) -> Result<Self, OpenError> {
+        quota_errors::enable_quota_conversion();
         // The engine's threads, and those of RocksDB, inherit the priority.
         let open = || {
             lower_thread_priority();

@@ -8,14 +8,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use rocksdb::{Cache, ErrorKind};
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 use torpor_proto::codec;
 
 use crate::RocksEngine;
+use crate::damage::TableOpener;
 use crate::database::Family;
+use crate::error::OrAbort;
 use crate::format::Bounds;
 use crate::garbage::survey_versions;
+use crate::options::{MemoryBudget, build_family_options};
 use crate::storage::Storage;
 
 const FILE_NAME: &str = "TORPOR-SCRUB";
@@ -59,6 +63,12 @@ fn measure_distance(left: SystemTime, right: SystemTime) -> Duration {
     left.duration_since(right).unwrap_or_else(|error| error.duration())
 }
 
+/// An ingestion also calls an intact table corrupt, as an "External file", if a database has written it.
+fn is_damage(error: &rocksdb::Error) -> bool {
+    error.kind() == ErrorKind::Corruption
+        && !error.as_ref().to_lowercase().contains("external file")
+}
+
 impl Scrubber {
     /// Continues the previous scrubber's pass. Without an intact record of that, it starts a new one.
     pub fn new(engine: &RocksEngine, period: Duration) -> Self {
@@ -90,6 +100,7 @@ impl Scrubber {
         };
         let (family, step_start) = (Family::VARIANTS[family_index], Instant::now());
         let end = self.read_entries(family, &start);
+        self.verify_metadata_blocks(family, &start, end.as_deref().unwrap_or(END_KEY));
         let database = &self.storage.database;
         let read_bytes =
             database.estimate_range_bytes(family, &start, end.as_deref().unwrap_or(END_KEY));
@@ -121,6 +132,27 @@ impl Scrubber {
             cursor.iterator.next();
         }
         cursor.get_entry().map(|(key, _)| key.to_vec())
+    }
+
+    /// Verifies the tables that begin in `[start, end)`. A scan reads no filter, and a get ignores a damaged
+    /// one, but a start can refuse its table.
+    fn verify_metadata_blocks(&self, family: Family, start: &[u8], end: &[u8]) {
+        let (database, mut opener) = (&self.storage.database, None);
+        let create_opener = || {
+            let (budget, cache) = (MemoryBudget::new(STEP_BYTES), Cache::new_lru_cache(STEP_BYTES));
+            TableOpener::new(build_family_options(family, budget, &cache))
+        };
+        for file in database.list_files(family) {
+            if file.start_key.is_some_and(|key| (start..end).contains(&&key[..]))
+                && let Some(opener) = opener.get_or_insert_with(create_opener)
+            {
+                let path = database.get_directory().join(file.name.trim_start_matches('/'));
+                let result = opener.open_table(&path);
+                if result.as_ref().is_err_and(is_damage) {
+                    result.or_abort(database.get_directory());
+                }
+            }
+        }
     }
 
     fn publish_progress(&mut self, now: SystemTime) {

@@ -85,17 +85,21 @@ fn flipped_bit_stops_the_process_and_names_the_file() {
     assert!(stderr.starts_with("fatal:") && stderr.contains(path.to_str().unwrap()), "{stderr}");
 }
 
+fn run_scrub_pass(engine: &RocksEngine) {
+    let mut scrubber = torpor_rocksdb::Scrubber::new(engine, Duration::ZERO);
+    loop {
+        scrubber.run_step(std::time::SystemTime::now());
+        if !scrubber.is_in_pass() {
+            return;
+        }
+    }
+}
+
 #[test]
 fn verification_finds_a_flipped_bit_in_rows_that_nothing_reads() {
     if let Some(directory) = env::var_os(DIRECTORY_VARIABLE) {
         let engine = RocksEngine::open(directory.as_ref(), MEMORY_BYTES).unwrap();
-        let mut scrubber = torpor_rocksdb::Scrubber::new(&engine, std::time::Duration::ZERO);
-        loop {
-            scrubber.run_step(std::time::SystemTime::now());
-            if !scrubber.is_in_pass() {
-                return;
-            }
-        }
+        return run_scrub_pass(&engine);
     }
     let directory = tempfile::tempdir().unwrap();
     create_engine(directory.path());
@@ -109,6 +113,36 @@ fn verification_finds_a_flipped_bit_in_rows_that_nothing_reads() {
     let output = run_test_in_child_process(test_name, directory.path());
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert!(stderr.starts_with("fatal:") && stderr.contains(path.to_str().unwrap()), "{stderr}");
+}
+
+/// The child process flips the bit after its start, which verifies the same blocks.
+#[test]
+fn verification_finds_a_flipped_bit_in_a_filter_or_the_properties() {
+    const TEST_NAME: &str = "verification_finds_a_flipped_bit_in_a_filter_or_the_properties";
+    const OFFSET_FILE: &str = "offset";
+    /// Covers the filter, which has 10 bits for each row. Not all of the footer has a checksum.
+    const TAIL_OFFSETS: std::ops::Range<usize> = 60..5000;
+    if let Some(directory) = env::var_os(DIRECTORY_VARIABLE).map(PathBuf::from) {
+        let engine = RocksEngine::open(&directory, MEMORY_BYTES).unwrap();
+        let offset: usize = fs::read_to_string(OFFSET_FILE).unwrap().parse().unwrap();
+        edit_file(&find_file(&directory, ".sst"), |it| {
+            *it.iter_mut().nth_back(offset).unwrap() ^= 1
+        });
+        return run_scrub_pass(&engine);
+    }
+    let original = tempfile::tempdir().unwrap();
+    create_engine(original.path());
+    let is_missed = |offset: &usize| {
+        let copy = copy_directory(original.path());
+        fs::write(copy.path().join(OFFSET_FILE), offset.to_string()).unwrap();
+        let path = find_file(copy.path(), ".sst");
+        let output = run_test_in_child_process(TEST_NAME, copy.path());
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        !(stderr.starts_with("fatal:") && stderr.contains(path.to_str().unwrap()))
+    };
+    // RocksDB opens a table without its filter if the 40 bytes of that filter's top-level index are damaged.
+    let missed_offsets = Vec::from_iter(TAIL_OFFSETS.step_by(97).filter(is_missed));
+    assert!(missed_offsets.len() <= 1, "missed {missed_offsets:?}");
 }
 
 /// The MANIFEST can end with records that name no file, and whose loss is harmless.

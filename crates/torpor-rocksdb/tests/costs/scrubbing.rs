@@ -2,6 +2,7 @@
 
 use std::time::SystemTime;
 
+use torpor_proto::KeyRange;
 use torpor_rocksdb::Scrubber;
 
 use super::*;
@@ -37,6 +38,19 @@ fn pass_reads_everything_within_the_period_at_any_size() {
         assert!(delays.iter().sum::<Duration>() < PERIOD, "{delays:?}");
         assert!(get_gauge(&engine, "engine_scrubbed_bytes") >= size_mib << 20);
     }
+}
+
+#[test]
+fn pass_accepts_an_ingested_table() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (source, range) = (create_engine(directories[0].path(), 1), KeyRange::default());
+    let chunk =
+        source.export_chunk(&range, Timestamp::ZERO, Timestamp::MAX, &Default::default(), 8 << 20);
+    let engine = RocksEngine::open(directories[1].path(), MEMORY_BYTES).unwrap();
+    let mut table = engine.create_table();
+    assert!(table.add_chunk(chunk.unwrap()) && table.ingest(&engine).is_some());
+    finish_pass(&mut Scrubber::new(&engine, PERIOD), SystemTime::now());
+    assert!(get_gauge(&engine, "engine_scrubbed_bytes") >= 1 << 20);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! ENOSPC and EIO at each call of an ingestion, a flush and a compaction, with and without a kill.
 //!
-//! After ENOSPC the engine continues. EIO may stop the process. A restart finds every confirmed row.
+//! After ENOSPC or EDQUOT the engine continues. EIO may stop the process. A restart finds every confirmed row.
 
 mod child;
 mod hung_reads;
@@ -10,7 +10,7 @@ use std::path::Path;
 use std::process::{Command, Output};
 use std::{env, fs, thread};
 
-use libc::{EIO, ENOSPC, SIGABRT, SIGKILL};
+use libc::{EDQUOT, EIO, ENOSPC, SIGABRT, SIGKILL};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
@@ -95,15 +95,22 @@ impl Scenario {
 
     /// Fails each call whose description contains `pattern`, in each way.
     fn fail_each_call(&self, pattern: &str) {
+        self.inject_errors(pattern, &[(ENOSPC, false), (ENOSPC, true), (EIO, false), (EIO, true)]);
+    }
+
+    /// Each of `errors` is an error number, and whether it is permanent.
+    fn inject_errors(&self, pattern: &str, errors: &[(i32, bool)]) {
         let report = self.run_with_fault(NO_FAULT);
         assert!(report.contains("fdatasync") && report.contains("MANIFEST"), "{report}");
         let calls = (1..).zip(report.lines().filter(|line| line.starts_with("passed call")));
         let call_numbers = Vec::from_iter(calls.filter(|(_, call)| call.contains(pattern)));
         println!("{}: {} calls", self.operation, call_numbers.len());
         let faults = Mutex::new(call_numbers.into_iter().flat_map(|(call_number, _)| {
-            [(ENOSPC, false), (ENOSPC, true), (EIO, false), (EIO, true)].map(
-                |(error_number, is_permanent)| Fault { call_number, error_number, is_permanent },
-            )
+            errors.iter().map(move |&(error_number, is_permanent)| Fault {
+                call_number,
+                error_number,
+                is_permanent,
+            })
         }));
         let take_fault = || faults.lock().next();
         thread::scope(|scope| {
@@ -137,6 +144,11 @@ fn engine_without_hard_links_survives_each_error_in_the_manifest_of_an_ingestion
 #[test]
 fn engine_survives_an_error_at_each_call_of_a_flush() {
     Scenario::new("flush", 1).fail_each_call("");
+}
+
+#[test]
+fn engine_survives_an_exceeded_quota_at_each_call_of_a_flush() {
+    Scenario::new("flush", 1).inject_errors("", &[(EDQUOT, false)]);
 }
 
 #[test]
