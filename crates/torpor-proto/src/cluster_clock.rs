@@ -71,6 +71,16 @@ impl ClusterClock {
         (now.0 < self.confirmed_until_us.load(Acquire)).then(|| self.extrapolate_time_ms(now))
     }
 
+    /// Returns the newest observed timestamp, rounded down, and when it was first observed.
+    pub fn find_observation(&self) -> Option<(Timestamp, MonotonicTime)> {
+        let timeout_us = OBSERVATION_TIMEOUT.as_micros() as u64;
+        let receive_time = self.confirmed_until_us.load(Acquire).checked_sub(timeout_us)?;
+        Some((
+            Timestamp::from_physical_ms(self.newest_ms.load(Relaxed)),
+            MonotonicTime(receive_time),
+        ))
+    }
+
     fn extrapolate_time_ms(&self, now: MonotonicTime) -> u64 {
         self.monotonic_offset_ms.load(Acquire).wrapping_add(now.0 / 1000)
     }

@@ -39,6 +39,10 @@ pub fn has_cluster_time() -> bool {
     CLUSTER_CLOCK.has_observation()
 }
 
+pub fn find_observed_timestamp() -> Option<(Timestamp, MonotonicTime)> {
+    CLUSTER_CLOCK.find_observation()
+}
+
 pub fn find_confirmed_cluster_ms() -> Option<u64> {
     CLUSTER_CLOCK.find_confirmed_time_ms(get_time())
 }

@@ -100,13 +100,19 @@ impl<H: Host> Gateway<H> {
         result.await.map_err(stopped)?.map(Response::Outcome)
     }
 
-    async fn get_recent_timestamp(&self) -> Result<Timestamp, Error> {
-        let recent_timestamp = *self.shared.recent_timestamp.lock();
-        if let Some((timestamp, receive_time)) = recent_timestamp
-            && self.get_host().now() - receive_time <= MAX_BEGIN_TS_AGE
-        {
-            return Ok(timestamp);
+    /// A transaction with reads may hold reservations, which a fetch could outlast. So it also takes the
+    /// timestamp of the latest round.
+    async fn get_recent_timestamp(&self, has_reads: bool) -> Result<Timestamp, Error> {
+        let (host, recent_timestamp) = (self.get_host(), *self.shared.recent_timestamp.lock());
+        let observed_timestamp = host.find_observed_timestamp().filter(|_| has_reads);
+        let mut candidates = recent_timestamp.into_iter().chain(observed_timestamp);
+        match candidates.find(|(_, receive_time)| host.now() - *receive_time <= MAX_BEGIN_TS_AGE) {
+            Some((timestamp, _)) => Ok(timestamp),
+            None => self.refresh_recent_timestamp().await,
         }
+    }
+
+    async fn refresh_recent_timestamp(&self) -> Result<Timestamp, Error> {
         self.fetch_timestamp().await.inspect(|timestamp| self.set_recent_timestamp(*timestamp))
     }
 
@@ -229,7 +235,8 @@ impl<'a, H: Host> Coordinator<'a, H> {
             self.deadline = self.start_time + LARGE_ATTEMPT_TIMEOUT.min(self.caller_timeout);
         }
         let permit = self.admit_attempt(parts.len()).await?;
-        let begin_ts = match self.gateway.get_recent_timestamp().await {
+        let has_reads = !self.txn.read_set.spans.is_empty();
+        let begin_ts = match self.gateway.get_recent_timestamp(has_reads).await {
             Ok(begin_ts) => begin_ts,
             Err(error) if !self.gateway.has_long_timestamp_outage() => return Err(error),
             // Another store may reach the timestamp service, and the caller tries that one next.
@@ -310,7 +317,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
         if self.txn.read_set.read_ts <= issued_ts {
             return Ok(());
         }
-        self.txn.read_set.check_issued(self.gateway.fetch_timestamp().await?)
+        self.txn.read_set.check_issued(self.gateway.refresh_recent_timestamp().await?)
     }
 
     /// Returns `None` if every part is locked. Keeps in `parts` those that may hold a lock.

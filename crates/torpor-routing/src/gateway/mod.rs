@@ -60,6 +60,11 @@ pub trait Host: Network {
         poll: Box<FeedPoll>,
     ) -> impl Future<Output = Reply> + Send;
 
+    /// Returns a timestamp of the store's latest round, and when it was received.
+    fn find_observed_timestamp(&self) -> Option<(Timestamp, MonotonicTime)> {
+        None
+    }
+
     /// Returns `None` if the timestamp service did not answer in time.
     fn get_timestamp(&self) -> impl Future<Output = Option<Timestamp>> + Send;
 

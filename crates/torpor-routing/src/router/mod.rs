@@ -36,7 +36,7 @@ mod tries;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -91,6 +91,8 @@ struct Shared<N> {
     route_index: RouteIndex,
     directory_outage: DirectoryOutage,
     contended_keys: ContendedKeys,
+    /// Whether the latest reservation in several regions was too slow to take them one after another.
+    has_slow_reservations: AtomicBool,
     route_load_locks: [futures::lock::Mutex<()>; MAX_ROUTE_LOADS],
     address_refresh_time: AtomicU64,
     discovery_time: AtomicU64,
@@ -135,6 +137,7 @@ impl<N: Network> Router<N> {
             route_index: RouteIndex::default(),
             directory_outage: DirectoryOutage::default(),
             contended_keys: ContendedKeys::default(),
+            has_slow_reservations: AtomicBool::default(),
             route_load_locks: Default::default(),
             address_refresh_time: AtomicU64::new(network.now().0),
             discovery_time: AtomicU64::new(network.now().0),

@@ -1,17 +1,18 @@
 //! Reads that first reserve keys, so that a read-modify-write takes its turn instead of conflicting.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use torpor_proto::limits::{
     MAX_LOCK_WAIT, MAX_READ_KEYS, RESERVATION_TIMEOUT, check_key, check_limit,
 };
 use torpor_proto::read::{ReadResponse, ReserveRequest};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::txn::TxnIdentity;
-use torpor_proto::{Error, Key, MonotonicTime, NodeId, Timestamp, TxnId};
+use torpor_proto::{Error, Key, MonotonicTime, NodeId, RegionId, Timestamp, TxnId};
 
 use super::health::SILENCE_TIMEOUT;
 use super::read::get_read_ts;
@@ -19,13 +20,36 @@ use super::{Freshness, GetResult, MultiGetResult, ReadOptions, Retry, Router, Ta
 use crate::Network;
 use crate::route_page::Position;
 
-/// The regions are reserved one after another, all within the time that a reservation lasts.
+/// All regions must be reserved within the time that a reservation lasts.
 pub(crate) const MAX_RESERVED_KEYS: usize = 16;
+/// Regions are reserved one after another while the later ones take at most this long together. That
+/// order suits a busy key best: its waiters hold nothing else, and each reads it at the handoff.
+const MAX_SEQUENCE_DURATION: Duration = Duration::from_millis(100);
+
+/// The keys of one region, and their snapshot.
+type RegionRead = (Vec<Key>, ReadResponse);
+
+/// Why one try to reserve all regions has ended.
+struct ReservationFailure {
+    key: Key,
+    error: Error,
+    /// The request for `key` has joined no queue.
+    holds_other_keys: bool,
+}
+
+fn build_reserve_request(
+    owner: TxnIdentity,
+    keys: impl IntoIterator<Item = Key>,
+    holds_other_keys: bool,
+) -> ReserveRequest {
+    let (keys, lifetime) = (keys.into_iter().collect(), RESERVATION_TIMEOUT);
+    ReserveRequest { owner, keys, holds_other_keys, needs_read: true, lifetime }
+}
 
 /// Returns a snapshot that holds every earlier write to the reserved keys, and the rows of it that
-/// `responses` show. They are those of the first and the last reserved region, each with its keys.
+/// `responses` show. The last reservation to be granted must be among them.
 fn choose_snapshot(
-    responses: &[(Vec<Key>, ReadResponse)],
+    responses: &[RegionRead],
     reserved_count: usize,
 ) -> Result<(Timestamp, BTreeMap<Key, GetResult>), Error> {
     let list_results = |read_ts| {
@@ -107,45 +131,14 @@ impl<N: Network> Router<N> {
         keys: &[Key],
         timeout: Duration,
     ) -> Result<MultiGetResult, Error> {
-        let Some(mut first_key) = reserved_keys.first().cloned() else {
+        if reserved_keys.is_empty() {
             return self.get_many(keys, ReadOptions::default(), timeout).await;
-        };
+        }
         check_limit("reserved key count", reserved_keys.len(), MAX_RESERVED_KEYS)?;
         check_limit("key count of the read", keys.len(), MAX_READ_KEYS)?;
         keys.iter().chain(reserved_keys).try_for_each(|key| check_key(key))?;
         let deadline = self.compute_deadline(timeout);
-        let resend_deadline = self.compute_deadline(MAX_LOCK_WAIT);
-        let (mut held_keys, mut responses) = (BTreeSet::new(), Vec::new());
-        while held_keys.len() < reserved_keys.len() {
-            let request = ReserveRequest {
-                owner,
-                keys: reserved_keys.difference(&held_keys).cloned().collect(),
-                holds_other_keys: !held_keys.is_empty(),
-                needs_read: true,
-                lifetime: RESERVATION_TIMEOUT,
-            };
-            let key = if held_keys.is_empty() { &first_key } else { &request.keys[0] }.clone();
-            match self.reserve_region(&key, request, deadline).await {
-                Ok((part, response)) => {
-                    held_keys.extend(part.iter().cloned());
-                    if let Response::Read(response) = response {
-                        responses.push((part, response));
-                    }
-                }
-                Err(error) => {
-                    self.release_keys(owner.id, held_keys.iter()).await;
-                    match error {
-                        Error::Busy(_) | Error::Overloaded(_) if !held_keys.is_empty() => {}
-                        // Another reservation of this connection has expired.
-                        Error::Busy(_) if self.get_network().now() < resend_deadline => {}
-                        Error::Busy(_) => return Err(Error::Contended(key)),
-                        _ => return Err(error),
-                    }
-                    // Without any reservation, the transaction may wait for this key.
-                    (first_key, held_keys, responses) = (key, BTreeSet::new(), Vec::new());
-                }
-            }
-        }
+        let responses = self.reserve_all_regions(owner, reserved_keys, deadline).await?;
         let (read_ts, mut results) = choose_snapshot(&responses, reserved_keys.len())?;
         let unread_keys =
             Vec::from_iter(keys.iter().filter(|key| !results.contains_key(*key)).cloned());
@@ -158,6 +151,132 @@ impl<N: Network> Router<N> {
         let results = Vec::from_iter(keys.iter().map(|key| results[key].clone()));
         self.admit_results(keys, &results)?;
         Ok(MultiGetResult { results, read_ts })
+    }
+
+    async fn reserve_all_regions(
+        &self,
+        owner: TxnIdentity,
+        keys: &BTreeSet<Key>,
+        deadline: MonotonicTime,
+    ) -> Result<Vec<RegionRead>, Error> {
+        let (resend_deadline, mut busy_key) = (self.compute_deadline(MAX_LOCK_WAIT), None);
+        loop {
+            let parts = match self.shared.has_slow_reservations.load(Relaxed) {
+                true => self.group_by_region(keys, deadline).await?,
+                false => Vec::new(),
+            };
+            let result = match parts.len() {
+                0 | 1 => self.reserve_in_sequence(owner, keys, busy_key, deadline).await,
+                _ => Box::pin(self.reserve_in_parallel(owner, parts, busy_key, deadline)).await,
+            };
+            let ReservationFailure { key, error, holds_other_keys } = match result {
+                Ok(responses) => return Ok(responses),
+                Err(failure) => failure,
+            };
+            match error {
+                Error::Busy(_) | Error::Overloaded(_) if holds_other_keys => {}
+                // Another reservation of this connection has expired.
+                Error::Busy(_) if self.get_network().now() < resend_deadline => {}
+                Error::Busy(_) => return Err(Error::Contended(key)),
+                _ => return Err(error),
+            }
+            // Without any reservation, the transaction may wait for this key.
+            busy_key = Some(key);
+        }
+    }
+
+    async fn group_by_region(
+        &self,
+        keys: &BTreeSet<Key>,
+        deadline: MonotonicTime,
+    ) -> Result<Vec<Vec<Key>>, Error> {
+        let (mut keys, mut parts) = (keys.iter().cloned().peekable(), Vec::new());
+        while let Some(key) = keys.peek() {
+            let (_, range) = self.locate_region(Position::At(key), deadline).await?;
+            parts.push(Vec::from_iter(iter::from_fn(|| keys.next_if(|key| range.contains(key)))));
+        }
+        Ok(parts)
+    }
+
+    /// Starts in the queue of `busy_key`, or else of the smallest key. A failure leaves nothing reserved.
+    async fn reserve_in_sequence(
+        &self,
+        owner: TxnIdentity,
+        keys: &BTreeSet<Key>,
+        mut busy_key: Option<Key>,
+        deadline: MonotonicTime,
+    ) -> Result<Vec<RegionRead>, ReservationFailure> {
+        let (mut held_keys, mut responses, mut hold_time) = (BTreeSet::new(), Vec::new(), None);
+        while held_keys.len() < keys.len() {
+            let holds_other_keys = !held_keys.is_empty();
+            if holds_other_keys {
+                hold_time.get_or_insert(self.get_network().now());
+            }
+            let request = build_reserve_request(
+                owner,
+                keys.difference(&held_keys).cloned(),
+                holds_other_keys,
+            );
+            let key = busy_key.take().unwrap_or_else(|| request.keys[0].clone());
+            match self.reserve_region(&key, request, deadline).await {
+                Ok((part, response)) => {
+                    held_keys.extend(part.iter().cloned());
+                    if let Response::Read(response) = response {
+                        responses.push((part, response));
+                    }
+                }
+                Err(error) => {
+                    self.release_keys(owner.id, held_keys.iter()).await;
+                    return Err(ReservationFailure { key, error, holds_other_keys });
+                }
+            }
+        }
+        if let Some(hold_time) = hold_time {
+            self.record_sequence_duration(self.get_network().now() - hold_time);
+        }
+        Ok(responses)
+    }
+
+    /// Reserves and reads all `parts` at once, after a wait in the queue of `busy_key`. A failure leaves
+    /// nothing reserved.
+    async fn reserve_in_parallel(
+        &self,
+        owner: TxnIdentity,
+        parts: Vec<Vec<Key>>,
+        busy_key: Option<Key>,
+        deadline: MonotonicTime,
+    ) -> Result<Vec<RegionRead>, ReservationFailure> {
+        if let Some(key) = busy_key {
+            let request = build_reserve_request(owner, parts.concat(), false);
+            let request = ReserveRequest { needs_read: false, ..request };
+            let result = self.reserve_region(&key, request, deadline).await;
+            result.map_err(|error| ReservationFailure { key, error, holds_other_keys: false })?;
+        }
+        let start_time = self.get_network().now();
+        let reserve_part = |part: Vec<Key>| async move {
+            let (key, request) = (part[0].clone(), build_reserve_request(owner, part, true));
+            let error = match self.reserve_region(&key, request, deadline).await {
+                Ok((keys, Response::Read(response))) => return Ok((keys, response)),
+                // The region has split. The next try groups the keys by the new routes.
+                Ok(_) => Error::Busy(RegionId::default()),
+                Err(error) => error,
+            };
+            Err(ReservationFailure { key, error, holds_other_keys: true })
+        };
+        let result = try_join_all(parts.iter().cloned().map(reserve_part)).await;
+        if result.is_ok() {
+            let later_part_count = parts.len() as u32 - 1;
+            self.record_sequence_duration(
+                (self.get_network().now() - start_time) * later_part_count,
+            );
+        } else {
+            self.release_keys(owner.id, parts.iter().flatten()).await;
+        }
+        result
+    }
+
+    fn record_sequence_duration(&self, duration: Duration) {
+        self.shared.has_slow_reservations.store(duration > MAX_SEQUENCE_DURATION, Relaxed);
     }
 
     /// Reserves those keys of `request` that are in the region of `key`, and returns them. If that

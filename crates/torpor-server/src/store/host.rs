@@ -99,6 +99,10 @@ impl Network for StoreHost {
 }
 
 impl Host for StoreHost {
+    fn find_observed_timestamp(&self) -> Option<(Timestamp, MonotonicTime)> {
+        clock::find_observed_timestamp()
+    }
+
     fn get_worker_count(&self) -> usize {
         self.0.workers.len()
     }

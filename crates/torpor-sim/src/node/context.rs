@@ -75,6 +75,10 @@ impl Context<'_> {
         self.machine.cluster_clock.estimate_time_ms(self.get_now(), self.get_unix_ms())
     }
 
+    pub fn find_observed_timestamp(&self) -> Option<(Timestamp, MonotonicTime)> {
+        self.machine.cluster_clock.find_observation()
+    }
+
     pub fn observe_timestamp(&self, newest_ts: Timestamp) {
         self.machine.cluster_clock.observe_timestamp(newest_ts, self.get_now(), self.get_unix_ms());
     }

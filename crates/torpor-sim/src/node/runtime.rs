@@ -42,6 +42,7 @@ struct State {
     now: MonotonicTime,
     unix_ms: u64,
     cluster_ms: u64,
+    observed_timestamp: Option<(Timestamp, MonotonicTime)>,
     random: Random,
     commands: Vec<Command>,
 }
@@ -131,6 +132,10 @@ impl Network for Runtime {
 }
 
 impl Host for Runtime {
+    fn find_observed_timestamp(&self) -> Option<(Timestamp, MonotonicTime)> {
+        self.0.state.lock().observed_timestamp
+    }
+
     fn get_worker_count(&self) -> usize {
         self.get_store_config().worker_count
     }
@@ -207,6 +212,7 @@ impl RuntimeDriver {
             now: context.get_now(),
             unix_ms: context.get_unix_ms(),
             cluster_ms: context.get_cluster_ms(),
+            observed_timestamp: None,
             random: context.environment.random.fork(),
             commands: Vec::new(),
         });
@@ -244,6 +250,7 @@ impl RuntimeDriver {
             let mut state = self.runtime.0.state.lock();
             (state.now, state.unix_ms) = (context.get_now(), context.get_unix_ms());
             state.cluster_ms = context.get_cluster_ms();
+            state.observed_timestamp = context.find_observed_timestamp();
             drop(state);
             self.executor.run_until_stalled();
             let commands = std::mem::take(&mut self.runtime.0.state.lock().commands);

@@ -11,6 +11,7 @@ mod deferred_resolutions;
 mod delayed_messages;
 mod disasters;
 mod distant_reads;
+mod distant_reservations;
 mod distant_zones;
 mod exhausted_buffer;
 mod expiry;

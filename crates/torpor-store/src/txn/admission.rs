@@ -141,10 +141,14 @@ impl Proposer<'_> {
         }
     }
 
-    /// Runs once a round, so it also ends the reservations that would expire before the next one.
+    /// Runs once a round, and when a reservation expires between two rounds.
     pub fn expire_waits(&mut self) {
-        let (now, round_interval) = (self.context.env.now, self.context.env.get_rounds(1));
-        self.pipeline.table.expire(now, round_interval);
+        let now = self.context.env.now;
+        self.pipeline.table.expire(now);
+        let horizon = now + self.context.env.get_rounds(2);
+        if let Some(expiry) = self.pipeline.table.find_first_expiry().filter(|it| *it <= horizon) {
+            self.context.reservation_timers.insert((expiry, self.descriptor.id));
+        }
     }
 
     pub fn release_reservation(&mut self, owner: TxnId) {

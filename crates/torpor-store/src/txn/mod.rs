@@ -257,6 +257,10 @@ impl Replica {
         context.output.reply(token, Ok(Response::Done));
     }
 
+    pub(crate) fn expire_reservations(&mut self, context: &mut Context) {
+        self.with_proposer(context, |proposer| proposer.expire_waits());
+    }
+
     pub(crate) fn resolve_lock(
         &mut self,
         token: Token,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use torpor_proto::RegionId;
+use torpor_proto::{MonotonicTime, RegionId};
 
 use super::{Environment, Output};
 use crate::admin::{HistoryEnds, InheritedDeletions};
@@ -44,6 +44,8 @@ pub(crate) struct Context {
     pub random: SmallRng,
 
     pub contention: ContentionCounts,
+    /// When a reservation of each of these regions expires, unless it ends earlier.
+    pub reservation_timers: BTreeSet<(MonotonicTime, RegionId)>,
     pub expiries: Expiries,
     pub validation_budget: ValidationBudget,
     pub sessions: SessionViews,
@@ -73,6 +75,7 @@ impl Context {
             random: SmallRng::seed_from_u64(env.config.seed.wrapping_add(worker_index as u64)),
             env,
             contention: ContentionCounts::default(),
+            reservation_timers: BTreeSet::new(),
             expiries: Expiries::default(),
             validation_budget: ValidationBudget::default(),
             sessions: SessionViews::default(),

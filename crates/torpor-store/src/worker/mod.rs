@@ -209,6 +209,7 @@ impl Worker {
         self.release_held_appends();
         self.run_round_slice();
         self.run_election_timers();
+        self.run_reservation_timers();
         self.run_expiry_step();
         self.advance_replicas();
         self.context.borrow_reader().run_indexed_reads(&self.replicas);
@@ -227,6 +228,15 @@ impl Worker {
         self.context.feeds.expired_writes.drop_some();
     }
 
+    fn run_reservation_timers(&mut self) {
+        while let Some(&(expiry, region)) = self.context.reservation_timers.first()
+            && expiry <= self.context.env.now
+        {
+            self.context.reservation_timers.pop_first();
+            self.with_replica(region, |replica, context| replica.expire_reservations(context));
+        }
+    }
+
     pub fn drain_actions(&mut self) -> impl Iterator<Item = WorkerAction> {
         self.context.reads.mark_requests_sent();
         self.context.output.actions.drain(..)
@@ -242,6 +252,7 @@ impl Worker {
             .chain(context.output.held_replies.poll_timeout())
             .chain(self.running_round.as_ref().map(|_| context.env.now))
             .chain(context.feeds.has_deferred_polls().then_some(context.env.now))
+            .chain(context.reservation_timers.first().map(|(expiry, _)| *expiry))
             .chain(context.expiries.poll_timeout())
             .chain(self.leader_waits.poll_timeout())
             .chain(self.held_appends.poll_timeout(context.env.now))

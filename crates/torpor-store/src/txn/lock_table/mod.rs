@@ -256,9 +256,16 @@ impl<T> LockTable<T> {
         }
     }
 
-    /// Ends the waits whose time has passed, and the reservations that expire within `lead_time`. Of a
-    /// queue it examines the head.
-    pub fn expire(&mut self, now: MonotonicTime, lead_time: Duration) {
+    pub fn find_first_expiry(&self) -> Option<MonotonicTime> {
+        let expiries = self.entries.values().filter_map(|entry| match entry.state {
+            State::Reserved { expiry } => Some(expiry),
+            _ => None,
+        });
+        expiries.min()
+    }
+
+    /// Ends the waits and the reservations whose time has passed. Of a queue it examines the head.
+    pub fn expire(&mut self, now: MonotonicTime) {
         let parked = self.entries.values_mut().map(|entry| &mut entry.parked);
         let expired = parked.flat_map(|it| it.extract_if(.., |request| request.deadline <= now));
         for request in Vec::from_iter(expired) {
@@ -276,7 +283,7 @@ impl<T> LockTable<T> {
         });
         let is_expired = |entry: &Entry<T>| match &entry.state {
             State::Waiting(wait) => wait.deadline <= now,
-            State::Reserved { expiry } => *expiry <= now + lead_time.min(RESERVATION_TIMEOUT / 2),
+            State::Reserved { expiry } => *expiry <= now,
             State::Granted | State::Logged => false,
         };
         let expired = self.entries.values().filter(|entry| is_expired(entry));

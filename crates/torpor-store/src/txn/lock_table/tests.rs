@@ -76,7 +76,7 @@ impl Fixture {
 
     fn advance(&mut self, duration: Duration) -> Vec<u32> {
         self.now = self.now + duration;
-        self.table.expire(self.now, Duration::ZERO);
+        self.table.expire(self.now);
         self.take_grants()
     }
 
