@@ -1,11 +1,11 @@
 """Promise: `run_transaction` reserves contended keys, so that their writers take turns, and
 the cluster works with round trips between zones of up to 200 ms.
 
-Trigger: no fault, and 100 ms between zones. A transaction reads and writes two keys whose leaders are in
+Trigger: no fault, and 150 ms between zones. A transaction reads and writes two keys whose leaders are in
 the other two zones, while one client adds to one of them, one request at a time. --control uses 10 ms.
 
-Cause: a reservation lasts `RESERVATION_TIMEOUT` (500 ms) from its grant. The two regions are reserved
-and read one after the other (`router/reserve.rs:reserve_and_get`), so it ends before the commit arrives.
+Cause: a reservation lasts `RESERVATION_TIMEOUT` (500 ms) from its grant. Its read and the commit's
+arrival take four round trips.
 """
 
 import collections
@@ -16,7 +16,7 @@ import torpor
 from harness import finish
 from support import IS_CONTROL, DistantCluster
 
-ROUND_TRIP_S = 0.01 if IS_CONTROL else 0.1
+ROUND_TRIP_S = 0.01 if IS_CONTROL else 0.15
 KEYS, TXN_COUNT = ["account/1", "vessel/9"], 2
 
 with DistantCluster() as cluster:
