@@ -1,4 +1,4 @@
-//! Transactions in many regions.
+//! Transactions in many regions, or of many bytes.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::placement::ToPlacement;
 use torpor_proto::{Key, RegionId, Value};
 use torpor_routing::ReadOptions;
-use torpor_sim::{Fault, MessageFilter, Pending, get_key};
+use torpor_sim::{Fault, Links, MessageFilter, NodeSet, Pending, get_key};
 
 use crate::fixture::*;
 
@@ -124,6 +124,37 @@ fn large_attempt_commits_on_slow_processors() {
     let is_starved = result.is_err() && push_count > 5 * lock_count;
     assert!(!is_starved, "{push_count} pushes of the locks have starved the commit");
     result.unwrap();
+}
+
+/// Starts a commit of 2 MB in `REGION`, which takes `transfer_secs` on each link from `senders` to a store.
+fn start_commit_on_slow_links(
+    script: &mut Script,
+    senders: NodeSet,
+    transfer_secs: u32,
+) -> Pending<WriteResult> {
+    let links = Links::one_way(senders, script.get_stores());
+    script.inject(Fault::LimitBandwidth { links, bytes_per_second: 2_000_000 / transfer_secs });
+    let draft = create_draft(&[1, 2].map(|index| get_key(REGION, index)), vec![0; 1_000_000]);
+    let client = script.get_clients()[0];
+    script.spawn(client, async |session| session.with_timeout(60 * SECOND).commit(draft).await)
+}
+
+#[test]
+fn entry_that_outlasts_the_stall_timeout_on_every_link_commits() {
+    for transfer_secs in [2, 4] {
+        let script = &mut Script::new(create_config(3, 1));
+        let commit = start_commit_on_slow_links(script, script.get_stores(), transfer_secs);
+        script.wait_for_commit(commit);
+    }
+}
+
+#[test]
+fn large_entry_leaves_a_store_whose_links_alone_are_slow() {
+    let script = &mut Script::new(create_config(3, 1));
+    let commit = start_commit_on_slow_links(script, script.leader.into(), 8);
+    let lag = script.measure_max_lag(10 * SECOND);
+    assert!(lag < MAX_LAG, "the lag is {lag:?}");
+    script.wait_for_commit(commit);
 }
 
 /// The simulator would deliver a larger offer, but the server's links drop it.

@@ -11,6 +11,7 @@ mod contention;
 mod deferred_resolutions;
 mod expiry;
 mod handoff;
+mod large_entries;
 mod lock_table;
 mod locks;
 mod pipeline;
@@ -348,6 +349,7 @@ impl Replica {
     /// Once a round: looks after old locks, and fails what cannot finish.
     pub(crate) fn check_pipeline(&mut self, context: &mut Context) {
         self.update_expiry_visit(context);
+        self.record_transfer_progress(context);
         let (region, has_majority) =
             (self.get_region_id(), self.has_answering_majority(&context.env.liveness));
         let Some(pipeline) = self.get_pipeline().filter(|pipeline| !pipeline.is_idle()) else {

@@ -12,6 +12,7 @@ use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp, TxnId, cpu_cache};
 
 use super::add::LockedCounters;
 use super::deferred_resolutions::DeferredResolutions;
+use super::large_entries::LargeEntries;
 use super::lock_table::{Hold, LockTable};
 use super::locks::LeaderLock;
 use super::prefetch::PrefetchGuards;
@@ -115,6 +116,7 @@ pub(crate) struct Pipeline {
     pub(super) unapplied: VecDeque<Unapplied>,
     /// Ascending by index.
     pub(super) waiters: VecDeque<(LogIndex, Waiter)>,
+    pub(super) large_entries: LargeEntries,
     pub(super) keys: KeyCounts,
     pub(super) prefetch_guards: PrefetchGuards,
     /// The locks as of the end of the log.
@@ -142,6 +144,7 @@ impl Pipeline {
             waiting_tries: FxHashMap::default(),
             unapplied: VecDeque::new(),
             waiters: VecDeque::new(),
+            large_entries: LargeEntries::default(),
             keys: KeyCounts::default(),
             prefetch_guards: PrefetchGuards::default(),
             locks: BTreeMap::new(),

@@ -303,7 +303,10 @@ impl Proposer<'_> {
             let write = codec::encode(command).into();
             return self.append(&Command::NextVersionWrite("next-version-entry".into(), write));
         }
-        self.group.propose(codec::encode(&(self.descriptor.epoch, command)).into())
+        let data = codec::encode(&(self.descriptor.epoch, command));
+        let (byte_count, index) = (data.len(), self.group.propose(data.into()));
+        self.pipeline.large_entries.record_append(index, byte_count, &self.context.env);
+        index
     }
 
     /// Makes the effects of the entry at `index` visible to validation.
