@@ -30,10 +30,15 @@ had also overlooked that the service expires any attempt after 10 s.
 **Cost.** Such a transaction delays the resolved timestamp by up to 1 s more (1.1 s of lag was measured). The service keeps
 all decisions for as long as it runs, at most a minute, at 24 bytes each.
 
+**A later fix.** The interval followed only the number of parts, so 600 locks were still pushed in every round. On simulated processors that are 128 times slower, 29,504 pushes
+starved that commit for its 20 s. The interval of a large attempt's locks now also doubles with each query, up to 0.5 s, and the query at the lock timeout is always sent. A limit of
+1 s let it commit in 2.3 s with 2,232 pushes, but leaves less of the lag's bound for a failover. A slow attempt in 257 to 2,700 regions now holds the resolved timestamp back by up to 0.5 s.
+
 **Still open.** The bound on lag needs one log entry a second in each locked region. With one core for all six nodes, which
 then append about 8,000 entries a second, the commit took 9 s. With two thirds of a core, those entries took all the CPU time
-at 6,000 locks, and the commit timed out.
+at 6,000 locks, and the commit timed out. There the commit excludes that bound: only a push lets a locked region's resolved timestamp advance, so skipping
+the pushes of a busy worker would let every such region lag for the whole attempt, also where the CPU suffices today.
 
 **Tests.** `attempt_in_thousands_of_regions_gets_time_in_proportion`, `attempt_that_makes_progress_is_neither_aborted_nor_expired`
 and `locks_of_a_large_attempt_end_within_2_s_of_its_coordinators_failure`, with `..._callers_pause`.
-`large_attempt_commits_on_slow_processors` is expected to fail.
+`large_attempt_commits_on_slow_processors` covers the later fix, and `large_attempt_commits_although_its_pushes_saturate_the_processors` is expected to fail.

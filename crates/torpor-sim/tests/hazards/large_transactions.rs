@@ -109,21 +109,30 @@ fn locks_of_a_large_attempt_end_within_2_s_of_its_callers_pause() {
     assert_eq!(count_written_keys(&mut script), REGION_COUNT);
 }
 
-/// An open bug. The slow processors stand for 10,000 regions on less than one core.
-#[test]
-#[should_panic(expected = "pushes of the locks have starved the commit")]
-fn large_attempt_commits_on_slow_processors() {
+fn commit_on_slow_processors(cpu_slowdown: u32) {
     let mut script = Script::new(create_config(3, 600));
-    script.set_cpu_slowdown(128);
+    script.set_cpu_slowdown(cpu_slowdown);
     let mut keys = Vec::from_iter((1..=600).map(|id| get_key(RegionId(id), 0)));
     keys.sort();
     let (client, draft) = (script.get_clients()[0], create_draft(&keys, "all"));
     let result = script
         .execute(client, async |session| session.with_timeout(20 * SECOND).commit(draft).await);
     let (push_count, lock_count) = (script.get_count("lock_pushes"), script.get_count("locks"));
-    let is_starved = result.is_err() && push_count > 5 * lock_count;
+    let is_starved = result.is_err() && push_count > lock_count;
     assert!(!is_starved, "{push_count} pushes of the locks have starved the commit");
     result.unwrap();
+}
+
+#[test]
+fn large_attempt_commits_on_slow_processors() {
+    commit_on_slow_processors(128);
+}
+
+/// An open bug. The slow processors stand for 10,000 regions on less than one core.
+#[test]
+#[should_panic(expected = "pushes of the locks have starved the commit")]
+fn large_attempt_commits_although_its_pushes_saturate_the_processors() {
+    commit_on_slow_processors(256);
 }
 
 /// Starts a commit of 2 MB in `REGION`, which takes `transfer_secs` on each link from `senders` to a store.

@@ -25,6 +25,9 @@ use crate::io::Token;
 use crate::region::{Command, Lock};
 use crate::worker::Context;
 
+/// A lock holds its region's resolved timestamp back for this long, which must leave time for a failover.
+const MAX_QUERY_BACKOFF: Duration = Duration::from_millis(500);
+
 pub(super) struct LeaderLock {
     lock: Lock,
     first_seen_at: MonotonicTime,
@@ -37,6 +40,13 @@ pub(super) struct LeaderLock {
 impl LeaderLock {
     fn new(lock: Lock, first_seen_at: MonotonicTime, query_interval: Duration) -> Self {
         Self { lock, first_seen_at, is_abandoned: false, query_interval, queried_at: first_seen_at }
+    }
+
+    /// Each query costs an entry, and the slower a large attempt is, the less of that it can afford. So the
+    /// interval of its locks doubles with each query.
+    fn is_query_due(&self, now: MonotonicTime) -> bool {
+        let backoff = (self.queried_at - self.first_seen_at).min(MAX_QUERY_BACKOFF);
+        self.query_interval.is_zero() || now - self.queried_at >= self.query_interval.max(backoff)
     }
 }
 
@@ -70,12 +80,13 @@ impl Pipeline {
     ) {
         for (&attempt, held) in &mut self.locks {
             let age = context.env.now - held.first_seen_at;
-            if age >= LOCK_TIMEOUT && !mem::replace(&mut held.is_abandoned, true) {
+            let is_timeout = age >= LOCK_TIMEOUT && !mem::replace(&mut held.is_abandoned, true);
+            if is_timeout {
                 context.output.counters.increment(Counter::LockTimeouts);
             }
             let intent =
                 if held.is_abandoned { DecisionIntent::Abort } else { DecisionIntent::Query };
-            if age >= min_age && context.env.now - held.queried_at >= held.query_interval {
+            if age >= min_age && (is_timeout || held.is_query_due(context.env.now)) {
                 held.queried_at = context.env.now;
                 self.unanswered_query_count += 1;
                 context.output.request_decision(DecisionRequester::Leader(region), attempt, intent);
