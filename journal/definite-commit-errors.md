@@ -45,3 +45,6 @@ The last row reverses [an earlier choice](wrong-clocks.md). After the members' c
 timestamps need 18 hours to come within 10 minutes of them. A gRPC client that dates its writes by its own clock cannot write until
 then, because its request equals a late one. Before, it could unless the step had outlasted the history retention. The error tells it
 to use `GetTimestamp`. The official clients, and writes without an identity, are not affected.
+
+No rule can admit that client and keep the window. Timestamps never move back, so its commit would get one that lies 2 hours after its `first_try_ms`, while a caller
+with `outcome_unknown` may rely on any commit timestamp being within 10 minutes of it. Slower timestamps would shorten the 18 hours to no less than the lead itself, and stretch every duration that they measure.

@@ -16,4 +16,7 @@ A model's independent test of that fix then found a regression: the renewals wen
 never passed a hot key (0 of 3 runs at round trips of 0.5 to 0.7 s, against 3 of 3 before). The fallback did not act either. A command that fails is worse than one wait of 8 s, so
 the fix was undone. Sending the renewals on the reservation's own path is untried.
 
+**Why it stays.** Until its commit arrives, a live command whose messages take over 0.5 s is indistinguishable from a dead one. Ending the reservation then starves the live command, and
+keeping it stalls the key for the dead one. Renewals separate the two only on a link that delays no message by more than the previous one, and they need a new request, which 0.3.0's stores refuse.
+
 **Test.** The simulator's `long_reservation_ends_with_its_deletion` is expected to fail.

@@ -17,4 +17,9 @@ was rejected: the history can be collected before the retry record is.
 gives `disk_full`. Another program that takes the rest of the space still stopped the store, until
 [writes waited for space](deletes-on-full-disk-stop-stores.md).
 
+**Why both stay.** A failed condition must return the value, a resend must get the same answer for 10 minutes, and deletes must continue. The value's version
+may be deleted and collected within that time, since a short retention is how a full disk is freed. So each such answer needs its own copy, any number of them can arrive, and the
+reserve is finite: one of the three has to give way. A budget would only move the refusal, and a store cannot enforce one for the regions that it follows. Likewise a deletion takes space
+until its retention has passed, so a finite reserve admits only a finite number within that time. Both refusals write nothing, and end when space returns.
+
 **Tests.** `failed_condition_stores_no_large_value_on_a_full_disk`, and `tests/processes/limits/full_disk_deletions.py`.

@@ -17,6 +17,8 @@ twice the passes. A pass merges the groups pack by pack, so it reads one pack of
 | Descending keys | 7,332 and 37,835 | 3,438 and 2,866 |
 | Scattered keys | 10,520 and 41,694 | 9,522 and 2,663 |
 
+The first two cases of the find now cost 0.5 and 1.8 CPU seconds, in one run each. The third was not repeated.
+
 **Options.** Visiting the newest group first only moves the worst case to appended keys. A merge alone still seeks in every group for each chunk, since a chunk's position
 is all that an export keeps.
 

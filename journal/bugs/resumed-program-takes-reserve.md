@@ -15,3 +15,7 @@ the program's end. Two of three other runs still failed. Its pause ends near the
 **Open.** A program that *begins* during a flush or a compaction gets what has been released, which is all but the emergency part. RocksDB creates and
 truncates its own files, so the reserve's blocks cannot be handed to them. Releasing half at a time would help once, and only with a reserve of twice
 the size. `other_program_takes_released_reserve.py` now forces that moment, and is expected to fail.
+
+Releasing a step inside each `write` that fails was considered too, since the program now [defines that call](sync-without-space-stops-node.md#a-quota-that-engine-exceeds). It would narrow the race,
+but not end it: a file system gives freed blocks to whoever asks next. The other program would also get each compaction's input files, so every compaction would consume reserve that
+nothing restores. Only table files that are never freed, but overwritten in place, could outlast such a program, and RocksDB has none.
