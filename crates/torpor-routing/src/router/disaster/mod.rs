@@ -2,11 +2,12 @@
 
 mod survivors;
 
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use torpor_proto::disaster::{Gap, GapSpan, RecoveryStep, RemovedPeers, SurvivingReplica};
-use torpor_proto::operator::{NodeState, OperatorRequest, OperatorResponse};
+use torpor_proto::operator::{NodeState, OperatorRequest, OperatorResponse, Progress};
 use torpor_proto::region::Peer;
 use torpor_proto::{Error, Key, KeyRange, NodeId, RegionId, Timestamp};
 
@@ -142,9 +143,27 @@ impl<N: Network> Router<N> {
     ) -> Result<(), Error> {
         for node in self.list_nodes(timeout).await?.nodes {
             if lost.contains(&node.info.id) && node.state != NodeState::Removed {
-                let updates = self.follow_change(ClusterChange::Remove(node.info.id), timeout);
-                updates.try_for_each(|_| async { Ok(()) }).await?;
+                self.remove_store(node.info.id, timeout).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Fails once the removal has been blocked for `timeout`.
+    async fn remove_store(&self, store: NodeId, timeout: Duration) -> Result<(), Error> {
+        let mut updates = pin!(self.follow_change(ClusterChange::Remove(store), timeout));
+        let (mut min_remaining_count, mut deadline) = (u64::MAX, self.compute_deadline(timeout));
+        while let Some(Progress { remaining_count, blocker, .. }) = updates.try_next().await? {
+            match blocker.filter(|_| remaining_count >= min_remaining_count) {
+                None => deadline = self.compute_deadline(timeout),
+                Some(blocker) if self.get_network().now() >= deadline => {
+                    let message =
+                        format!("the removal of store {store} is not complete: {blocker}");
+                    return Err(Error::Unavailable(message));
+                }
+                Some(_) => {}
+            }
+            min_remaining_count = min_remaining_count.min(remaining_count);
         }
         Ok(())
     }

@@ -118,11 +118,14 @@ impl<N: Network> Router<N> {
         let stores = Vec::from_iter(peers.iter().map(|peer| peer.store));
         let calls = stores.iter().map(|store| self.describe_survivor(region.id, *store, timeout));
         let (mut replicas, mut removed_peers) = (Vec::new(), Vec::new());
-        for (state, peer) in try_join_all(calls).await?.into_iter().zip(peers) {
+        for (state, peer) in try_join_all(calls).await?.into_iter().zip(peers.clone()) {
             if self.is_peer_removed(&region, peer, &state, timeout).await? {
                 removed_peers.push(peer);
             }
             replicas.extend(state.into_survivor());
+        }
+        if replicas.is_empty() && self.are_successors_empty(&region, &stores, timeout).await? {
+            removed_peers = peers;
         }
         let is_unreported = replicas.iter().any(|SurvivingReplica { descriptor, .. }| {
             descriptor.epoch > region.epoch && descriptor.range.overlaps(&region.range)
@@ -131,6 +134,21 @@ impl<N: Network> Router<N> {
         let survivor = choose_most_recent(&region, replicas);
         let must_wait = is_unreported && region.has_lost_majority(lost, &removed_peers);
         Ok((!must_wait).then_some(Search { region, stores, removed_peers, survivor }))
+    }
+
+    /// Returns whether `region` has lost the survivor of a recovery before the other `stores` got its data. They
+    /// are then no majority, unlike stores that have the keys in the parent of a split.
+    async fn are_successors_empty(
+        &self,
+        region: &RegionDescriptor,
+        stores: &[NodeId],
+        timeout: Duration,
+    ) -> Result<bool, Error> {
+        if !region.epoch.may_follow_recovery() || stores.len() == region.list_peers().count() {
+            return Ok(false);
+        }
+        let calls = stores.iter().map(|it| self.list_survivors(&region.range.start, *it, timeout));
+        Ok(try_join_all(calls).await?.iter().flatten().all(|copy| copy.is_retained))
     }
 
     /// Returns whether the store of `peer` has held the keys of `region` and has released them: it has
