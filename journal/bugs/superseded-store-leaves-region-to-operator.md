@@ -48,6 +48,8 @@ entries. Four entries gave 8.9 million states, and no violation.
   checkers take a store that serves for complete, and we did not trace those failures. So the random schedules repair only after the last fault.
 - Beside the later [second defense](../uncertified-stamps.md#the-second-defense), one of 188 seeds with forced repairs stopped a current store. It got a delayed append of the
   superseded leader, which by then served again and so confirmed the contradiction. A contradiction now ends with its sender's incarnation, and none counts for 3 s after that.
+- After that fix, 750 new seeds with 368 forced repairs had no safety violation. One failed the check after an overload, and six exceeded the lag. Of the three that we looked at, each lag began as a
+  repaired store returned without its replicas, which the checker counts toward a majority. The five that we reran pass without forcing.
 
 ## Encodings
 

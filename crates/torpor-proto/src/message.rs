@@ -236,7 +236,19 @@ impl DataSummary {
 /// The last integer has `next_expiry_secs` above `deleted_key_count`. Its length is variable, so without
 /// a deadline this is the encoding of earlier releases.
 #[derive(Serialize, Deserialize)]
-struct StoredSummary(Timestamp, Timestamp, MeasuredSize, u64, u128);
+pub struct StoredSummary(Timestamp, Timestamp, MeasuredSize, u64, u128);
+
+impl StoredSummary {
+    /// Puts `gap_end_secs` above `next_expiry_secs`, where a [`DataSummary`] ignores it.
+    pub fn with_gap_end(mut self, gap_end_secs: u32) -> Self {
+        self.4 |= u128::from(gap_end_secs) << 96;
+        self
+    }
+
+    pub fn get_gap_end_secs(&self) -> u32 {
+        (self.4 >> 96) as u32
+    }
+}
 
 impl From<DataSummary> for StoredSummary {
     fn from(it: DataSummary) -> Self {

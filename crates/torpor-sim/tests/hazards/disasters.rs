@@ -11,9 +11,10 @@ use torpor_proto::message::NodeMessage;
 use torpor_proto::operator::{NodeState, OperatorRequest};
 use torpor_proto::region::{RegionAction, RegionDescriptor};
 use torpor_proto::request::{Request, Response};
-use torpor_proto::{Key, NodeId, RegionId, Timestamp};
+use torpor_proto::txn::{Outcome, ReadSet};
+use torpor_proto::{Key, KeyRange, NodeId, RegionId, Timestamp};
 use torpor_routing::{LostRegion, Network, RecoveryReport};
-use torpor_sim::{Fault, FaultId, MessageFilter, get_key};
+use torpor_sim::{Fault, FaultId, MessageFilter, TxnDraft, get_key};
 
 use crate::fixture::*;
 use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
@@ -578,4 +579,62 @@ fn recovery_waits_for_a_survivor_that_is_restarting() {
     script.repair(outage);
     let plan = script.wait_for_task(plan).unwrap().unwrap();
     assert!(!plan.is_empty() && plan.iter().all(|region| region.survivor.is_ok()), "{plan:?}");
+}
+
+#[test]
+fn transaction_that_has_read_a_lost_write_conflicts() {
+    let script = &mut create_script();
+    let (leader, [follower, survivor]) = script.get_roles();
+    let (key, client) = (list_keys()[0].clone(), script.get_clients()[0]);
+    let outage = script.cut_power(survivor);
+    script.put(&key, "lost").unwrap();
+    let lost_ts = script.fetch_timestamp();
+    [leader, follower].into_iter().for_each(|store| _ = script.cut_power(store));
+    script.repair(outage);
+    recover_regions(script, &[leader, follower]);
+    script.advance(MAX_LAG);
+    // The successors know of the gap from their snapshots.
+    script.cut_power(survivor);
+    script.advance(MAX_LAG);
+
+    for (read_ts, is_conflict) in [(lost_ts, true), (script.fetch_timestamp(), false)] {
+        let read_set = ReadSet { read_ts, spans: vec![KeyRange::from_key(&key)] };
+        let draft = TxnDraft { read_set, ..create_draft(&list_keys()[1..2], "derived") };
+        let outcome = script.execute(client, async |it| it.commit(draft).await).unwrap();
+        assert_eq!(outcome == Outcome::Conflict, is_conflict, "{outcome:?}");
+    }
+}
+
+#[test]
+fn region_is_refused_if_its_survivor_is_lost_before_a_successor_has_its_data() {
+    let script = &mut create_script();
+    let (leader, [follower, survivor]) = script.get_roles();
+    let (other_stores, client) = (script.get_stores() - survivor, script.get_clients()[0]);
+    [leader, follower].into_iter().for_each(|store| _ = script.cut_power(store));
+    script.cut_links(survivor, other_stores);
+    recover_regions(script, &[leader, follower]);
+    script.cut_power(survivor);
+    script.advance(LOSS_DURATION);
+    let plan = script
+        .execute(client, async move |it| {
+            it.get_router().plan_recovery(&[survivor], 5 * SECOND).await
+        })
+        .unwrap();
+    let region = plan.iter().find(|region| region.id == REGION);
+    assert!(region.is_some_and(|region| region.survivor.is_err()), "{plan:?}");
+}
+
+#[test]
+fn recovery_fails_with_the_reason_while_a_removal_is_blocked() {
+    let script = &mut create_script();
+    let (lost, [first, second]) = script.get_roles();
+    script.cut_power(lost);
+    script.advance(LOSS_DURATION);
+    script.cut_links(first, second);
+    script.advance(MAX_LAG);
+    let client = script.get_clients()[0];
+    let recovery = script
+        .spawn(client, async move |it| it.get_router().recover_regions(&[lost], 3 * SECOND).await);
+    let error = script.wait_for_task(recovery).unwrap().unwrap_err();
+    assert!(error.to_string().contains("is not complete"), "{error}");
 }

@@ -47,6 +47,11 @@ impl RegionRecord {
         let hard_state = HardState { term, vote: None };
         Self { replica, hard_state, applied, state, reported_epoch: Epoch(0) }
     }
+
+    fn with_gap_end(mut self, gap_ts: Timestamp) -> Self {
+        self.state.raise_gap_end(gap_ts);
+        self
+    }
 }
 
 impl Replica {
@@ -168,7 +173,8 @@ impl Worker {
                 state,
                 log_end,
                 gap_ts,
-            );
+            )
+            .with_gap_end(gap_ts);
             context.ownership.add_replica(&record.state.descriptor.range);
             return context.hand_off_recovered_region(region, record, Timestamp::ZERO);
         }
@@ -191,7 +197,8 @@ impl Worker {
             &replica.state,
             log_end,
             gap_ts,
-        );
+        )
+        .with_gap_end(gap_ts);
         if record.state.descriptor.id != region {
             context.abandon_pull(region);
             let index = replica.get_applied().index;

@@ -174,6 +174,10 @@ impl RegionState {
         self.descriptor.epoch = Epoch(self.descriptor.epoch.max(source.epoch).0 + 1);
         self.range_epoch = self.descriptor.epoch;
         self.descriptor.range.end = source.end_key;
+        // The summary lacks the end of the source's gap, but its newest commit is no earlier.
+        if source.epoch.may_follow_recovery() {
+            self.raise_gap_end(summary.newest_commit_ts);
+        }
         let own = &mut self.summary;
         own.newest_commit_ts = own.newest_commit_ts.max(summary.newest_commit_ts);
         own.newest_delete_ts = own.newest_delete_ts.max(summary.newest_delete_ts);

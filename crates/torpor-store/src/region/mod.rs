@@ -4,6 +4,7 @@ mod admin;
 mod lock;
 mod record;
 mod state;
+mod stored_state;
 
 pub(crate) use self::admin::{AdminCommand, Change, MergeSource, MergeState, Shape};
 pub(crate) use self::lock::{Lock, LockContent};

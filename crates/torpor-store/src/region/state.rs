@@ -115,11 +115,15 @@ pub(crate) struct Effects {
     pub change: Option<Box<Change>>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
+#[serde(from = "super::stored_state::StoredState<'static>")]
 pub(crate) struct RegionState {
     pub descriptor: RegionDescriptor,
     /// The epoch in which the range last changed.
     pub range_epoch: Epoch,
+    /// The Unix time at which the latest gap of these keys has ended, or 0. It is in seconds, so that a
+    /// hibernated replica stays small.
+    pub gap_end_secs: u32,
     /// Every later `Write`, `Record` and `Lock` in the log is above its `newest_commit_ts`.
     pub summary: DataSummary,
     pub merge: Option<Box<MergeState>>,
@@ -153,7 +157,24 @@ impl Effects {
 impl RegionState {
     pub fn new(descriptor: RegionDescriptor) -> Self {
         let (range_epoch, summary) = (descriptor.epoch, DataSummary::default());
-        Self { descriptor, range_epoch, summary, merge: None, locks: ThinVec::new() }
+        Self {
+            descriptor,
+            range_epoch,
+            gap_end_secs: 0,
+            summary,
+            merge: None,
+            locks: ThinVec::new(),
+        }
+    }
+
+    pub fn raise_gap_end(&mut self, gap_ts: Timestamp) {
+        self.gap_end_secs = self.gap_end_secs.max(saturate_to_u32(gap_ts.physical_ms() / 1000));
+    }
+
+    /// Returns whether a recovery may have removed a version that was read at `read_ts`. The lost stores had
+    /// stopped many seconds before the end of the gap, so its rounding hides no such read.
+    pub fn precedes_gap_end(&self, read_ts: Timestamp) -> bool {
+        read_ts.physical_ms() / 1000 < self.gap_end_secs.into()
     }
 
     /// Includes the history that the GC safe point `history_ts` retains.

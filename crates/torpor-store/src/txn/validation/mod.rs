@@ -127,6 +127,12 @@ impl Proposer<'_> {
         attempt: Option<AttemptId>,
         prefetched: Option<&Prefetched>,
     ) -> Result<Option<Outcome>, Interruption> {
+        // A recovery changes a key by removing a version, which no search above `read_ts` finds.
+        let ReadSet { read_ts, spans } = &txn.read_set;
+        if !spans.is_empty() && self.applied_state.precedes_gap_end(*read_ts) {
+            self.context.output.counters.increment(Counter::Conflicts);
+            return Ok(Some(Outcome::Conflict));
+        }
         let mut meter = self.context.validation_budget.create_meter(attempt);
         let validator = self.create_validator(prefetched);
         let result = match validator.find_conflict(&txn.read_set, &mut meter) {
