@@ -86,3 +86,42 @@ fn feed_stays_fresh_if_the_nodes_of_its_own_distant_zone_fail() {
     let max_lag = lags.max().unwrap();
     assert!(max_lag < MAX_LAG, "the feed has stalled for {max_lag:?}");
 }
+
+/// Orders a merge every 3 s, while the source gets about 20 transactions a second.
+fn check_merge_of_busy_region(is_cross_region: bool) {
+    let script = &mut Script::new(create_config(3, 3));
+    let placement_leader = script.get_placement_leader().unwrap();
+    assert!(!is_same_zone(script.find_leader(NEXT_REGION).unwrap(), placement_leader));
+    for zone in script.get_stores().iter().map(get_zone) {
+        let links = Links::one_way(zone, NodeSet::ALL - zone);
+        script.inject(Fault::DelayLinks(links, 95 * MILLISECOND));
+    }
+    for (index, client) in script.get_clients().into_iter().cycle().take(12).enumerate() {
+        script.start_loop(client, async move |session, iteration| {
+            let keys = [NEXT_REGION, RegionId(3)].map(|region| get_key(region, index));
+            let keys = if is_cross_region { &keys[..] } else { &keys[..1] };
+            session.commit(create_draft(keys, iteration.to_string())).await.is_ok()
+        });
+        script.advance(50 * MILLISECOND);
+    }
+    for _ in 0..5 {
+        script.advance(3 * SECOND);
+        if script.get_count("merges") > 0 {
+            return;
+        }
+        script.start_merge();
+    }
+    panic!("no merge has committed, with {} rollbacks", script.get_count("merge_rollbacks"));
+}
+
+#[test]
+fn busy_region_merges_between_distant_zones() {
+    check_merge_of_busy_region(false);
+}
+
+/// An open bug: the source must resolve its locks and freeze within the merge's timeout.
+#[test]
+#[should_panic(expected = "no merge has committed")]
+fn region_with_cross_region_transactions_merges_between_distant_zones() {
+    check_merge_of_busy_region(true);
+}
