@@ -116,7 +116,7 @@ pub(crate) struct Effects {
 }
 
 #[derive(Clone, Debug, Deserialize)]
-#[serde(from = "super::stored_state::StoredState<'static>")]
+#[serde(from = "super::stored_state::StoredState")]
 pub(crate) struct RegionState {
     pub descriptor: RegionDescriptor,
     /// The epoch in which the range last changed.
