@@ -110,7 +110,8 @@ shared batches with other stores' commits. With batches of their own, the median
 
 ## What remains
 
-A superseded store that a region needs [repairs itself](bugs/superseded-store-leaves-region-to-operator.md). A member starts only on the answer of
+A superseded store stops in all its regions, and loses nothing. If both other replicas of a region saw the lost stamp, or one did and the third is a refused old disk,
+the region needs an operator. [A repair](bugs/superseded-store-leaves-region-to-operator.md) was built and withdrawn. A member starts only on the answer of
 another one that has not seen its lost stamp, so it supersedes at most the third, which is then replaced.
 
 ## Waits that safety needs

@@ -1,6 +1,9 @@
-# A superseded store left its regions to an operator
+# Open: a superseded store leaves its regions to an operator
 
 **Found by** the simulator's random restores, and by the argument for the registration.
+
+Commit 18cb4b93 has the repair that this entry describes, with its model and tests. It [lost data](#why-it-was-withdrawn), and was reverted before any release.
+`region_keeps_a_majority_if_both_peers_saw_a_lost_stamp` is the expected failure.
 
 ## Problem
 
@@ -21,7 +24,7 @@ Neither is a conflict between safety and availability, since the stopped stores 
 | Supersede only if the lost records include a vote or an empty entry | Our first plan, and unsound: locks and their resolutions also commit before they are safe. With those it helps only idle stores |
 | Hold every commit, and certify each election before its first append | Rejected: one more placement commit in each failover, which [exceeded 3 s](../uncertified-terms.md#a-terms-first-entry) before |
 | Keep the affected replicas loaded, and drop their messages | Rejected: every path for claims, lists and ranges would need the rule |
-| Chosen: discard them while the store is stopped | It reuses the tombstones of discarded replicas, and the evidence of `ok-to-stop` |
+| Built: discard them while the store is stopped | It reuses the tombstones of discarded replicas, and the evidence of `ok-to-stop` |
 
 ## The rules
 
@@ -57,11 +60,17 @@ The first version added the lost incarnation to every witness record, which vers
 replaces it now comes with the grant: the log's newest certified one, which is all that a witness must defend. The verdict ends with the existing reset record and a
 snapshot. The request and the tombstone are new, so a store asks only once version 6 is active.
 
-**Cost.** Unlike a rebuild, a repair keeps no copy of the discarded replicas. Each costs a snapshot and an election.
+## Why it was withdrawn
 
-**Tests.** The simulator's `superseded_stores.rs`, and `operations/superseded_stores_are_repaired`.
+A model's independent test on real processes found two defects, each in 3 of 3 runs.
 
-## What remains
+1. **Both superseded voters discarded the only copies of a region.** A move had ended without a report, so the directory listed other voters than the replicas did. The
+   grant demanded evidence only for the directory's sets of voters that the request contained, and so for none. We had noticed that the two can differ, and had argued only the case
+   of a replica that is behind the directory. The model has no directory, and the forced seeds did not find it.
+2. **Two restored stores of one zone deadlocked the repairs.** Each peer names one lost incarnation at a time, and rule 3 needs the same one at both. So the repair did not heal
+   a restored zone, which was its purpose.
 
-A region that is being moved keeps no replica under rule 3, which the model checks only for three voters.
-`moving_region_keeps_a_majority_if_both_peers_saw_a_lost_stamp` is the expected failure. Members need no repair, since a start supersedes at most one.
+Demanding evidence for every set that shares two stores with the request would have stopped that schedule. But an audit speaks of all regions of a set of voters together, and says nothing
+about a region that the directory lists elsewhere. A retirement has the same evidence, and sets its files aside. A repair deletes them, so we reverted it: the old bug loses nothing.
+
+Another attempt should ask the two other voters about each region and epoch, keep the discarded rows until the replica is rebuilt, and list every lost incarnation in its request.

@@ -7,7 +7,6 @@ pub mod election;
 mod lineage;
 pub mod member_replacement;
 pub mod member_starts;
-pub mod repairs;
 mod rules;
 pub mod store_starts;
 pub mod uncertified_stamps;

@@ -7,7 +7,6 @@ use stateright::{Checker, Expectation, Model};
 use strum::IntoEnumIterator;
 use torpor_model::member_replacement::{self, MemberReplacement};
 use torpor_model::member_starts::MemberStarts;
-use torpor_model::repairs::Repairs;
 use torpor_model::store_starts::StoreStarts;
 use torpor_model::uncertified_stamps::{Command, Rule, UncertifiedStamps, Variant};
 use torpor_model::witness_sets::WitnessSets;
@@ -143,20 +142,5 @@ fn uncertified_stamps_need_each_rule() {
             Some(Rule::AnswerCoversEarlierRequests) => list_model,
             _ => inheritance_model,
         }
-    });
-}
-
-#[test]
-fn repairs_replace_no_applied_entry() {
-    let rules = Rules { omitted: None };
-    explore_states(Repairs { rules, max_term: 3, max_entry_count: 3 }).assert_properties();
-}
-
-#[test]
-fn repairs_need_each_rule() {
-    assert_each_omission_has_counterexample(|rules| Repairs {
-        rules,
-        max_term: 3,
-        max_entry_count: 3,
     });
 }

@@ -50,8 +50,6 @@ pub enum OperatorRequest {
     ChooseMergeBoundary(Key),
     /// Activates the highest version that every node supports. Gives `Progress`.
     FinalizeUpgrade,
-    /// Gives `RepairGranted`, or else `StopCheck` or `Pending`. Needs version 6.
-    CheckRepair(Box<crate::stamp::RepairRequest>),
 }
 
 /// A command that a client carries out with ordinary reads and commits. It tells a node first, for the
@@ -88,7 +86,6 @@ pub enum OperatorResponse {
     /// The request had no effect, since its [`RequestTime`] has expired or precedes this leader.
     Expired,
     Boundary(Key),
-    RepairGranted(Box<crate::stamp::RepairGrant>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,7 +122,7 @@ pub struct NodeSummary {
     pub is_unknown: bool,
     /// The node is up, but one of its disks does not answer.
     pub is_disk_stalled: bool,
-    /// A store's latest report. A member has one only while it is stopping.
+    /// A store's latest report.
     pub report: Option<StoreReport>,
     pub replica_count: u64,
     pub preferred_leader_count: u64,

@@ -113,28 +113,3 @@ pub struct StampRefusal {
     /// The newest certified stamp of the store, with the end of the refused stamp's incarnation.
     pub registered: Observation,
 }
-
-/// Why a node has stopped: `peer` serves from a disk that lacks a stamp which the node remembers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Supersession {
-    pub peer: NodeId,
-    /// That of the lost stamp. The node has admitted no frame of a later incarnation of `peer` that serves.
-    pub lost_incarnation: Incarnation,
-}
-
-/// A superseded store's request to discard the replicas that may have diverged, and to serve the others.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RepairRequest {
-    pub store: NodeId,
-    pub supersession: Supersession,
-    /// The distinct sets of stores that those replicas and their unapplied entries name. Each is ascending.
-    pub store_sets: Vec<Vec<NodeId>>,
-}
-
-/// The store keeps the replicas of `kept_sets`, and discards those of the other sets in its request.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RepairGrant {
-    pub kept_sets: Vec<Vec<NodeId>>,
-    /// The newest certified stamp of the peer with the old disk. It replaces the lost one at the store.
-    pub certified_stamp: Option<Stamp>,
-}

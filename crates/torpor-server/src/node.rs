@@ -21,9 +21,7 @@ use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::request::Request;
-use torpor_proto::stamp::{
-    CertificationRequest, CertificationResult, Incarnation, RepairGrant, Supersession, WitnessEpoch,
-};
+use torpor_proto::stamp::{CertificationRequest, CertificationResult, Incarnation, WitnessEpoch};
 use torpor_proto::{Error, NodeId, Timestamp};
 use torpor_witness::{
     Action, RESET_RECORD, RollbackDetector, RollbackDetectorConfig, StaleReason, Status,
@@ -154,31 +152,10 @@ impl RecoveredLog {
         self.witness.get_stale_reason()
     }
 
-    pub fn find_supersession(&self) -> Option<Supersession> {
-        self.witness.find_supersession()
-    }
-
     /// One batch holds `record` and ends the stale verdict, so a crash keeps both or neither.
     pub fn commit_rollback(&mut self, record: &[u8]) -> Result<()> {
-        self.commit_batch(record, &[RESET_RECORD.to_vec()])
-    }
-
-    /// The same for the repair of a store that `peer` has superseded.
-    pub fn commit_repair(
-        &mut self,
-        record: &[u8],
-        peer: NodeId,
-        grant: &RepairGrant,
-    ) -> Result<()> {
-        let witness_records = self.witness.create_repair_records(peer, grant.certified_stamp);
-        self.commit_batch(record, &witness_records)
-    }
-
-    fn commit_batch(&mut self, record: &[u8], witness_records: &[Vec<u8>]) -> Result<()> {
         self.log.append(Stream::Data, record);
-        for record in witness_records {
-            self.log.append(Stream::Witness, record);
-        }
+        self.log.append(Stream::Witness, RESET_RECORD);
         self.log.sync()?;
         Ok(())
     }

@@ -36,9 +36,7 @@
 //!
 //! A disk that lacks only uncertified stamps can register. Nothing beyond it was acknowledged, but a peer of
 //! the same role that saw such a stamp may hold entries that the other replicas replace under the same term.
-//! Once that disk has served, the peer stops with [`StaleReason::Superseded`]. A store can continue
-//! after [`Recovery::create_repair_records`], without the replicas that it shares with that disk.
-//!
+//! Once that disk has served, the peer stops with [`StaleReason::Superseded`].
 //! Each log batch includes [`RollbackDetector::take_stamp_record`], so a
 //! node that has logged an entry has also logged the stamp of the frame that brought it. A node announces a
 //! new lineage on its connections, and in the handshake of later ones. So the proof precedes every frame of a

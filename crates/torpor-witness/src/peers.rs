@@ -19,9 +19,7 @@ pub(crate) struct Peer {
     /// The first stamp of the latest incarnation that this node has registered.
     registered: Option<Stamp>,
     /// The peer remembers a stamp that this node has registered without. Its frames can answer lost messages.
-    is_superseded: bool,
-    /// The frames of the peer's incarnations up to this counter are dropped, even after its repair.
-    superseded_counter: u64,
+    pub is_superseded: bool,
     /// Where the predecessors of the remembered incarnation ended.
     lineage: Vec<Stamp>,
     is_lineage_changed: bool,
@@ -46,9 +44,7 @@ pub(crate) struct Peer {
 impl Peer {
     /// Returns whether the incarnation of `stamp` is verified, and if so remembers the stamp.
     pub fn admit_stamp(&mut self, now: MonotonicTime, stamp: Stamp) -> bool {
-        let is_superseded =
-            self.is_superseded || stamp.incarnation.counter <= self.superseded_counter;
-        if is_superseded || !self.is_verified(stamp.incarnation) {
+        if self.is_superseded || !self.is_verified(stamp.incarnation) {
             return false;
         }
         self.contact_time = Some(now);
@@ -63,17 +59,6 @@ impl Peer {
         if self.epoch.is_none_or(|old| old.0 != incarnation || old.1 < epoch) {
             self.epoch = Some((incarnation, epoch));
         }
-    }
-
-    /// Drops the peer's frames until [`Self::end_supersession`]. Those of `stopped` stay dropped.
-    pub fn start_supersession(&mut self, stopped: Option<Incarnation>) {
-        self.is_superseded |= stopped.is_none_or(|it| it.counter > self.superseded_counter);
-        self.superseded_counter = self.superseded_counter.max(stopped.map_or(0, |it| it.counter));
-    }
-
-    /// The peer's `incarnation` remembers no excluded stamp.
-    pub fn end_supersession(&mut self, incarnation: Incarnation) {
-        self.is_superseded &= incarnation.counter <= self.superseded_counter;
     }
 
     /// From now on, the frames of every earlier incarnation than that of the verified `stamp` are dropped.
@@ -156,12 +141,6 @@ impl Peer {
         std::mem::take(&mut self.needs_announcement)
     }
 
-    /// Returns whether the latest frame has followed the peer's lineage by less than `duration`.
-    pub fn has_restarted_within(&self, duration: Duration) -> bool {
-        !self.lineage.is_empty()
-            && self.contact_time.is_some_and(|time| time < self.announcement_time + duration)
-    }
-
     fn is_silent(&self, now: MonotonicTime, duration: Duration) -> bool {
         self.contact_time.is_none_or(|time| now >= time + duration)
     }
@@ -218,12 +197,6 @@ pub(crate) struct Peers(FxHashMap<NodeId, Peer>);
 impl Peers {
     pub fn get_or_insert(&mut self, node: NodeId) -> &mut Peer {
         self.0.entry(node).or_default()
-    }
-
-    /// Forgets everything about `node` but `stamp`.
-    pub fn reset_peer(&mut self, node: NodeId, stamp: Option<Stamp>) {
-        self.0.remove(&node);
-        stamp.into_iter().for_each(|stamp| self.replay_stamp(node, stamp));
     }
 
     pub fn get_remembered(&self, node: NodeId) -> Option<Stamp> {

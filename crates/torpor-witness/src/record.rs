@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use torpor_proto::codec::{self, DecodeError};
-use torpor_proto::stamp::{Observation, Stamp, Supersession, SyncPosition};
+use torpor_proto::stamp::{Observation, Stamp, SyncPosition};
 use torpor_proto::{MonotonicTime, NodeId};
 
 use crate::history::History;
@@ -43,22 +43,6 @@ pub(crate) struct Record {
 type Format1Record = (Option<History>, bool, Option<StaleReason>, PeerChanges);
 
 impl Record {
-    pub fn new_snapshot(
-        history: Option<History>,
-        disk_state: DiskState,
-        peers: &Peers,
-        sets: Arc<WitnessSets>,
-    ) -> Self {
-        Self {
-            history,
-            disk_state,
-            peers: peers.create_snapshot(),
-            lineages: peers.list_lineages().collect(),
-            registrations: peers.list_pending_registrations(),
-            sets: Some(sets),
-        }
-    }
-
     pub fn encode(&self) -> Vec<u8> {
         codec::encode(&(RECORD_TAG, self))
     }
@@ -116,25 +100,6 @@ impl Recovery {
     /// Returns why an earlier incarnation was found stale, if one was.
     pub fn get_stale_reason(&self) -> Option<StaleReason> {
         self.disk_state.stale_reason
-    }
-
-    /// Returns what [`Self::create_repair_records`] would end.
-    pub fn find_supersession(&self) -> Option<Supersession> {
-        let StaleReason::Superseded { peer } = self.disk_state.stale_reason? else { return None };
-        Some(Supersession { peer, lost_incarnation: self.peers.get_remembered(peer)?.incarnation })
-    }
-
-    /// Returns the records that end the supersession by `peer`, and hold it to `certified_stamp` instead of the
-    /// lost one. They must share their batch with the removal of every replica that may have diverged.
-    pub fn create_repair_records(
-        &mut self,
-        peer: NodeId,
-        certified_stamp: Option<Stamp>,
-    ) -> [Vec<u8>; 2] {
-        self.peers.reset_peer(peer, certified_stamp);
-        let disk_state = DiskState { stale_reason: None, ..self.disk_state };
-        let snapshot = Record::new_snapshot(None, disk_state, &self.peers, self.sets.clone());
-        [RESET_RECORD.to_vec(), snapshot.encode()]
     }
 
     /// Starts a new incarnation. `log_position` is the synced position of the log as recovered.

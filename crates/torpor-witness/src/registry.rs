@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use torpor_proto::NodeId;
-use torpor_proto::stamp::{Observation, Stamp, StampRefusal};
+use torpor_proto::stamp::{Observation, StampRefusal};
 
 /// For each store, its newest certified stamp, and the ends of its earlier incarnations in ascending order.
 #[derive(Clone, Debug, Default)]
@@ -46,11 +46,6 @@ impl StampRegistry {
             registered.ends.retain(|end| end.incarnation.counter == stamp.incarnation.counter);
             StampRefusal { stamp, registered }
         }))
-    }
-
-    /// Returns the newest certified stamp of `store`.
-    pub fn find_stamp(&self, store: NodeId) -> Option<Stamp> {
-        self.0.get(&store).map(|entry| entry.stamp)
     }
 
     /// Lists the observations from which [`Self::record_observations`] rebuilds this registry.

@@ -236,7 +236,7 @@ impl RollbackDetector {
             self.handle_rejection(&sender, remembered, reason);
             return Ok(());
         }
-        self.resolve_exclusion(&sender, message.remembered, &message.body);
+        self.resolve_exclusion(node, message.remembered, &message.body);
         let can_supersede = self.can_be_superseded_by(&message);
         if can_supersede && stamp.is_serving() {
             self.check_divergence(&Observation { node, stamp, ends: message.ends.clone() });
@@ -372,7 +372,7 @@ impl RollbackDetector {
     fn handle_rejection(&mut self, sender: &Sender, remembered: Stamp, reason: StaleReason) {
         let is_excluded = self.is_stamp_excluded(remembered);
         if is_excluded && self.is_syncing_registration() {
-            self.supersede_peer(sender);
+            self.peers.get_or_insert(sender.node).is_superseded = true;
             return;
         }
         if is_excluded || self.get_status() == Status::Serving {
@@ -381,7 +381,7 @@ impl RollbackDetector {
             self.send_body(&sender.route, sender.node, Body::Observations(vec![observation]));
         }
         if is_excluded {
-            self.supersede_peer(sender);
+            self.peers.get_or_insert(sender.node).is_superseded = true;
             self.send_exclusion(sender, remembered);
         } else {
             self.become_stale(reason);
@@ -414,8 +414,15 @@ impl RollbackDetector {
     /// Returns a record that replaces all earlier ones. The driver appends it after starting a log
     /// segment, and syncs it before deleting the earlier segments.
     pub fn create_snapshot(&self) -> Vec<u8> {
-        let history = Some(self.history.clone());
-        Record::new_snapshot(history, self.disk_state, &self.peers, self.sets.clone()).encode()
+        let record = Record {
+            history: Some(self.history.clone()),
+            disk_state: self.disk_state,
+            peers: self.peers.create_snapshot(),
+            lineages: self.peers.list_lineages().collect(),
+            registrations: self.peers.list_pending_registrations(),
+            sets: Some(self.sets.clone()),
+        };
+        record.encode()
     }
 
     /// Returns a record of the stamps that are not in the log yet. The driver adds it to each batch,

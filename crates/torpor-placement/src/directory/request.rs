@@ -57,7 +57,6 @@ impl DirectoryRequest {
             OperatorRequest::ListNodes
             | OperatorRequest::FinalizeUpgrade
             | OperatorRequest::CheckRetirement(_)
-            | OperatorRequest::CheckRepair(_)
             | OperatorRequest::Drain(_)
             | OperatorRequest::UndoDrain(_)
             | OperatorRequest::Remove(_) => {}

@@ -365,7 +365,6 @@ impl Member {
             log_syncs: &self.log_syncs,
             directory: &self.state.directory,
             witness_sets: &self.state.witnesses.sets,
-            stamps: &self.state.stamps,
             liveness: Liveness::new(
                 &self.clock,
                 self.config.id,

@@ -93,7 +93,7 @@ fn has_log_only_replica(store: NodeId, liveness: Liveness) -> bool {
     liveness.get_latest_report(store).is_some_and(|report| report.log_only_count > 0)
 }
 
-pub(super) fn is_removed(store: NodeId, context: &Context) -> bool {
+fn is_removed(store: NodeId, context: &Context) -> bool {
     context.directory.find_node(store).is_none_or(|node| node.state.is_removed())
 }
 

@@ -21,7 +21,6 @@ mod operations;
 mod pass;
 mod pass_timer;
 mod region_requests;
-mod repairs;
 mod request_order;
 mod retirement;
 mod stalls;
@@ -52,7 +51,6 @@ pub(crate) use self::operations::CommandPath;
 use self::operations::Operations;
 use self::pass::Pass;
 use self::pass_timer::PassTimer;
-use self::repairs::SupersededStores;
 use self::request_order::RequestOrder;
 use self::view::View;
 use crate::clock::RunningTime;
@@ -87,7 +85,6 @@ pub(crate) struct Context<'a> {
     /// It reflects every entry of earlier terms.
     pub directory: &'a Directory,
     pub witness_sets: &'a torpor_witness::WitnessSets,
-    pub stamps: &'a torpor_witness::StampRegistry,
     pub liveness: Liveness<'a>,
     pub links: &'a Links,
     pub log_syncs: &'a LogSyncs,
@@ -126,7 +123,6 @@ pub(crate) struct Scheduler {
     /// When a new store last asked to replace each of these stores.
     replacement_requests: FxHashMap<NodeId, RunningTime>,
     removal_requests: FxHashMap<NodeId, RemovalRequest>,
-    superseded_stores: SupersededStores,
     audits: Audits,
     request_order: RequestOrder,
     /// Something has happened that the last pass did not see.
@@ -283,7 +279,6 @@ impl Scheduler {
             OperatorRequest::Drain(store) => self.plan_drain(*store, context),
             OperatorRequest::UndoDrain(store) => node_requests::plan_undo_drain(*store, context),
             OperatorRequest::CheckRetirement(node) => Ok(self.check_retirement(*node, context)),
-            OperatorRequest::CheckRepair(request) => Ok(self.check_repair(request, context)),
             OperatorRequest::CheckStop { nodes, request_ts } => {
                 self.check_stop(nodes, *request_ts, context)
             }

@@ -242,7 +242,6 @@ impl Caller {
             | OperatorRequest::ChooseMergeBoundary(_)
             | OperatorRequest::ListGaps(_)
             | OperatorRequest::Recover { step: RecoveryStep::ListRegions(_), .. } => None,
-            OperatorRequest::CheckRepair(_) => return self.check_role(Role::Node),
             // A backup holds the settings.
             OperatorRequest::UpdateSettings(changes) if changes.is_empty() => {
                 match self.has_role(Role::Backup) {

@@ -142,7 +142,7 @@ impl Cluster {
 
     /// Gives the crashed `node` a copy of its disk that may lack only uncertified stamps. It may then
     /// serve or stop, and a peer that saw a lost stamp may stop.
-    pub fn restore_recent_copy(&mut self, node: NodeId, copy: Storage) {
+    pub(crate) fn restore_recent_copy(&mut self, node: NodeId, copy: Storage) {
         let environment = &mut self.environment;
         environment
             .trace

@@ -6,7 +6,6 @@ mod bootstrap;
 mod faults;
 mod load;
 mod operator;
-mod repair;
 mod replacement;
 mod requests;
 

@@ -112,21 +112,12 @@ impl Storage {
 
     /// Replays a copy of a store's disk, as the recovery of a restored cluster does.
     pub fn take_inventory(self) -> Inventory {
-        self.replay_store().1.take_inventory()
-    }
-
-    pub(crate) fn replay_store(&self) -> (Log<MemoryDisk>, Recovery, torpor_witness::Recovery) {
-        let mut recovery = Recovery::new(self.engine.clone()).expect("the engine recovers");
-        let mut witness_recovery = torpor_witness::Recovery::default();
-        let log = Log::open(self.log_disk.clone(), |stream, record| match stream {
-            Stream::Witness => Ok(witness_recovery.replay(record)?),
-            Stream::Data => Ok(()),
-        });
-        let log = log.expect("the log recovers");
+        let mut recovery = Recovery::new(self.engine).expect("the engine recovers");
+        let log = Log::open(self.log_disk, |_, _| Ok(())).expect("the log recovers");
         recovery
             .replay_log(|visit| log.read_records(Stream::Data, visit))
             .expect("the log replays");
-        (log, recovery, witness_recovery)
+        recovery.take_inventory()
     }
 
     /// Returns what a snapshot of the block device would hold.

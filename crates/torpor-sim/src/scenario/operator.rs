@@ -13,8 +13,6 @@ use crate::random::Random;
 use crate::time::VirtualTime;
 
 const MAX_ADDED_STORES: usize = 2;
-/// As in a server, a superseded store requests its repair once its replacement has been blocked for this long.
-const REPAIR_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, VariantArray)]
 enum Action {
@@ -83,16 +81,8 @@ impl Operator {
     /// Runs after the faults have ended.
     pub fn finish(mut self, cluster: &mut Cluster) {
         self.replace_lost_stores(cluster);
-        while !self.joining_stores.is_empty() {
-            let has_answer = |_: &Cluster| self.joining_stores.iter().any(Joining::has_answer);
-            if !cluster.run_until(cluster.get_time() + REPAIR_DELAY, has_answer) {
-                for store in (cluster.get_lost_nodes() & cluster.get_stores()).iter() {
-                    _ = (0..2).any(|_| cluster.try_repair_store(store));
-                }
-            }
-            for joining in self.joining_stores.extract_if(.., |joining| joining.has_answer()) {
-                cluster.finish_join(joining);
-            }
+        for joining in self.joining_stores {
+            cluster.finish_join(joining);
         }
         // A drain begins only at a repetition of its request, which must precede `wait_until_settled`.
         for request in self.pending_requests {

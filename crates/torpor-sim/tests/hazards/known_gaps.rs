@@ -43,6 +43,28 @@ fn get_succeeds_without_placement_if_a_write_is_pending_behind_a_broken_link() {
     });
 }
 
+/// Both peers saw a stamp that reached no member, and are unreachable while the old disk registers.
+#[test]
+#[should_panic(expected = "both peers are superseded")]
+fn region_keeps_a_majority_if_both_peers_saw_a_lost_stamp() {
+    let script = &mut Script::new(create_config(3, 1));
+    let (stores, members) = (script.get_stores(), script.get_members());
+    let (_, [restored, _]) = script.get_roles();
+    let member_cut = script.cut_links(restored, members);
+    script.cut_links(stores - restored, members);
+    let old_disk = script.copy_disk(restored);
+    script.advance(2 * SECOND);
+
+    script.cut_links(restored, stores - restored);
+    script.replace_disk(restored, old_disk);
+    script.repair(member_cut);
+    script.advance(MAX_LAG);
+    script.repair_all();
+    script.advance(MAX_LAG);
+    let serving_peers = (stores - restored) & script.get_serving_nodes();
+    assert!(!serving_peers.is_empty(), "both peers are superseded");
+}
+
 /// Each round carries `max_claims_per_round` claims, however many regions the two stores share.
 #[test]
 #[should_panic(expected = "P4 resolved timestamp freshness")]

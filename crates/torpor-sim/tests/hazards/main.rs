@@ -61,7 +61,6 @@ mod slow_stores;
 mod stalled_changes;
 mod stop_evidence;
 mod stored_log;
-mod superseded_stores;
 mod timestamp_service;
 mod transfers;
 mod unapplied_splits;

@@ -14,10 +14,9 @@ pub(crate) use self::barriers::Barriers;
 pub(crate) use self::resolved::Attachment;
 pub(crate) use self::session_views::SessionViews;
 use torpor_proto::NodeId;
-use torpor_proto::check::{ClaimResponse, ClaimUpdate};
+use torpor_proto::check::ClaimUpdate;
 
 use crate::internal::SessionInput;
-use crate::region::Tombstone;
 use crate::worker::Worker;
 
 impl Worker {
@@ -34,15 +33,6 @@ impl Worker {
                 worker.with_replica(update.region, |replica, context| {
                     replica.handle_claim(neighbor, update.claim, context);
                 });
-                // A hibernated leader takes this follower for current, and would never rebuild it.
-                if update.claim.is_some()
-                    && let Some(&Tombstone::Diverged { term, .. }) =
-                        worker.tombstones.get(&update.region)
-                {
-                    let rejection =
-                        ClaimResponse { region: update.region, term, accepted_at: None };
-                    worker.context.sessions.send_claim_response(neighbor, rejection);
-                }
             },
         );
     }

@@ -1,7 +1,6 @@
 //! Builds a store from its engine and its log.
 
 mod import;
-mod repair;
 mod rollback;
 mod stored_logs;
 mod stored_prefix;
@@ -227,7 +226,7 @@ impl Recovery {
         read_log(&mut |record| {
             record_count += 1;
             self.is_in_stored_prefix = record_count <= prefix.record_count;
-            self.replay_record(record, |region| prefix.precedes_repair(region, record_count))
+            self.replay_record(record)
         })?;
         self.is_in_stored_prefix = false;
         self.store_unlogged_children();
@@ -259,14 +258,9 @@ impl Recovery {
         }
     }
 
-    fn replay_record(
-        &mut self,
-        record: &[u8],
-        is_region_skipped: impl Fn(RegionId) -> bool,
-    ) -> Result<(), RecoveryError> {
+    fn replay_record(&mut self, record: &[u8]) -> Result<(), RecoveryError> {
         for item in codec::decode::<Vec<LogItem>>(record)? {
             match item {
-                _ if item.find_replica_region().is_some_and(&is_region_skipped) => {}
                 LogItem::Append { region, append } => self.replay_append(region, append)?,
                 LogItem::Applied { region, index } => self.apply_through(region, index)?,
                 LogItem::Snapshot(record) => self.replay_snapshot(record, None),

@@ -15,11 +15,11 @@
 //!   applied. So a put that is applied after the prefix has its deletion in no record, and in no
 //!   outdated item.
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use torpor_proto::RegionId;
 
 use super::Recovery;
-use crate::region::{LogItem, Tombstone};
+use crate::region::LogItem;
 
 #[derive(Default)]
 pub(super) struct StoredPrefix {
@@ -28,8 +28,6 @@ pub(super) struct StoredPrefix {
     scanned_record_count: u64,
     /// The regions whose engine record a later item has replaced. None of their further items is outdated.
     replaced_regions: FxHashSet<RegionId>,
-    /// For each region whose engine record follows a repair, the number of the log record with that repair.
-    repair_record_numbers: FxHashMap<RegionId, u64>,
 }
 
 impl StoredPrefix {
@@ -37,24 +35,10 @@ impl StoredPrefix {
     pub fn scan_record(&mut self, items: &[LogItem], stored: &Recovery) {
         self.scanned_record_count += 1;
         for item in items {
-            if let LogItem::Tombstone { region, tombstone: tombstone @ Tombstone::Diverged { .. } } =
-                item
-                && stored.records.contains_key(region)
-                && !stored.is_tombstone_newer(*region, tombstone)
-            {
-                self.repair_record_numbers.insert(*region, self.scanned_record_count);
-                self.replaced_regions.remove(region);
-            }
             if self.is_outdated(item, stored) {
                 self.record_count = self.scanned_record_count;
             }
         }
-    }
-
-    /// Returns whether the items of `region` in a log record are from a diverged replica, while the engine has
-    /// its successor. They can have higher indexes than that, so no comparison shows that they are outdated.
-    pub fn precedes_repair(&self, region: RegionId, record_number: u64) -> bool {
-        self.repair_record_numbers.get(&region).is_some_and(|number| record_number < *number)
     }
 
     /// Returns whether a scanned item has replaced the engine's record of `region`.

@@ -101,9 +101,6 @@ pub(crate) enum Tombstone {
     DiscardedAtCommit { replica: ReplicaId, hard_state: HardState, floor: LogPosition },
     /// The same for a replica that missed the end of `epoch`. Every later epoch covers its entries.
     Outdated { replica: ReplicaId, hard_state: HardState, epoch: Epoch },
-    /// The same for a replica whose entries can differ from others at the same position. It had not entered
-    /// `term`, so a leader of that term has every entry that counts on its acknowledgement. Needs version 6.
-    Diverged { replica: ReplicaId, term: Term },
 }
 
 impl Tombstone {
@@ -112,8 +109,7 @@ impl Tombstone {
             Self::Removed(replica)
             | Self::Discarded { replica, .. }
             | Self::DiscardedAtCommit { replica, .. }
-            | Self::Outdated { replica, .. }
-            | Self::Diverged { replica, .. } => replica,
+            | Self::Outdated { replica, .. } => replica,
         }
     }
 
@@ -124,9 +120,6 @@ impl Tombstone {
             Self::Discarded { replica, hard_state, .. }
             | Self::DiscardedAtCommit { replica, hard_state, .. }
             | Self::Outdated { replica, hard_state, .. } => (replica == id).then_some(hard_state),
-            Self::Diverged { replica, term } => {
-                (replica == id).then_some(HardState { term, vote: None })
-            }
         }
     }
 
@@ -135,8 +128,7 @@ impl Tombstone {
             Self::Removed(replica) => id <= replica,
             Self::Discarded { replica, .. }
             | Self::DiscardedAtCommit { replica, .. }
-            | Self::Outdated { replica, .. }
-            | Self::Diverged { replica, .. } => id < replica,
+            | Self::Outdated { replica, .. } => id < replica,
         }
     }
 
@@ -152,7 +144,6 @@ impl Tombstone {
             Self::Outdated { replica, epoch, .. } if replica == id => {
                 state.descriptor.epoch > epoch
             }
-            Self::Diverged { replica, term } if replica == id => position.term >= term,
             _ => !self.has_removed(id),
         }
     }
@@ -214,21 +205,4 @@ pub(crate) enum LogItem {
     /// A marker without an effect. It stays the last variant.
     #[cfg(feature = "test-next-version")]
     NextVersion(String),
-}
-
-impl LogItem {
-    /// Returns the region whose replica's log or state this item changes.
-    pub fn find_replica_region(&self) -> Option<RegionId> {
-        match self {
-            Self::Append { region, .. }
-            | Self::Applied { region, .. }
-            | Self::Import { region, .. }
-            | Self::Tombstone { region, .. }
-            | Self::HeldData { region, .. }
-            | Self::LogOnlyFollower { region, .. }
-            | Self::RetainedEntries { region, .. } => Some(*region),
-            Self::Snapshot(record) | Self::LogOnly(record, _) => Some(record.state.descriptor.id),
-            _ => None,
-        }
-    }
 }

@@ -1,7 +1,5 @@
 //! Spreads the lineages of serving nodes, and stops this node if one lacks a stamp that it has seen.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use torpor_proto::stamp::{Observation, Stamp, SyncPosition};
 use torpor_proto::{NodeId, codec};
@@ -15,8 +13,6 @@ const MAX_HANDSHAKE_LINEAGE_COUNT: usize = 32;
 
 /// A leader that still runs repeats its contradiction.
 const MAX_CONTRADICTION_PROBE_COUNT: u32 = 5;
-/// The longest expected time from the admission of a frame until the core reports its contradiction.
-const MAX_REPORT_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(super) struct Contradiction {
@@ -28,12 +24,7 @@ pub(super) struct Contradiction {
 impl RollbackDetector {
     /// Takes a message of `peer` that contradicts a committed Raft entry of this node. It can be a delayed one of a
     /// superseded leader. So this node stops only if `peer` still serves after it has received the lineages.
-    ///
-    /// A repaired store serves again, so only a message of its present incarnation may count.
     pub fn record_divergence(&mut self, peer: NodeId) {
-        if self.peers.get_or_insert(peer).has_restarted_within(MAX_REPORT_DELAY) {
-            return;
-        }
         let contradiction = Contradiction { position: self.synced_position, probe_count: 0 };
         self.contradictions.entry(peer).or_insert(contradiction);
     }
@@ -69,12 +60,6 @@ impl RollbackDetector {
         }
     }
 
-    /// `sender` remembers an excluded stamp. One of the other role forgets that without a restart.
-    pub(super) fn supersede_peer(&mut self, sender: &Sender) {
-        let stopped = self.has_same_role(sender.node).then_some(sender.stamp.incarnation);
-        self.peers.get_or_insert(sender.node).start_supersession(stopped);
-    }
-
     pub(super) fn proves_divergence(&self, observation: &Observation) -> bool {
         let remembered = self.peers.get_remembered(observation.node);
         self.has_same_role(observation.node)
@@ -87,7 +72,6 @@ impl RollbackDetector {
         if !self.has_same_role(node) {
             return;
         }
-        self.contradictions.remove(&node);
         let body = Body::Observations(Vec::from_iter(self.peers.find_observation(node)));
         let payload = Bytes::from(codec::encode(&Message {
             body,
@@ -127,19 +111,19 @@ impl RollbackDetector {
         }
     }
 
-    /// Takes either side's next step after [`Self::send_exclusion`] or a repair. This node's log covers `remembered`.
+    /// Takes either side's next step after [`Self::send_exclusion`]. This node's log covers `remembered`.
     pub(super) fn resolve_exclusion(
         &mut self,
-        sender: &Sender,
+        node: NodeId,
         remembered: Option<Stamp>,
         body: &Body,
     ) {
-        let has_same_role = self.has_same_role(sender.node);
-        let peer = self.peers.get_or_insert(sender.node);
-        if remembered.is_some() {
-            peer.end_supersession(sender.stamp.incarnation);
+        if self.has_same_role(node) {
+            return;
         }
-        if let (false, &Body::Exclusion { excluded, end }) = (has_same_role, body) {
+        let peer = self.peers.get_or_insert(node);
+        peer.is_superseded &= remembered.is_none();
+        if let Body::Exclusion { excluded, end } = *body {
             peer.replace_excluded_stamp(excluded, end);
         }
     }

@@ -237,25 +237,3 @@ fn restored_store_does_not_register_the_member_of_its_zone_that_its_topology_lac
     start_two_zones(&mut cluster, old_disks);
     assert_eq!(RESTORED_ZONE.map(|node| cluster.get_status(node)), [Status::Starting; 2]);
 }
-
-/// The peer may have discarded the replica that sent the message.
-#[test]
-fn contradiction_of_an_earlier_incarnation_stops_no_node() {
-    for is_report_late in [false, true] {
-        let (mut cluster, [node, peer, _]) = (Cluster::create_serving(0), STORES);
-        if !is_report_late {
-            cluster.record_divergence(node, peer);
-        }
-        cluster.start_node(peer);
-        cluster.run_for(500);
-        if is_report_late {
-            cluster.record_divergence(node, peer);
-        }
-        cluster.run_for(6000);
-        cluster.assert_all_serving();
-
-        cluster.record_divergence(node, peer);
-        cluster.run_for(3000);
-        assert_eq!(cluster.get_status(node), Status::Stale(StaleReason::Diverged { peer }));
-    }
-}

@@ -2,7 +2,7 @@
 
 use torpor_proto::check::{Health, Probation};
 use torpor_proto::message::{RegionBody, RegionMessage, SnapshotOffer};
-use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
+use torpor_proto::raft::LogPosition;
 use torpor_proto::region::Peer;
 use torpor_proto::{Epoch, KeyRange, RegionId, ReplicaId, Term, Timestamp};
 use torpor_raft::HardState;
@@ -211,13 +211,6 @@ impl Offer {
                 && descriptor.has_voter(replica)
                 && descriptor.has_voter(self.source.replica))
             .then_some(RegionBody::ChangeNotice { epoch }),
-            // This ends the source's term. A leader without an election passes the gate unchecked.
-            Tombstone::Diverged { term, .. } => {
-                (self.leader_term < Some(term)).then_some(RegionBody::Raft(RaftMessage {
-                    term,
-                    body: RaftBody::VoteResponse { is_granted: false },
-                }))
-            }
             Tombstone::Removed(_) | Tombstone::Discarded { .. } => None,
         }
     }
