@@ -21,5 +21,7 @@ with Cluster() as cluster, ThreadPoolExecutor(4) as pool:
     ranges = [pb.KeyRange(start=key.ljust(1600, b"a"), end=key.ljust(1600, b"b")) for key in keys]
     request = pb.FeedRequest(ranges=ranges, from_ts=now_ts - 1, until_ts=now_ts)
     list(pool.map(read_feed, [cluster.create_stub() for _ in range(24)], [request] * 24))
-    peak_mib = max(cluster.list_store_memory_mib())
-    finish(peak_mib > MAX_STORE_MIB, f"at most {MAX_STORE_MIB} MiB", f"{peak_mib} MiB")
+    # A store that a memory limit has killed counts as 0.
+    peaks_mib = cluster.list_store_memory_mib()
+    has_failed = not all(0 < peak_mib <= MAX_STORE_MIB for peak_mib in peaks_mib)
+    finish(has_failed, f"at most {MAX_STORE_MIB} MiB", f"{peaks_mib} MiB")
