@@ -16,7 +16,7 @@
 | `GetFeedStatus` takes reserved subscriptions, and memory for each region | Fixed: all such calls share [one owner](one-consumer-locks-out-named-feeds.md), and one account for their regions | `limits/hung_consumer_blocks_no_successor`, for the memory |
 | A self-made scan token replays the changes of all keys | [Fixed](oversized-checkpoint-hangs-store.md): only its position is used | None |
 | A multi-key get's response exceeds 64 MiB through absent keys | Fixed: it gets `too_large`. Counting absent keys toward the 32 MiB would refuse 10,000 of the longest, which work | `limits/every_call_at_its_limits` |
-| `status` and the members' metrics name feeds to clients with prefixes | Fixed: they see only their own feeds and the holds. `disk_full` still names the one feed that holds the history, which the manual now says | `client_with_prefixes_learns_only_the_names_of_its_own_feeds` |
+| `status` and the members' metrics name feeds to clients with prefixes | Fixed: they see only their own feeds and the holds. `disk_full` hides that name too (`disk_full_names_only_a_feed_that_the_caller_may_see`) | `client_with_prefixes_learns_only_the_names_of_its_own_feeds` |
 | No test calls `Admin` or `AcknowledgeFeed` with each role | Refuted as a bug: every method of the descriptors is denied to each lower role | `every_operator_method_needs_the_admin_role`, `named_feeds_and_prefix_deletion_need_their_roles` |
 | An event loop's limit of 1 ms does not hold | Fixed: tokio does not poll the loop while a task keeps yielding, so a timer now wakes it. The limit is 1 to 2 ms, and a busy loop resets that timer about once in this time. An idle worker wakes 20 times a second instead of 10 | `task_that_is_always_runnable_does_not_hold_up_a_batch` |
 | A Kafka consumer closes a period without a new partition | [Fixed](kafka-sink-stops-or-succeeds-wrongly.md): a resolved record has `partition_count` | See there |

@@ -5,7 +5,7 @@ use torpor_proto::inspection::ContendedKey;
 use torpor_proto::named_feed::is_hold_name;
 use torpor_proto::placement::{ClusterStatus, PlacementResponse};
 use torpor_proto::request::{Reply, Response};
-use torpor_proto::{Key, KeyRange};
+use torpor_proto::{Error, Key, KeyRange};
 
 use super::{Caller, Role};
 
@@ -47,6 +47,17 @@ impl Caller {
         }
     }
 
+    pub fn mask_error(&self, error: Error) -> Error {
+        match error {
+            Error::DiskFull { store, holding_feed: Some(name) }
+                if !self.may_see_feed_name(&name) =>
+            {
+                Error::DiskFull { store, holding_feed: Some(HIDDEN_FEED_NAME.into()) }
+            }
+            error => error,
+        }
+    }
+
     pub fn mask_feed_event(&self, event: &mut Event) {
         let field = match event {
             Event::RegionResolved(resolved) => &mut resolved.range,
@@ -63,6 +74,9 @@ impl Caller {
     /// Returns the reply to send instead of `reply`, if that holds keys to hide.
     pub fn mask_reply(&self, reply: &Reply) -> Option<Reply> {
         self.get_ranges()?;
+        if let Err(error @ Error::DiskFull { .. }) = reply {
+            return Some(Err(self.mask_error(error.clone())));
+        }
         reply.as_ref().inspect_err(|error| self.audit_feed_error(error)).ok()?;
         if let Ok(Response::ContendedKeys(keys)) = reply {
             let mut keys = keys.clone();

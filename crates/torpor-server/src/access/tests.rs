@@ -11,7 +11,7 @@ use torpor_proto::region::{self, RegionDescriptor};
 use torpor_proto::request::{Request, Response};
 use torpor_proto::route_page::{Position, RoutePage};
 use torpor_proto::route_request::{RouteQuery, RouteRequest};
-use torpor_proto::{Epoch, RegionId, Timestamp};
+use torpor_proto::{Epoch, NodeId, RegionId, Timestamp};
 use torpor_tls::Principal;
 
 use super::*;
@@ -276,5 +276,16 @@ fn poll_uses_only_the_shares_of_the_feeds_of_its_caller() {
         create_caller(uri).authorize_request(&mut request).unwrap();
         let Request::PollFeed(poll) = request else { unreachable!() };
         assert_eq!(Vec::from_iter(poll.list_owners()), expected, "{uri}");
+    }
+}
+
+#[test]
+fn disk_full_names_only_a_feed_that_the_caller_may_see() {
+    let error = Error::DiskFull { store: NodeId(4), holding_feed: Some("billing".into()) };
+    for (rights, is_named) in [("prefix=b", false), ("prefix=b&feed=billing", true)] {
+        let caller = create_caller(&format!("torpor:read-write?{rights}"));
+        let direct_error = caller.mask_reply(&Err(error.clone())).unwrap().unwrap_err();
+        assert_eq!(direct_error, caller.mask_error(error.clone()));
+        assert_eq!(direct_error.to_string().contains("billing"), is_named, "{direct_error}");
     }
 }

@@ -172,7 +172,8 @@ impl<N: Network> Operations<N> {
                 }
             }
         };
-        let outcome = commit.await.map_err(|error| WriteError::Refused(error, try_kind))?;
+        let outcome = commit.await.map_err(|error| self.caller.mask_error(error));
+        let outcome = outcome.map_err(|error| WriteError::Refused(error, try_kind))?;
         // A failed add is recorded, so its error holds for every try.
         build_response(outcome).await.map_err(|error| WriteError::from_validation(error, try_kind))
     }

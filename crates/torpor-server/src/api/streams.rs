@@ -155,7 +155,11 @@ pub fn serve_delete_prefix<N: Network>(
         let DeletionCounts { deleted_count, kept_count } = totals;
         v1::DeletePrefixResponse { deleted_count, kept_count }
     };
-    Ok(batch_counts.map_ok(build_response).map_err(to_status).boxed())
+    let caller = operations.caller.clone();
+    Ok(batch_counts
+        .map_ok(build_response)
+        .map_err(move |it| to_status(caller.mask_error(it)))
+        .boxed())
 }
 
 /// Splits `items` into chunks that pass `TARGET_MESSAGE_BYTES` only if they hold a single item.
