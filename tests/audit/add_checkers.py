@@ -155,5 +155,6 @@ def check_adds_and_expiry(history, report):
     model.check_outcomes()
     model.check_snapshots()
     model.check_expiry_delays()
-    if not report.counts["expiries"]:
-        report.add_violation("late_expiry", history.state_times[-1], expiry_count=0)
+    for name in ("expiries", "deadlines_without_fault"):
+        if not report.counts[name]:
+            report.add_violation("never_succeeded", history.state_times[-1], kind=name)

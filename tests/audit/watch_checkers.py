@@ -29,7 +29,7 @@ def find_watch_violation(history, records, running_intervals):
     for record in records:
         (kind, *fields), prefix, time = record["event"], record["prefix"], record["time"]
         if kind == "started":
-            rows, expected_events, is_synced = [], None, False
+            rows, expected_events, expected_event, is_synced = [], None, None, False
         elif kind == "stalled":
             is_synced = False
         elif kind == "row":
@@ -45,11 +45,11 @@ def find_watch_violation(history, records, running_intervals):
             elif not expected_events or (expected_event and expected_event[1] <= fields[0]):
                 return "watch_mismatch", record, expected_event
             is_synced = True
-        elif kind == "txn":
-            if not expected_events or record["event"] != expected_event:
-                return "watch_mismatch", record, expected_event
+        elif kind == "txn" and (not expected_events or record["event"] != expected_event):
+            return "watch_mismatch", record, expected_event
+        if kind in ("txn", "end") and expected_event:
+            commit_time = convert_to_unix_seconds(expected_event[1]) - history.unix_offset
             expected_event = next(expected_events, None)
-            commit_time = convert_to_unix_seconds(fields[0]) - history.unix_offset
             is_late = is_synced and time - commit_time > MAX_UNREPORTED_DELAY_SECONDS
             # A store that is paused cannot report its stall.
             if is_late and any(
@@ -64,7 +64,10 @@ def check_watches(history, report):
     for record in history.records["watch_event"]:
         records_by_watch[record["store"], record["call"], record["prefix"]].append(record)
         report.counts[f"watch_events:{record['event'][0]}"] += 1
-    for (store, *_), records in records_by_watch.items():
+    end_times = {record["call"]: record["time"] for record in history.records["watch_end"]}
+    for (store, call, _), records in records_by_watch.items():
+        if call in end_times:
+            records.append(records[-1] | {"event": ["end"], "time": end_times[call]})
         intervals = history.find_intervals(lambda it, name=store: it.node_states[name] == "running")
         if violation := find_watch_violation(history, records, intervals):
             name, record, expected = violation

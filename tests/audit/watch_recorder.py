@@ -44,6 +44,7 @@ class WatchRecorder(Recorder):
                         for kind in ("row", "synced", "txn"):
                             self.count_operation(f"Watch {kind}", event.HasField(kind))
             except grpc.RpcError:
+                self.write_record("watch_end", call=header["call"], time=time.monotonic())
                 await asyncio.sleep(0.1)
             except asyncio.CancelledError:
                 # grpc.aio also raises this if a call fails while it sends a request.
