@@ -185,12 +185,16 @@ impl Connectivity {
         })
     }
 
-    /// Is [`Self::may_reach_timestamp_service`] through another store of the zone of `store`.
+    /// Is [`Self::may_reach_timestamp_service`] through a relay of the zone of `store`. A relay uses none.
     pub fn may_reach_timestamp_relay(&self, store: NodeId) -> bool {
         let zones = self.relaying_zones.iter().filter(|zone| zone.contains(store));
-        zones.flat_map(|zone| (*zone - store).iter()).any(|relay| {
-            !self.are_separated(store, relay) && self.may_reach_timestamp_service(relay)
-        })
+        let relays = NodeSet::from_iter(
+            zones.flat_map(|zone| zone.iter().step_by((zone.iter().count() - 1).isqrt() + 1)),
+        );
+        !relays.contains(store)
+            && relays.iter().any(|relay| {
+                !self.are_separated(store, relay) && self.may_reach_timestamp_service(relay)
+            })
     }
 
     fn intersect(mut self, other: &Self) -> Self {
