@@ -1,11 +1,10 @@
 //! `torpor feed create`, `ack`, `seek`, `status` and `drop`, and the consumers of named feeds.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use torpor_client::{Checkpoint, Client, ErrorCode, Freshness, ReadOptions, Setting, Timestamp};
 use torpor_local::Node;
-use torpor_proto::inventory::SEEK_CONFIRMATION_TIMEOUT;
 
 use crate::feed_command::list_changes;
 use crate::harness::{Output, RunningCommand, TestCluster, parse_timestamp, wait_until};
@@ -267,17 +266,14 @@ async fn stores_have_saved_a_feed_when_its_creation_returns() {
     let (client, mut saved_count) = (cluster.connect().await, 0);
     for index in 0..8 {
         let name = format!("billing-{index}");
-        let start_time = Instant::now();
         client.create_feed(&name, Default::default()).await.unwrap();
         let has_feed = |node: &&Node| {
             let excerpt = std::fs::read(node.data_dir.join("placement-excerpt"));
             excerpt.is_ok_and(|it| it.windows(name.len()).any(|it| it == name.as_bytes()))
         };
         let store_count = cluster.local.get_nodes().iter().filter(has_feed).count();
-        // A creation waits for only so long.
-        saved_count +=
-            usize::from(store_count >= 2 || start_time.elapsed() >= SEEK_CONFIRMATION_TIMEOUT);
+        saved_count += usize::from(store_count >= 2);
     }
-    // It does not wait for a store that counts as down.
+    // A creation waits for at most 2 s, and not for a store that counts as down.
     assert!(saved_count >= 4, "{saved_count}");
 }
