@@ -183,3 +183,9 @@ The two others were of expiry. Twenty minutes of other changes later, `changed_c
 `repeated_lock_is_added`, which now shows only as a stalled feed. The redundant mutations were not run again, since each takes every script: about 15 CPU minutes.
 
 Without the refusal of a late certification, 10 of the 75 `restores` seeds below 600 violate durability or serializability.
+
+## A whole run for 0.4.0
+
+At e27b7cec, 413 of 416 mutations had their expected result, and none survived. `split_replaces_existing_child` and `append_omits_commit_index` were listed as
+redundant, but a script detects each, so they now name it. For the second, that is only the assertion of a script about timelines. The random seeds
+[missed](bugs/new-replica-loses-rows.md) `pull_selects_table_for_each_chunk`.

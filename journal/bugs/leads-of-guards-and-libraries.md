@@ -29,4 +29,4 @@
 | Two authorities of one name refuse each other's certificates | [Fixed](second-revocation-list-is-ignored.md), and [in `cert revoke`](revocation-list-without-issuer.md) | `two_keys_of_one_name_keep_their_own_lists_in_one_file` |
 | `cert` renames a file before it syncs it | Fixed | `operations/certificate_files_are_synced` |
 | The Kafka sink hangs at a record above `queue.buffering.max.kbytes` | [Fixed](kafka-sink-stops-or-succeeds-wrongly.md) | See there |
-| The scrub reads no filter block | **Confirmed, and open** as a known issue. RocksDB verifies whole files only in one call without pacing, which its Rust binding lacks | None |
+| The scrub reads no filter block | Fixed in 2978cbe9, except for a filter's top-level index, which is a known issue | `verification_finds_a_flipped_bit_in_a_filter_or_the_properties` |

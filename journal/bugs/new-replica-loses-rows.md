@@ -54,3 +54,6 @@ repeats them in every feed. `verify` compares neither retry records nor history,
 
 **Tests.** `hazards/transfers.rs`, the unit tests of `transfer_check.rs`, and
 `two_replicas_without_rows_are_rebuilt_from_the_third_although_one_of_them_leads`.
+
+**The random seeds no longer find it.** In a whole run of `make mutation-test` at e27b7cec, the seeds 0 to 1,999 missed `pull_selects_table_for_each_chunk`, and only the script
+detected it. The 3 of 400 above were with those draws in every seed, and only a third of the seeds have them. Why none is left has not been examined.

@@ -1,4 +1,4 @@
-# Open: the systemd unit restarts a removed node without end
+# The systemd unit restarted a removed node without end
 
 **Found by** a model's reading of the unit.
 
@@ -13,4 +13,6 @@ operator empties it, the next start joins as a new store.
 
 These were rejected by argument. None was run under systemd.
 
-**Test.** `limits/unit_restarts_removed_store.py` is expected to fail.
+**Fix.** The first option was taken later, in 25b98433: a removed node exits with status 78, which the unit does not restart.
+
+**Test.** `limits/unit_restarts_removed_store.py`.
