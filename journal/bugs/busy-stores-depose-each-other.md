@@ -38,9 +38,22 @@ The worst lag of each run, on nine cores beside compilers on the others. "Before
 | --- | --- | --- |
 | `overload_leaves_region_without_leader` | 30.4, 40.8 | 1.4 |
 | `zone_failure_on_busy_stores_lags` | 8.5, 7.6 | 2.2, 1.9, 1.9 |
-| `zone_return_deposes_busy_store` | 13.5, 10.6 | 2.7 |
-| `large_transactions_stall_limited_disk` | 4.9, 5.7 | 2.3 |
-| `hot_region_collapses_without_zone` | 2.3, 2.8, at 19 and 24% of the first rate | 2.3, 1.8, at 95 and 38% |
+| `zone_return_deposes_busy_store` | 13.5, 10.6 | 1.8, 1.8; 2.7 while leaderships still returned to saturated stores |
+| `large_transactions_stall_limited_disk` | 4.9, 5.7 | 1.6; 2.3 likewise |
+| `hot_region_collapses_without_zone` | 2.3, 2.8, at 19 and 24% of the first rate | 2.8, 2.2, at 68 and 61% |
+
+The Remora mix on 2,000,000 regions, with three stores and the load on the same nine cores. One figure for each run of 10 s.
+
+| Workers | Offered, 1,000/s | Served before | Served after | Worst lag before, s | Worst lag after, s |
+| --- | --- | --- | --- | --- | --- |
+| Default | 100 | 86 | 99, 87 | 1.0 | 0.5, 0.9 |
+| Default | 200 | 73 | 109, 63 | 1.5 | 0.9, 0.9 |
+| 7 | 100 | 100 | 94, 92, 86 | 0.9 | 1.1, 1.3, 1.1 |
+| 7 | 200 | 124 | 93, 87, 82 | 5.7 | 5.5, 1.5, 2.4 |
+
+A compiler shared the cores in the default runs before, and in each last run after. The run with 5.5 s was not traced. In the one with 1.5 s,
+no store lagged by more than 0.9 s, and the consumer ran in the saturated load generator. With 100,000 regions and seven workers, one
+binary served 121,000 with a lag of 1.9 s when its windows were fixed, and 116,000 with 1.1 s when they shrank.
 
 ## What was tried
 
@@ -55,7 +68,10 @@ One run each, so differences below a second or a third are noise.
 | The same above 15 ms, by half a round | 1.7 | |
 | The duration of the loop's iteration, without the refusals' share | 1.4 | 3,200 |
 | **The duration of the worker's batch, without the refusals' share** | 2.4 | 6,000 |
-| And failed tries charged to the retry budget | 1.9 and 2.2 | 10,300 and 13,800 |
+| And failed tries charged to the retry budget | 1.9 and 2.2 | 6,500 to 13,800 in six runs |
+| And repetitions of writes with an unknown outcome displace four new ones | | 12,000 and 15,800 |
+| The same with sixteen | | 8,700 and 12,400 |
+| Those writes end early in `outcome_unknown` instead | | 8,900 and 15,000 |
 
 - The age of an input misses the backlog in the sockets, and one store never shrank.
 - With 720 connections, packets and refusals fill an iteration, and a smaller window only serves less: 3,000 operations a second beside 50,000 refusals.
@@ -63,10 +79,17 @@ One run each, so differences below a second or a third are noise.
 - Giving the socket tasks as much time as the batch, or 30 ms, lengthened every hop: 2,200 operations a second, and 4.5 to 5.0 s of lag.
 - Refusing at arrival while the request queue is 300 ms old gave 7,500. Shedding for 1 s with a tenth of the retry budget gave 15,500 in one run,
   but would fail more requests in a brief overload. Not forwarding to a store that has just refused gave 8,500.
+- A full window for the parts of transactions, and shrinking only above 0.7 s of lag, each served no more and lagged longer.
 - RocksDB's `strict_bytes_per_sync` would bound the write-back that a log sync waits for. The script's disk model ignores its flags, so it was not built.
+
+## Still open
+
+The hot region's survivors still lose a third to a half of their rate, so its script passes narrowly. An event loop needs about 700 ms to
+serve each of 720 connections once. The clients take that for silence, and send about 20,000 requests a second through proxies.
 
 ## Cost
 
+- Far more workers than cores serve up to a quarter less beyond saturation, as in the table above.
 - While survivors are saturated, they serve about a tenth of their rate until their elections have ended, for about a second.
 - A hung disk or a stalled leader among saturated stores is replaced after 2.3 s instead of 1.15 s.
 - A transfer of leadership to a saturated store waits until its load falls.

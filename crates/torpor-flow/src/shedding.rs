@@ -107,9 +107,28 @@ pub struct RecentRefusals {
     end_time: AtomicU64,
     /// Each has one bit.
     clients: AtomicU64,
+    /// The new writes that those clients still refuse themselves, and until when.
+    displaced_write_count: AtomicU64,
+    displacement_end_time: AtomicU64,
 }
 
 impl RecentRefusals {
+    /// A write whose outcome is unknown cannot be refused. So each of its repetitions beyond the retry
+    /// budget displaces new writes, which would otherwise collect in the client until their deadline.
+    pub fn record_excess_repetition(&self, now: MonotonicTime) {
+        if self.displacement_end_time.swap((now + OVERLOAD_DURATION).0, Relaxed) <= now.0 {
+            self.displaced_write_count.store(0, Relaxed);
+        }
+        self.displaced_write_count.fetch_add(SHED_COUNT_PER_REFUSAL, Relaxed);
+    }
+
+    pub fn should_shed_write(&self, client: ClientId, now: MonotonicTime) -> bool {
+        let decrement = |count: u64| count.checked_sub(1);
+        now.0 < self.displacement_end_time.load(Relaxed)
+            && self.has_client(client, now)
+            && self.displaced_write_count.fetch_update(Relaxed, Relaxed, decrement).is_ok()
+    }
+
     pub fn record_refusal(&self, client: ClientId, now: MonotonicTime) {
         if self.end_time.swap((now + OVERLOAD_DURATION).0, Relaxed) <= now.0 {
             self.clients.store(0, Relaxed);

@@ -50,6 +50,7 @@ impl<N: Network> Router<N> {
                 Box::pin(call.start_next_pass()).await?;
                 continue;
             };
+            call.check_displacement(path.node, now)?;
             // A read has no effect, whatever became of its earlier tries.
             call.retry.may_have_effect &= call.retry.is_write;
             let (shedder, cost, in_flight_guard);
@@ -196,6 +197,10 @@ impl<N: Network> Router<N> {
     }
 }
 
+fn build_overload_error(store: NodeId) -> Error {
+    Error::Overloaded(format!("store {store} is overloaded; lower the request rate"))
+}
+
 /// The state of one [`Router::call_region`]. An error from a handler ends the call.
 struct RegionCall<'a, N> {
     router: &'a Router<N>,
@@ -213,6 +218,18 @@ impl<N: Network> RegionCall<'_, N> {
         shared.latency_pings.record_success(now);
         if self.target == Target::Leader && path.node != self.route.stores[0] {
             shared.routes.write().set_leader(self.key, self.route.region, path.node);
+        }
+    }
+
+    /// Fails a new write if the repetition of an earlier one has taken its turn at `store`.
+    fn check_displacement(&self, store: NodeId, now: MonotonicTime) -> Result<(), Error> {
+        let Self { router, retry, .. } = self;
+        let is_new_write =
+            retry.is_write && retry.is_refusable && retry.is_first_try() && !retry.holds_keys;
+        let refusals = || &router.shared.nodes.get_health(store).refusals;
+        match is_new_write && refusals().should_shed_write(router.caller.client, now) {
+            true => Err(build_overload_error(store)),
+            false => Ok(()),
         }
     }
 
@@ -313,8 +330,7 @@ impl<N: Network> RegionCall<'_, N> {
             nodes.get_health(*store).refusals.has_client(self.router.caller.client, now)
         }) {
             Some(store) if self.retry.is_refusable && !self.retry.holds_keys => {
-                let message = format!("store {store} is overloaded; lower the request rate");
-                self.handle_overload(Error::Overloaded(message), send_time, cost).await
+                self.handle_overload(build_overload_error(store), send_time, cost).await
             }
             _ => Ok(()),
         }
@@ -356,6 +372,12 @@ impl<N: Network> RegionCall<'_, N> {
             if !retry.may_have_effect || !retry.is_write || retry.is_reservation {
                 return Err(error);
             }
+            router
+                .shared
+                .nodes
+                .get_health(self.route.stores[0])
+                .refusals
+                .record_excess_repetition(now);
             retry.extend_backoff(true);
         }
         router.back_off(retry).await

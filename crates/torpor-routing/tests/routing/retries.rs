@@ -283,7 +283,7 @@ fn reads_that_time_out_in_an_overloaded_region_do_not_collect_in_the_client() {
 }
 
 #[test]
-fn commits_with_an_unknown_outcome_are_repeated_rarely_at_an_overloaded_store() {
+fn commits_with_an_unknown_outcome_are_repeated_rarely_and_displace_new_ones() {
     run_test(0, 1, async |cluster| {
         let router = cluster.create_router("a");
         cluster.lock().faults.catching_up.extend([1, 2, 3].map(NodeId));
@@ -296,11 +296,17 @@ fn commits_with_an_unknown_outcome_are_repeated_rarely_at_an_overloaded_store() 
             cluster.take_call_count(|_, _| true);
             cluster.sleep(SECOND).await;
             cluster.lock().model.overloaded_store = None;
-            cluster.take_call_count(|_, _| true)
+            let call_count = cluster.take_call_count(|_, _| true);
+            let result = router.commit(make_commit(&[0], "displaced"), TIMEOUT).await;
+            assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
+            call_count
         };
         let (results, call_count) = futures::join!(commits, count_calls);
         assert!(call_count < 400, "{call_count} calls a second for 200 commits");
         assert_eq!(results.into_iter().find_map(Result::err), None);
         assert_eq!(cluster.lock().model.writes.len(), 200);
+
+        cluster.sleep(2 * SECOND).await;
+        router.commit(make_commit(&[0], "new"), TIMEOUT).await.unwrap();
     });
 }
