@@ -82,6 +82,12 @@ One run each, so differences below a second or a third are noise.
 - A full window for the parts of transactions, and shrinking only above 0.7 s of lag, each served no more and lagged longer.
 - RocksDB's `strict_bytes_per_sync` would bound the write-back that a log sync waits for. The script's disk model ignores its flags, so it was not built.
 
+## A regression of the first fix
+
+A model's independent retest hung one store's log disk under a moderate load: 3.2 to 3.5 s of lag instead of 1.7 to 1.9 s, and 800 requests
+failed as `overloaded`. The faulty store counted as saturated, and a region's delay was the maximum over its voters. It is now that of the
+fastest majority, and a store reports its log's backlog only beside saturated disks.
+
 ## Still open
 
 The hot region's survivors still lose a third to a half of their rate, so its script passes narrowly. An event loop needs about 700 ms to

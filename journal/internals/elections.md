@@ -53,7 +53,7 @@ at a load above 1,000 gets a second. Both are the 85th percentile over 2 s, whic
 
 | While | Then |
 | --- | --- |
-| A voter is saturated | Turns and the timeouts of elections grow by twice its delay, up to 1.5 s |
+| The fastest majority has a saturated voter | Turns and the timeouts of elections grow by twice its delay, up to 1.5 s |
 | A follower is saturated | It is no part of a majority that could commit sooner |
 | Both followers are saturated | A leader may commit nothing for two stall timeouts |
 | Half of the neighbors have saturated disks | A log sync may take two stall timeouts |

@@ -41,7 +41,7 @@ react as it does itself.
 
 | A store is congested while | Besides bulk writes, which wait |
 | --- | --- |
-| It has 12 MiB queued, 1 MiB of its log has waited 200 ms for a sync, a batch leaves a message that is 50 ms old, or its flush is behind | Writes above 7 KB or a dozen keys are throttled |
+| It has 12 MiB queued, 1 MiB of its log has waited 200 ms for a sync while half of its neighbors' disks are saturated, a batch leaves a message that is 50 ms old, or its flush is behind | Writes above 7 KB or a dozen keys are throttled |
 | It delays its live feeds: a poll has waited 100 ms for the engine, or a feed thread is 60% busy, mostly with their full frames | All writes get a [rate limit](../../crates/torpor-flow/src/rate_limit.rs). It starts at a quarter of their rate, halves in each further such round, and then grows again |
 
 At a store with twelve live feeds and at its neighbors, writes also *start slowly*: above about 5,000 small ones a second for

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use torpor_proto::check::{Congestion, DiskState, Health, LinkState, Probation, StoreStatus};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::slowness::Slowness;
@@ -16,6 +17,12 @@ pub(crate) const SATURATED_TIMEOUT_FACTOR: u32 = 2;
 pub(crate) struct LoadDelays {
     pub round: Duration,
     pub sync: Duration,
+}
+
+/// Returns whether at least half of the stores with `delays`, and at least one, have saturated disks.
+pub(crate) fn are_disks_saturated(delays: impl Iterator<Item = LoadDelays> + Clone) -> bool {
+    let saturated_count = delays.clone().filter(|it| !it.sync.is_zero()).count();
+    saturated_count > 0 && 2 * saturated_count >= delays.count()
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -74,10 +81,19 @@ impl Liveness {
         self.get_load_delays(store) != LoadDelays::default()
     }
 
-    /// Returns how long one step that needs the voters of `region` waits in their queues.
+    /// Returns how long one step waits in the queues of the fastest majority of `region`. So the delay of a
+    /// single store, which may have a fault, counts only if another voter is down.
     pub fn get_region_load_delay(&self, region: &RegionDescriptor) -> Duration {
-        let delays = region.voters.iter().map(|voter| self.get_load_delays(voter.store));
-        delays.map(|it| it.round.max(it.sync)).max().unwrap_or_default()
+        let stores = region.voters.iter().map(|voter| voter.store);
+        let stores = stores.filter(|store| *store == self.store || self.can_replicate_to(*store));
+        let delays = stores.map(|store| self.get_load_delays(store));
+        let mut delays = SmallVec::<[_; 3]>::from_iter(delays.map(|it| it.round.max(it.sync)));
+        delays.sort_unstable();
+        delays.get(region.voters.len() / 2).copied().unwrap_or_default()
+    }
+
+    pub fn has_saturated_neighbor_disks(&self) -> bool {
+        are_disks_saturated(self.neighbors.values().flatten().map(|it| it.load_delays))
     }
 
     /// Returns `false` for a store that is not a neighbor.

@@ -3,8 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use torpor_proto::RegionId;
 use torpor_proto::operator::OperatorRequest;
+use torpor_proto::{Error, RegionId};
 use torpor_sim::{ClusterConfig, Fault, NodeSet, filters, get_key};
 
 use crate::fixture::*;
@@ -98,6 +98,24 @@ fn leadership_moves_to_a_preferred_store_only_once_that_is_not_saturated() {
 
     script.repair_all();
     script.wait_until(8 * SECOND, |it| it.find_leader(REGION) == Some(successor));
+}
+
+#[test]
+fn one_hung_disk_under_a_load_lengthens_no_election_and_fails_no_read() {
+    let script = &mut create_script(12);
+    start_writers(script, 48, 50_000);
+    script.advance(2 * SECOND);
+    let [follower, _] = script.followers;
+    let reader = script.start_loop(script.find_client(follower), async |session, _| {
+        let result = session.get(get_key(REGION, 0), Default::default()).await;
+        assert!(!matches!(result, Err(Error::Overloaded(_))), "{result:?}");
+        result.is_ok()
+    });
+    let leader = script.leader;
+    script.inject(Fault::HangDisk(leader));
+    let lag = script.measure_max_lag(5 * SECOND);
+    assert!(lag < 2 * SECOND, "the lag is {lag:?}");
+    assert!(reader.success_count.get() > 0);
 }
 
 #[test]

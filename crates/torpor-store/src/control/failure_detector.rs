@@ -14,7 +14,9 @@ use torpor_proto::slowness::{Slowness, StoreSpeed};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use super::saturation::SaturationDetector;
-use crate::liveness::{Liveness, LoadDelays, NeighborLiveness, SATURATED_TIMEOUT_FACTOR};
+use crate::liveness::{
+    Liveness, LoadDelays, NeighborLiveness, SATURATED_TIMEOUT_FACTOR, are_disks_saturated,
+};
 use crate::{StoreConfig, Tuning};
 
 /// A neighbor whose sessions keep ending before they are established does not answer.
@@ -381,10 +383,7 @@ impl FailureDetector {
     fn is_sync_stalled(&self) -> bool {
         let has_saturated_neighbors = || {
             let neighbors = self.neighbors.values().filter(|it| self.is_answering(it));
-            let is_saturated =
-                |it: &&Neighbor| !self.get_load_delays(&it.saturation).sync.is_zero();
-            let saturated_count = neighbors.clone().filter(is_saturated).count();
-            saturated_count > 0 && 2 * saturated_count >= neighbors.count()
+            are_disks_saturated(neighbors.map(|it| self.get_load_delays(&it.saturation)))
         };
         let timeout = self.tuning.get_stall_timeout();
         self.sync_wait > timeout

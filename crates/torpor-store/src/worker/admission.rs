@@ -254,7 +254,8 @@ impl Worker {
         if feeds.is_congested {
             Congestion::Feeds
         } else if output.admission.has_backlog
-            || output.speed_meter.has_write_backlog(env.now)
+            // One slow disk is no reason to hold back the writes of its neighbors.
+            || (output.speed_meter.has_write_backlog(env.now) && env.liveness.has_saturated_neighbor_disks())
             || env.engine.get_flush_backlog() != FlushBacklog::Small
         {
             Congestion::Storage
