@@ -10,8 +10,8 @@
 its run's marker. Every later one requires a row that the run has written, if possible in its own region. A restore starts only in an empty cluster, so by
 induction no earlier run can commit after that check. If the condition fails, because the run itself has changed the row, the marker decides again.
 
-The restore of a prefix had the same bug: 3,105 of 4,000 rows followed the second restore. It has no marker, so its first transaction has the whole prefix as its
-read set. After a failed condition it takes any row that precedes its last commit. If none is left, it fails, unless all its rows could expire.
+The restore of a prefix had the same bug: 3,105 of 4,000 rows followed the second restore. It has no marker, so
+[the history of the prefix decides](prefix-restore-fence-refuses-plain-use.md) whenever it knows no row.
 
 **Options.**
 
@@ -22,6 +22,6 @@ read set. After a failed condition it takes any row that precedes its last commi
 
 **Cost.** In three alternating runs on a busy machine, 100 MB took 4.4 to 4.7 s instead of 4.2 to 4.9 s, and 30,000 rows with their own partition hashes 1.3 to 1.6 s
 instead of 1.2 to 1.4 s. The first transaction of a run commits alone, and the first ones in each region cross regions. Before the upgrade is finalized, the command loads every
-chunk itself, since a store of 0.3.0 has no fence. A prefix restore fails if a consumer deletes every row that it has written so far.
+chunk itself, since a store of 0.3.0 has no fence.
 
 **Tests.** `bulk/suspended_restore_writes_into_another` and `bulk/suspended_prefix_restore_writes_into_another`.

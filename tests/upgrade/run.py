@@ -109,6 +109,31 @@ def assert_downgrade_is_refused(node):
     assert read_files(node["data_dir"]) == files
 
 
+def check_successor_feed(cluster):
+    """The next release's client continues a feed from a later checkpoint of its predecessor."""
+    command, checkpoints = [NEXT_BINARY, "feed", "--json"], []
+    cluster.run_command("feed", "create", "first")
+    with subprocess.Popen(
+        [*command, "--name", "first"], env=cluster.env, stdout=subprocess.PIPE
+    ) as consumer:
+        try:
+            lines = (line for line in map(json.loads, consumer.stdout) if "checkpoint" in line)
+            next(lines)
+            for _ in range(2):
+                until_ts = cluster.run_command("put", "successor", "1")[0]["commit_ts"]
+                line = next(line for line in lines if int(line["ts"]) >= int(until_ts))
+                checkpoints.append(line["checkpoint"])
+        finally:
+            consumer.kill()
+    for arguments in (
+        ("create", "second", "--from", checkpoints[0]),
+        ("--name", "second", "--from", checkpoints[1], "--until", line["ts"]),
+    ):
+        subprocess.run([NEXT_BINARY, "feed", *map(str, arguments)], env=cluster.env, check=True)
+    for name in ("first", "second"):
+        cluster.run_command("feed", "drop", name)
+
+
 def upgrade_and_go_back(cluster):
     nodes, stores = cluster.list_nodes(), cluster.list_nodes("store")
     restart_nodes(cluster, nodes[:-1], NEXT_BINARY)
@@ -178,6 +203,7 @@ def check_finalized_cluster(cluster):
 
 options = ["--memory", "256MB", "--workers", "1"]
 with Cluster(stores=STORE_COUNT, regions=REGION_COUNT, options=options) as cluster:
+    check_successor_feed(cluster)
     bench = cluster.start_bench(DURATION_S, RATE, "--ranges", REGION_COUNT)
     try:
         # Reads begin after the preload.

@@ -48,8 +48,23 @@ impl Checkpoint {
         self.get_digest().is_none_or(|digest| self.find_filter(digest, ranges, filter).is_some())
     }
 
+    /// Returns what the feed `name` adds to this checkpoint's total when it stores it. The stored total then
+    /// identifies the checkpoint's feed, and differs from that of each feed that inherits it.
+    pub(super) fn compute_total_offset(&self, name: &str) -> u32 {
+        match self.matches_feed_name(name) {
+            true => 0,
+            false => self.feed_name_hash.unwrap_or_default() | 1,
+        }
+    }
+
+    /// Its feed has delivered every change above this timestamp. The checkpoint of a scan has none.
+    fn find_covered_ts(&self) -> Option<Timestamp> {
+        let session = self.consumer.map(|consumer| consumer.session);
+        self.get_digest().map(|it| it.from_ts).into_iter().chain(session).min()
+    }
+
     /// Returns false if it is from an unnamed feed, or from one with another name.
-    fn matches_feed_name(&self, name: &str) -> bool {
+    pub(super) fn matches_feed_name(&self, name: &str) -> bool {
         self.consumer.is_some()
             && self.feed_name_hash.is_none_or(|hash| hash == hash_feed_name(name))
     }
@@ -70,10 +85,8 @@ fn check_continuity(
         return Ok(());
     };
     let session = checkpoint.consumer.map(|consumer| consumer.session);
-    // The checkpoint's feed has delivered every change above this timestamp.
-    let covered_ts = checkpoint.get_digest().map(|it| it.from_ts).into_iter().chain(session).min();
-    // That of a scan has neither, and stands for a snapshot.
-    let Some(covered_ts) = covered_ts else { return Ok(()) };
+    // The checkpoint of a scan stands for a snapshot.
+    let Some(covered_ts) = checkpoint.find_covered_ts() else { return Ok(()) };
     if ![Shard::ALL, shard].contains(&checkpoint.get_shard()) {
         return Ok(());
     }
@@ -193,12 +206,16 @@ impl<N: Network> Router<N> {
         let deadline = self.compute_deadline(timeout);
         let (_, total) =
             self.fetch_shard(&feed.name, shard_index, readable_ranges, deadline).await?;
-        let (Some(filter), Some(total), Some(total_hash)) = (
-            checkpoint.find_filter(digest, &ranges, filter),
-            total.filter(|total| total.timestamp == stored_ts),
-            digest.total_hash,
-        ) else {
+        let (Some(filter), Some(total_hash)) =
+            (checkpoint.find_filter(digest, &ranges, filter), digest.total_hash)
+        else {
             return Ok(false);
+        };
+        // Release 0.3.0 stores a checkpoint without its total or its offset. Its rule applies while it can run.
+        let is_legacy_successor = checkpoint.find_covered_ts().is_some_and(|it| it < stored_ts)
+            && self.get_status(timeout).await?.version.active < Version::V6;
+        let Some(total) = total.filter(|total| total.timestamp == stored_ts) else {
+            return Ok(is_legacy_successor);
         };
         let status = self.check_history(HistoryPosition::default(), timeout).await?;
         let owner = Some(SubscriptionOwner::from_feed_name(&feed.name));
@@ -210,7 +227,11 @@ impl<N: Network> Router<N> {
                  {stored_ts} of feed {:?} were not read in time; repeat the request",
                 feed.name
             ))),
-            result => Ok(result? == total_hash.wrapping_sub(total.total_hash)),
+            result => {
+                let offset = total.total_hash.wrapping_sub(total_hash.wrapping_sub(result?));
+                Ok(offset == checkpoint.compute_total_offset(&feed.name)
+                    || offset == 0 && is_legacy_successor)
+            }
         }
     }
 }

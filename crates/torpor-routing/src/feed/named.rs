@@ -320,7 +320,10 @@ impl<N: Network> Router<N> {
         deadline: MonotonicTime,
     ) -> Result<FeedResponse, Error> {
         let mut position = checkpoint.map(Checkpoint::get_history_position).unwrap_or_default();
-        let total_hash = checkpoint.and_then(|it| it.get_digest()?.total_hash);
+        let total_hash = checkpoint.and_then(|checkpoint| {
+            let total_hash = checkpoint.get_digest()?.total_hash?;
+            Some(total_hash.wrapping_add(checkpoint.compute_total_offset(name)))
+        });
         loop {
             let request = FeedRequest::Update {
                 name: name.into(),

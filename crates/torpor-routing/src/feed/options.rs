@@ -289,7 +289,11 @@ impl<N: Network> Router<N> {
         }
         let has_stored_start = subscription.session.is_some() && options.start == FeedStart::Now;
         if checkpoint.is_some() || has_stored_start {
-            let digest = checkpoint.and_then(Checkpoint::get_digest);
+            // A named feed does not continue the chain of another feed's checkpoints.
+            let name = subscription.session.as_ref().map(|session| &session.name);
+            let digest = checkpoint
+                .filter(|it| name.is_none_or(|name| it.matches_feed_name(name)))
+                .and_then(Checkpoint::get_digest);
             Box::pin(self.prove_start(digest, &mut subscription, readable_ranges, deadline))
                 .await?;
         }

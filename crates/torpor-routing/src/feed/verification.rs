@@ -210,6 +210,9 @@ impl<N: Network> Router<N> {
         let deadline = self.compute_deadline(timeout);
         let (definition, total) =
             self.fetch_shard(&name, shard_index, readable_ranges, deadline).await?;
+        let offset = verification.checkpoint.compute_total_offset(&name);
+        let total =
+            total.map(|it| ChangeTotal { total_hash: it.total_hash.wrapping_sub(offset), ..it });
         Ok((list_consumed_ranges(&definition)?, total))
     }
 }

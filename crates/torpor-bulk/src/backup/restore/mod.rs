@@ -25,7 +25,6 @@ use self::lanes::Lanes;
 pub(super) use self::marker::read_marker_condition;
 use self::marker::{Marker, is_restore_complete};
 use self::plan::RestorePlan;
-pub(super) use self::prefix::create_occupied_error;
 use super::RESTORE_MARKER_KEY;
 use super::changes::{ChangeBatch, read_layer};
 use super::chunk::Chunk;

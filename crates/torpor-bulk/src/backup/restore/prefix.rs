@@ -4,8 +4,7 @@
 //! Each window of rows first reads its range, and commits the absent rows with that read as its read set.
 //! So it overwrites nothing, and an interrupted restore needs no stored progress. The history since the prefix
 //! was empty, which the restore holds, tells an unwritten row from one that has been deleted since.
-//! A restore whose rows have all been deleted is abandoned: its run commits nothing more, and no later one
-//! resumes it.
+//! No later run resumes a restore whose rows have all been deleted.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
@@ -21,6 +20,7 @@ use torpor_client::{
     Client, Error, Feed, FeedEvent, FeedOptions, FeedStart, Freshness, Key, KeyRange, Mutation,
     ReadOptions, ScanOptions, ScanRow, Timestamp,
 };
+use torpor_proto::feed::TxnIdPrefix;
 use torpor_proto::keys::get_successor;
 
 use super::change_sorter::ChangeSorter;
@@ -29,7 +29,7 @@ use super::{PrefixOptions, RestoreSummary, UNRELEASED_HOLD, is_conflict};
 use crate::backup::chunk::compute_sha256;
 use crate::backup::fence::RunFence;
 use crate::backup::records::decode_snapshot_rows;
-use crate::backup::run::{FixedRun, RESTORE_ORIGIN};
+use crate::backup::run::{FixedRun, RESTORE_ORIGIN, SHARED_ID_BYTES};
 use crate::backup::store_pool::StorePool;
 use crate::backup::{RESTORE_MARKER_KEY, read_feed_events};
 use crate::hold::HistoryHold;
@@ -60,7 +60,11 @@ pub(super) async fn restore_prefix(
     }
     let [source_range, target_range] = [source, target].map(|prefix| KeyRange::from_prefix(prefix));
     let identity = format!("{} {} {source:?} {target:?}", plan.manifest.id, plan.timestamp);
-    let owner = format!("prefix-{}", &compute_sha256(identity.as_bytes())[..16]);
+    let identity_hash = compute_sha256(identity.as_bytes());
+    let owner = format!("prefix-{}", &identity_hash[..16]);
+    let mut id_prefix: TxnIdPrefix = rand::random();
+    let shared_id = u32::from_str_radix(&identity_hash[..2 * SHARED_ID_BYTES], 16)?;
+    id_prefix[..SHARED_ID_BYTES].copy_from_slice(&shared_id.to_be_bytes());
     let hold = HistoryHold::new(client, &owner, RESUME_LEASE).limit_to_range(target_range.clone());
     let leases = hold.list_feeds().await?;
     let leased_ts = leases.iter().map(|feed| feed.shards[0].acknowledged.timestamp).max();
@@ -73,11 +77,11 @@ pub(super) async fn restore_prefix(
     let pool = StorePool::connect(client, &plan.storage).await?;
     let summary = plan.verify_files(&source_range, pool.as_ref(), progress).await?;
     let changes = sort_changes(plan, &source_range, progress).await?.into_sorted()?;
-    let resumed_ts = client.get_timestamp().await?;
+    let start_ts = client.get_timestamp().await?;
     if let Some(key) = &first_key
         && let Some(emptied_ts) = find_emptied_ts(client, &target_range, empty_ts).await?
     {
-        return Err(anyhow::Error::new(create_occupied_error(key)).context(format!(
+        return Err(create_occupied_error(key).context(format!(
             "the interrupted restore cannot resume, since all its rows were deleted by {emptied_ts}"
         )));
     }
@@ -86,7 +90,7 @@ pub(super) async fn restore_prefix(
     if first_key.is_none() && matches!(renewal, Err(Error::TooOld(_))) {
         empty_ts = client.get_timestamp().await?;
         if let Some(key) = find_first_key(client, &target_range, ScanOptions::default()).await? {
-            return Err(create_occupied_error(&key).into());
+            return Err(create_occupied_error(&key));
         }
         renewal = hold.renew_lease(empty_ts).await;
     }
@@ -96,7 +100,8 @@ pub(super) async fn restore_prefix(
         prefixes,
         progress,
         pacer: Default::default(),
-        fence: RunFence::for_prefix(target_range.clone(), first_key.map(|_| resumed_ts)).into(),
+        fence: RunFence::for_prefix(id_prefix, target_range.clone(), start_ts, first_key.is_none())
+            .into(),
         range: target_range,
         rows: Vec::new(),
         window_bytes: 0,
@@ -166,8 +171,8 @@ async fn find_emptied_ts(
     }
 }
 
-pub fn create_occupied_error(key: &Key) -> Error {
-    Error::InvalidArgument(format!(
+fn create_occupied_error(key: &Key) -> anyhow::Error {
+    invalid_argument(format!(
         "the prefix is not empty: it has the key \"{}\", and a restore overwrites nothing; delete the prefix, \
          or give another one in --into-prefix",
         key.escape_ascii()
@@ -349,7 +354,7 @@ async fn list_absent_rows(
                 EitherOrBoth::Both(row, stored)
                     if row.mutation.value() == Some(&stored.row.value) => {}
                 EitherOrBoth::Both(_, stored) | EitherOrBoth::Right(stored) => {
-                    return Err(create_occupied_error(&stored.row.key).into());
+                    return Err(create_occupied_error(&stored.row.key));
                 }
             }
         }

@@ -1,0 +1,27 @@
+# The fence of a prefix restore ended ordinary restores
+
+**Found by** a model's independent test of [that fence](suspended-restore-writes-into-another.md), before any release had it.
+
+**Symptom.** A restore into an empty prefix of over 20,000 regions always failed with `too_large`. A restore also ended, and could not resume, if an application
+had updated or deleted each row that it had written so far.
+
+**Cause.** The first transaction read the whole prefix. After a failed condition, the run required some row with its original version, and took the lack of one
+for an operator's deletion.
+
+**Fix.** A run that knows no row reads the history of the prefix, and fails only if another restore has written there. It then commits one transaction without a
+condition, and checks the history up to that commit too. The other transactions require the new row. The runs of one restore share four bytes of their transaction IDs,
+so the late batches of an interrupted run do not end its successor. The first transaction still reads the prefix, but only within its own region.
+
+**Options.**
+
+- A reserved key that each restore writes would be outside a certificate's prefixes, would appear in feeds, and would make every transaction cross regions.
+- A hold is no version that a transaction can require, and needs the `admin` role.
+- Any remaining row would do after an update, but none remains after a consumer of a queue.
+- Waiting for the second check before the other transactions start would let a consumer delete the new row first, each time.
+
+**What remains.** A transaction without a condition can be delayed between the first check and its commit. It then commits, as can those that require its row until
+the second check fails the run. `bulk/delayed_prefix_restore_writes_into_another` is expected to fail. As in 0.3.0, emptying the prefix does not by itself end a run.
+
+**Cost.** Two short feeds over the prefix at the start, and two more whenever an application has changed a required row.
+
+**Tests.** `bulk/prefix_restore_fails_in_wide_prefix` and `bulk/prefix_restore_ends_when_rows_are_changed`.
