@@ -53,6 +53,12 @@ impl<N: Network> Router<N> {
     pub async fn get_timestamp(&self, timeout: Duration) -> Result<Timestamp, Error> {
         let mut retry = Retry::new(self.compute_deadline(timeout));
         let mut stores = self.list_nearest(NodeRole::Store);
+        // A joining member's topology has no store, so no failed try would reload it.
+        while stores.is_empty() {
+            Box::pin(self.refresh_addresses(retry.deadline)).await;
+            self.back_off(&mut retry).await?;
+            stores = self.list_nearest(NodeRole::Store);
+        }
         self.demote_slow_nodes(&mut stores);
         let response = self.call_any_node(&stores, &mut retry, || Request::GetTimestamp).await?;
         expect_response!(response, Response::Timestamp)

@@ -226,3 +226,17 @@ fn late_topology_is_hedged_less_often_in_a_large_cluster() {
         });
     }
 }
+
+/// A joining member serves such a topology until it has received the directory.
+#[test]
+fn client_that_knows_no_store_reloads_the_topology() {
+    run_test(0, 10, async |cluster| {
+        let create_router = || {
+            let mut topology = cluster.lock().model.get_topology();
+            topology.nodes.retain(|node| MEMBERS.contains(&node.id));
+            cluster.create_router_with_topology("a", topology)
+        };
+        create_router().get_timestamp(TIMEOUT).await.unwrap();
+        get_key(&create_router(), 0).await.unwrap();
+    });
+}

@@ -158,6 +158,14 @@ impl Cluster {
 
     pub fn create_router(&self, zone: &str) -> Router<MockNode> {
         let topology = self.lock().model.get_topology();
+        self.create_router_with_topology(zone, topology)
+    }
+
+    pub fn create_router_with_topology(
+        &self,
+        zone: &str,
+        topology: torpor_proto::placement::Topology,
+    ) -> Router<MockNode> {
         Router::new(MockNode { cluster: self.clone(), store: None }, Some(zone.into()), topology)
     }
 
