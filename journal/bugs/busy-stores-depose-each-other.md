@@ -36,11 +36,11 @@ The worst lag of each run, on nine cores beside compilers on the others. "Before
 
 | Script in `tests/processes/stress` | Before, s | After, s |
 | --- | --- | --- |
-| `overload_leaves_region_without_leader` | 30.4, 40.8 | 1.4 |
-| `zone_failure_on_busy_stores_lags` | 8.5, 7.6 | 2.2, 1.9, 1.9 |
-| `zone_return_deposes_busy_store` | 13.5, 10.6 | 1.8, 1.8; 2.7 while leaderships still returned to saturated stores |
-| `large_transactions_stall_limited_disk` | 4.9, 5.7 | 1.6; 2.3 likewise |
-| `hot_region_collapses_without_zone` | 2.3, 2.8, at 19 and 24% of the first rate | 2.8, 2.2, at 68 and 61% |
+| `overload_leaves_region_without_leader` | 30.4, 40.8 | 1.4, 1.5 |
+| `zone_failure_on_busy_stores_lags` | 8.5, 7.6 | 2.2, 1.9, 1.9, 2.2 |
+| `zone_return_deposes_busy_store` | 13.5, 10.6 | 1.8, 1.8, 1.7; 2.7 while leaderships still returned to saturated stores |
+| `large_transactions_stall_limited_disk` | 4.9, 5.7 | 1.6, 1.5; 2.3 likewise |
+| `hot_region_collapses_without_zone` | 2.3, 2.8, at 19 and 24% of the first rate | 2.8, 2.2, 2.3, at 68, 61 and 63% |
 
 The Remora mix on 2,000,000 regions, with three stores and the load on the same nine cores. One figure for each run of 10 s.
 
@@ -82,11 +82,14 @@ One run each, so differences below a second or a third are noise.
 - A full window for the parts of transactions, and shrinking only above 0.7 s of lag, each served no more and lagged longer.
 - RocksDB's `strict_bytes_per_sync` would bound the write-back that a log sync waits for. The script's disk model ignores its flags, so it was not built.
 
-## A regression of the first fix
+## Regressions of the first fix
 
 A model's independent retest hung one store's log disk under a moderate load: 3.2 to 3.5 s of lag instead of 1.7 to 1.9 s, and 800 requests
 failed as `overloaded`. The faulty store counted as saturated, and a region's delay was the maximum over its voters. It is now that of the
 fastest majority, and a store reports its log's backlog only beside saturated disks.
+
+Then `service_continues_while_each_node_is_paused` failed once in CI on a busy machine: other programs made the stores look saturated, and
+a light client's late read got `overloaded`. That error now also requires that the worker has just refused a request.
 
 ## Still open
 

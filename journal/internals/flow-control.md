@@ -63,7 +63,7 @@ in up to a quarter of that budget.
 | A region is changing its leader | The store [keeps the request](../../crates/torpor-store/src/worker/leader_wait.rs) for up to 1 s |
 | A reply is late | The client pings the store, and sends the request again only after silence, or after 5 s |
 | A store refuses | The client retries within its [budget](../../crates/torpor-flow/src/shedding.rs): 20 a second and one for ten successes, in bursts of 64. Each 500 KB counts as another retry. Otherwise, or once refused tries have taken 900 ms, the caller gets `overloaded` |
-| A read times out at [saturated](elections.md#saturated-stores) stores | It gets `overloaded` instead of `unavailable`. Before that, a leader repeats its request to the followers at doubling intervals |
+| A read times out at [saturated](elections.md#saturated-stores) stores, and its worker has refused a request within 1 s | It gets `overloaded` instead of `unavailable`. Before that, a leader repeats its request to the followers at doubling intervals |
 | A try fails within 2 s of a refusal by one of the region's stores | It counts as refused. A write whose outcome is unknown continues, with a backoff of up to 1 s. Each such repetition fails four new writes to that store |
 | A store has just refused | For 100 ms the client itself refuses four more tries of that class for each refusal. For 2 s, its bulk requests in flight grow by only 16 MB a second |
 | A Rust client has 32 MiB unsent for a store | It refuses further requests itself |

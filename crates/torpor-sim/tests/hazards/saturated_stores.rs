@@ -119,6 +119,20 @@ fn one_hung_disk_under_a_load_lengthens_no_election_and_fails_no_read() {
 }
 
 #[test]
+fn late_read_at_saturated_stores_that_refuse_nothing_is_retried() {
+    let script = &mut create_script(12);
+    saturate_disks(script);
+    let (key, client) = (get_key(REGION, 95), script.find_client(script.leader));
+    let confirmations = script.hold_all_messages(filters::READ_CONFIRMATIONS);
+    let read = script.spawn(client, async move |session| {
+        session.with_timeout(10 * SECOND).get(key, Default::default()).await.map(drop)
+    });
+    script.advance(2500 * MILLISECOND);
+    script.repair(confirmations);
+    assert_eq!(script.wait_for_task(read), Some(Ok(())));
+}
+
+#[test]
 fn leader_repeats_the_confirmation_of_a_read_ever_more_rarely() {
     run_script(|script| {
         script.hold_messages(NodeSet::ALL, script.leader, filters::READ_CONFIRMATIONS);

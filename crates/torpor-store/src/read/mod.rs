@@ -128,10 +128,13 @@ impl Reader<'_> {
     }
 
     /// A client retries an unavailable read until its deadline, and an overloaded one only within its budget.
+    /// Stores also look saturated beside other programs, so the worker must be refusing requests too.
     fn refuse_late_read(&mut self, id: ReadId, replica: Option<&Replica>) {
-        if replica.is_none_or(|it| {
-            self.env.liveness.get_region_load_delay(&it.state.descriptor).is_zero()
-        }) {
+        let is_saturated =
+            |it: &Replica| !self.env.liveness.get_region_load_delay(&it.state.descriptor).is_zero();
+        if !self.output.admission.is_refusing_requests(self.env.now)
+            || !replica.is_some_and(is_saturated)
+        {
             self.refuse_read(id, "timed out");
         } else if let Some(PendingRead { region, tokens, .. }) = self.reads.pending.remove(&id) {
             self.output.counters.increment(Counter::Overloads);

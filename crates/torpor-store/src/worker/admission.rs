@@ -25,6 +25,8 @@ const MAX_STARTS_PER_FLUSH: usize = 1024;
 const THROTTLED_WINDOW_DURATION: Duration = Duration::from_millis(512);
 /// Longer than a busy worker's batch, which would otherwise start only one request.
 const MAX_THROTTLED_BURST: Duration = Duration::from_millis(50);
+/// A worker counts as refusing requests for this long after a refusal.
+const REFUSAL_DURATION: Duration = Duration::from_secs(1);
 /// About 7 KB, or a dozen keys. [`Congestion::Storage`] does not throttle such writes.
 const MAX_SMALL_WRITE_COST: u64 = 100;
 
@@ -87,6 +89,8 @@ pub(crate) struct AdmissionControl {
     /// Follows [`Congestion::Feeds`].
     feed_rate_limit: AdaptiveRateLimit,
     pub window_scale: WindowScale,
+    /// `REFUSAL_DURATION` after the latest refusal.
+    refusal_end: MonotonicTime,
 }
 
 fn get_full_window_size(class: WorkClass, tuning: &Tuning) -> Cost {
@@ -115,12 +119,17 @@ impl AdmissionControl {
             neighbor_congestion: Congestion::None,
             feed_rate_limit: AdaptiveRateLimit::new(tuning.admission_window),
             window_scale: WindowScale::default(),
+            refusal_end: MonotonicTime::default(),
         }
     }
 
     /// Stops counting a request, because it ends, or waits for something other than this store's work.
     pub fn take_work(&mut self, token: Token) -> Option<AdmittedWork> {
         self.admitted.remove(&token)
+    }
+
+    pub fn is_refusing_requests(&self, now: MonotonicTime) -> bool {
+        now < self.refusal_end
     }
 
     pub fn may_wait_for_lock(&self, token: Token) -> bool {
@@ -332,6 +341,7 @@ impl Worker {
     fn refuse_request(&mut self, pending: PendingRequest) {
         self.context.output.counters.increment(Counter::Overloads);
         self.context.output.admission.window_scale.record_refusal();
+        self.context.output.admission.refusal_end = self.context.env.now + REFUSAL_DURATION;
         let message = format!(
             "store {} is overloaded; lower the request rate",
             self.context.env.config.store
