@@ -12,6 +12,9 @@ for an operator's deletion.
 condition, and checks the history up to that commit too. The other transactions require the new row. The runs of one restore share four bytes of their transaction IDs,
 so the late batches of an interrupted run do not end its successor. The first transaction still reads the prefix, but only within its own region.
 
+The first version of this fix checked the history only from the end of the verification on. A further independent test ran another restore during the verification, and the
+first one then added its first window of 336 rows. So a run that has found the prefix empty checks that again after the verification.
+
 **Options.**
 
 - A reserved key that each restore writes would be outside a certificate's prefixes, would appear in feeds, and would make every transaction cross regions.
@@ -24,4 +27,4 @@ the second check fails the run. `bulk/delayed_prefix_restore_writes_into_another
 
 **Cost.** Two short feeds over the prefix at the start, and two more whenever an application has changed a required row.
 
-**Tests.** `bulk/prefix_restore_fails_in_wide_prefix` and `bulk/prefix_restore_ends_when_rows_are_changed`.
+**Tests.** `bulk/prefix_restore_fails_in_wide_prefix`, `bulk/prefix_restore_ends_when_rows_are_changed` and `bulk/prefix_restore_misses_restore_during_verification`.

@@ -85,13 +85,16 @@ pub(super) async fn restore_prefix(
             "the interrupted restore cannot resume, since all its rows were deleted by {emptied_ts}"
         )));
     }
+    // The fence checks only the history above `start_ts`.
+    if first_key.is_none()
+        && let Some(key) = find_first_key(client, &target_range, ScanOptions::default()).await?
+    {
+        return Err(create_occupied_error(&key));
+    }
     let mut renewal = hold.renew_lease(empty_ts).await;
     // The verification can outlast the history retention.
     if first_key.is_none() && matches!(renewal, Err(Error::TooOld(_))) {
-        empty_ts = client.get_timestamp().await?;
-        if let Some(key) = find_first_key(client, &target_range, ScanOptions::default()).await? {
-            return Err(create_occupied_error(&key));
-        }
+        empty_ts = start_ts;
         renewal = hold.renew_lease(empty_ts).await;
     }
     let mut writer = PrefixWriter {
