@@ -37,10 +37,10 @@ The worst lag of each run, on nine cores beside compilers on the others. "Before
 | Script in `tests/processes/stress` | Before, s | After, s |
 | --- | --- | --- |
 | `overload_leaves_region_without_leader` | 30.4, 40.8 | 1.4, 1.5 |
-| `zone_failure_on_busy_stores_lags` | 8.5, 7.6 | 2.2, 1.9, 1.9, 2.2 |
+| `zone_failure_on_busy_stores_lags` | 8.5, 7.6 | 2.2, 1.9, 1.9, 2.2, 1.9 |
 | `zone_return_deposes_busy_store` | 13.5, 10.6 | 1.8, 1.8, 1.7; 2.7 while leaderships still returned to saturated stores |
 | `large_transactions_stall_limited_disk` | 4.9, 5.7 | 1.6, 1.5; 2.3 likewise |
-| `hot_region_collapses_without_zone` | 2.3, 2.8, at 19 and 24% of the first rate | 2.8, 2.2, 2.3, at 68, 61 and 63% |
+| `hot_region_collapses_without_zone` | 2.3, 2.8, at 19 and 24% of the first rate | 2.8, 2.2, 2.3, 2.2, **3.2**, at 68, 61, 63, 67 and 54% |
 
 The Remora mix on 2,000,000 regions, with three stores and the load on the same nine cores. One figure for each run of 10 s.
 
@@ -93,8 +93,9 @@ a light client's late read got `overloaded`. That error now also requires that t
 
 ## Still open
 
-The hot region's survivors still lose a third to a half of their rate, so its script passes narrowly. An event loop needs about 700 ms to
+The hot region's survivors still lose a third to a half of their rate, and the lag was 3.2 s in one of five runs, which was not traced. An event loop needs about 700 ms to
 serve each of 720 connections once. The clients take that for silence, and send about 20,000 requests a second through proxies.
+The script stays an expected failure. The simulator's seed 94008730 also still serves too little in one second of an overload.
 
 ## Cost
 
