@@ -1,8 +1,7 @@
 # What the fixes of 0.4.0 cost the main job
 
 The fixes add work to transfers, merges, elections and feeds, and a few checks to the path of each request. So 0.3.0 (69b4a36e) and
-257a4273 ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine. The later commits of the release
-were not measured.
+257a4273 ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine.
 
 ```sh
 torpor cluster up --detach --regions 20000 --workers 7
@@ -26,3 +25,22 @@ Each cell has the three runs in order. No run had a violation.
 The median at saturation is 2% lower, which is inside the range of 0.3.0. The 328 failures of one run were not examined, and their
 error code was not recorded. The mix has no merge, move or fault, so it does not show what those cost. The
 [entry on uncertified stamps](uncertified-stamps.md) has the simulator's counts for them.
+
+## After the fixes for saturated stores
+
+The same commands ran with 0.3.0 and bb0696f0, alternately, on such a machine. No run had a violation.
+
+| | 0.3.0 | bb0696f0 |
+| --- | --- | --- |
+| At 100,000/s: server CPU per operation, µs | 196, 194, 196 | 198, 197, 198 |
+| Read p50, ms | 1.5, 1.5, 1.5 | 1.5, 1.5, 1.5 |
+| Transaction p50, ms | 5.3, 4.5, 4.5 | 4.5, 4.7, 4.6 |
+| Transaction p99, ms | 350, 202, 202 | 171, 186, 319 |
+| Requests that got `overloaded` | 79, 0, 0 | 0, 0, 1 |
+| Requests that the load generator did not send | 5,449, 2,313, 3,330 | 783, 0, 6,356 |
+| At 550,000/s: served, 1,000/s | 393, 387, 420 | 372, 404, 389 |
+| Server CPU per operation, µs | 54, 59, 55 | 58, 55, 59 |
+| Worst resolved lag, s | 1.5, 2.4, 1.3 | 1.1, 1.0, 1.1 |
+
+An operation costs about 1% more CPU time at 100,000/s, in each run. The median at saturation is 1% lower, and inside the range of 0.3.0. Both builds had
+requests that the load generator did not send, which is a likely cause of the 328 failures above.
