@@ -14,7 +14,7 @@ use torpor_proto::request::{Request, Response};
 use torpor_proto::txn::{Outcome, ReadSet};
 use torpor_proto::{Key, KeyRange, NodeId, RegionId, Timestamp};
 use torpor_routing::{LostRegion, Network, RecoveryReport};
-use torpor_sim::{Fault, FaultId, MessageFilter, TxnDraft, get_key};
+use torpor_sim::{ClusterConfig, Fault, FaultId, MessageFilter, TxnDraft, get_key};
 
 use crate::fixture::*;
 use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
@@ -32,7 +32,10 @@ fn list_keys() -> Vec<Key> {
 
 /// Both regions are on the same three of six stores, and every key has the value "old".
 fn create_script() -> Script {
-    let mut config = create_config(6, 2);
+    create_script_with_config(create_config(6, 2))
+}
+
+pub fn create_script_with_config(mut config: ClusterConfig) -> Script {
     config.settings.is_balancing_enabled = false;
     let mut script = Script::new(config);
     let stores = script.get_replica_stores(REGION);
@@ -51,7 +54,7 @@ fn create_script() -> Script {
 }
 
 /// Returns the plan and the report, which must refuse nothing.
-fn recover_regions(script: &mut Script, lost: &[NodeId]) -> (Vec<LostRegion>, RecoveryReport) {
+pub fn recover_regions(script: &mut Script, lost: &[NodeId]) -> (Vec<LostRegion>, RecoveryReport) {
     script.advance(LOSS_DURATION);
     let (lost, client) = (lost.to_vec(), script.get_clients()[0]);
     script.execute(client, async move |session| {
@@ -68,7 +71,7 @@ fn recover_regions(script: &mut Script, lost: &[NodeId]) -> (Vec<LostRegion>, Re
 
 /// After the released ranges are deleted and the stores have restarted, each key takes a write, and
 /// has the value "old" at every voter. Only a region that kept its majority can have a lost one.
-fn assert_keys_are_served(script: &mut Script) {
+pub fn assert_keys_are_served(script: &mut Script) {
     script.advance(12 * SECOND);
     let is_serving = |store: &NodeId| script.get_serving_nodes().contains(*store);
     for store in Vec::from_iter(script.get_stores().iter().filter(is_serving)) {
@@ -87,7 +90,7 @@ fn assert_keys_are_served(script: &mut Script) {
     }
 }
 
-fn assert_in_gap(report: &RecoveryReport, key: &Key, commit_ts: Timestamp) {
+pub fn assert_in_gap(report: &RecoveryReport, key: &Key, commit_ts: Timestamp) {
     let span = report.gaps[0].spans.iter().find(|span| span.range.contains(key)).unwrap();
     assert!(span.from_ts < commit_ts && commit_ts < report.gaps[0].to_ts, "{report:?}");
 }
@@ -448,7 +451,7 @@ fn store_that_missed_random_changes_continues_every_key() {
     }
 }
 
-fn count_retained_keys(script: &mut Script, store: NodeId) -> usize {
+pub fn count_retained_keys(script: &mut Script, store: NodeId) -> usize {
     let client = script.get_clients()[0];
     script.execute(client, async move |session| {
         let (network, mut key_count) = (session.get_router().get_network(), 0);

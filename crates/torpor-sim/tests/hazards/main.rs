@@ -52,6 +52,7 @@ mod region_sizes;
 mod reserved_writes;
 mod resolved_timestamps;
 mod restarts;
+mod retained_copies;
 mod rollbacks;
 mod routes;
 mod saturated_stores;

@@ -151,6 +151,27 @@ impl Worker {
         replicas.filter_map(|it| it.describe_survivor(context)).chain(copies).collect()
     }
 
+    /// If `record` continues a retained copy, ends the pull that was updating that copy, and drops the
+    /// log-only replica that waited for it. The entries of that replica are within the gap.
+    pub(super) fn drop_superseded_catch_up(&mut self, record: &mut RegionRecord) {
+        let (region, epoch) = (record.state.descriptor.id, record.state.descriptor.epoch);
+        let is_superseded = |state: &RegionState| {
+            state.descriptor.epoch.count_recoveries() < epoch.count_recoveries()
+        };
+        if self.context.pulls.find_offer(region).is_some_and(|it| is_superseded(&it.state)) {
+            self.context.abandon_pull(region);
+        }
+        let Some(replica) = self.replicas.get(&region) else { return };
+        if replica.find_held_range().is_none() && is_superseded(&replica.state) {
+            // As in `for_recovered_region`, the record must follow every dropped entry.
+            let applied = &mut record.applied;
+            applied.index = applied.index.max(replica.get_last_position().index.next());
+            applied.term = applied.term.max(Term(replica.get_term().0 + RECOVERY_TERM_STEP));
+            record.hard_state.term = applied.term;
+            self.unload_replica(region);
+        }
+    }
+
     /// Continues the keys of `descriptor` from the replica or the retained copy of `region` in `epoch`.
     /// The command is repeated, so it waits here for nothing.
     ///

@@ -155,8 +155,9 @@ impl Worker {
 
     /// The handoff arrives with a hold on the child's range.
     pub(crate) fn accept_handoff(&mut self, handoff: Handoff) {
-        let Handoff { parent, record, resolved_ts, is_leader, leader } = handoff;
+        let Handoff { parent, mut record, resolved_ts, is_leader, leader } = handoff;
         let region = record.state.descriptor.id;
+        self.drop_superseded_catch_up(&mut record);
         // Only a recovery from a retained copy follows an earlier replica of the region.
         if self.tombstones.get(&region).is_some_and(|it| it.get_replica() < record.replica) {
             self.tombstones.remove(&region);

@@ -23,7 +23,7 @@ pub(crate) struct RangeReleaseRequest {
     pub is_needed: bool,
     /// The blocked regions that no longer wait for the holder of their range.
     urgent_regions: Vec<(RegionId, Epoch, KeyRange)>,
-    /// The epoch and the range of every blocked offer, by start key.
+    /// The epoch and the range of every offer that needs a vacant range, by start key.
     offers: BTreeMap<Key, (Epoch, KeyRange)>,
 }
 

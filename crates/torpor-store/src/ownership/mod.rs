@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use torpor_proto::{Key, KeyRange, MonotonicTime};
 
+pub(crate) use self::retained_copies::CopyStatus;
 use self::retained_copies::RetainedCopies;
 pub(crate) use self::state::Holder;
 use self::state::{Event, KeyState};
@@ -88,6 +89,9 @@ impl RangeOwnership {
         now: MonotonicTime,
         output: &mut Output,
     ) {
+        if holder != Holder::RetainedCopy {
+            self.start_holder_change(range, output);
+        }
         self.apply_release(range, Event::Release(holder), now, output);
     }
 
@@ -118,6 +122,7 @@ impl RangeOwnership {
     }
 
     pub fn handle_log_synced(&mut self, sequence: u64) {
+        self.sync_holder_changes(sequence);
         while let Some(release) = self.unsynced_releases.pop_front_if(|it| it.0 <= sequence) {
             self.table.lock().apply_event(&release.1, Event::SyncRelease);
             self.synced_releases.push_back(release);

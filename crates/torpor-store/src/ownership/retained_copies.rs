@@ -3,20 +3,21 @@
 //! A replica that has missed a split is shrunk by its parent's snapshot, or dropped for another
 //! region's. That snapshot says nothing about the other keys, whose replicas can all be lost. So those
 //! keys become a *retained copy*, which votes and serves nothing, but which a recovery can continue.
+//! A snapshot of those keys pulls only the later versions, and the copy stays until its replica is durable.
 //! It is released only on evidence of another copy:
 //!
-//! - A replica of a later epoch offers the keys.
+//! - A replica of a later epoch offers the keys, and no pull can update the rows.
 //! - Another holder on this store has the rows.
 //! - The directory has heard from a majority of their regions' stores since the copy was made, and
 //!   expects no replica of them on this store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use torpor_proto::placement::RegionReport;
-use torpor_proto::{Epoch, Key, KeyRange, MonotonicTime, RegionId};
+use torpor_proto::{Epoch, Key, KeyRange, MonotonicTime, RegionId, Timestamp};
 
-use super::state::{Event, KeyState};
+use super::state::{CopyVersion, Event, KeyState};
 use super::{Holder, RangeOwnership};
 use crate::region::{LogItem, RetainedCopy};
 use crate::worker::Output;
@@ -29,9 +30,64 @@ pub(super) struct RetainedCopies {
     /// By region and start key, each with the time since which this process has held it.
     copies: BTreeMap<(RegionId, Key), (RetainedCopy, MonotonicTime)>,
     check_at: Option<MonotonicTime>,
+    /// The retained keys that another holder has left, each with the sequence of that log record.
+    unsynced_changes: VecDeque<(u64, KeyRange)>,
+}
+
+/// Whether a snapshot can create its replica from retained copies.
+pub(crate) enum CopyStatus {
+    /// The import now holds the range, whose rows have every commit at or below this timestamp.
+    Importing(Timestamp),
+    /// A replica or a pull must leave the range first.
+    InUse,
+    /// The range must become vacant.
+    Unusable,
 }
 
 impl RangeOwnership {
+    /// Starts the import of a state of `epoch`, if retained copies hold all of `range`, and `is_usable`
+    /// accepts their complete timestamp.
+    pub fn try_start_import_over_copies(
+        &mut self,
+        range: &KeyRange,
+        epoch: Epoch,
+        is_usable: impl FnOnce(Timestamp) -> bool,
+    ) -> CopyStatus {
+        let mut table = self.table.lock();
+        let pieces = table.list_pieces(range);
+        if pieces.iter().any(|(_, state)| state.is_in_use()) {
+            return CopyStatus::InUse;
+        }
+        // The rows from before a disaster recovery can have commits that it has dropped.
+        let is_predecessor = |version: &CopyVersion| {
+            version.epoch < epoch && version.epoch.count_recoveries() == epoch.count_recoveries()
+        };
+        let timestamps = pieces.iter().map(|(_, state)| {
+            state.find_copy_version().filter(is_predecessor).map(|version| version.complete_ts)
+        });
+        let complete_ts = timestamps.min().flatten().filter(|it| is_usable(*it));
+        let Some(complete_ts) = complete_ts else { return CopyStatus::Unusable };
+        table.apply_event(range, Event::Acquire(Holder::Import));
+        CopyStatus::Importing(complete_ts)
+    }
+
+    /// Another worker's log record can overtake this one's. So until its sync, no pull relies on the copies
+    /// in `range`, and they are not released for a replica that this record creates.
+    pub(super) fn start_holder_change(&mut self, range: &KeyRange, output: &mut Output) {
+        let mut table = self.table.lock();
+        for part in table.list_parts(range, KeyState::has_copy) {
+            table.apply_event(&part, Event::StartHolderChange);
+            self.retained.unsynced_changes.push_back((output.log.require_record(), part));
+        }
+    }
+
+    pub(super) fn sync_holder_changes(&mut self, sequence: u64) {
+        let changes = &mut self.retained.unsynced_changes;
+        while let Some((_, range)) = changes.pop_front_if(|it| it.0 <= sequence) {
+            self.table.lock().apply_event(&range, Event::SyncHolderChange);
+        }
+    }
+
     pub fn list_copies(&self) -> impl Iterator<Item = &RetainedCopy> {
         self.retained.copies.values().map(|(copy, _)| copy)
     }
@@ -55,8 +111,18 @@ impl RangeOwnership {
         retained_at: MonotonicTime,
         output: &mut Output,
     ) {
-        self.table.lock().apply_event(copy.get_range(), Event::Acquire(Holder::RetainedCopy));
-        self.release_retained_copy(copy.get_id(), output);
+        let version =
+            CopyVersion { epoch: copy.state.descriptor.epoch, complete_ts: copy.complete_ts };
+        let mut table = self.table.lock();
+        for event in [Event::Acquire(Holder::RetainedCopy), Event::RecordCopy(version)] {
+            table.apply_event(copy.get_range(), event);
+        }
+        drop(table);
+        // An earlier copy of the region can also have the keys of its children.
+        if let Some((previous, _)) = self.retained.copies.get(&copy.get_id()) {
+            let kept_ranges = previous.get_range().subtract(copy.get_range());
+            self.narrow_retained_copy(copy.get_id(), kept_ranges, output);
+        }
         self.retained.check_at.get_or_insert(retained_at + CHECK_INTERVAL);
         self.retained.copies.insert(copy.get_id(), (copy, retained_at));
     }

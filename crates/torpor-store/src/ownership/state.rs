@@ -11,7 +11,17 @@
 //! ```
 //!
 //! A split, a merge and a recovery add the next holder before they remove the previous one, so replicas
-//! and retained copies are counted. An import or a deletion starts only where nothing else holds the key.
+//! and retained copies are counted. A deletion starts only where nothing else holds the key. So does an
+//! import, unless it updates a retained copy, which keeps its hold meanwhile.
+
+use torpor_proto::{Epoch, Timestamp};
+
+/// How recent the rows of a retained copy are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct CopyVersion {
+    pub epoch: Epoch,
+    pub complete_ts: Timestamp,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Holder {
@@ -42,6 +52,11 @@ pub(super) enum Event {
     ReleaseIfVacant,
     SyncRelease,
     FinishDeletion,
+    /// Follows the acquisition by a retained copy.
+    RecordCopy(CopyVersion),
+    /// Another holder leaves a key that has a retained copy, and a crash can still undo that.
+    StartHolderChange,
+    SyncHolderChange,
 }
 
 /// The default is vacant.
@@ -49,12 +64,15 @@ pub(super) enum Event {
 pub(super) struct KeyState {
     replica_count: u16,
     copy_count: u8,
+    /// The newest since `copy_count` was 0. No row has been deleted since.
+    copy_version: CopyVersion,
+    unsynced_change_count: u16,
     operation: Option<Operation>,
 }
 
 impl KeyState {
     pub fn is_vacant(self) -> bool {
-        self == Self::default()
+        (self.replica_count, self.copy_count, self.operation) == (0, 0, None)
     }
 
     pub fn is_releasing(self) -> bool {
@@ -65,8 +83,26 @@ impl KeyState {
         self.operation == Some(Operation::Deleting)
     }
 
+    pub fn has_copy(self) -> bool {
+        self.copy_count > 0
+    }
+
+    /// Returns whether one retained copy is the only holder with complete rows that a restart would find.
     pub fn has_only_one_copy(self) -> bool {
-        self == Self { copy_count: 1, ..Self::default() }
+        self.copy_count == 1 && (self.replica_count == 0 || self.unsynced_change_count > 0)
+    }
+
+    /// Returns whether a replica or a pull may write the key, now or after a restart.
+    pub fn is_in_use(self) -> bool {
+        self.replica_count > 0
+            || self.unsynced_change_count > 0
+            || matches!(self.operation, Some(Operation::Importing | Operation::ImportingOverRows))
+    }
+
+    /// Returns `None` unless a pull can update the rows of a retained copy.
+    pub fn find_copy_version(self) -> Option<CopyVersion> {
+        (self.has_copy() && self.operation.is_none() && !self.is_in_use())
+            .then_some(self.copy_version)
     }
 
     /// Returns `None` if `event` is impossible in this state.
@@ -78,11 +114,24 @@ impl KeyState {
             (Event::Acquire(Holder::Import), _) if self.is_vacant() => {
                 self.operation = Some(Importing)
             }
+            (Event::Acquire(Holder::Import), _) if self.find_copy_version().is_some() => {
+                self.operation = Some(ImportingOverRows)
+            }
+            (Event::RecordCopy(version), _) if self.has_copy() => {
+                self.copy_version = self.copy_version.max(version)
+            }
+            (Event::StartHolderChange, _) => self.unsynced_change_count += 1,
+            (Event::SyncHolderChange, _) => {
+                self.unsynced_change_count = self.unsynced_change_count.checked_sub(1)?
+            }
             (Event::Release(Holder::Replica), _) => {
                 self.replica_count = self.replica_count.checked_sub(1)?
             }
             (Event::Release(Holder::RetainedCopy), _) => {
-                self.copy_count = self.copy_count.checked_sub(1)?
+                self.copy_count = self.copy_count.checked_sub(1)?;
+                if !self.has_copy() {
+                    self.copy_version = CopyVersion::default();
+                }
             }
             (Event::Release(Holder::Import) | Event::CancelImport, Some(Importing))
             | (Event::FinishDeletion, Some(Deleting)) => self.operation = None,
@@ -128,13 +177,15 @@ mod tests {
                 |holder| holders.remove(holders.iter().position(|it| *it == holder).unwrap());
             match event {
                 Event::Acquire(holder) => {
-                    assert!(holder != Holder::Import || (holders.is_empty() && !has_rows));
+                    let has_only_copies = holders.iter().all(|it| *it == Holder::RetainedCopy);
+                    let has_unowned_rows = holders.is_empty() && has_rows;
+                    assert!(holder != Holder::Import || (has_only_copies && !has_unowned_rows));
                     holders.push(holder);
                 }
                 Event::Release(holder) => (_, has_rows) = (remove_holder(holder), true),
                 Event::CancelImport => _ = remove_holder(Holder::Import),
                 Event::FinishDeletion => (has_rows, deletion_count) = (false, deletion_count + 1),
-                Event::ReleaseIfVacant | Event::SyncRelease => {}
+                _ => {}
             }
             let starts_deletion = next.is_releasing() && !state.is_releasing();
             assert!(
@@ -145,6 +196,18 @@ mod tests {
             deletion_count += check_sequences(next, &holders, has_rows, depth - 1);
         }
         deletion_count
+    }
+
+    #[test]
+    fn copy_is_neither_updated_nor_replaced_before_the_change_of_its_holder_is_synced() {
+        let apply = |state: KeyState, event| state.apply_event(event).unwrap();
+        let copy = apply(KeyState::default(), Event::Acquire(Holder::RetainedCopy));
+        let unsynced = apply(copy, Event::StartHolderChange);
+        assert!(unsynced.apply_event(Event::Acquire(Holder::Import)).is_none());
+        let synced = apply(unsynced, Event::SyncHolderChange);
+        assert!(apply(synced, Event::Acquire(Holder::Import)).has_only_one_copy());
+        assert!(apply(unsynced, Event::Acquire(Holder::Replica)).has_only_one_copy());
+        assert!(!apply(synced, Event::Acquire(Holder::Replica)).has_only_one_copy());
     }
 
     #[test]

@@ -40,7 +40,7 @@ impl RangeTable {
     }
 
     /// Cuts `range` wherever the state changes.
-    fn list_pieces(&self, range: &KeyRange) -> Vec<(KeyRange, KeyState)> {
+    pub fn list_pieces(&self, range: &KeyRange) -> Vec<(KeyRange, KeyState)> {
         if range.is_empty() {
             return Vec::new();
         }
@@ -53,9 +53,16 @@ impl RangeTable {
         pieces
     }
 
+    /// Joins adjacent parts.
     pub fn list_parts(&self, range: &KeyRange, is_selected: fn(KeyState) -> bool) -> Vec<KeyRange> {
-        let pieces = self.list_pieces(range).into_iter();
-        pieces.filter(|(_, state)| is_selected(*state)).map(|(part, _)| part).collect()
+        let mut parts: Vec<KeyRange> = Vec::new();
+        for (part, _) in self.list_pieces(range).into_iter().filter(|it| is_selected(it.1)) {
+            match parts.last_mut().filter(|previous| previous.end == part.start) {
+                Some(previous) => previous.end = part.end,
+                None => parts.push(part),
+            }
+        }
+        parts
     }
 
     /// Returns the parts of `range` that `event` has left without a holder.

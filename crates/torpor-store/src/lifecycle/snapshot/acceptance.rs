@@ -19,6 +19,7 @@ impl Context {
         match (pull.since, pull.offer.get_range()) {
             (None, range) if pull.has_received_data() => self.release_imported_range(range),
             (None, range) => self.ownership.cancel_import(range),
+            (Some(_), range) if pull.is_creation => self.release_imported_range(range),
             (Some(_), _) => {}
         }
         if let Some(table) = pull.table {
@@ -87,7 +88,7 @@ impl Worker {
                 self.start_creation(offer);
                 return self.context.pulls.double_timeout(region, timeout_doublings);
             }
-            let is_current = pull.since.is_none() || pull.offer.leader_term >= offer.leader_term;
+            let is_current = pull.is_creation || pull.offer.leader_term >= offer.leader_term;
             let is_stalled =
                 pull.offer.source != offer.source && pull.is_source_silent(&self.context.env);
             if is_current && !is_stalled && pull.offer.recipient >= offer.recipient {
@@ -174,6 +175,9 @@ impl Worker {
         if is_pull_usable == Some(false) {
             context.abandon_pull(descriptor.id);
         }
+        if !offer.is_within(replica) {
+            replica.retain_keys(None, context);
+        }
         replica.wake(context).deferred_transfer = None;
         replica.rebase_on_offer(offer, Some(data), context);
     }
@@ -182,10 +186,12 @@ impl Worker {
     pub(super) fn discard_outdated_replica(&mut self, offer: &Offer) {
         let region = offer.get_region_id();
         let Some(replica) = self.replicas.get_mut(&region) else { return };
+        // After a missed merge, the next pull can update the rows. After a collected deletion, none can.
+        let superseded = offer.is_within(replica).then(|| offer.get_range());
         if replica.is_log_only() {
             self.context.output.counters.increment(Counter::ReplicasDiscarded);
             self.range_release_request.is_needed = true;
-            replica.retain_keys(Some(offer.get_range()), &mut self.context);
+            replica.retain_keys(superseded, &mut self.context);
             return replica.set_held_data(HeldData::Nothing, &mut self.context);
         }
         // Only this replica and the source may hold the writes that the third voter has skipped.
@@ -201,7 +207,7 @@ impl Worker {
         if offer.has_merge_of(replica) {
             return self.context.abandon_pull(region);
         }
-        replica.retain_keys(Some(offer.get_range()), &mut self.context);
+        replica.retain_keys(superseded, &mut self.context);
         let last = replica.wake(&mut self.context).group.get_last_position();
         let floor = std::cmp::max_by_key(last, offer.applied, |it| (it.term, it.index));
         let (replica, hard_state) = (replica.id, replica.get_hard_state());

@@ -1,14 +1,16 @@
-//! Starts the pull of a replica that does not exist, once its range is vacant.
+//! Starts the pull of a replica that does not exist, once its range is vacant or has only retained copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
 use torpor_proto::message::RegionBody;
-use torpor_proto::{Epoch, KeyRange, MonotonicTime, RegionId};
+use torpor_proto::{Epoch, KeyRange, MonotonicTime, RegionId, Timestamp};
 
 use super::Offer;
+use super::export::{get_collected_ts, get_range_points};
 use crate::Counter;
+use crate::ownership::CopyStatus;
 use crate::region::{HeldData, LogItem, RegionRecord};
 use crate::task::Job;
 use crate::worker::Worker;
@@ -74,11 +76,38 @@ impl Worker {
             self.blocked_offers.offers.insert(region, blocked);
         } else if self.admit_creation(&blocked.offer) {
             if !self.context.ownership.try_start_import(blocked.get_range()) {
-                return self.block_offer(blocked);
+                return self.try_creation_from_copies(blocked);
             }
             self.blocked_offers.inspected_regions.insert(region);
             self.context.output.run_task(Job::InspectRange(blocked.into()), self.context.env.now);
         }
+    }
+
+    /// The retained rows can be the last copy until the pull ends, so it updates them if it can.
+    fn try_creation_from_copies(&mut self, blocked: BlockedOffer) {
+        let (offer, range) = (&blocked.offer, blocked.get_range());
+        let (epoch, newest_ts) =
+            (offer.state.descriptor.epoch, offer.state.summary.newest_commit_ts);
+        let is_deferred = self.is_creation_deferred(offer);
+        let context = &mut self.context;
+        let is_usable = |complete_ts: Timestamp| {
+            let (point, range_safe_points) = get_range_points(&context.env.engine, range);
+            !is_deferred
+                && complete_ts.min(newest_ts) > Timestamp::ZERO
+                && !offer
+                    .may_lack_deletion(complete_ts, get_collected_ts(point, &range_safe_points))
+        };
+        match context.ownership.try_start_import_over_copies(range, epoch, is_usable) {
+            CopyStatus::Importing(complete_ts) => {
+                // No local split can create the replica, since its parent has durably lost the keys.
+                self.create_log_only_if_needed(offer);
+                let (since, now) = (complete_ts.min(newest_ts), self.context.env.now);
+                return self.context.pulls.start_pull_over_copies(blocked.offer, since, now);
+            }
+            CopyStatus::InUse => {}
+            CopyStatus::Unusable => self.range_release_request.add_offer(epoch, range.clone()),
+        }
+        self.block_offer(blocked);
     }
 
     fn admit_creation(&mut self, offer: &Offer) -> bool {
@@ -139,7 +168,7 @@ impl Worker {
         }
         let context = &mut self.context;
         context.output.counters.increment(Counter::SnapshotsBlocked);
-        self.range_release_request.add_offer(descriptor.epoch, descriptor.range.clone());
+        self.range_release_request.is_needed = true;
         // The holder's own leader gets some time to update it, which keeps its data.
         let round_count =
             if is_urgent { URGENT_RANGE_RELEASE_ROUNDS } else { RANGE_RELEASE_ROUNDS };

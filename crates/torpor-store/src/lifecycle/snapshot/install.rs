@@ -30,7 +30,8 @@ impl Worker {
         range_safe_points: Option<RangeSafePoints>,
     ) {
         let Context { pulls, env, output, .. } = &mut self.context;
-        let Some(Pull { offer, since, check, .. }) = pulls.finish_request(region, id) else {
+        let Some(Pull { offer, since, is_creation, check, .. }) = pulls.finish_request(region, id)
+        else {
             return;
         };
         let chunk = chunk.filter(|chunk| chunk.is_valid_for(offer.get_range()));
@@ -38,6 +39,11 @@ impl Worker {
         let collected_ts = super::export::get_collected_ts(gc_safe_point, &range_safe_points);
         // The sender may have collected a deletion, and this replica may hold the deleted version.
         if since.is_some_and(|since| offer.may_lack_deletion(since, collected_ts)) {
+            if *is_creation {
+                let descriptor = &offer.state.descriptor;
+                self.range_release_request.add_offer(descriptor.epoch, descriptor.range.clone());
+                return self.context.abandon_pull(region);
+            }
             let pull = pulls.remove_pull(region).expect("the pull was just found");
             return self.discard_outdated_replica(&pull.offer);
         }
@@ -122,15 +128,15 @@ impl Worker {
             context.output.run_task_after_sync(Job::ReadLog(read), context.env.now);
             return context.pulls.start_replay(pull, id);
         }
-        let Pull { offer, since, .. } = pull;
+        let Pull { offer, is_creation, .. } = pull;
         match self.replicas.get_mut(&region) {
             Some(replica) if replica.is_log_only() => {
                 replica.add_pulled_data(&offer, context);
-                if since.is_none() {
+                if is_creation {
                     context.release_imported_range(offer.get_range());
                 }
             }
-            _ if since.is_none() => {
+            _ if is_creation => {
                 context.ownership.add_replica(&offer.state.get_covered_range());
                 context.release_imported_range(offer.get_range());
                 let record = offer.build_record(self.tombstones.get(&region));

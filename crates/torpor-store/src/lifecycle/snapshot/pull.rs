@@ -20,8 +20,10 @@ pub(super) const CHUNK_TIMEOUT_ROUNDS: u32 = 4;
 
 pub(super) struct Pull {
     pub offer: Offer,
-    /// `None` if the pull creates the replica, and holds its range meanwhile.
+    /// `None` if the range has no rows.
     pub since: Option<Timestamp>,
+    /// The pull creates the replica or its data, and holds its range meanwhile.
+    pub is_creation: bool,
     pub cursor: Bytes,
     pub started_at: MonotonicTime,
     /// The latest round in which the source's store answered.
@@ -72,6 +74,7 @@ impl Pull {
         Self {
             offer,
             since,
+            is_creation: since.is_none(),
             cursor: Bytes::new(),
             started_at,
             source_heard_at: started_at,
@@ -124,7 +127,7 @@ impl Pull {
     /// A creation that has received nothing has nothing to lose by a change of its source.
     pub fn should_change_source(&self, offer: &Offer, env: &Environment) -> bool {
         let timeout = env.get_rounds(CHUNK_TIMEOUT_ROUNDS << self.timeout_doublings);
-        self.since.is_none()
+        self.is_creation
             && !self.has_received_data()
             && self.offer.recipient == offer.recipient
             && self.offer.source != offer.source

@@ -93,6 +93,18 @@ impl Pulls {
         self.get_queue(region).push_back(region);
     }
 
+    /// Starts a creation in a range whose rows have every commit at or below `since`.
+    pub(super) fn start_pull_over_copies(
+        &mut self,
+        offer: Offer,
+        since: Timestamp,
+        now: MonotonicTime,
+    ) {
+        let region = offer.get_region_id();
+        self.start_pull(offer, Some(since), now);
+        self.pulls.get_mut(&region).expect("the pull was just started").is_creation = true;
+    }
+
     /// No chunk of the pull is written after this call.
     pub(super) fn remove_pull(&mut self, region: RegionId) -> Option<Pull> {
         let pull = self.pulls.remove(&region)?;
