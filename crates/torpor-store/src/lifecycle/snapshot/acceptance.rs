@@ -186,12 +186,10 @@ impl Worker {
     pub(super) fn discard_outdated_replica(&mut self, offer: &Offer) {
         let region = offer.get_region_id();
         let Some(replica) = self.replicas.get_mut(&region) else { return };
-        // After a missed merge, the next pull can update the rows. After a collected deletion, none can.
-        let superseded = offer.is_within(replica).then(|| offer.get_range());
         if replica.is_log_only() {
             self.context.output.counters.increment(Counter::ReplicasDiscarded);
             self.range_release_request.is_needed = true;
-            replica.retain_keys(superseded, &mut self.context);
+            replica.retain_keys(Some(offer.get_range()), &mut self.context);
             return replica.set_held_data(HeldData::Nothing, &mut self.context);
         }
         // Only this replica and the source may hold the writes that the third voter has skipped.
@@ -207,6 +205,8 @@ impl Worker {
         if offer.has_merge_of(replica) {
             return self.context.abandon_pull(region);
         }
+        // After a missed merge, the next pull can update the rows. After a collected deletion, none can.
+        let superseded = offer.is_within(replica).then(|| offer.get_range());
         replica.retain_keys(superseded, &mut self.context);
         let last = replica.wake(&mut self.context).group.get_last_position();
         let floor = std::cmp::max_by_key(last, offer.applied, |it| (it.term, it.index));
