@@ -35,6 +35,7 @@ pub(super) struct RetainedCopies {
 }
 
 /// Whether a snapshot can create its replica from retained copies.
+#[derive(Debug, PartialEq, Eq)]
 pub(crate) enum CopyStatus {
     /// The import now holds the range, whose rows have every commit at or below this timestamp.
     Importing(Timestamp),
@@ -223,5 +224,58 @@ impl RangeOwnership {
     pub fn log_retained_copies(&self, output: &mut Output) {
         let copies = self.list_copies().cloned().map(Box::new);
         output.log.items.extend(copies.map(LogItem::RetainedCopy));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_proto::ReplicaId;
+    use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
+    use torpor_proto::region::RegionDescriptor;
+
+    use super::*;
+    use crate::StoreConfig;
+    use crate::region::RegionState;
+
+    /// Each copy is of region 1 in epoch 5, and is given as its start key, end key and complete timestamp.
+    fn load_copies(copies: &[(&'static str, &'static str, u64)]) -> RangeOwnership {
+        let mut ownership = RangeOwnership::default();
+        let mut output = Output::new(&StoreConfig::create_for_test(), 0);
+        for &(start, end, complete_ts) in copies {
+            let state = RegionState::new(RegionDescriptor {
+                id: RegionId(1),
+                epoch: Epoch(5),
+                range: KeyRange::new(start, end),
+                voters: Default::default(),
+                replica_move: None,
+            });
+            let (log_end, complete_ts) = (Default::default(), Timestamp(complete_ts));
+            let copy = RetainedCopy { replica: ReplicaId(1), state, log_end, complete_ts };
+            ownership.load_retained_copy(copy, MonotonicTime(0), &mut output);
+        }
+        ownership
+    }
+
+    #[test]
+    fn import_needs_copies_of_all_keys_from_an_earlier_epoch_of_the_same_recovery() {
+        for (end, epoch, expected) in [
+            ("m", 6, CopyStatus::Importing(Timestamp(9))),
+            ("x", 6, CopyStatus::Importing(Timestamp(7))),
+            ("z", 6, CopyStatus::Unusable),
+            ("m", 5, CopyStatus::Unusable),
+            ("m", 6 + RECOVERY_EPOCH_STEP, CopyStatus::Unusable),
+        ] {
+            let mut ownership = load_copies(&[("a", "m", 9), ("m", "x", 7)]);
+            let range = KeyRange::new("a", end);
+            let status = ownership.try_start_import_over_copies(&range, Epoch(epoch), |_| true);
+            assert_eq!(status, expected, "{range:?} in epoch {epoch}");
+        }
+    }
+
+    #[test]
+    fn smaller_copy_of_the_same_region_keeps_the_other_keys() {
+        let ownership = load_copies(&[("a", "z", 7), ("a", "m", 9)]);
+        let ranges = Vec::from_iter(ownership.list_copies().map(|it| it.get_range().clone()));
+        assert_eq!(ranges, [KeyRange::new("a", "m"), KeyRange::new("m", "z")]);
     }
 }
