@@ -223,6 +223,12 @@ impl Script {
         self.advance(3 * SECOND);
         cut
     }
+
+    /// A store that misses this must delete its rows of `REGION`. It needs [`create_collection_config`].
+    pub fn collect_deletion(&mut self) {
+        self.delete_key(get_key(REGION, 9));
+        self.advance(15 * SECOND);
+    }
 }
 
 /// Observations, which take no time.

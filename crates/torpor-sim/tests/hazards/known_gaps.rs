@@ -142,6 +142,6 @@ fn target_stays_silent_when_its_source_learns_of_a_rollback_late() {
 #[should_panic(expected = "P5 silence")]
 fn idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds() {
     for is_leader_lost in [false, true] {
-        check_child_during_flush(is_leader_lost, false, 5 * SECOND);
+        check_child_during_flush(is_leader_lost, false, true, 5 * SECOND);
     }
 }

@@ -303,11 +303,21 @@ fn stalled_leader_leaves_its_successor_the_time_to_create_a_voter() {
     });
 }
 
-/// The deletion of the parent's rows follows a checkpoint, whose flush can take seconds.
-pub fn check_child_during_flush(is_leader_lost: bool, has_writes: bool, flush_duration: Duration) {
-    run_script_with_config(create_config(3, 1), |script| {
+/// A collected deletion requires that of the parent's rows. It follows a checkpoint, whose flush can take
+/// seconds.
+pub fn check_child_during_flush(
+    is_leader_lost: bool,
+    has_writes: bool,
+    has_collected_deletion: bool,
+    flush_duration: Duration,
+) {
+    let config = ClusterConfig { region_count: 1, ..create_collection_config() };
+    run_script_with_config(config, |script| {
         let (leader, [missing, other]) = script.get_roles();
         let isolation = script.cut_links(missing, script.get_stores());
+        if has_collected_deletion {
+            script.collect_deletion();
+        }
         script.start_split();
         script.advance(SECOND);
         // Without writes, the child offers the first state of the split.
@@ -324,12 +334,15 @@ pub fn check_child_during_flush(is_leader_lost: bool, has_writes: bool, flush_du
     });
 }
 
-/// An idle child with a flush of 5 s is an expected failure in `known_gaps.rs`.
+/// An idle child with a collected deletion and a flush of 5 s is an expected failure in `known_gaps.rs`.
 #[test]
 fn child_that_needs_a_returning_voter_does_not_wait_for_its_checkpoint() {
     for is_leader_lost in [false, true] {
-        check_child_during_flush(is_leader_lost, true, 5 * SECOND);
-        check_child_during_flush(is_leader_lost, false, 3100 * MILLISECOND);
+        check_child_during_flush(is_leader_lost, true, true, 5 * SECOND);
+        check_child_during_flush(is_leader_lost, false, true, 3100 * MILLISECOND);
+        for has_writes in [false, true] {
+            check_child_during_flush(is_leader_lost, has_writes, false, 5 * SECOND);
+        }
     }
 }
 
@@ -337,7 +350,8 @@ fn child_that_needs_a_returning_voter_does_not_wait_for_its_checkpoint() {
 #[test]
 fn log_only_child_gets_all_rows_after_a_power_loss_before_the_deletion_of_its_range() {
     for crash_delay in [Duration::ZERO, 20 * MILLISECOND, SECOND] {
-        run_script_with_config(create_config(3, 1), |script| {
+        let config = ClusterConfig { region_count: 1, ..create_collection_config() };
+        run_script_with_config(config, |script| {
             let [missing, other] = script.followers;
             let keys = [0, 1, 2, 3].map(|offset| get_key(REGION, SPLIT_KEY_INDEX + offset));
             let [unchanged_key, overwritten_key, deleted_key, logged_key] = &keys;
@@ -351,7 +365,7 @@ fn log_only_child_gets_all_rows_after_a_power_loss_before_the_deletion_of_its_ra
             script.advance(SECOND);
             script.put(overwritten_key, "child").unwrap();
             script.delete_key(deleted_key.clone());
-            script.advance(MAX_LAG);
+            script.collect_deletion();
 
             script.start_skewed_checkpoint(missing, 0, 2 * MAX_LAG);
             script.cut_power(other);

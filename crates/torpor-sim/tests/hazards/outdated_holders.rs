@@ -64,8 +64,8 @@ fn frozen_source_vacates_the_range_of_its_later_child() {
     });
 }
 
-/// The child's keys are retained, released, deleted and imported again. A leftover row would bring the
-/// deleted key back, and a repeated deletion would lose the others.
+/// After a collected deletion, the child's keys are retained, released, deleted and imported again. A
+/// leftover row would bring the deleted key back, and a repeated deletion would lose the others.
 #[test]
 fn keys_change_their_holder_despite_a_crash_after_any_step() {
     let steps = [
@@ -99,7 +99,7 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
         script.advance(SECOND);
         script.put(&keys[1], "child").unwrap();
         script.delete_key(keys[2].clone());
-        script.advance(7 * SECOND);
+        script.advance(15 * SECOND);
         script.repair(cut);
 
         script.wait_for_count(step, MAX_LAG);

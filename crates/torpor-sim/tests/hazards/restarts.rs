@@ -176,12 +176,19 @@ fn snapshot_arrives_if_no_worker_is_late() {
     check_snapshot_behind_late_worker(Duration::ZERO);
 }
 
+/// A snapshot has one chunk per key, and a missed deletion makes it wait for a vacant range.
+fn create_rebuild_config() -> ClusterConfig {
+    let store_tuning = create_snapshot_config().store_tuning;
+    ClusterConfig { store_tuning, ..create_collection_config() }
+}
+
 fn check_snapshot_behind_late_worker(skew: Duration) {
-    run_script_with_config(create_snapshot_config(), |script| {
+    run_script_with_config(create_rebuild_config(), |script| {
         let lagging = script.followers[0];
         script.put(&get_key(NEXT_REGION, 0), "source").unwrap();
         let held = script.merge_without_telling(lagging);
         let cut = script.make_snapshot_necessary(lagging);
+        script.collect_deletion();
         script.start_skewed_checkpoint(lagging, CHILD_WORKER, skew);
         script.repair(held);
         script.repair(cut);
@@ -195,11 +202,12 @@ fn check_snapshot_behind_late_worker(skew: Duration) {
 
 #[test]
 fn majority_that_needs_a_blocked_snapshot_does_not_wait_for_a_late_worker() {
-    run_script_with_config(create_snapshot_config(), |script| {
+    run_script_with_config(create_rebuild_config(), |script| {
         let [lagging, other] = script.followers;
         script.put(&get_key(NEXT_REGION, 0), "source").unwrap();
         let held = script.merge_without_telling(lagging);
         let cut = script.make_snapshot_necessary(lagging);
+        script.collect_deletion();
         let checkpoint_time = script.get_time() + MAX_LAG;
         script.start_skewed_checkpoint(lagging, CHILD_WORKER, MAX_LAG);
         script.repair(held);
