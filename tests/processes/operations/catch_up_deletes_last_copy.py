@@ -1,10 +1,8 @@
-"""A store that catches up after a split deletes its rows first, so the loss of the two other stores loses all of them.
+"""A store that catches up after a split keeps its rows, so they outlast the loss of the two other stores.
 
 Promise: the loss of two replicas is repaired by `recover --lost`, which loses only the commits of a gap.
 Trigger: the third store has missed a split and more than the log holds, and is pulling the child's snapshot.
 --control keeps that store down until after the loss, so that it starts no catch-up.
-
-Cause: torpor-store/src/ownership/retained_copies.rs:release_offered_keys releases the rows at the offer.
 """
 
 import os

@@ -4,6 +4,7 @@
 use torpor_routing::Freshness;
 use torpor_sim::{Fault, Links, NodeSet, filters};
 
+use crate::disasters::{create_script_with_config, recover_regions};
 use crate::fixture::*;
 use crate::missing_voters::check_child_during_flush;
 
@@ -144,4 +145,20 @@ fn idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds() {
     for is_leader_lost in [false, true] {
         check_child_during_flush(is_leader_lost, false, true, 5 * SECOND);
     }
+}
+
+/// No pull can update rows that lack a collected deletion, so the store deletes them first.
+#[test]
+#[should_panic(expected = "survivor: Err")]
+fn region_is_recovered_from_a_store_that_was_pulling_after_a_collected_deletion() {
+    let mut config = create_collection_config();
+    (config.worker_counts, config.region_count) = (vec![2; 6], 2);
+    let script = &mut create_script_with_config(config);
+    let (leader, [survivor, follower]) = script.get_roles();
+    let cut = script.cut_links(survivor, script.get_stores());
+    script.collect_deletion();
+    script.repair(cut);
+    script.wait_for_count("replicas_discarded", MAX_LAG);
+    [leader, follower].into_iter().for_each(|store| _ = script.cut_power(store));
+    recover_regions(script, &[leader, follower]);
 }

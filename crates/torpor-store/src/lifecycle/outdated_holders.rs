@@ -10,6 +10,7 @@ use torpor_proto::{Epoch, Key, KeyRange, LogIndex, RegionId};
 
 use crate::Counter;
 use crate::internal::LocalMessage;
+use crate::ownership::CopyRequirement;
 use crate::region::{AdminCommand, HeldData, RetainedCopy, Tombstone};
 use crate::replica::Replica;
 use crate::worker::{Context, Worker};
@@ -23,14 +24,14 @@ pub(crate) struct RangeReleaseRequest {
     pub is_needed: bool,
     /// The blocked regions that no longer wait for the holder of their range.
     urgent_regions: Vec<(RegionId, Epoch, KeyRange)>,
-    /// The epoch and the range of every offer that needs a vacant range, by start key.
-    offers: BTreeMap<Key, (Epoch, KeyRange)>,
+    /// The requirement and the range of every blocked offer, by start key.
+    offers: BTreeMap<Key, (CopyRequirement, KeyRange)>,
 }
 
 impl RangeReleaseRequest {
-    pub fn add_offer(&mut self, epoch: Epoch, range: KeyRange) {
+    pub fn add_offer(&mut self, requirement: CopyRequirement, range: KeyRange) {
         self.is_needed = true;
-        self.offers.insert(range.start.clone(), (epoch, range));
+        self.offers.insert(range.start.clone(), (requirement, range));
     }
 
     pub fn add_urgent_region(&mut self, region: RegionId, epoch: Epoch, range: KeyRange) {

@@ -22,8 +22,8 @@ use std::time::Duration;
 
 use torpor_proto::{Key, KeyRange, MonotonicTime};
 
-pub(crate) use self::retained_copies::CopyStatus;
 use self::retained_copies::RetainedCopies;
+pub(crate) use self::retained_copies::{CopyRequirement, CopyStatus};
 pub(crate) use self::state::Holder;
 use self::state::{Event, KeyState};
 pub(crate) use self::table::SharedRangeTable;

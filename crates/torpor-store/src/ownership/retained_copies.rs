@@ -45,29 +45,49 @@ pub(crate) enum CopyStatus {
     Unusable,
 }
 
+/// What an offer needs of a retained copy in order to pull only the later versions.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CopyRequirement {
+    /// That of the offer.
+    pub epoch: Epoch,
+    pub min_complete_ts: Timestamp,
+}
+
+impl CopyRequirement {
+    pub fn for_vacant_range(epoch: Epoch) -> Self {
+        Self { epoch, min_complete_ts: Timestamp::MAX }
+    }
+
+    /// The rows from before a disaster recovery can have commits that it has dropped.
+    fn is_met_by(&self, version: CopyVersion) -> bool {
+        version.epoch < self.epoch
+            && version.epoch.count_recoveries() == self.epoch.count_recoveries()
+            && version.complete_ts > Timestamp::ZERO
+            && version.complete_ts >= self.min_complete_ts
+    }
+}
+
+fn get_version(copy: &RetainedCopy) -> CopyVersion {
+    CopyVersion { epoch: copy.state.descriptor.epoch, complete_ts: copy.complete_ts }
+}
+
 impl RangeOwnership {
-    /// Starts the import of a state of `epoch`, if retained copies hold all of `range`, and `is_usable`
-    /// accepts their complete timestamp.
-    pub fn try_start_import_over_copies(
+    /// Starts an import if retained copies that meet `requirement` hold all of `range`.
+    pub fn try_import_over_copies(
         &mut self,
         range: &KeyRange,
-        epoch: Epoch,
-        is_usable: impl FnOnce(Timestamp) -> bool,
+        requirement: CopyRequirement,
     ) -> CopyStatus {
         let mut table = self.table.lock();
         let pieces = table.list_pieces(range);
         if pieces.iter().any(|(_, state)| state.is_in_use()) {
             return CopyStatus::InUse;
         }
-        // The rows from before a disaster recovery can have commits that it has dropped.
-        let is_predecessor = |version: &CopyVersion| {
-            version.epoch < epoch && version.epoch.count_recoveries() == epoch.count_recoveries()
-        };
         let timestamps = pieces.iter().map(|(_, state)| {
-            state.find_copy_version().filter(is_predecessor).map(|version| version.complete_ts)
+            let version = state.find_copy_version().filter(|it| requirement.is_met_by(*it));
+            version.map(|version| version.complete_ts)
         });
-        let complete_ts = timestamps.min().flatten().filter(|it| is_usable(*it));
-        let Some(complete_ts) = complete_ts else { return CopyStatus::Unusable };
+        let Some(complete_ts) = timestamps.min().flatten() else { return CopyStatus::Unusable };
         table.apply_event(range, Event::Acquire(Holder::Import));
         CopyStatus::Importing(complete_ts)
     }
@@ -112,8 +132,7 @@ impl RangeOwnership {
         retained_at: MonotonicTime,
         output: &mut Output,
     ) {
-        let version =
-            CopyVersion { epoch: copy.state.descriptor.epoch, complete_ts: copy.complete_ts };
+        let version = get_version(&copy);
         let mut table = self.table.lock();
         for event in [Event::Acquire(Holder::RetainedCopy), Event::RecordCopy(version)] {
             table.apply_event(copy.get_range(), event);
@@ -157,10 +176,10 @@ impl RangeOwnership {
         self.release_range(Holder::RetainedCopy, copy.get_range(), retained_at, output);
     }
 
-    /// Releases the keys that a snapshot waits for. `offers` has their epochs and ranges by start key.
+    /// Releases the keys that a snapshot waits for and cannot update. `offers` is by start key.
     pub fn release_offered_keys(
         &mut self,
-        offers: &BTreeMap<Key, (Epoch, KeyRange)>,
+        offers: &BTreeMap<Key, (CopyRequirement, KeyRange)>,
         output: &mut Output,
     ) {
         let find_kept_ranges = |copy: &RetainedCopy| {
@@ -169,8 +188,9 @@ impl RangeOwnership {
             let later = offers.range::<Key, _>(&range.start..);
             let later = later.take_while(|(start, _)| range.ends_after(start));
             let mut kept_ranges = vec![range.clone()];
-            for (_, (epoch, offered)) in previous.into_iter().chain(later) {
-                if *epoch > copy.state.descriptor.epoch {
+            for (_, (requirement, offered)) in previous.into_iter().chain(later) {
+                let version = get_version(copy);
+                if requirement.epoch > version.epoch && !requirement.is_met_by(version) {
                     kept_ranges = kept_ranges.iter().flat_map(|it| it.subtract(offered)).collect();
                 }
             }
@@ -267,7 +287,9 @@ mod tests {
         ] {
             let mut ownership = load_copies(&[("a", "m", 9), ("m", "x", 7)]);
             let range = KeyRange::new("a", end);
-            let status = ownership.try_start_import_over_copies(&range, Epoch(epoch), |_| true);
+            let requirement =
+                CopyRequirement { epoch: Epoch(epoch), min_complete_ts: Timestamp(7) };
+            let status = ownership.try_import_over_copies(&range, requirement);
             assert_eq!(status, expected, "{range:?} in epoch {epoch}");
         }
     }

@@ -10,7 +10,7 @@ use torpor_proto::{Epoch, KeyRange, MonotonicTime, RegionId, Timestamp};
 use super::Offer;
 use super::export::{get_collected_ts, get_range_points};
 use crate::Counter;
-use crate::ownership::CopyStatus;
+use crate::ownership::{CopyRequirement, CopyStatus};
 use crate::region::{HeldData, LogItem, RegionRecord};
 use crate::task::Job;
 use crate::worker::Worker;
@@ -86,27 +86,26 @@ impl Worker {
     /// The retained rows can be the last copy until the pull ends, so it updates them if it can.
     fn try_creation_from_copies(&mut self, blocked: BlockedOffer) {
         let (offer, range) = (&blocked.offer, blocked.get_range());
+        let (point, range_safe_points) = get_range_points(&self.context.env.engine, range);
+        let min_complete_ts = offer.get_min_since(get_collected_ts(point, &range_safe_points));
         let (epoch, newest_ts) =
             (offer.state.descriptor.epoch, offer.state.summary.newest_commit_ts);
-        let is_deferred = self.is_creation_deferred(offer);
-        let context = &mut self.context;
-        let is_usable = |complete_ts: Timestamp| {
-            let (point, range_safe_points) = get_range_points(&context.env.engine, range);
-            !is_deferred
-                && complete_ts.min(newest_ts) > Timestamp::ZERO
-                && !offer
-                    .may_lack_deletion(complete_ts, get_collected_ts(point, &range_safe_points))
+        let requirement = if self.is_creation_deferred(offer) || newest_ts == Timestamp::ZERO {
+            CopyRequirement::for_vacant_range(epoch)
+        } else {
+            CopyRequirement { epoch, min_complete_ts }
         };
-        match context.ownership.try_start_import_over_copies(range, epoch, is_usable) {
+        let requirement = match self.context.ownership.try_import_over_copies(range, requirement) {
             CopyStatus::Importing(complete_ts) => {
                 // No local split can create the replica, since its parent has durably lost the keys.
                 self.create_log_only_if_needed(offer);
                 let (since, now) = (complete_ts.min(newest_ts), self.context.env.now);
                 return self.context.pulls.start_pull_over_copies(blocked.offer, since, now);
             }
-            CopyStatus::InUse => {}
-            CopyStatus::Unusable => self.range_release_request.add_offer(epoch, range.clone()),
-        }
+            CopyStatus::InUse => requirement,
+            CopyStatus::Unusable => CopyRequirement::for_vacant_range(epoch),
+        };
+        self.range_release_request.add_offer(requirement, range.clone());
         self.block_offer(blocked);
     }
 

@@ -13,6 +13,7 @@ use super::pull::{Pull, Replay};
 use super::transfer_check::TransferCheck;
 use super::{Import, ImportResult, MAX_VOTER_CHUNK_BYTES, Offer};
 use crate::feed::RecentWrites;
+use crate::ownership::CopyRequirement;
 use crate::region::{HeldData, LogItem, RegionState, Shape};
 use crate::replica::{Replica, get_configuration};
 use crate::stored_log::ReadPurpose;
@@ -41,7 +42,8 @@ impl Worker {
         if since.is_some_and(|since| offer.may_lack_deletion(since, collected_ts)) {
             if *is_creation {
                 let descriptor = &offer.state.descriptor;
-                self.range_release_request.add_offer(descriptor.epoch, descriptor.range.clone());
+                let requirement = CopyRequirement::for_vacant_range(descriptor.epoch);
+                self.range_release_request.add_offer(requirement, descriptor.range.clone());
                 return self.context.abandon_pull(region);
             }
             let pull = pulls.remove_pull(region).expect("the pull was just found");

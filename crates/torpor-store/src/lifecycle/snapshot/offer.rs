@@ -188,16 +188,22 @@ impl Offer {
             && !self.state.descriptor.is_joint()
     }
 
-    /// Returns whether a deletion after `since` may have been collected at `history_ts`. That of a lock
-    /// can have committed after this offer.
+    /// Returns whether a deletion after `since` may have been collected at `history_ts`.
     pub(super) fn may_lack_deletion(&self, since: Timestamp, history_ts: Timestamp) -> bool {
+        since < self.get_min_since(history_ts)
+    }
+
+    /// No deletion after the returned timestamp is collected at `history_ts`. That of a lock can have
+    /// committed after this offer.
+    pub(super) fn get_min_since(&self, history_ts: Timestamp) -> Timestamp {
         let is_collectable_deletion = |lock: &Lock| {
-            since < history_ts
-                && lock.min_commit_ts <= history_ts
+            lock.min_commit_ts <= history_ts
                 && lock.content.mutations.iter().any(|mutation| mutation.is_deletion())
         };
-        since < history_ts.min(self.state.summary.newest_delete_ts)
-            || self.state.locks.iter().any(is_collectable_deletion)
+        match self.state.locks.iter().any(is_collectable_deletion) {
+            true => history_ts,
+            false => history_ts.min(self.state.summary.newest_delete_ts),
+        }
     }
 
     /// The source may hold what `tombstone` requires, and not know that it is committed. It cannot find
