@@ -276,7 +276,7 @@ requests are queued at the region's keys. A store that is asked to stop suspects
 | The engine evicts a cached row only after it has removed the versions | A concurrent get would cache the row again | [`storage.rs`](../../crates/torpor-rocksdb/src/storage.rs) |
 | Released data is deleted only after a checkpoint | Recovery must not replay into it, and no task of any worker may still read it | [`lifecycle/checkpoint.rs`](../../crates/torpor-store/src/lifecycle/checkpoint.rs) |
 | Keys that a replica loses without having applied that change stay as a *retained copy*, until a snapshot has updated them to a durable replica, or their region has a live majority without this store 3 s later. An offer releases them only if no pull can update them | The store has missed a split or a move, and the other replicas of those keys can be lost | [`ownership/retained_copies.rs`](../../crates/torpor-store/src/ownership/retained_copies.rs) |
-| A pull builds on a retained copy only once the loss of its last replica is synced, and never across a disaster recovery or the repair of an old disk | A restart would bring that replica back, and the rows can have commits that the region has dropped | [`ownership/retained_copies.rs`](../../crates/torpor-store/src/ownership/retained_copies.rs) |
+| A pull builds on a retained copy only once the loss of its last replica is synced, and never across a disaster recovery | A restart would bring that replica back, and the rows can have commits that the region has dropped | [`ownership/retained_copies.rs`](../../crates/torpor-store/src/ownership/retained_copies.rs) |
 | A starting store deletes the rows that no replica holds, once the directory assigns them to other stores | A stop can interrupt a deletion or a pull. The rows of a replica that should exist may be the last copy | [`store/unowned_data.rs`](../../crates/torpor-server/src/store/unowned_data.rs) |
 | A deleted range is used again only after the seals have advanced | An engine copy from before the deletion would mix its rows with a replayed snapshot | [`store/tasks.rs`](../../crates/torpor-server/src/store/tasks.rs) |
 | Recovery replays no version of a chunk that the engine's record or tombstone covers | Its deletion may have been applied and collected | [`recovery/import.rs`](../../crates/torpor-store/src/recovery/import.rs) |
