@@ -26,9 +26,10 @@ source of 0.3.0 serves the pull like that of any follower.
 | A new copy with the same region and start key narrows the old one | Replacing it would release the keys of the children |
 | A recovery from a copy drops the log-only replica beside it, and its record follows that log | The handoff would otherwise take that replica for the recovered one |
 
-The first version decided whether a copy is usable only after the eviction of its replica was synced. That delayed a rebuild by about two rounds, and
-`child_that_needs_a_returning_voter_does_not_wait_for_its_checkpoint` exceeded the silence budget. The request to release a range now carries what the offer
-needs of a copy, so an unusable one is released in the same step as before.
+The first version decided whether a copy is usable only after the eviction of its replica was synced. By reading, that delayed a rebuild by two rounds. The
+request to release a range now carries what the offer needs of a copy, so an unusable one is released in the same step as before. That delay was wrongly
+blamed for a failure of `child_that_needs_a_returning_voter_does_not_wait_for_its_checkpoint`. A deletion that was added before the split had made the idle
+parent wait for the flush of 5 s too, which is a [known gap](snapshot-waits-for-late-worker.md).
 
 **Cost.** The pull writes chunks through the log, and ingests no table. It transfers only what was missed, and waits for no checkpoint. Neither effect was
 measured. Five scripts reached a deleted range through a missed split or merge alone, and now miss a collected deletion too.

@@ -315,12 +315,15 @@ pub fn check_child_during_flush(
     run_script_with_config(config, |script| {
         let (leader, [missing, other]) = script.get_roles();
         let isolation = script.cut_links(missing, script.get_stores());
-        if has_collected_deletion {
+        // Without writes, the child offers the first state of the split, and inherits the deletion.
+        if has_collected_deletion && !has_writes {
             script.collect_deletion();
         }
         script.start_split();
         script.advance(SECOND);
-        // Without writes, the child offers the first state of the split.
+        if has_collected_deletion && has_writes {
+            script.collect_deletion();
+        }
         if has_writes {
             script.start_writer(get_key(REGION, SPLIT_KEY_INDEX));
         }
