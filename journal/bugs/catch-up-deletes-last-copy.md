@@ -55,3 +55,10 @@ In these cases the rows are still deleted before the pull. Only the first was ru
 
 `operations/catch_up_deletes_last_copy` on processes, and `retained_copies.rs` in the simulator. The expected failure for the first open case is
 `region_is_recovered_from_a_store_that_was_pulling_after_a_collected_deletion` in `known_gaps.rs`.
+
+## A second test
+
+A model's independent test of this fix found no regression in 62 directed runs, four runs against a model, and one recorded run. Four directed runs went unchecked
+through an error of its own. It showed one more remainder, in 3 of 5 runs: after a missed merge, one half has been idle since before a collected deletion in the other.
+That half's `complete_ts` is then below the merged region's newest deletion, so its copy counts as unusable. One more run with a missed merge, two splits and a second
+failure lost two regions, and was not reproduced. Neither has a test.
