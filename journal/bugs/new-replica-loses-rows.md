@@ -35,10 +35,15 @@ from the other checkers.
 | --- | --- |
 | Thresholds in proportion to the split size, and transfer rates of at least 2 MB/s | 0 of 400 |
 | `min_table_bytes` of 16 to 512 bytes, retentions of 1 to 4 s, and moves at 4 to 32 kB/s | 3 of 400 (233, 313 and 391) |
+| The same draws in a third of the seeds, in a whole run of `make mutation-test` at e27b7cec | 0 of 2,000 |
+| The profile `transfers`: dense moves, 12 or 24 keys in a region, values of 100 bytes, and `min_table_bytes` of 500 to 4,000 | 7 of its first 62 (13, 77, 125, 221, 349, 749 and 813) |
 
 The first guess missed because the median simulated region has 15 live bytes, and a pull at full speed ends long before the next step of the
 GC safe point. The low rates needed a change of the product: a request reserved 256 KiB of the rate, whatever the configured chunk size.
 With the fix, 400 seeds that all had these draws gave no safety violation. One failed the silence check with late replies to a crashed store's reads.
+
+A rate of 3 in 400 was too low to survive the next changes of the protocol, each of which redraws every schedule. The profile makes the three
+conditions common together: a pull of several chunks, a move, and history of about the threshold's size. With the fix, its first 250 seeds passed.
 
 Three timeouts and the rate of leader returns keep their defaults, because the lag checker's bound is stated for them.
 
@@ -54,6 +59,3 @@ repeats them in every feed. `verify` compares neither retry records nor history,
 
 **Tests.** `hazards/transfers.rs`, the unit tests of `transfer_check.rs`, and
 `two_replicas_without_rows_are_rebuilt_from_the_third_although_one_of_them_leads`.
-
-**The random seeds no longer find it.** In a whole run of `make mutation-test` at e27b7cec, the seeds 0 to 1,999 missed `pull_selects_table_for_each_chunk`, and only the script
-detected it. The 3 of 400 above were with those draws in every seed, and only a third of the seeds have them. Why none is left has not been examined.

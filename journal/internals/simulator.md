@@ -18,7 +18,7 @@ reached, and the last events of the first failure. It exits non-zero if a seed f
 | Option | Command | Meaning |
 | --- | --- | --- |
 | `--seeds A..B` | `run` | The seeds A to B − 1 |
-| `--profile P` | `run` | Only the seeds of one profile: `general`, `restarts` or `restores` |
+| `--profile P` | `run` | Only the seeds of one profile: `general`, `restarts`, `restores` or `transfers` |
 | `--jobs N` | `run` | Threads; the default is one per core |
 | `--max-failures N` | `run` | Stops after N failing seeds; the default is 20 |
 | `--digests` | `run` | Prints only a hash of each seed's events, packets, log records, client results and counters |
@@ -59,6 +59,9 @@ Every eighth seed, from 3 on, has the profile `restores`. A partition leaves one
 and their disks are copied. After a write or an election they start from the copies on the other side, and the partners return in
 stages. Such a disk may serve. A restored node or a superseded partner that stops is replaced, and any other stop fails the run. In
 some episodes the zone keeps its disks, and only then does the operator attest its waiting member.
+
+Every sixteenth seed, from 13 on, has the profile `transfers`: six stores, dense and slow moves, up to 24 rows of 100 bytes in a region,
+and a retention of at most 4 s. A pull then has many chunks, and its region's history expires while it runs. The faults are the general ones.
 
 After the faults end, a quarter of the runs cut all power once more. Then an *audit* reads every
 replica and the retained change feed. The committed transactions are those that were acknowledged and

@@ -189,6 +189,20 @@ impl ClusterConfig {
         config.max_checkpoint_skew = Duration::from_millis(random.choose(&[300, 3000, 6000]));
         config.with_drawn_storage_limits()
     }
+
+    /// Draws a cluster in which each replica can move. A region's rows and its history are of about
+    /// `min_table_bytes` each, so their sum often crosses that size during a pull.
+    pub(crate) fn draw_for_transfers(random: &mut Random) -> Self {
+        /// About the most regions that the splits of such a run create.
+        const MAX_REGION_COUNT: usize = 24;
+        let mut config = Self::draw(random);
+        config.worker_counts = (0..6).map(|_| random.draw_usize(1, 2)).collect();
+        config.region_count = random.choose(&[2, 3, 4]);
+        config.store_tuning = draw_store_tuning(random, MAX_REGION_COUNT);
+        let mut config = config.with_thresholds_in_data_range();
+        config.store_tuning.min_table_bytes = random.draw_log_uniform(500, 4000);
+        config
+    }
 }
 
 /// Divides the default limits of cost and size by [`OVERLOAD_CPU_SLOWDOWN`], so that each stands for

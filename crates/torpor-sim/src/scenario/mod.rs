@@ -39,13 +39,16 @@ pub enum Profile {
     Restarts,
     /// Recent copies of the disks of a store, a member or a zone, restored during partitions.
     Restores,
+    /// Dense and slow moves of regions with many rows, whose history expires meanwhile.
+    Transfers,
 }
 
 impl Profile {
     pub fn from_seed(seed: u64) -> Self {
-        match seed % 8 {
-            3 => Self::Restores,
-            7 => Self::Restarts,
+        match seed % 16 {
+            3 | 11 => Self::Restores,
+            7 | 15 => Self::Restarts,
+            13 => Self::Transfers,
             _ => Self::General,
         }
     }
@@ -84,12 +87,16 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> RunReport {
         ..match profile {
             Profile::General | Profile::Restores => ClusterConfig::draw(&mut random),
             Profile::Restarts => ClusterConfig::draw_for_restarts(&mut random),
+            Profile::Transfers => ClusterConfig::draw_for_transfers(&mut random),
         }
     };
     if config.seed.is_multiple_of(2) {
         config = config.with_placement_relays();
     }
-    if (config.seed / 6).is_multiple_of(3) && !config.has_scaled_limits() {
+    if profile != Profile::Transfers
+        && (config.seed / 6).is_multiple_of(3)
+        && !config.has_scaled_limits()
+    {
         config = config.with_thresholds_in_data_range();
     }
     let mut cluster = Cluster::create_stopped(config.clone());

@@ -144,14 +144,16 @@ pub(super) struct KeySpace {
 }
 
 impl KeySpace {
-    pub fn draw(random: &mut Random, regions: Vec<RegionDescriptor>) -> Self {
+    pub fn draw(random: &mut Random, regions: Vec<RegionDescriptor>, profile: Profile) -> Self {
+        let key_counts: &[usize] =
+            if profile == Profile::Transfers { &[12, 24] } else { &[1, 2, 4, 12] };
         let hot_region_count = random.draw_usize(2, 5);
         Self {
             hot_regions: (0..hot_region_count)
                 .map(|_| random.draw_usize(0, regions.len() - 1))
                 .collect(),
             cold_percent: random.choose(&[0, 2, 10, 100]),
-            keys_per_region: random.choose(&[1, 2, 4, 12]),
+            keys_per_region: random.choose(key_counts),
             regions,
         }
     }
@@ -296,6 +298,9 @@ impl OperationGenerator {
                 0..3 => Mutation::Delete { key },
                 12.. if self.profile == Profile::Restarts => Mutation::Delete { key },
                 3 => Mutation::Put { key, value: "".into() },
+                10.. if self.profile == Profile::Transfers && self.add_percent == 0 => {
+                    Mutation::Put { key, value: format!("v{:-<100}", self.value_count).into() }
+                }
                 _ if self.add_percent > 0 => {
                     Mutation::Put { key, value: format_counter(self.value_count as i64 % 9) }
                 }

@@ -43,6 +43,10 @@ impl Operator {
         let (change_weight, idle_percent, intervals_ms) = match profile {
             Profile::General | Profile::Restores => (2, 30, [300, 1500, 6000]),
             Profile::Restarts => (12, 0, [100, 300, 600]),
+            Profile::Transfers => {
+                actions.push((Action::Move, 24));
+                (1, 0, [300, 600, 1500])
+            }
         };
         actions.extend([(Action::Split, change_weight), (Action::Merge, change_weight)]);
         if random.draw_bool(idle_percent) {

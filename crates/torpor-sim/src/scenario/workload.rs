@@ -40,7 +40,7 @@ impl Workload {
         }
         let mut kinds = random.draw_swarm(OperationKind::VARIANTS);
         kinds.extend([(OperationKind::Get, 2), (OperationKind::Put, 2)]);
-        let key_space = KeySpace::draw(&mut random, cluster.get_regions());
+        let key_space = KeySpace::draw(&mut random, cluster.get_regions(), profile);
         Self {
             generator: OperationGenerator::new(
                 random.fork(),
