@@ -2,6 +2,7 @@
 
 After `feed seek` and a restart, the documented consumer waits for 4 partitions for good, and the earlier
 changes follow that record. --control stops the sink before the topic is deleted.
+The topic is replaced while a request with a resolved record is on its way.
 """
 
 import sys
@@ -9,6 +10,17 @@ import sys
 import support
 from harness import Cluster, finish, wait_until
 from torpor import Client
+
+
+def replace_topic():
+    kafka.partitions, kafka.leaders, kafka.producer_states = [[], []], kafka.leaders[:2], {}
+    kafka.inject_error = lambda batch: batch.partition >= 2 and support.UNKNOWN_TOPIC_OR_PARTITION
+
+
+def replace_topic_before_resolved_record(batch):
+    if batch.partition == 0 and batch.records[-1].value["type"] == "resolved":
+        replace_topic()
+
 
 with Cluster(3, 1, support.CLUSTER_OPTIONS) as cluster:
     client, kafka = Client(cluster.env["TORPOR_ENDPOINTS"], timeout=60), support.Kafka(4)
@@ -20,13 +32,9 @@ with Cluster(3, 1, support.CLUSTER_OPTIONS) as cluster:
         if "--control" in sys.argv:
             sink.terminate()
             sink.wait()
-        # The deletion falls between two rounds of resolved records.
-        wait_until(lambda: len(kafka.list_values("resolved")) % 4 == 0, 5)
-        with kafka.lock:
-            kafka.partitions, kafka.leaders, kafka.producer_states = [[], []], kafka.leaders[:2], {}
-            kafka.inject_error = lambda batch: (
-                batch.partition >= 2 and support.UNKNOWN_TOPIC_OR_PARTITION
-            )
+            replace_topic()
+        else:
+            kafka.inject_error = replace_topic_before_resolved_record
         assert wait_until(lambda: sink.poll() is not None, 120), "the sink has not exited"
         print(sink.stderr.read()[-250:])
     client.seek_feed("billing", start_ts)
