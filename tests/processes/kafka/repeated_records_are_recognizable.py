@@ -18,7 +18,10 @@ with (
     assert status == 0, errors
 put, delete, tombstone, last = (it for it in kafka.partitions[0] if b"charge/1" in it.key)
 actual = [record.value["source"].get("original_commit_ts") for record in (put, delete, last)]
-expected_headers = {b"torpor-commit-ts": delete.value["source"]["commit_ts"].encode()}
+expected_headers = {
+    b"torpor-commit-ts": delete.value["source"]["commit_ts"].encode(),
+    b"torpor-original-commit-ts": expected[1].encode(),
+}
 finish(
     actual == expected and tombstone.headers == expected_headers,
     f"expected {expected} and {expected_headers}; actual {actual} and {tombstone.headers}",
