@@ -1,6 +1,8 @@
 //! librdkafka's producer, restricted to batches that a broker appends completely or not at all.
 
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -8,7 +10,7 @@ use anyhow::{Result, anyhow};
 use procfs::process::{FDTarget, Process};
 use rdkafka::bindings::{rd_kafka_pause_partitions, rd_kafka_resume_partitions};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::message::{Header, OwnedHeaders};
+use rdkafka::message::{Header, Message as _, OwnedHeaders};
 use rdkafka::producer::{
     BaseRecord, DeliveryResult, Producer as _, ProducerContext, PurgeConfig, ThreadedProducer,
 };
@@ -20,15 +22,25 @@ use crate::output::print_notice;
 
 const NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Each record of a batch holds one until its delivery report.
-type ErrorSender = Arc<mpsc::UnboundedSender<KafkaError>>;
+/// Each record of a batch holds a reference until its delivery report.
+struct BatchReporter {
+    errors: mpsc::UnboundedSender<KafkaError>,
+    min_offset: Arc<AtomicI64>,
+}
 
-pub struct BatchOutcome(mpsc::UnboundedReceiver<KafkaError>);
+pub struct BatchOutcome {
+    errors: mpsc::UnboundedReceiver<KafkaError>,
+    min_offset: Arc<AtomicI64>,
+}
 
 impl BatchOutcome {
-    /// Succeeds once Kafka has acknowledged every record of the batch.
-    pub async fn wait_for_result(mut self) -> Result<(), KafkaError> {
-        self.0.recv().await.map_or(Ok(()), Err)
+    /// Succeeds once Kafka has acknowledged every record of the batch. Returns the offset of the first one,
+    /// which a broker can omit for a repeated batch.
+    pub async fn wait_for_result(mut self) -> Result<Option<i64>, KafkaError> {
+        match self.errors.recv().await {
+            Some(error) => Err(error),
+            None => Ok(Some(self.min_offset.load(SeqCst)).filter(|offset| *offset >= 0)),
+        }
     }
 }
 
@@ -62,11 +74,12 @@ impl ClientContext for Reports {
 }
 
 impl ProducerContext for Reports {
-    type DeliveryOpaque = ErrorSender;
+    type DeliveryOpaque = Arc<BatchReporter>;
 
-    fn delivery(&self, result: &DeliveryResult<'_>, errors: ErrorSender) {
-        if let Err((error, _)) = result {
-            _ = errors.send(error.clone());
+    fn delivery(&self, result: &DeliveryResult<'_>, reporter: Arc<BatchReporter>) {
+        match result {
+            Ok(message) => _ = reporter.min_offset.fetch_min(message.offset(), SeqCst),
+            Err((error, _)) => _ = reporter.errors.send(error.clone()),
         }
     }
 }
@@ -99,6 +112,11 @@ impl TopicClient {
         Err(MetadataError::TopicError(self.topic.clone(), code))
     }
 
+    /// Returns the offset of the next record of `partition`. Blocks for up to `timeout`.
+    pub fn fetch_end_offset(&self, partition: u32, timeout: Duration) -> Result<i64, KafkaError> {
+        Ok(self.producer.client().fetch_watermarks(&self.topic, partition as i32, timeout)?.1)
+    }
+
     /// Sends the records of each partition in one request, provided that they are within the batch limits,
     /// that the partition has no other batch in progress, and that this client has the topic's metadata.
     pub fn send_batches(&self, batches: &[(u32, Vec<&Record>)]) -> Vec<BatchOutcome> {
@@ -110,15 +128,17 @@ impl TopicClient {
         let is_paused = self.set_paused(&mut partitions, true);
         let outcomes = batches.iter().map(|(partition, records)| {
             let (sender, receiver) = mpsc::unbounded_channel();
-            let errors = Arc::new(sender);
+            let min_offset = Arc::new(AtomicI64::new(i64::MAX));
+            let reporter =
+                Arc::new(BatchReporter { errors: sender, min_offset: min_offset.clone() });
             let result = match is_paused {
                 true => {
-                    records.iter().try_for_each(|it| self.queue_record(*partition, it, &errors))
+                    records.iter().try_for_each(|it| self.queue_record(*partition, it, &reporter))
                 }
                 false => Err(KafkaError::MessageProduction(RDKafkaErrorCode::UnknownPartition)),
             };
-            _ = result.map_err(|error| errors.send(error));
-            BatchOutcome(receiver)
+            _ = result.map_err(|error| reporter.errors.send(error));
+            BatchOutcome { errors: receiver, min_offset }
         });
         let outcomes = outcomes.collect();
         if partitions.count() > 0 {
@@ -138,14 +158,18 @@ impl TopicClient {
         &self,
         partition: u32,
         record: &Record,
-        errors: &ErrorSender,
+        reporter: &Arc<BatchReporter>,
     ) -> Result<(), KafkaError> {
-        let mut message = BaseRecord::<[u8], [u8], _>::with_opaque_to(&self.topic, errors.clone())
-            .partition(partition as i32)
-            .key(&record.key);
+        let mut message =
+            BaseRecord::<[u8], [u8], _>::with_opaque_to(&self.topic, reporter.clone())
+                .partition(partition as i32)
+                .key(&record.key);
         message.payload = record.value.as_deref();
-        message.headers = (record.header.as_ref())
-            .map(|(key, value)| OwnedHeaders::new().insert(Header { key, value: Some(value) }));
+        message.headers = (!record.headers.is_empty()).then(|| {
+            record.headers.iter().fold(OwnedHeaders::new(), |headers, (key, value)| {
+                headers.insert(Header { key, value: Some(value) })
+            })
+        });
         self.producer.send(message).map_err(|(error, _)| error)
     }
 

@@ -15,7 +15,7 @@ mod session;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::{Stream, TryStreamExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
@@ -25,7 +25,7 @@ use torpor_client::Error;
 use self::client::MetadataError;
 pub use self::config::{TopicUrl, build_producer_config};
 pub use self::producer::Producer;
-use self::producer::{GroupCompletion, create_group};
+use self::producer::{GroupCompletion, RecordsLost, create_group};
 pub use self::records::{RecordEncoder, RecordFormat};
 pub use self::session::Session;
 use crate::commands::feed::format_gap;
@@ -37,6 +37,11 @@ const MAX_PENDING_GROUPS: usize = 4096;
 const METADATA_INTERVAL: Duration = Duration::from_secs(10);
 /// The sink stops after this many consecutive responses with too few partitions. A single one can be outdated.
 const MAX_LOW_RESPONSE_COUNT: u32 = 3;
+
+/// Follows the symptom of a topic that has lost its records.
+const NEW_TOPIC_REMEDY: &str = "so it has probably been deleted and created again, and may hold a \
+    resolved record that covers deleted changes; create it once more while no sink runs, and start the \
+    sink, after `torpor feed seek` if the topic needs earlier changes";
 
 pub struct Sink {
     pub session: Session,
@@ -71,12 +76,25 @@ impl Sink {
             )?;
             Ok(feed_result?)
         };
-        tokio::select! {
+        let result = tokio::select! {
             result = steps => result,
             Err(error) = self.producer.write_records(&self.session) => Err(error),
             Err(error) = self.session.wait_for_fence() => Err(error.into()),
             Err(error) = self.follow_partition_count() => Err(error),
-        }
+        };
+        let Some(loss) = result.as_ref().err().and_then(|it| it.downcast_ref::<RecordsLost>())
+        else {
+            return result;
+        };
+        let count = self.producer.refresh_partition_count(METADATA_INTERVAL).await;
+        let problem = count.ok().and_then(|count| self.describe_missing_partitions(count));
+        bail!("{}, {NEW_TOPIC_REMEDY}", problem.unwrap_or_else(|| loss.to_string()))
+    }
+
+    fn describe_missing_partitions(&self, count: u32) -> Option<String> {
+        let expected_count = self.producer.get_partition_count();
+        (count < expected_count)
+            .then(|| format!("the topic has {count} partitions instead of {expected_count}"))
     }
 
     /// The inner error is the feed's. It lets the other steps finish, so that the next start is at a gap.
@@ -156,6 +174,7 @@ impl Sink {
         while let Some(position) = receive_latest(&mut delivered).await {
             let interval = sleep(self.resolved_interval);
             if let Some(resolved_ts) = position.resolved_ts {
+                self.producer.verify_end_offset().await?;
                 // It tells a consumer that partitions have been added.
                 let partition_count = self.producer.get_partition_count();
                 let object = JsonObject::default()
@@ -195,24 +214,20 @@ impl Sink {
         loop {
             sleep(METADATA_INTERVAL).await;
             match producer.refresh_partition_count(METADATA_INTERVAL).await {
-                Ok(count)
-                    if count < producer.get_partition_count()
-                        && !producer.has_acknowledgement_from(count, METADATA_INTERVAL) =>
-                {
-                    let expected_count = producer.get_partition_count();
-                    let problem =
-                        format!("the topic has {count} partitions instead of {expected_count}");
+                Ok(count) => {
+                    let Some(problem) = (self.describe_missing_partitions(count))
+                        .filter(|_| !producer.has_acknowledgement_from(count, METADATA_INTERVAL))
+                    else {
+                        low_response_count = 0;
+                        continue;
+                    };
                     low_response_count += 1;
                     ensure!(
                         low_response_count < MAX_LOW_RESPONSE_COUNT,
-                        "{problem}, so it has probably been deleted and created again, and may hold a \
-                         resolved record that covers deleted changes; create it once more while no \
-                         sink runs, and start the sink, after `torpor feed seek` if the topic needs \
-                         earlier changes"
+                        "{problem}, {NEW_TOPIC_REMEDY}"
                     );
                     print_notice(format_args!("kafka: {problem}; retrying"));
                 }
-                Ok(_) => low_response_count = 0,
                 Err(error @ MetadataError::TopicError(..)) => {
                     print_notice(format_args!("kafka: {error}"));
                 }

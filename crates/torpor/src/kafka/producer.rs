@@ -34,8 +34,20 @@ const RESTART_DELAY: Duration = Duration::from_millis(500);
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
 /// librdkafka repeats a batch without a report while a broker refuses it with an error that may end.
 const STALL_NOTICE_INTERVAL: Duration = Duration::from_secs(10);
+const OFFSET_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+/// An old broker can report a low offset just after it has become the leader.
+const MAX_LOW_OFFSET_COUNT: u32 = 3;
 
 const REMEDY: &str = "nothing was skipped, so correct the cause and start the sink again";
+
+/// A partition lacks records that Kafka has acknowledged.
+#[derive(Debug, thiserror::Error)]
+#[error("partition {partition} of the topic is at offset {offset} instead of {expected_offset}")]
+pub struct RecordsLost {
+    partition: u32,
+    offset: i64,
+    expected_offset: i64,
+}
 
 /// Each record holds a reference until Kafka has acknowledged it, so dropping the last one completes the group.
 pub struct RecordGroup {
@@ -63,6 +75,8 @@ struct Partition {
     /// How many records at the front of `queue` form the batch in progress.
     batch_record_count: usize,
     acknowledgement_time: Option<Instant>,
+    /// Follows the offset of the last acknowledged record. Zero before the first.
+    end_offset: i64,
     /// When the batch in progress was first sent, by any client.
     batch_start_time: Option<Instant>,
 }
@@ -103,8 +117,11 @@ pub struct Producer {
 impl Producer {
     /// Fails unless a broker describes `topic` within `timeout`.
     pub async fn connect(config: ProducerConfig, topic: String, timeout: Duration) -> Result<Self> {
+        // Otherwise another producer's open transaction would lower the end offsets.
+        let mut properties = config.properties.clone();
+        properties.set("isolation.level", "read_uncommitted");
         let producer = Self {
-            metadata_client: Arc::new(TopicClient::create(&config.properties, &topic)?),
+            metadata_client: Arc::new(TopicClient::create(&properties, &topic)?),
             partitions: Mutex::default(),
             free_queue_bytes: Semaphore::new(config.max_queue_bytes),
             new_records: Notify::new(),
@@ -117,14 +134,55 @@ impl Producer {
 
     /// Returns the count that a broker reports, which can be below [`Self::get_partition_count`].
     pub async fn refresh_partition_count(&self, timeout: Duration) -> Result<u32, MetadataError> {
-        let (client, (sender, receiver)) = (self.metadata_client.clone(), oneshot::channel());
-        // The runtime would wait for a blocking task before the process exits.
-        std::thread::spawn(move || sender.send(client.fetch_partition_count(timeout)));
-        let count = receiver.await.expect("the thread sends a result")?;
+        let count = self.query_brokers(move |it| it.fetch_partition_count(timeout)).await?;
         // A topic never loses a partition, but a broker's metadata can be outdated.
         let max_count = count.max(self.get_partition_count());
         self.lock_partitions().resize_with(max_count as usize, Partition::default);
         Ok(count)
+    }
+
+    /// Waits until a broker confirms that the topic is still the one that has acknowledged the records. One
+    /// partition shows that, since the offsets of a new topic start at zero.
+    pub async fn verify_end_offset(&self) -> Result<(), RecordsLost> {
+        let first_partition = ((0..).zip(self.lock_partitions().iter()))
+            .find_map(|(index, it)| (it.end_offset > 0).then_some((index, it.end_offset)));
+        let Some((partition, expected_offset)) = first_partition else { return Ok(()) };
+        let (mut low_offset_count, mut notice_time) = (0, Instant::now());
+        loop {
+            let query =
+                move |it: &TopicClient| it.fetch_end_offset(partition, OFFSET_QUERY_TIMEOUT);
+            match self.query_brokers(query).await {
+                Ok(offset) if offset >= expected_offset => return Ok(()),
+                Ok(offset) => {
+                    low_offset_count += 1;
+                    if low_offset_count == MAX_LOW_OFFSET_COUNT {
+                        return Err(RecordsLost { partition, offset, expected_offset });
+                    }
+                }
+                // With such a broker, only the offsets of the next batches show a loss.
+                Err(KafkaError::MetadataFetch(RDKafkaErrorCode::UnsupportedFeature)) => {
+                    return Ok(());
+                }
+                Err(error) if notice_time.elapsed() >= STALL_NOTICE_INTERVAL => {
+                    notice_time = Instant::now();
+                    print_notice(format_args!(
+                        "kafka: partition {partition}: no end offset: {error}; retrying"
+                    ));
+                }
+                Err(_) => {}
+            }
+            sleep(RESTART_DELAY).await;
+        }
+    }
+
+    async fn query_brokers<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&TopicClient) -> T + Send + 'static,
+    ) -> T {
+        let (client, (sender, receiver)) = (self.metadata_client.clone(), oneshot::channel());
+        // The runtime would wait for a blocking task before the process exits.
+        std::thread::spawn(move || _ = sender.send(query(&client)));
+        receiver.await.expect("the thread sends a result")
     }
 
     /// Returns whether `partition` or a later one has acknowledged a batch within `duration`.
@@ -246,7 +304,7 @@ impl Producer {
                 next_result.take().or_else(|| results.next().now_or_never().flatten())
             {
                 match result {
-                    Ok(()) => self.finish_batch(index),
+                    Ok(first_offset) => self.finish_batch(index, first_offset)?,
                     Err(_) if client.get_fatal_error().is_some() => {}
                     Err(error) => {
                         self.handle_failure(index, &error)?;
@@ -257,12 +315,20 @@ impl Producer {
         }
     }
 
-    fn finish_batch(&self, index: u32) {
+    fn finish_batch(&self, index: u32, first_offset: Option<i64>) -> Result<(), RecordsLost> {
         let partition = &mut self.lock_partitions()[index as usize];
+        if let Some(offset) = first_offset {
+            let expected_offset = partition.end_offset;
+            if offset < expected_offset {
+                return Err(RecordsLost { partition: index, offset, expected_offset });
+            }
+            partition.end_offset = offset + partition.batch_record_count as i64;
+        }
         let records = partition.queue.drain(..std::mem::take(&mut partition.batch_record_count));
         let bytes = records.map(|(record, _)| self.count_queue_bytes(&record) as usize).sum();
         self.free_queue_bytes.add_permits(bytes);
         (partition.acknowledgement_time, partition.batch_start_time) = (Some(Instant::now()), None);
+        Ok(())
     }
 
     fn handle_failure(&self, index: u32, error: &KafkaError) -> Result<()> {

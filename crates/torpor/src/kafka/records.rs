@@ -15,6 +15,8 @@ use crate::format::JsonObject;
 const CONTROL_HEADER: &str = "torpor-control";
 /// The header of the tombstone after a delete, which has no value to hold its commit timestamp.
 const COMMIT_TS_HEADER: &str = "torpor-commit-ts";
+/// Its `original_commit_ts`, if a restored feed repeats the delete.
+const ORIGINAL_TS_HEADER: &str = "torpor-original-commit-ts";
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum RecordFormat {
@@ -28,15 +30,15 @@ pub enum RecordFormat {
 pub struct Record {
     pub key: Vec<u8>,
     pub value: Option<Vec<u8>>,
-    pub header: Option<(&'static str, Vec<u8>)>,
+    pub headers: Vec<(&'static str, Vec<u8>)>,
 }
 
 impl Record {
     /// Returns an upper bound of the record's size in an uncompressed batch.
     pub fn estimate_max_bytes(&self) -> usize {
-        /// Kafka's fields take at most 36 bytes, and those of a header 10.
+        /// Kafka's fields take at most 36 bytes, and those of each of the two headers 10.
         const MAX_OVERHEAD_BYTES: usize = 64;
-        let header_bytes = self.header.as_ref().map_or(0, |(key, value)| key.len() + value.len());
+        let header_bytes: usize = self.headers.iter().map(|(key, it)| key.len() + it.len()).sum();
         MAX_OVERHEAD_BYTES + self.key.len() + self.value.as_ref().map_or(0, Vec::len) + header_bytes
     }
 }
@@ -73,9 +75,11 @@ impl RecordEncoder {
             }
         };
         let needs_tombstone = self.format == RecordFormat::Debezium && change.value.is_none();
-        let tombstone = needs_tombstone.then(|| Record {
-            header: Some((COMMIT_TS_HEADER, txn.commit_ts.to_string().into())),
-            ..self.build_record(&change.key, None)
+        let tombstone = needs_tombstone.then(|| {
+            let original = self.find_original_ts(txn).map(|it| (ORIGINAL_TS_HEADER, it.0));
+            let timestamps = [(COMMIT_TS_HEADER, txn.commit_ts)].into_iter().chain(original);
+            let headers = timestamps.map(|(name, it)| (name, it.to_string().into())).collect();
+            Record { headers, ..self.build_record(&change.key, None) }
         });
         [self.build_record(&change.key, Some(value))].into_iter().chain(tombstone)
     }
@@ -105,13 +109,17 @@ impl RecordEncoder {
         let key = format!("__torpor/{kind}/{}/{}", self.feed_name, self.shard.index);
         let key = self.build_record(key.as_bytes(), None).key;
         let value = (self.format == RecordFormat::Json).then(|| object.encode());
-        Record { key, value, header: Some((CONTROL_HEADER, object.encode())) }
+        Record { key, value, headers: vec![(CONTROL_HEADER, object.encode())] }
+    }
+
+    fn find_original_ts(&self, txn: &v1::FeedTxn) -> Option<Timestamp> {
+        let replayed_id =
+            txn.id[..].try_into().ok().filter(|_| txn.commit_ts <= self.replay_end_ts.0);
+        replayed_id.map(|id| get_original_ts(TxnId(id)))
     }
 
     fn add_txn_header(&self, object: JsonObject, txn: &v1::FeedTxn) -> JsonObject {
-        let replayed_id =
-            txn.id[..].try_into().ok().filter(|_| txn.commit_ts <= self.replay_end_ts.0);
-        let original_ts = replayed_id.map(|id| get_original_ts(TxnId(id)).to_string());
+        let original_ts = self.find_original_ts(txn).map(|it| it.to_string());
         object.add_txn_header(txn).add_optional("original_commit_ts", original_ts)
     }
 
@@ -120,7 +128,7 @@ impl RecordEncoder {
             RecordFormat::Json => key.into(),
             RecordFormat::Debezium => JsonObject::default().add_bytes("key", Some(key)).encode(),
         };
-        Record { key, value: value.map(|value| value.encode()), header: None }
+        Record { key, value: value.map(|value| value.encode()), headers: Vec::new() }
     }
 
     fn build_source(&self, commit_ts: u64, is_snapshot: bool) -> JsonObject {
