@@ -1,6 +1,7 @@
 """The delayed first transaction of a prefix restore adds no row to another restore of that prefix.
 
 A proxy holds the transaction. The two rows are in different regions, and with --control in the same one.
+The proxy releases it after the second restore, and in another prefix 1 s after that restore's write.
 """
 
 import asyncio
@@ -9,8 +10,9 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 
-from harness import BINARY, Cluster, enter_network_namespace, finish
+from harness import BINARY, Cluster, enter_network_namespace, finish, wait_until
 from torpor import Client
 
 DELAYED_KEY = b"target/a-delayed"
@@ -43,6 +45,32 @@ async def run_proxy():
     await server.serve_forever()
 
 
+def start_restore(source, target):
+    arguments = (backup, "--prefix", source, "--into-prefix", target, "--timeout", "60s")
+    process = subprocess.Popen([BINARY, "restore", *arguments], env=cluster.env)
+    stack.callback(process.kill)
+    return process
+
+
+def run_restores(target, is_released_early):
+    """Returns the exit status of the second restore, and the row count after both."""
+    if "--control" not in sys.argv:
+        cluster.run_command("split", f"{target}m", "--timeout", "60s")
+    has_held_request.clear()
+    is_released.clear()
+    first = start_restore("first/", target)
+    assert has_held_request.wait(60)
+    second = start_restore("second/", target)
+    if is_released_early:
+        assert wait_until(lambda: client.get(f"{target}z"), 60)
+        time.sleep(1)
+    else:
+        second.wait(120)
+    is_released.set()
+    first.wait(120)
+    return second.wait(120), len(list(client.scan(prefix=target)))
+
+
 enter_network_namespace()
 threading.Thread(target=asyncio.run, args=(run_proxy(),), daemon=True).start()
 with tempfile.NamedTemporaryFile("w", suffix=".toml") as config, contextlib.ExitStack() as stack:
@@ -53,15 +81,9 @@ with tempfile.NamedTemporaryFile("w", suffix=".toml") as config, contextlib.Exit
     backup = cluster.directory / "backup"
     client.commit({"first/a-delayed": DELAYED_VALUE, "second/z": "1"})
     cluster.run_command("backup", backup)
-    if "--control" not in sys.argv:
-        cluster.run_command("settings", "--merging", "off")
-        cluster.run_command("split", "target/m", "--timeout", "60s")
-    arguments = ("restore", backup, "--into-prefix", "target/", "--timeout", "60s", "--prefix")
-    process = subprocess.Popen([BINARY, *arguments, "first/"], env=cluster.env)
-    stack.callback(process.kill)
-    assert has_held_request.wait(60)
-    cluster.run_command(*arguments, "second/")
-    is_released.set()
-    process.wait(120)
-    row_count = len(list(client.scan(prefix="target/")))
-finish(row_count == 1, f"expected: only the row of the second restore; actual: {row_count} rows")
+    cluster.run_command("settings", "--merging", "off")
+    late, early = run_restores("target/", False), run_restores("early-target/", True)
+finish(
+    late == (0, 1) and (early[0] != 0 or early[1] == 1),
+    f"expected: a successful restore leaves only its row; actual (status, rows): {late}, {early}",
+)
