@@ -22,9 +22,7 @@ first one then added its first window of 336 rows. So a run that has found the p
 - Any remaining row would do after an update, but none remains after a consumer of a queue.
 - Waiting for the second check before the other transactions start would let a consumer delete the new row first, each time.
 
-**What remains.** A transaction without a condition can be delayed between the first check and its commit. It then commits, as can those that require its row until
-the second check fails the run. `bulk/delayed_prefix_restore_writes_into_another` is expected to fail. As in 0.3.0, emptying the prefix does not by itself end a run.
-
-**Cost.** Two short feeds over the prefix at the start, and two more whenever an application has changed a required row.
+**What remained.** A transaction without a condition could be delayed between the first check and its commit. [A deadline](delayed-prefix-restore-writes-into-another.md)
+has replaced the two checks. As in 0.3.0, emptying the prefix does not by itself end a run.
 
 **Tests.** `bulk/prefix_restore_fails_in_wide_prefix`, `bulk/prefix_restore_ends_when_rows_are_changed` and `bulk/prefix_restore_misses_restore_during_verification`.

@@ -19,6 +19,9 @@ pub use crate::retry_record::{
 };
 use crate::{Epoch, Error, Key, KeyRange, Timestamp, TxnId, Value};
 
+/// Replaces a longer retry window for [`Txn::is_unfenced_row`]. It includes the resolved lag of the restore's feed.
+pub const UNFENCED_ROW_WINDOW: Duration = Duration::from_secs(5);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mutation {
     Put {
@@ -231,6 +234,16 @@ impl Txn {
     pub fn get_retry_key(&self) -> RetryKey {
         let anchor_key = self.get_anchor_key().expect("the transaction is valid").clone();
         RetryKey { anchor_key, id: self.header.id, first_try_ms: self.first_try_ms }
+    }
+
+    /// Returns whether this is a single row of a prefix restore, which requires no earlier row of its run.
+    pub fn is_unfenced_row(&self) -> bool {
+        self.header.origin == RESTORE_ORIGIN
+            && self.conditions.is_empty()
+            && matches!(
+                (&self.mutations[..], &self.read_set.spans[..]),
+                ([row], [span]) if span.as_single_key() == Some(row.key())
+            )
     }
 
     pub fn is_within(&self, range: &KeyRange) -> bool {

@@ -5,19 +5,19 @@
 //! then needs no lock. Until a run knows such a row, its [`Target`] supplies the requirement.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use torpor_client::{
-    Client, Condition, Error, Expected, FeedEvent, FeedOptions, FeedStart, Key, KeyRange, Mutation,
-    Outcome, Timestamp,
+    Client, Condition, Error, Expected, Key, KeyRange, Mutation, Outcome, Timestamp,
 };
 use torpor_proto::feed::TxnIdPrefix;
-use torpor_proto::keys::merge_ranges;
-use torpor_proto::txn::Txn;
+use torpor_proto::keys::subtract_ranges;
+use torpor_proto::txn::{ReadSet, Txn, UNFENCED_ROW_WINDOW};
 
-use super::read_feed_events;
+use super::prefix_history::PrefixHistory;
 use super::restore::read_marker_condition;
-use super::run::{RESTORE_ORIGIN, commit_prepared_txn, create_txn_id, is_from_same_restore};
+use super::run::{commit_prepared_txn, create_txn_id};
 
 pub(crate) struct RunFence {
     pub id_prefix: TxnIdPrefix,
@@ -30,19 +30,15 @@ pub(crate) struct RunFence {
 enum Target {
     /// A transaction requires the run's marker.
     Cluster,
-    /// Its users can update and delete every row. So a transaction requires nothing, and the history of the
-    /// range is checked for another restore before and after it. The first one also reads the range in its region.
-    Prefix(KeyRange),
+    /// Its users can update and delete every row. So the first transaction reads the whole prefix, if that is
+    /// in one region. Otherwise one row commits alone, with a deadline for which every restore waits at its end.
+    Prefix(PrefixHistory),
 }
 
 #[derive(Default)]
 struct FenceState {
     /// The commit timestamps of written rows, about one for each region.
     rows: BTreeMap<Key, Timestamp>,
-    /// No other restore has written to the prefix up to this timestamp.
-    owned_ts: Timestamp,
-    /// Of the latest commit without a condition.
-    unfenced_ts: Timestamp,
     /// No run of this restore has written to the prefix.
     is_empty: bool,
 }
@@ -52,15 +48,14 @@ impl RunFence {
         Self::new(id_prefix, Target::Cluster, FenceState::default())
     }
 
-    /// The run reads `range` only after `start_ts`.
-    pub fn for_prefix(
+    /// The run reads the prefix only after the start of `history`.
+    pub(super) fn for_prefix(
         id_prefix: TxnIdPrefix,
-        range: KeyRange,
-        start_ts: Timestamp,
+        history: PrefixHistory,
         is_empty: bool,
     ) -> Self {
-        let state = FenceState { owned_ts: start_ts, is_empty, ..FenceState::default() };
-        Self::new(id_prefix, Target::Prefix(range), state)
+        let state = FenceState { is_empty, ..FenceState::default() };
+        Self::new(id_prefix, Target::Prefix(history), state)
     }
 
     fn new(id_prefix: TxnIdPrefix, target: Target, state: FenceState) -> Self {
@@ -68,24 +63,38 @@ impl RunFence {
     }
 
     /// `txn` has no condition of its own. Fails if the cluster has been emptied, or another restore has
-    /// written to the prefix.
+    /// written to the prefix. In a prefix, some rows of `txn` can commit although the outcome is a conflict.
     pub async fn commit_txn(&self, client: &Client, txn: &mut Txn) -> Result<Outcome, Error> {
         let router = client.get_router();
         let region = router.get_region_range(txn.mutations[0].key(), client.get_timeout()).await?;
-        // Each later condition on the row reads its value.
-        let puts = txn.mutations.iter().filter(|mutation| mutation.value().is_some());
-        let row = puts.min_by_key(|put| (put.get_expiry().is_some(), put.count_bytes())).cloned();
-        let is_first = || row.is_some() && self.state.lock().rows.is_empty();
         loop {
-            let first_commit = match is_first() {
+            // Each later condition on the row reads its value.
+            let puts = txn.mutations.iter().filter(|mutation| mutation.value().is_some());
+            let row =
+                puts.min_by_key(|put| (put.get_expiry().is_some(), put.count_bytes())).cloned();
+            let is_first = || row.is_some() && self.state.lock().rows.is_empty();
+            let _first_commit = match is_first() {
                 true => Some(self.first_commit.lock().await).filter(|_| is_first()),
                 false => None,
             };
             txn.conditions = Vec::from_iter(self.choose_condition(client, &region).await?);
-            if let (Target::Prefix(range), true) = (&self.target, self.state.lock().is_empty) {
-                // The whole prefix can exceed the region limit of a transaction.
-                let spans = &mut txn.read_set.spans;
-                *spans = merge_ranges(spans.drain(..).chain(range.intersect(&region)).collect());
+            if let (Target::Prefix(history), true) = (&self.target, txn.conditions.is_empty()) {
+                if self.state.lock().is_empty && region.contains_range(&history.range) {
+                    history.wait_for_timestamp(txn.read_set.read_ts).await?;
+                    txn.read_set.spans = vec![history.range.clone()];
+                } else {
+                    let row = row.expect("the restore of a prefix writes only puts");
+                    let outcome = self.commit_unfenced_row(client, history, txn, &row).await?;
+                    let Outcome::Committed(commit_ts) = outcome else { return Ok(outcome) };
+                    self.state.lock().record_commit(Some(&row), commit_ts, &region);
+                    txn.mutations.retain(|other| other.key() != row.key());
+                    if txn.mutations.is_empty() {
+                        return Ok(outcome);
+                    }
+                    txn.read_set.spans =
+                        subtract_ranges(&txn.read_set.spans, &[KeyRange::from_key(row.key())]);
+                    continue;
+                }
             }
             let outcome = commit_prepared_txn(client, txn).await?;
             match (&outcome, txn.conditions.first()) {
@@ -93,13 +102,8 @@ impl RunFence {
                     self.state.lock().record_failure(condition);
                     txn.header.id = create_txn_id(self.id_prefix);
                 }
-                (&Outcome::Committed(commit_ts), condition) => {
-                    let is_fenced = condition.is_some();
-                    self.state.lock().record_commit(row.as_ref(), commit_ts, &region, is_fenced);
-                    drop(first_commit);
-                    if let (Target::Prefix(range), false) = (&self.target, is_fenced) {
-                        self.check_prefix_history(client, range, commit_ts).await?;
-                    }
+                (&Outcome::Committed(commit_ts), _) => {
+                    self.state.lock().record_commit(row.as_ref(), commit_ts, &region);
                     return Ok(outcome);
                 }
                 _ => return Ok(outcome),
@@ -107,77 +111,61 @@ impl RunFence {
         }
     }
 
+    /// Commits `row`, which is one of those of `txn`, at most [`UNFENCED_ROW_WINDOW`] after a timestamp up to
+    /// which no other restore has written to the prefix.
+    async fn commit_unfenced_row(
+        &self,
+        client: &Client,
+        history: &PrefixHistory,
+        txn: &Txn,
+        row: &Mutation,
+    ) -> Result<Outcome, Error> {
+        let (mut min_ts, timeout) = (txn.read_set.read_ts, client.get_timeout());
+        let mut row_txn = Txn {
+            header: txn.header.clone(),
+            read_set: ReadSet { read_ts: min_ts, spans: vec![KeyRange::from_key(row.key())] },
+            mutations: vec![row.clone()],
+            ..Txn::default()
+        };
+        let mut first_expiry_time = None;
+        loop {
+            row_txn.header.id = create_txn_id(self.id_prefix);
+            row_txn.first_try_ms = history.wait_for_timestamp(min_ts).await?.physical_ms();
+            match client.get_router().commit_txn(&row_txn, timeout).await {
+                Err(Error::Expired(_)) => min_ts = client.get_timestamp().await?,
+                result => return result,
+            }
+            if first_expiry_time.get_or_insert_with(Instant::now).elapsed() > timeout {
+                return Err(Error::Unavailable(format!(
+                    "no row has committed within {UNFENCED_ROW_WINDOW:?} of the resolved timestamp \
+                     of the prefix; check the resolved lag"
+                )));
+            }
+        }
+    }
+
+    /// Returns `None` for a prefix in which the run knows no row.
     async fn choose_condition(
         &self,
         client: &Client,
         region: &KeyRange,
     ) -> Result<Option<Condition>, Error> {
+        if let Target::Prefix(history) = &self.target {
+            history.wait_for_timestamp(Timestamp::ZERO).await?;
+        }
         let known_row = self.state.lock().find_row(region);
         match (known_row, &self.target) {
-            (Some(condition), _) => Ok(Some(condition)),
             (None, Target::Cluster) => {
                 read_marker_condition(client, self.id_prefix).await.map(Some)
             }
-            (None, Target::Prefix(range)) => {
-                let now_ts = client.get_timestamp().await?;
-                self.check_prefix_history(client, range, now_ts).await.map(|()| None)
-            }
+            (condition, _) => Ok(condition),
         }
-    }
-
-    /// Fails if another restore has written to `range` by `to_ts`.
-    async fn check_prefix_history(
-        &self,
-        client: &Client,
-        range: &KeyRange,
-        to_ts: Timestamp,
-    ) -> Result<(), Error> {
-        let options = FeedOptions {
-            ranges: vec![range.clone()],
-            start: FeedStart::After(self.state.lock().owned_ts),
-            skipped_id_prefix: Some(self.id_prefix),
-            uses_reserved_capacity: true,
-            ..FeedOptions::default()
-        };
-        let mut feed = client.subscribe(options).await?;
-        while self.state.lock().owned_ts < to_ts {
-            for event in read_feed_events(client, &mut feed).await? {
-                match event {
-                    FeedEvent::Txn(txn)
-                        if txn.header.origin == RESTORE_ORIGIN
-                            && !is_from_same_restore(self.id_prefix, &txn.header) =>
-                    {
-                        return Err(Error::InvalidArgument(format!(
-                            "another restore has written the key \"{}\", which ends this one",
-                            txn.mutations[0].key().escape_ascii()
-                        )));
-                    }
-                    FeedEvent::Resolved(resolved_ts) => {
-                        let mut state = self.state.lock();
-                        state.owned_ts = state.owned_ts.max(resolved_ts);
-                    }
-                    _ => {}
-                }
-            }
-        }
-        Ok(())
     }
 }
 
 impl FenceState {
-    fn record_commit(
-        &mut self,
-        put: Option<&Mutation>,
-        commit_ts: Timestamp,
-        region: &KeyRange,
-        is_fenced: bool,
-    ) {
+    fn record_commit(&mut self, put: Option<&Mutation>, commit_ts: Timestamp, region: &KeyRange) {
         self.is_empty = false;
-        if !is_fenced {
-            self.unfenced_ts = self.unfenced_ts.max(commit_ts);
-        } else if self.unfenced_ts <= self.owned_ts {
-            self.owned_ts = self.owned_ts.max(commit_ts);
-        }
         if let Some(put) = put.filter(|_| self.find_region_row(region).is_none()) {
             self.rows.insert(Key::copy_from_slice(put.key()), commit_ts);
         }

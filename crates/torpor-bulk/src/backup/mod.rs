@@ -18,6 +18,7 @@ mod jobs;
 mod json;
 mod log;
 mod manifest;
+mod prefix_history;
 mod records;
 mod restore;
 pub(crate) mod run;

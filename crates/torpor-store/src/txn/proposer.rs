@@ -11,7 +11,7 @@ use torpor_proto::region::RegionDescriptor;
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::txn::{
     CommittedWrite, ContentHash, Outcome, OutcomeRequest, RecordedOutcome, RetryKey, RetryRecord,
-    Txn, is_after_retry_window,
+    Txn, UNFENCED_ROW_WINDOW, is_after_retry_window,
 };
 use torpor_proto::{Error, Key, LogIndex, MonotonicTime, Timestamp, TxnId, codec};
 use torpor_raft::RaftGroup;
@@ -230,7 +230,9 @@ impl Proposer<'_> {
         // The expiry is recorded, because a longer retry window would let a delayed try commit. A
         // failure is recorded too: otherwise a delayed copy of this try could still commit.
         let mut outcome = None;
-        if !self.is_expired(&key, commit_ts) {
+        let is_late_row = txn.is_unfenced_row()
+            && is_after_retry_window(commit_ts, txn.first_try_ms, UNFENCED_ROW_WINDOW);
+        if !is_late_row && !self.is_expired(&key, commit_ts) {
             outcome = self.validate(txn, None, prefetched)?;
             if outcome.is_none() {
                 match self.validate_adds(txn, prefetched)? {

@@ -22,12 +22,14 @@ use torpor_client::{
 };
 use torpor_proto::feed::TxnIdPrefix;
 use torpor_proto::keys::get_successor;
+use torpor_proto::txn::UNFENCED_ROW_WINDOW;
 
 use super::change_sorter::ChangeSorter;
 use super::plan::RestorePlan;
 use super::{PrefixOptions, RestoreSummary, UNRELEASED_HOLD, is_conflict};
 use crate::backup::chunk::compute_sha256;
 use crate::backup::fence::RunFence;
+use crate::backup::prefix_history::PrefixHistory;
 use crate::backup::records::decode_snapshot_rows;
 use crate::backup::run::{FixedRun, RESTORE_ORIGIN, SHARED_ID_BYTES};
 use crate::backup::store_pool::StorePool;
@@ -66,7 +68,11 @@ pub(super) async fn restore_prefix(
     let shared_id = u32::from_str_radix(&identity_hash[..2 * SHARED_ID_BYTES], 16)?;
     id_prefix[..SHARED_ID_BYTES].copy_from_slice(&shared_id.to_be_bytes());
     let hold = HistoryHold::new(client, &owner, RESUME_LEASE).limit_to_range(target_range.clone());
-    let leases = hold.list_feeds().await?;
+    // A certificate that is limited to prefixes can neither list nor create a hold.
+    let leases = match hold.list_feeds().await {
+        Err(Error::PermissionDenied(_)) => Vec::new(),
+        result => result?,
+    };
     let leased_ts = leases.iter().map(|feed| feed.shards[0].acknowledged.timestamp).max();
     let (is_resumed, mut empty_ts) = (leased_ts.is_some(), client.get_timestamp().await?);
     // A restore into an empty prefix starts again, whatever an earlier run has written.
@@ -97,14 +103,15 @@ pub(super) async fn restore_prefix(
         empty_ts = start_ts;
         renewal = hold.renew_lease(empty_ts).await;
     }
+    let history =
+        PrefixHistory::subscribe(client, id_prefix, target_range.clone(), start_ts).await?;
     let mut writer = PrefixWriter {
         empty_ts: (first_key.is_some() || renewal.is_ok()).then_some(empty_ts),
         client,
         prefixes,
         progress,
         pacer: Default::default(),
-        fence: RunFence::for_prefix(id_prefix, target_range.clone(), start_ts, first_key.is_none())
-            .into(),
+        fence: RunFence::for_prefix(id_prefix, history.clone(), first_key.is_none()).into(),
         range: target_range,
         rows: Vec::new(),
         window_bytes: 0,
@@ -112,9 +119,18 @@ pub(super) async fn restore_prefix(
         summary: RestoreSummary { is_resumed, row_count: 0, byte_count: 0, ..summary },
     };
     progress.start_stage("Restoring", None);
-    let write = writer.write_rows(plan, source_range, changes.peekable());
-    hold.run_held(|| empty_ts, write).await.with_context(|| {
-        format!("the restore is incomplete; run it again with --at {} to resume", plan.timestamp)
+    let write = async {
+        writer.write_rows(plan, source_range, changes.peekable()).await?;
+        // After this timestamp, no delayed row of an earlier restore can commit.
+        let end_ts = client.get_timestamp().await?.saturating_add(UNFENCED_ROW_WINDOW);
+        anyhow::Ok(history.wait_for_timestamp(end_ts).await?)
+    };
+    hold.run_held(|| empty_ts, write).await.map_err(|error| {
+        let remedy = match error.downcast_ref() {
+            Some(Error::Gap(_)) => "delete the prefix, and restore it again".into(),
+            _ => format!("run it again with --at {} to resume", plan.timestamp),
+        };
+        error.context(format!("the restore is incomplete; {remedy}"))
     })?;
     hold.end_leases_before(Timestamp::MAX).await.context(UNRELEASED_HOLD)?;
     Ok(writer.summary)
