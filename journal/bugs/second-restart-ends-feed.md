@@ -1,4 +1,4 @@
-# Open: a second restart of every node ends a feed that has just passed a long outage
+# A second restart of every node ended a feed that had just passed a long outage
 
 **Found by** the simulator, with seed 94012141 at 71c55373.
 
@@ -7,5 +7,9 @@
 **Cause,** as read from its trace. An earlier outage had lasted from 11.4 to 28.3 s. The feed's last committed bound was for 11.0 s, so its digest still began
 there, and it had requested a hold for that. But a hold reaches at most 15 s beyond the retention, and that limit counts the outage, in which nothing was written.
 
-**Not fixed.** Version 6 allows one more retention, which by these numbers would have sufficed, but a longer outage would not be covered. Leaving outages out of the
-limit should fix it, and holds no more data. It changes how members apply a collection, so it needs version 6, and it was not built. No test forces the case.
+**Fix.** From version 6 on, the limit leaves out the outages, which the timelines record. Version 6 already allowed one more retention, which by these numbers would have sufficed, but
+not for a longer outage. Members apply the limit, so it cannot change before the finalization.
+
+**Cost.** None in data, since an outage has no versions.
+
+**Test.** `limit_of_a_digest_hold_does_not_count_an_outage`. No test forces the two restarts.

@@ -11,7 +11,7 @@ use torpor_proto::Timestamp;
 use torpor_proto::timeline::Restart;
 
 /// Above the length of a live feed's digest.
-const MAX_EXTENSION: Duration = Duration::from_secs(15);
+pub(crate) const MAX_EXTENSION: Duration = Duration::from_secs(15);
 /// A feed has sent its next request when its position is this far above the time of a request.
 const MAX_ADVANCE: Duration = Duration::from_millis(1500);
 
@@ -29,11 +29,11 @@ impl DigestHolds {
     }
 
     /// Lowers `history_ts`, the start of the retention. The last checkpoints before each of `restarts`
-    /// keep their changes without a request. It keeps at most `MAX_EXTENSION` plus `max_digest_length`.
+    /// keep their changes without a request. It keeps nothing below `min_ts`.
     pub fn limit_collection(
         &mut self,
         history_ts: Timestamp,
-        max_digest_length: Duration,
+        min_ts: Timestamp,
         restarts: &[Restart],
     ) -> Timestamp {
         let first_second = history_ts.saturating_sub(MAX_ADVANCE).physical_ms() / 1000;
@@ -42,9 +42,7 @@ impl DigestHolds {
         let holds = ends
             .map(|end_ts| end_ts.saturating_sub(MAX_EXTENSION))
             .chain(self.held_timestamps.values().copied());
-        holds
-            .fold(history_ts, Timestamp::min)
-            .max(history_ts.saturating_sub(MAX_EXTENSION + max_digest_length))
+        holds.fold(history_ts, Timestamp::min).max(min_ts)
     }
 }
 
@@ -61,8 +59,9 @@ mod tests {
         for (history, expected) in
             [(40, 40), (60, 50), (101, 86), (103, 103), (199, 185), (200, 200)]
         {
+            let min_ts = create_ts(history).saturating_sub(MAX_EXTENSION);
             assert_eq!(
-                holds.limit_collection(create_ts(history), Duration::ZERO, &restarts),
+                holds.limit_collection(create_ts(history), min_ts, &restarts),
                 create_ts(expected)
             );
         }

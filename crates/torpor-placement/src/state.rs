@@ -22,7 +22,7 @@ use torpor_witness::StampRegistry;
 
 use crate::catalog_history::CatalogHistory;
 use crate::decisions::{DecisionPage, DecisionRecord, DecisionTable};
-use crate::digest_holds::DigestHolds;
+use crate::digest_holds::{DigestHolds, MAX_EXTENSION};
 use crate::directory::{
     Directory, DirectoryCommand, DirectoryHeader, KeyPage, ManualMerge, Page, PageId, RequestRecord,
 };
@@ -296,13 +296,16 @@ impl State {
     }
 
     fn raise_store_point(&mut self, point: GcSafePoint, current_ts: Timestamp) {
-        let max_digest_length = match self.directory.version.active >= Version::V6 {
-            true => self.directory.settings.history_retention,
-            false => Duration::ZERO,
+        let min_ts = match self.directory.version.active >= Version::V6 {
+            // An outage adds no versions, and a digest that has passed one begins before it.
+            true => self.timelines.subtract_uptime(
+                point.history_ts,
+                MAX_EXTENSION + self.directory.settings.history_retention,
+            ),
+            false => point.history_ts.saturating_sub(MAX_EXTENSION),
         };
         let restarts = &self.timelines.restarts;
-        let history_ts =
-            self.digest_holds.limit_collection(point.history_ts, max_digest_length, restarts);
+        let history_ts = self.digest_holds.limit_collection(point.history_ts, min_ts, restarts);
         let point = GcSafePoint { history_ts, ..point };
         let held_point =
             self.feeds.limit_collection(point, &History { current_ts, ..self.get_history() });

@@ -101,6 +101,20 @@ impl Timelines {
         TimelineStatus { timeline, current_ts, outages, restart_id, ..Default::default() }
     }
 
+    /// Returns the timestamp that is `duration` before `end_ts`, if the outages do not count.
+    pub fn subtract_uptime(&self, end_ts: Timestamp, duration: Duration) -> Timestamp {
+        let mut start_ts = end_ts.saturating_sub(duration);
+        let outages = self.entries.iter().rev().filter_map(Timeline::get_outage);
+        for outage in outages.skip_while(|outage| outage.from_ts >= end_ts) {
+            if outage.to_ts <= start_ts {
+                break;
+            }
+            let outage_ms = outage.to_ts.min(end_ts).physical_ms() - outage.from_ts.physical_ms();
+            start_ts = start_ts.saturating_sub(Duration::from_millis(outage_ms));
+        }
+        start_ts
+    }
+
     fn is_timeline_abandoned(&self, id: TimelineId) -> bool {
         let is_possible =
             |next: &Timeline| next.id == id || !next.is_contiguous && next.previous_end_ts < id.0;

@@ -1,6 +1,7 @@
 //! What a position needs is held as long as that position is.
 
 use torpor_proto::named_feed::ChangeTotal;
+use torpor_proto::timeline::{Timeline, TimelineId};
 use torpor_proto::version::ClusterVersion;
 
 use super::*;
@@ -32,6 +33,22 @@ fn digest_of_a_feed_that_has_caught_up_is_held_for_up_to_one_more_retention() {
         let mut fixture = Fixture::new();
         fixture.state.directory.version = ClusterVersion::new_finalized(Version::V6);
         fixture.state.directory.settings.history_retention = Duration::from_secs(60);
+        fixture.state.apply_command(Command::HoldDigest(build_ts(held_s)));
+        assert_eq!(fixture.collect_history(990), expected_s);
+        assert_eq!(fixture.collect_history(1003), 1003);
+    }
+}
+
+#[test]
+fn limit_of_a_digest_hold_does_not_count_an_outage() {
+    for (version, held_s, expected_s) in
+        [(Version::V6, 495, 495), (Version::V6, 100, 500 - 65), (Version::FIRST, 495, 990 - 15)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.state.directory.version = ClusterVersion::new_finalized(version);
+        fixture.state.directory.settings.history_retention = Duration::from_secs(60);
+        let (id, previous_end_ts) = (TimelineId(build_ts(980)), build_ts(500));
+        fixture.state.start_timeline(Timeline { id, previous_end_ts, is_contiguous: true });
         fixture.state.apply_command(Command::HoldDigest(build_ts(held_s)));
         assert_eq!(fixture.collect_history(990), expected_s);
         assert_eq!(fixture.collect_history(1003), 1003);
