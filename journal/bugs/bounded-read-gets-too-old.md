@@ -12,10 +12,13 @@ stores of the other regions had collected that history.
 with more pages, whose snapshot is over 3 s old, first tries for 1 s to get a fresh one, and otherwise keeps its page.
 
 A second independent test found that every scan with a limit then waited for that second in an outage of the placement service.
-The try now lasts 200 ms, and after a failure the router makes none for 10 s. In that time, or if a fresh page takes longer, a later
-page can still get `too_old` where `max_staleness` exceeds the retention.
+The try now lasts 200 ms, and after a failure the router makes none for 10 s. If a fresh page took longer, a later page still got `too_old`.
+
+So the scan now also asks each replica of its first region for a bounded snapshot, for up to 1 s, and reads the page again at one that is over 3 s newer. That needs no leader and no
+placement service. In an outage of that service, all replicas answer at once, so it costs one round trip between zones in 10 s. The old snapshot remains only if no replica has
+offered a later one.
 
 **Other options.** The store cannot refuse such a snapshot itself, since it does not know the retention, and a feed's hold can end
 while it is cut off.
 
-**Test.** `tests/processes/operations/bounded_read_gets_too_old.py`.
+**Test.** `tests/processes/operations/bounded_read_gets_too_old.py` and `later_page_of_bounded_scan_gets_too_old.py`.

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::stream::FuturesOrdered;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
 use torpor_proto::feed::Shard;
 use torpor_proto::keys::get_successor;
 use torpor_proto::limits::{MAX_READ_BYTES, MAX_READ_KEYS};
@@ -21,7 +21,9 @@ use crate::{Checkpoint, Network};
 const MAX_UNSTALLED_AGE_MS: u64 = 3000;
 /// How long a bounded scan with a stalled snapshot tries to get a fresh one.
 const FRESH_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
-/// After that has failed, as in an outage of the placement service, scans do not wait for this long.
+/// How long it then waits for the snapshots of the other replicas.
+const LATER_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
+/// After both have failed, as in an outage of the placement service, scans do not wait for this long.
 const FRESH_PAGE_BACKOFF: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -147,14 +149,52 @@ impl<N: Network> Router<N> {
             {
                 let result =
                     Box::pin(read_page(fresh_options, FRESH_PAGE_TIMEOUT.min(timeout / 4))).await;
-                if result.is_err() {
-                    let next_time = network.now() + FRESH_PAGE_BACKOFF;
-                    self.shared.fresh_page_time.store(next_time.0, Relaxed);
+                if let Ok((page, _)) = result {
+                    return Ok(page);
                 }
-                Ok(result.map_or(page, |(page, _)| page))
+                let min_ts =
+                    page.read_ts.saturating_add(Duration::from_millis(MAX_UNSTALLED_AGE_MS));
+                let search_timeout = LATER_SNAPSHOT_TIMEOUT.min(timeout / 4);
+                let search = self.find_later_snapshot(&scan, options, min_ts, search_timeout);
+                if let Some(read_ts) = Box::pin(search).await {
+                    let options = ReadOptions { freshness: Freshness::At(read_ts), ..options };
+                    let result = Box::pin(read_page(options, deadline - network.now())).await;
+                    if let Ok((page, _)) = result {
+                        return Ok(page);
+                    }
+                }
+                let next_time = network.now() + FRESH_PAGE_BACKOFF;
+                self.shared.fresh_page_time.store(next_time.0, Relaxed);
+                Ok(page)
             }
             result => result,
         }
+    }
+
+    /// Returns a snapshot above `min_ts` that some replica of the first region of `scan` chooses for the
+    /// bounded `options`. Unlike a fresh one, it needs no leader and no placement service.
+    async fn find_later_snapshot(
+        &self,
+        scan: &Scan,
+        options: ReadOptions,
+        min_ts: Timestamp,
+        timeout: Duration,
+    ) -> Option<Timestamp> {
+        let position = scan.get_first_position(&scan.range);
+        let (route, range) =
+            self.locate_region(position, self.compute_deadline(timeout)).await.ok()?;
+        let ranges = [range.intersect(&scan.range).filter(|_| options.store.is_none())?];
+        let scan = Scan { range: ranges[0].clone(), row_limit: 1, ..scan.clone() };
+        let mut reads = FuturesUnordered::from_iter(route.stores.map(|store| {
+            let options = ReadOptions { store: Some(store), ..options };
+            self.scan_ranges(scan.clone(), &ranges, Shard::ALL, options, timeout, timeout)
+        }));
+        while let Some(result) = reads.next().await {
+            if let Some((page, _)) = result.ok().filter(|(page, _)| page.read_ts > min_ts) {
+                return Some(page.read_ts);
+            }
+        }
+        None
     }
 
     /// Is [`Router::scan`] with a checkpoint from which a feed continues the rows of this page, and those
