@@ -15,10 +15,13 @@ the state at the end: a restore to the minute before a mistaken `feed drop` lack
 **Options.** A writer could buffer catalogs during the outage, but would lose them at each takeover, and an outage causes takeovers. A record of each
 acknowledgement would grow with the consumers' rate, and a restore needs none: a consumer has processed whatever it acknowledged later.
 
-**What remains.** Version 5 has no record, and the record has at most 4 MiB, so that it fits in one message. A catalog says from when it is complete. Below that, a
-restore merges two catalogs and warns, as before.
+**What remains.** Version 5 has no record, and the record has at most 4 MiB, so that it fits in one message. A catalog says from when it is complete. Below that, the
+backup does not have the answer, so a restore is refused before it writes. It used to merge two catalogs, warn and succeed, which `--accept-uncertain-feeds` still does: after a disaster, an
+estimate can be better than no feeds. A catalog of 0.3.0 has no date, and never warned. The bound of its segment, which was requested just after it, now dates it.
+
+A record in the members' memory alone would need no new log entry. But the request for it is unknown to a member of 0.3.0, and each restart of a rolling upgrade would erase it.
 
 **Cost.** One log entry, one image chunk and one request are new in version 6. Each segment of a log's first shard takes two more requests to the placement service.
 
-**Tests.** `change_log/restore_lacks_feed_within_outage`, `timestamp_within_an_increment_has_the_feeds_and_the_settings_of_its_time`, and
+**Tests.** `change_log/restore_lacks_feed_within_outage`, `change_log/unfinalized_restore_reports_wrong_feeds`, `timestamp_within_an_increment_has_the_feeds_and_the_settings_of_its_time`, and
 `feeds/tests/catalog_history.rs`.

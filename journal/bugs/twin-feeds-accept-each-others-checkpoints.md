@@ -21,7 +21,21 @@ chain's total now continues across every restart of its consumer, and its first 
 - Accepting any feed whose consumer had started before the stored position was the earlier rule. It fails when the two feeds are created in the other order.
 - Storing a feed's predecessor in the placement service would avoid the replay, but needs version 6.
 
-**What remains.** A checkpoint that 0.3.0 has issued has no name, and is judged by its session as before. Nothing else in it tells two feeds apart.
+**Checkpoints of 0.3.0** have no name. But no two consumers share a session, so one that is the latest of another feed proves where the checkpoint is from. The start then
+treats it as that feed's, unless this feed can be its successor: a create or a seek has stored an earlier position, which that consumer has passed. This takes one listing of the
+feeds, and only for such a checkpoint from another than the feed's latest consumer. `feeds/nameless_checkpoint_of_twin_is_accepted` failed without it, for two twins.
+
+**What remains.** The twin has had a further consumer or has been dropped, or the caller may not list feeds. No rule can then be right for every checkpoint. Take two feeds with the same
+start, and the sessions 1 to 3. In one history, consumer 1 reads `billing`. In the other, it reads `audit`. In both, consumer 2 then attaches to `billing`, and 3 to `audit`, and none
+acknowledges. The checkpoint of consumer 1 and the stored state are the same, but the first history is a consumer that has crashed twice, and must continue. Also considered:
+
+| Option | Why not |
+| --- | --- |
+| Accept only the latest session | A consumer that restarts twice without storing a checkpoint would be refused |
+| Require the chain of totals | Twins with one start have the same chain, and 0.3.0 starts a new one at some restarts, so it refuses valid checkpoints too |
+| Refuse a checkpoint from long after its session was replaced | A recovery can move the stored session back, and the limit would depend on clocks |
+
+`feeds/nameless_checkpoint_of_replaced_consumer_is_accepted` is expected to fail.
 
 **Cost.** A checkpoint has 12 more characters. A start from the stored position makes one more request, in parallel with another. If the consumer skips origins, and
 every node has restarted since its checkpoint, a node or a client of 0.3.0 cannot verify it for an acknowledgement or a seek, and refuses it.

@@ -12,6 +12,11 @@ offset. A consumer that starts from another feed's checkpoint does not inherit i
 **Options.** Mixing the name into an inherited total needs to know whether an acknowledgement has stored it, which the answer to a consumer does not tell. A
 reversible mixing that needs no such knowledge cancels out in the check.
 
-**What remains.** Before the finalization, [the rule of 0.3.0 applies](successor-feed-refused-without-total.md) to a feed without a total or an offset.
+**Before the finalization,** [the rule of 0.3.0](successor-feed-refused-without-total.md) applied to every feed without a total, and so to each one that was created or moved at a plain
+timestamp. Such a create or seek now stores a total of its own, derived from the name and the `request_ts`, which matches no other chain. The log entry exists in version 5.
+`feeds/unfinalized_feed_accepts_checkpoint_of_twin` failed without that, for both.
+
+**What remains.** A command or a member of 0.3.0 has handled the create or the seek, or it has stored a checkpoint of 0.3.0. The state is then the same for a successor and for a twin, so
+refusing the twin would refuse the documented change of a definition. The finalization ends this rule. `feeds/feed_of_old_release_accepts_checkpoint_of_twin` is expected to fail.
 
 **Test.** `feeds/twins_from_one_checkpoint_accept_each_other`.

@@ -1,14 +1,21 @@
 //! What a backup holds beside the rows: the named feeds and the settings.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use torpor_client::{
     Client, ClusterSettings, Error, FeedDefinition, HistoryPosition, NamedFeed, Setting,
     TimelineId, Timestamp, Version,
 };
 use torpor_proto::catalog_change::{CatalogChanges, CatalogEntry, is_user_feed};
-use torpor_proto::named_feed::{ConsumerProgress, FeedPosition, FeedRequest, FeedResponse};
+use torpor_proto::named_feed::{
+    ChangeTotal, ConsumerProgress, FeedPosition, FeedRequest, FeedResponse,
+};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+
+use super::is_transient;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Catalog {
@@ -41,6 +48,9 @@ pub(super) struct SavedFeed {
     pub definition: FeedDefinition,
     /// What each shard has acknowledged.
     pub positions: Vec<FeedPosition>,
+    /// By shard index, the totals of the positions that can be from the checkpoint of another feed.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub totals: BTreeMap<u32, ChangeTotal>,
 }
 
 /// See [`CatalogChange`](torpor_proto::catalog_change::CatalogChange).
@@ -64,6 +74,7 @@ impl From<NamedFeed> for SavedFeed {
             created_ts: feed.created_ts,
             definition: FeedDefinition { purpose: None, ..FeedDefinition::clone(&feed.definition) },
             positions: feed.shards.into_iter().map(|shard| shard.acknowledged).collect(),
+            totals: BTreeMap::new(),
         }
     }
 }
@@ -97,7 +108,8 @@ impl Catalog {
             if feed.shards.iter().any(|shard| shard.acknowledged.scan_key.is_some()) {
                 feed = read_feed_state(client, &feed.name).await?.0;
             }
-            catalog.feeds.push(feed.into());
+            let totals = read_inherited_totals(client, &feed).await?;
+            catalog.feeds.push(SavedFeed { totals, ..feed.into() });
         }
         Ok(catalog)
     }
@@ -189,6 +201,27 @@ pub(super) async fn read_feed_state(
         FeedResponse::Status { feed, progress } => Ok((feed, progress)),
         _ => Err(create_response_error("Status")),
     }
+}
+
+/// Leaves out a shard that has acknowledged a position above its latest create or seek.
+async fn read_inherited_totals(
+    client: &Client,
+    feed: &NamedFeed,
+) -> Result<BTreeMap<u32, ChangeTotal>> {
+    let shards = (0..).zip(&feed.shards).filter(|(_, it)| it.acknowledged.timestamp < it.seek_ts);
+    let read_total = |shard_index| async move {
+        let name = feed.name.clone();
+        let request = FeedRequest::GetShard { name, shard_index, readable_ranges: None };
+        match call_feeds(client, request).await {
+            Ok(FeedResponse::Shard((_, total))) => Ok(total.map(|total| (shard_index, total))),
+            Ok(_) => Err(create_response_error("Shard")),
+            Err(error) if error.downcast_ref().is_some_and(is_transient) => Err(error),
+            // The feed has been dropped, or the client's role may not consume it.
+            Err(_) => Ok(None),
+        }
+    };
+    let reads = Vec::from_iter(shards.map(|(shard_index, _)| read_total(shard_index)));
+    Ok(try_join_all(reads).await?.into_iter().flatten().collect())
 }
 
 async fn call_feeds(client: &Client, request: FeedRequest) -> Result<FeedResponse> {

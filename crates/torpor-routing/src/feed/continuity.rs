@@ -7,15 +7,18 @@
 use std::time::Duration;
 
 use torpor_proto::feed::{FeedFilter, Shard, SubscriptionOwner};
-use torpor_proto::named_feed::{FeedPosition, FeedPurpose, FeedRequest, FeedResponse, NamedFeed};
+use torpor_proto::named_feed::{
+    FeedPosition, FeedPurpose, FeedRequest, FeedResponse, NamedFeed, ShardState,
+};
 use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::version::Version;
-use torpor_proto::{Error, KeyRange, Timestamp};
+use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
 
 use super::change_digest::hash_selection;
 use super::checkpoint::hash_feed_name;
-use super::options::Subscription;
+use super::options::{Subscription, normalize_ranges};
 use super::progress::Progress;
+use super::replay::Replay;
 use super::restored::list_consumed_ranges;
 use super::{ChangeDigest, Checkpoint, NamedShard};
 use crate::{Network, Router};
@@ -63,11 +66,24 @@ impl Checkpoint {
         self.get_digest().map(|it| it.from_ts).into_iter().chain(session).min()
     }
 
+    /// Returns whether a create or a seek has moved `state` to an earlier timestamp, which this checkpoint's
+    /// consumer has passed.
+    fn may_precede_successor(&self, state: &ShardState) -> bool {
+        let stored_ts = state.acknowledged.timestamp;
+        stored_ts < state.seek_ts && self.find_covered_ts().is_some_and(|it| it <= stored_ts)
+    }
+
     /// Returns false if it is from an unnamed feed, or from one with another name.
     pub(super) fn matches_feed_name(&self, name: &str) -> bool {
         self.consumer.is_some()
             && self.feed_name_hash.is_none_or(|hash| hash == hash_feed_name(name))
     }
+}
+
+/// Returns the total that a create or a seek stores with a plain timestamp. A position without a total could
+/// be from a checkpoint that release 0.3.0 has stored.
+pub(super) fn compute_initial_total(name: &str, request_ts: Timestamp) -> Option<u32> {
+    ChangeDigest::new(request_ts, Timestamp::ZERO, hash_feed_name(name)).total_hash
 }
 
 /// Leaves a wrong `shard_index`, and the checkpoint of another shard, to the placement service. `checkpoint`
@@ -169,24 +185,56 @@ impl<N: Network> Router<N> {
             Err(Error::PermissionDenied(_)) => return Ok(()),
             Err(error) => return Err(error),
         };
-        let Err(refusal) = check_continuity(&feed, named.shard_index, checkpoint, start_ts, filter)
-        else {
-            return Ok(());
-        };
+        let check_checkpoint =
+            |it: &Checkpoint| check_continuity(&feed, named.shard_index, it, start_ts, filter);
         let index = named.shard_index.unwrap_or(0);
-        self.is_chained_to_stored(&feed, index, checkpoint, filter, readable_ranges, timeout)
+        let Err(refusal) = check_checkpoint(checkpoint) else {
+            let name = self.find_other_issuer(&feed, index, checkpoint, deadline).await?;
+            return name.map_or(Ok(()), |name| {
+                let feed_name_hash = Some(hash_feed_name(&name));
+                check_checkpoint(&Checkpoint { feed_name_hash, ..checkpoint.clone() })
+            });
+        };
+        let start = (checkpoint, start_ts);
+        self.is_chained_to_stored(&feed, index, start, filter, readable_ranges, timeout)
             .await?
             .then_some(())
             .ok_or(refusal)
     }
 
-    /// Returns whether a create or a seek has stored an earlier checkpoint of the same consumers, which have
-    /// received every change since. The difference of the two totals is then the sum of those changes.
-    async fn is_chained_to_stored(
+    /// Returns the name of the feed whose latest consumer has received `checkpoint`, if that has no name, and
+    /// if `feed` cannot be that one's successor.
+    async fn find_other_issuer(
         &self,
         feed: &NamedFeed,
         shard_index: u32,
         checkpoint: &Checkpoint,
+        deadline: MonotonicTime,
+    ) -> Result<Option<String>, Error> {
+        let (Some(consumer), None, Some(state)) =
+            (checkpoint.consumer, checkpoint.feed_name_hash, feed.shards.get(shard_index as usize))
+        else {
+            return Ok(None);
+        };
+        if consumer.session == state.session || checkpoint.may_precede_successor(state) {
+            return Ok(None);
+        }
+        let feeds = match self.list_feeds(deadline - self.get_network().now()).await {
+            Err(Error::PermissionDenied(_)) => return Ok(None),
+            result => result?,
+        };
+        let is_issuer = |it: &NamedFeed| it.shards.iter().any(|it| it.session == consumer.session);
+        Ok(feeds.into_iter().find(is_issuer).map(|it| it.name))
+    }
+
+    /// Returns whether a create or a seek has stored an earlier checkpoint of the same consumers, which have
+    /// received every change since. The difference of the two totals is then the sum of those changes.
+    /// `checkpoint` and `start_ts` are as in [`check_continuity`].
+    async fn is_chained_to_stored(
+        &self,
+        feed: &NamedFeed,
+        shard_index: u32,
+        (checkpoint, start_ts): (&Checkpoint, Timestamp),
         filter: &FeedFilter,
         readable_ranges: Option<Vec<KeyRange>>,
         timeout: Duration,
@@ -194,34 +242,42 @@ impl<N: Network> Router<N> {
         let (state, ranges) =
             (&feed.shards[shard_index as usize], list_consumed_ranges(&feed.definition)?);
         let stored_ts = state.acknowledged.timestamp;
+        // A checkpoint of any other cluster has been refused before.
+        let is_from_source = checkpoint.cluster != self.get_topology().cluster;
         let Some(digest) = checkpoint.get_digest().filter(|_| {
-            checkpoint.cluster == self.get_topology().cluster
-                && checkpoint.get_shard() == feed.definition.get_shard(shard_index)
+            checkpoint.get_shard() == feed.definition.get_shard(shard_index)
                 && state.acknowledged.scan_key.is_none()
                 // A shard that has acknowledged a later position has consumers of its own.
-                && stored_ts < state.seek_ts.min(checkpoint.timestamp)
+                && stored_ts < state.seek_ts.min(start_ts)
         }) else {
             return Ok(false);
         };
         let deadline = self.compute_deadline(timeout);
         let (_, total) =
             self.fetch_shard(&feed.name, shard_index, readable_ranges, deadline).await?;
-        let (Some(filter), Some(total_hash)) =
-            (checkpoint.find_filter(digest, &ranges, filter), digest.total_hash)
-        else {
+        let source_ranges = normalize_ranges(feed.definition.ranges.clone())?;
+        let filter = (checkpoint.find_filter(digest, &ranges, filter)).or_else(|| {
+            checkpoint.find_filter(digest, &source_ranges, filter).filter(|_| is_from_source)
+        });
+        let (Some(filter), Some(total_hash)) = (filter, digest.total_hash) else {
             return Ok(false);
         };
         // Release 0.3.0 stores a checkpoint without its total or its offset. Its rule applies while it can run.
-        let is_legacy_successor = checkpoint.find_covered_ts().is_some_and(|it| it < stored_ts)
+        let is_legacy_successor = !is_from_source
+            && checkpoint.find_covered_ts().is_some_and(|it| it < stored_ts)
             && self.get_status(timeout).await?.version.active < Version::V6;
         let Some(total) = total.filter(|total| total.timestamp == stored_ts) else {
             return Ok(is_legacy_successor);
         };
+        if Some(total.total_hash) == compute_initial_total(&feed.name, state.seek_ts) {
+            return Ok(false);
+        }
         let status = self.check_history(HistoryPosition::default(), timeout).await?;
         let owner = Some(SubscriptionOwner::from_feed_name(&feed.name));
         let subscription = Subscription::new(ranges, filter, stored_ts, status, owner);
-        let progress = Progress::new(checkpoint.timestamp, std::iter::empty());
-        match self.replay_changes(subscription, progress, None, timeout).await {
+        let mut replay = Replay::new(Progress::new(start_ts, std::iter::empty()));
+        replay.uses_original_ts = is_from_source;
+        match self.replay_changes(subscription, replay, None, timeout).await {
             Err(Error::Unavailable(_)) => Err(Error::Unavailable(format!(
                 "the checkpoint is from another feed, and the changes between it and the stored position \
                  {stored_ts} of feed {:?} were not read in time; repeat the request",
@@ -239,7 +295,7 @@ impl<N: Network> Router<N> {
 #[cfg(test)]
 mod tests {
     use torpor_proto::feed::ShardBy;
-    use torpor_proto::named_feed::{ConsumerId, FeedDefinition, RestoredFeed, ShardState};
+    use torpor_proto::named_feed::{ConsumerId, FeedDefinition, RestoredFeed};
     use torpor_proto::timeline::TimelineId;
     use torpor_proto::{ClusterId, Key};
 

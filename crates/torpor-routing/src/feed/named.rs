@@ -13,6 +13,7 @@ use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
 
 use super::change_digest::hash_selection;
 use super::checkpoint::hash_feed_name;
+use super::continuity::compute_initial_total;
 use super::options::{Subscription, normalize_ranges};
 use super::restored::list_consumed_ranges;
 use super::session::Session;
@@ -320,10 +321,14 @@ impl<N: Network> Router<N> {
         deadline: MonotonicTime,
     ) -> Result<FeedResponse, Error> {
         let mut position = checkpoint.map(Checkpoint::get_history_position).unwrap_or_default();
-        let total_hash = checkpoint.and_then(|checkpoint| {
-            let total_hash = checkpoint.get_digest()?.total_hash?;
-            Some(total_hash.wrapping_add(checkpoint.compute_total_offset(name)))
-        });
+        let total_hash = match (checkpoint, &update) {
+            (Some(checkpoint), _) => (checkpoint.get_digest().and_then(|digest| digest.total_hash))
+                .map(|total_hash| total_hash.wrapping_add(checkpoint.compute_total_offset(name))),
+            (None, FeedUpdate::Create { request_ts, .. } | FeedUpdate::Seek { request_ts, .. }) => {
+                compute_initial_total(name, *request_ts)
+            }
+            (None, _) => None,
+        };
         loop {
             let request = FeedRequest::Update {
                 name: name.into(),

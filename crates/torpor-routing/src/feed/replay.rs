@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::channel::mpsc::UnboundedSender;
 use torpor_proto::Error;
+use torpor_proto::named_feed::get_original_ts;
 use torpor_proto::txn::CommittedWrite;
 
 use super::Feed;
@@ -23,30 +24,38 @@ const STALL_MESSAGE: &str = "the checkpoint precedes a restart of every node, an
 /// Takes the changes of a feed, which then delivers none.
 pub(super) struct Replay {
     pub progress: Progress,
+    /// The sum is that of the cluster from which the transactions were restored.
+    pub uses_original_ts: bool,
     change_hash: u32,
 }
 
 impl Replay {
+    pub fn new(progress: Progress) -> Self {
+        Self { progress, uses_original_ts: false, change_hash: 0 }
+    }
+
     pub fn add_write(&mut self, write: &CommittedWrite) {
         let changes = write.mutations.iter();
         let count =
             changes.filter(|it| self.progress.contains_change(it.key(), write.commit_ts)).count();
-        self.change_hash = self.change_hash.wrapping_add(hash_changes(write.commit_ts, count));
+        let commit_ts =
+            if self.uses_original_ts { get_original_ts(write.header.id) } else { write.commit_ts };
+        self.change_hash = self.change_hash.wrapping_add(hash_changes(commit_ts, count));
     }
 }
 
 impl<N: Network> Router<N> {
-    /// Returns the sum from the start of `subscription` up to `progress`. Gives `Unavailable` if the
+    /// Returns the sum from the start of `subscription` up to the progress of `replay`. Gives `Unavailable` if the
     /// replay has not advanced for `timeout`. `stall_sender` is told when only some regions hold it back.
     pub(super) async fn replay_changes(
         &self,
         subscription: Subscription,
-        progress: Progress,
+        replay: Replay,
         stall_sender: Option<&UnboundedSender<()>>,
         timeout: Duration,
     ) -> Result<u32, Error> {
-        let (mut feed, end_ts) = (Feed::new(self.clone(), subscription), progress.max_ts);
-        feed.replay = Some(Replay { progress, change_hash: 0 });
+        let (mut feed, end_ts) = (Feed::new(self.clone(), subscription), replay.progress.max_ts);
+        feed.replay = Some(replay);
         feed.limit_reads(Some(MAX_FRAME_BYTES));
         let mut deadline = self.compute_deadline(timeout);
         while feed.frontier.get_minimum() < end_ts {

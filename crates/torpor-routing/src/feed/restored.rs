@@ -5,13 +5,14 @@ use std::time::Duration;
 use torpor_proto::feed::{FeedFilter, SubscriptionOwner};
 use torpor_proto::keys::subtract_ranges;
 use torpor_proto::named_feed::{
-    FeedDefinition, FeedPurpose, RESTORE_MARKER_KEY, RestoredFeed, get_original_ts,
+    ConsumerId, FeedDefinition, FeedPurpose, RESTORE_MARKER_KEY, RestoredFeed, get_original_ts,
 };
 use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::{Error, KeyRange, Timestamp};
 
+use super::change_digest::hash_selection;
 use super::options::{Subscription, normalize_ranges};
-use super::{Checkpoint, Feed, FeedEvent, FeedStart};
+use super::{ChangeDigest, Checkpoint, Feed, FeedEvent, FeedStart};
 use crate::network::run_until;
 use crate::{Network, Router};
 
@@ -27,6 +28,23 @@ pub(super) fn list_consumed_ranges(definition: &FeedDefinition) -> Result<Vec<Ke
 }
 
 impl Checkpoint {
+    /// Makes a seek of the restored feed to this checkpoint store the total that the shard had in the source.
+    pub fn set_stored_total(
+        &mut self,
+        definition: &FeedDefinition,
+        shard_index: u32,
+        total_hash: u32,
+    ) -> Result<(), Error> {
+        let shard = definition.get_shard(shard_index);
+        let filter = FeedFilter { shard, ..FeedFilter::default() };
+        let selection_hash = hash_selection(&list_consumed_ranges(definition)?, &filter);
+        let digest = ChangeDigest::new(self.timestamp, Timestamp::ZERO, selection_hash);
+        self.digest = Some(ChangeDigest { total_hash: Some(total_hash), ..digest });
+        // The checkpoint of the feed's own consumer gets no offset.
+        self.consumer = Some(ConsumerId { shard, session: Timestamp::ZERO });
+        Ok(())
+    }
+
     /// Is [`Self::matches_ranges`] for the source of a restored feed, which can have been a restored one too.
     pub(super) fn matches_source_ranges(
         &self,

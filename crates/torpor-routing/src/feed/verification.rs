@@ -15,6 +15,7 @@ use torpor_proto::{Error, KeyRange};
 use super::change_digest::hash_selection;
 use super::options::Subscription;
 use super::progress::Progress;
+use super::replay::Replay;
 use super::restored::list_consumed_ranges;
 use super::{ChangeDigest, Checkpoint};
 use crate::{Network, Router};
@@ -138,7 +139,7 @@ impl<N: Network> Router<N> {
                     Subscription::new(ranges.clone(), filter, start_ts, status.clone(), owner);
                 self.replay_changes(
                     probe,
-                    Progress::new(status.current_ts, std::iter::empty()),
+                    Replay::new(Progress::new(status.current_ts, std::iter::empty())),
                     None,
                     timeout,
                 )
@@ -170,8 +171,9 @@ impl<N: Network> Router<N> {
                     status.clone(),
                     owner,
                 );
+                let replay = Replay::new(progress.clone());
                 match self
-                    .replay_changes(subscription, progress.clone(), stall_sender.as_ref(), timeout)
+                    .replay_changes(subscription, replay, stall_sender.as_ref(), timeout)
                     .await
                 {
                     Ok(hash) if hash == expected_hash => return Ok(status),

@@ -35,6 +35,9 @@ pub struct Args {
     /// Restore neither named feeds nor settings
     #[arg(long)]
     rows_only: bool,
+    /// Estimate the named feeds and the settings, if the change log was behind and has no record of them
+    #[arg(long, conflicts_with_all = ["rows_only", "prefix"])]
+    accept_uncertain_feeds: bool,
     /// Only verify the backup, without a cluster
     #[arg(long)]
     dry_run: bool,
@@ -51,6 +54,7 @@ pub async fn run(args: Args) -> Result<()> {
         at_ts: args.at,
         until_ts: args.until,
         skips_catalog: args.rows_only,
+        accepts_uncertain_catalog: args.accept_uncertain_feeds,
         prefix,
     };
     let summary = show_progress(async |progress| {

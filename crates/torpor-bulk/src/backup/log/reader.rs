@@ -59,7 +59,13 @@ impl ChangeLog {
         start_catalog: Option<&Catalog>,
     ) -> Result<Option<Catalog>> {
         let read_catalog = async |start_ts| {
-            anyhow::Ok(Segment::read(storage, &self.get_segment_name(0, start_ts)).await?.catalog)
+            let Segment { mut catalog, end, .. } =
+                Segment::read(storage, &self.get_segment_name(0, start_ts)).await?;
+            // Release 0.3.0 has not dated its catalogs, but has requested the bound just after each.
+            if let Some(catalog) = catalog.as_mut().filter(|it| it.read_ts == Timestamp::ZERO) {
+                catalog.read_ts = end.bound_ts;
+            }
+            anyhow::Ok(catalog)
         };
         let starts = self.list_segments(storage, 0, self.start_ts, timestamp).await?;
         let (mut low, mut high) = (0, starts.len() - 1);
@@ -222,7 +228,13 @@ mod tests {
         let log = ChangeLog::new(Timestamp(10), 1);
         std::fs::create_dir_all(directory.path().join(log.get_shard_directory(0))).unwrap();
         let (name, created_ts, definition) = ("billing".into(), Timestamp(5), Default::default());
-        let feeds = vec![SavedFeed { name, created_ts, definition, positions: Vec::new() }];
+        let feeds = vec![SavedFeed {
+            name,
+            created_ts,
+            definition,
+            positions: Vec::new(),
+            totals: Default::default(),
+        }];
         let start_catalog = Catalog { feeds, ..Catalog::default() };
         for (complete_ts, expected) in
             [(None, (true, 1)), (Some(21), (true, 1)), (Some(20), (false, 0))]

@@ -52,6 +52,8 @@ pub struct RestoreOptions {
     pub until_ts: Option<Timestamp>,
     /// Restores neither named feeds nor settings.
     pub skips_catalog: bool,
+    /// Restores a timestamp for which [`RestoreSummary::is_catalog_uncertain`] holds, instead of refusing it.
+    pub accepts_uncertain_catalog: bool,
     /// Restores only the rows of a prefix, into a cluster that can be in use.
     pub prefix: Option<PrefixOptions>,
 }

@@ -56,6 +56,13 @@ impl RestorePlan {
             None => last.catalog.clone(),
         };
         let mut catalog = catalog.unwrap_or_default();
+        if catalog.is_uncertain && !options.accepts_uncertain_catalog {
+            return Err(invalid_argument(format!(
+                "the change log was behind at timestamp {timestamp}, so the backup in {storage} lacks \
+                 the feeds and the settings of that time; restore another timestamp, leave them out \
+                 with --rows-only, or pass --accept-uncertain-feeds for those of the nearest records"
+            )));
+        }
         let (min_ts, mut feed_outcomes) = (manifest.get_first_txn_ts(), Vec::new());
         let has_partition_hashes = has_partition_hashes(&manifest);
         catalog.rewind_to(timestamp);
@@ -262,6 +269,7 @@ mod tests {
                 created_ts: timestamp,
                 definition: FeedDefinition { shard_count: 2, shard_by, ..Default::default() },
                 positions: positions.into(),
+                totals: Default::default(),
             };
             let catalog = Some(Catalog { feeds: vec![feed.clone()], ..Default::default() });
             let layers =

@@ -250,11 +250,16 @@ impl Replay<'_> {
         self.run.send_fenced_request(create_feed).await?;
         let timeline = client.check_history(HistoryPosition::default()).await?;
         for (shard_index, position) in (0..).zip(&feed.positions) {
-            let checkpoint = Checkpoint {
+            let mut checkpoint = Checkpoint {
                 timeline,
                 scan_key: position.scan_key.clone(),
                 ..Checkpoint::new(client.get_topology().cluster, map_timestamp(position.timestamp))
             };
+            if let Some(total) = feed.totals.get(&shard_index)
+                && total.timestamp == position.timestamp
+            {
+                checkpoint.set_stored_total(&options.definition, shard_index, total.total_hash)?;
+            }
             let target = FeedStart::Checkpoint(checkpoint);
             let seek_shard =
                 |ts| router.seek_feed(name, Some(shard_index), target.clone(), Some(ts), timeout);
