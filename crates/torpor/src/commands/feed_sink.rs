@@ -72,6 +72,9 @@ async fn deliver_feed(args: Args) -> Result<()> {
     let definition = client.get_router().fetch_feed_definition(&args.name, timeout).await?;
     check_shard_mode(&args.name, definition.get_shard(0))?;
     let producer = Producer::connect(config, args.url.topic, timeout).await?;
+    let now_ts = client.get_timestamp().await?;
+    let gap_ends = args.accepted_gaps.iter().copied().filter(|to_ts| *to_ts <= now_ts.0);
+    let min_resolved_ts = gap_ends.max().unwrap_or_default();
     let has_old_values = args.old_values || args.format == RecordFormat::Debezium;
     let options = FeedOptions {
         named: Some(NamedShard { name: args.name.clone(), shard_index: args.shard }),
@@ -107,7 +110,13 @@ async fn deliver_feed(args: Args) -> Result<()> {
         has_old_values,
         replay_end_ts,
     };
-    let sink = Sink { session, producer, encoder, resolved_interval: args.resolved_interval };
+    let sink = Sink {
+        session,
+        producer,
+        encoder,
+        resolved_interval: args.resolved_interval,
+        min_resolved_ts,
+    };
     sink.deliver_feed(convert_feed(source, checkpoints, format)?).await
 }
 

@@ -88,12 +88,18 @@ impl ProducerContext for Reports {
 pub struct TopicClient {
     producer: ThreadedProducer<Reports>,
     topic: String,
+    /// The `host:port` of each broker in the latest metadata that it has fetched.
+    broker_addresses: Mutex<Vec<String>>,
 }
 
 impl TopicClient {
     pub fn create(config: &ClientConfig, topic: &str) -> Result<Self> {
         let producer = config.create_with_context(Reports::default()).map_err(describe_error)?;
-        Ok(Self { producer, topic: topic.into() })
+        Ok(Self { producer, topic: topic.into(), broker_addresses: Mutex::default() })
+    }
+
+    pub fn list_broker_addresses(&self) -> Vec<String> {
+        self.broker_addresses.lock().expect("no holder panics").clone()
     }
 
     /// Blocks for up to `timeout`.
@@ -104,6 +110,11 @@ impl TopicClient {
             let cause = latest.as_ref().map_or(error.to_string(), |it| it.0.clone());
             MetadataError::NoResponse(timeout, cause)
         })?;
+        let addresses = metadata.brokers().iter().map(|broker| match broker.host() {
+            host if host.contains(':') => format!("[{host}]:{}", broker.port()),
+            host => format!("{host}:{}", broker.port()),
+        });
+        *self.broker_addresses.lock().expect("no holder panics") = addresses.collect();
         let code = match metadata.topics().first().map(|it| (it.error(), it.partitions().len())) {
             Some((None, count @ 1..)) => return Ok(count as u32),
             Some((Some(error), _)) => error.into(),

@@ -8,6 +8,8 @@ use rdkafka::ClientConfig;
 
 use super::client::describe_error;
 
+pub const BOOTSTRAP_PROPERTY: &str = "bootstrap.servers";
+
 const DEFAULT_PROPERTIES: [(&str, &str); 7] = [
     ("client.id", "torpor"),
     ("compression.type", "lz4"),
@@ -98,7 +100,7 @@ pub fn build_producer_config(url: &TopicUrl, path: Option<&Path>) -> Result<Prod
         text.and_then(|text| add_properties(&mut config, &text))
             .with_context(|| format!("cannot use --kafka-config {}", path.display()))?;
     }
-    config.set("bootstrap.servers", &url.brokers);
+    config.set(BOOTSTRAP_PROPERTY, &url.brokers);
     let native_config = config.create_native_config().map_err(describe_error)?;
     let get_limit = |name| -> Result<usize> {
         // Zero stands for no limit.

@@ -49,6 +49,9 @@ pub struct Sink {
     pub encoder: RecordEncoder,
     /// The shortest time between two resolved timestamps.
     pub resolved_interval: Duration,
+    /// The end of the last accepted gap. A lower resolved record could follow a part of that gap's rescan, by
+    /// this sink or by its predecessor, when the consumer lacks the other rows.
+    pub min_resolved_ts: u64,
 }
 
 #[derive(Clone)]
@@ -127,10 +130,10 @@ impl Sink {
                         continue;
                     }
                     Event::Gap(gap) if gap.accepted => {
-                        let record = encoder.encode_control("gap", format_gap(gap));
-                        producer
-                            .broadcast_record(&record, producer.get_partition_count(), &group.0)
-                            .await;
+                        let partition_count = producer.get_partition_count();
+                        let object = format_gap(gap).add("partition_count", partition_count);
+                        let record = encoder.encode_control("gap", object);
+                        producer.broadcast_record(&record, partition_count, &group.0).await;
                         continue;
                     }
                     Event::Resolved(it) => {
@@ -173,7 +176,8 @@ impl Sink {
     ) -> Result<()> {
         while let Some(position) = receive_latest(&mut delivered).await {
             let interval = sleep(self.resolved_interval);
-            if let Some(resolved_ts) = position.resolved_ts {
+            if let Some(resolved_ts) = position.resolved_ts.filter(|it| *it >= self.min_resolved_ts)
+            {
                 self.producer.verify_end_offset().await?;
                 // It tells a consumer that partitions have been added.
                 let partition_count = self.producer.get_partition_count();

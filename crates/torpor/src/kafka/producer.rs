@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use torpor_proto::error::abbreviate_key;
 
 use super::client::{MetadataError, TopicClient};
-use super::config::ProducerConfig;
+use super::config::{BOOTSTRAP_PROPERTY, ProducerConfig};
 use super::records::Record;
 use super::session::Session;
 use crate::output::print_notice;
@@ -34,6 +34,11 @@ const RESTART_DELAY: Duration = Duration::from_millis(500);
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
 /// librdkafka repeats a batch without a report while a broker refuses it with an error that may end.
 const STALL_NOTICE_INTERVAL: Duration = Duration::from_secs(10);
+/// librdkafka can keep sending a partition to its previous leader, so a batch without a report for this long gets
+/// a new client. The timeout doubles while that does not help, so that a slow batch still completes.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A client that has run for this many timeouts resets the timeout.
+const STALL_RESET_FACTOR: u32 = 4;
 const OFFSET_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// An old broker can report a low offset just after it has become the leader.
 const MAX_LOW_OFFSET_COUNT: u32 = 3;
@@ -235,13 +240,25 @@ impl Producer {
         }
     }
 
+    /// Returns its age and its partition.
+    fn find_oldest_batch(&self) -> Option<(Duration, usize)> {
+        (self.lock_partitions().iter().enumerate())
+            .filter_map(|(index, it)| Some((it.batch_start_time?.elapsed(), index)))
+            .max()
+    }
+
+    /// The brokers of the URL may have failed since the start, so the client also gets the others.
+    fn create_client(&self) -> Result<TopicClient> {
+        let mut properties = self.config.properties.clone();
+        let mut addresses = self.metadata_client.list_broker_addresses();
+        addresses.extend(properties.get(BOOTSTRAP_PROPERTY).map(String::from));
+        TopicClient::create(properties.set(BOOTSTRAP_PROPERTY, addresses.join(",")), &self.topic)
+    }
+
     async fn report_stalls(&self, session: &Session) -> Infallible {
         loop {
             sleep(STALL_NOTICE_INTERVAL).await;
-            let oldest_batch = (self.lock_partitions().iter().enumerate())
-                .filter_map(|(index, it)| Some((it.batch_start_time?.elapsed(), index)))
-                .max();
-            if let Some((age, index)) = oldest_batch
+            if let Some((age, index)) = self.find_oldest_batch()
                 && age >= STALL_NOTICE_INTERVAL
                 && session.is_confirmed()
             {
@@ -255,8 +272,15 @@ impl Producer {
     }
 
     async fn run_clients(&self, session: &Session) -> Result<Infallible> {
+        let mut stall_timeout = MIN_STALL_TIMEOUT;
         loop {
-            self.run_client(session).await?;
+            let start_time = Instant::now();
+            self.run_client(session, stall_timeout).await?;
+            stall_timeout = match start_time.elapsed() {
+                duration if duration < stall_timeout => stall_timeout,
+                duration if duration < STALL_RESET_FACTOR * stall_timeout => 2 * stall_timeout,
+                _ => MIN_STALL_TIMEOUT,
+            };
             for partition in self.lock_partitions().iter_mut() {
                 (partition.batch_record_count, partition.acknowledgement_time) = (0, None);
             }
@@ -265,14 +289,19 @@ impl Producer {
     }
 
     /// Returns `Ok` if a new client must repeat the batches that were in progress.
-    async fn run_client(&self, session: &Session) -> Result<()> {
-        let client = TopicClient::create(&self.config.properties, &self.topic)?;
+    async fn run_client(&self, session: &Session, stall_timeout: Duration) -> Result<()> {
+        let (client, start_time) = (self.create_client()?, Instant::now());
         let (mut results, mut failure_time) = (FuturesUnordered::new(), None::<Instant>);
         loop {
             // After such an error, librdkafka can leave a batch without a report.
             if let Some((code, reason)) = client.get_fatal_error() {
                 ensure!(is_retryable(code), "the Kafka producer has failed: {reason}; {REMEDY}");
                 return Ok(());
+            }
+            if start_time.elapsed() > stall_timeout
+                && self.find_oldest_batch().is_some_and(|(age, _)| age > stall_timeout)
+            {
+                failure_time.get_or_insert_with(Instant::now);
             }
             if !session.is_confirmed() {
                 // The client would resend them, possibly after the records of this sink's successor.
