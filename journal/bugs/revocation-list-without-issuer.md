@@ -13,6 +13,6 @@ replacement now copies the old list to the new authority.
 
 **Rejected.** Refusing such a file. Its new revocations would not apply either.
 
-**Still true.** A restarted process knows only its files. The directory can be read-only, and a client has no other.
+A node now [keeps them across a restart](restart-revives-revoked-certificate.md) too. A restarted client knows only its files.
 
 **Tests.** `file_without_the_list_of_a_trusted_authority_revives_nothing` and `two_keys_of_one_name_keep_their_own_lists_in_one_file`.

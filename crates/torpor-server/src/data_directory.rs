@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `identity` | Role, zone, cluster, node ID and cluster version |
 //! | `topology` | The addresses of the other nodes |
+//! | `revocations` | The [revocation lists](crate::revocation_file) in effect |
 //! | `log/` | The write-ahead log |
 //! | `engine/` | A store's RocksDB |
 //! | `engine/PROBE` | Is synced at intervals if `engine/` has its own file system, to detect a stall |
@@ -14,7 +15,7 @@
 //! | `set-aside-*/` | The files of an earlier identity. Nothing deletes them. Those of a [separate volume](crate::volume) stay on it |
 //! | `REMOVED` | Why the node, which has been removed from its cluster, refuses to start |
 //!
-//! The first two hold a line with the format version and a CRC-32, then JSON.
+//! The first three hold a line with the format version and a CRC-32, then JSON.
 
 use std::fs::{self, File, TryLockError};
 use std::io;

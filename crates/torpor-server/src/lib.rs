@@ -41,6 +41,7 @@ mod placement;
 mod placement_gauges;
 mod process;
 mod readiness;
+mod revocation_file;
 mod route_reader;
 #[cfg(test)]
 mod schema;

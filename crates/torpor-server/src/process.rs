@@ -26,6 +26,7 @@ use crate::metrics::Metrics;
 use crate::node::{Core, Node};
 use crate::options::NodeOptions;
 use crate::readiness::{Readiness, UnreadyCause};
+use crate::revocation_file::{load_revocations, save_revocations};
 use crate::shutdown::{ConnectionDrain, StopSignals};
 use crate::{fatal, grpc, http};
 
@@ -192,6 +193,8 @@ impl Process {
             Some(opened) => opened,
             None => DataDirectory::create(path, role, zone)?,
         };
+        let load = |credentials| load_revocations(&data_directory, credentials);
+        let saved_revocations = options.credentials.as_ref().map(load).transpose()?;
         let identity = data_directory.set_old_files_aside(identity)?;
         let identity = data_directory.bind_token(identity, &listeners.addresses.peer)?;
         data_directory.complete_recovery(&identity)?;
@@ -230,6 +233,9 @@ impl Process {
             node: OnceLock::new(),
         });
         tokio::spawn(process.clone().store_requested_versions());
+        if let Some((credentials, saved_pem)) = options.credentials.clone().zip(saved_revocations) {
+            tokio::spawn(save_revocations(process.clone(), credentials, saved_pem));
+        }
         let limits = grpc::SharedLimits::new(options, &process);
         let client_listener = TcpListener::from_std(listeners.client)?;
         spawn_server(grpc::serve_grpc(client_listener, process.clone(), limits));

@@ -16,7 +16,7 @@ use rustls::pki_types::{ServerName, UnixTime};
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
 use crate::credentials::{parse_certificates, read_expiry};
-use crate::revocation::{find_key_id, is_list_of, parse_lists, read_revocation_file};
+use crate::revocation::{encode_pem, find_key_id, is_list_of, parse_lists, read_revocation_file};
 use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, Principal, REVOCATION_FILE, Role, SerialNumber};
 
 const CA_KEY_FILE: &str = "ca.key";
@@ -153,7 +153,7 @@ impl Authority {
                     entries.map(|it| (it.serial().clone(), it.revocation_date.to_datetime())),
                 );
             } else {
-                pem += &pem::encode(&pem::Pem::new("X509 CRL", der.to_vec()));
+                pem += &encode_pem("X509 CRL", &der);
             }
         }
         for SerialNumber(serial) in serials {

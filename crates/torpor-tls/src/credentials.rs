@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{fmt, fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -18,7 +18,7 @@ use rustls::{ClientConfig, ServerConfig};
 use tokio::sync::watch;
 
 use crate::connection::parse_server_name;
-use crate::revocation::{Revocations, read_revocation_file};
+use crate::revocation::{Revocations, encode_pem, read_revocation_file};
 use crate::verifier::Verifier;
 use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, Principal, Role, SerialNumber, Service};
 
@@ -31,6 +31,8 @@ pub struct Credentials(Arc<Shared>);
 struct Shared {
     directory: PathBuf,
     current: RwLock<Arc<Configuration>>,
+    /// The files of `current`. Whoever replaces that holds this lock.
+    contents: Mutex<FileContents>,
     /// The addresses for which every certificate must be valid.
     addresses: RwLock<Vec<String>>,
     /// Counts the reload intervals, so that a connection needs no clock to know when to check.
@@ -76,7 +78,7 @@ impl Credentials {
         let directory = std::path::absolute(directory)?;
         let (contents, configuration) = read_files(&directory)
             .and_then(|contents| {
-                Configuration::parse(&contents, None).map(|parsed| (contents, parsed))
+                Configuration::parse(&contents, None, None).map(|parsed| (contents, parsed))
             })
             .with_context(|| {
                 format!("cannot load the TLS credentials in {}", directory.display())
@@ -102,12 +104,13 @@ impl Credentials {
         let shared = Arc::new(Shared {
             directory,
             current: RwLock::new(configuration),
+            contents: Mutex::new(contents),
             addresses: RwLock::default(),
             tick_count: AtomicU64::new(0),
             principal_changes: watch::Sender::new(()),
         });
         let weak = Arc::downgrade(&shared);
-        thread::Builder::new().name("tls-reload".into()).spawn(|| watch_files(weak, contents))?;
+        thread::Builder::new().name("tls-reload".into()).spawn(|| watch_files(weak))?;
         Ok(Self(shared))
     }
 
@@ -137,6 +140,29 @@ impl Credentials {
     /// Returns the number of certificates in the loaded `ca.crl`.
     pub fn get_revocation_count(&self) -> usize {
         self.get_configuration().verifier.revocations.count_certificates()
+    }
+
+    /// Returns the revocation lists in effect and the trusted authorities in PEM, or nothing without a list.
+    pub fn export_revocations(&self) -> String {
+        let configuration = self.get_configuration();
+        let mut pem = configuration.verifier.revocations.encode_lists();
+        if !pem.is_empty() {
+            pem.extend(configuration.authorities.iter().map(|it| encode_pem("CERTIFICATE", it)));
+        }
+        pem
+    }
+
+    /// Applies the result of [`Self::export_revocations`] as if this process had loaded it before its files.
+    pub fn import_revocations(&self, pem: &str) -> Result<()> {
+        if pem.is_empty() {
+            return Ok(());
+        }
+        let saved = Revocations::parse(Some(pem.as_bytes()), &parse_certificates(pem.as_bytes())?)?;
+        let contents = self.0.contents.lock();
+        let configuration =
+            Configuration::parse(&contents, Some(&self.get_configuration()), Some(&saved))?;
+        *self.0.current.write() = Arc::new(configuration);
+        Ok(())
     }
 
     /// Checks that whoever dials `address`, a `host:port`, accepts the certificate's names. A
@@ -169,13 +195,12 @@ fn read_files(directory: &Path) -> Result<FileContents> {
 
 /// Compares contents, since modification times miss a swapped symbolic link. Files that are invalid
 /// or half replaced leave the previous credentials in use.
-fn watch_files(shared: Weak<Shared>, mut loaded_contents: FileContents) {
+fn watch_files(shared: Weak<Shared>) {
     let mut last_error = None;
     loop {
         thread::sleep(RELOAD_INTERVAL);
         let Some(shared) = shared.upgrade() else { return };
-        let error =
-            shared.reload_files(&mut loaded_contents).err().map(|error| format!("{error:#}"));
+        let error = shared.reload_files().err().map(|error| format!("{error:#}"));
         if let Some(error) = error.as_ref().filter(|_| error != last_error) {
             let directory = shared.directory.display();
             tracing::warn!(%directory, error, "keeping the previous TLS credentials");
@@ -186,11 +211,12 @@ fn watch_files(shared: Weak<Shared>, mut loaded_contents: FileContents) {
 }
 
 impl Shared {
-    fn reload_files(&self, loaded_contents: &mut FileContents) -> Result<()> {
+    fn reload_files(&self) -> Result<()> {
         let contents = read_files(&self.directory)?;
+        let mut loaded_contents = self.contents.lock();
         if contents != *loaded_contents {
             let configuration =
-                Configuration::parse(&contents, Some(&self.current.read().clone()))?;
+                Configuration::parse(&contents, Some(&self.current.read().clone()), None)?;
             let role = configuration.own.principal.get_role();
             let expected_role = self.current.read().own.principal.get_role();
             ensure!(
@@ -214,10 +240,11 @@ impl Shared {
 }
 
 impl Configuration {
-    /// `loaded` is the configuration that this one replaces.
+    /// `loaded` is the configuration that this one replaces, and `saved` has the lists of an earlier process.
     fn parse(
         ([ca_pem, certificate_pem, key_pem], lists_pem): &FileContents,
         loaded: Option<&Self>,
+        saved: Option<&Revocations>,
     ) -> Result<Self> {
         let authorities = parse_certificates(ca_pem).context(CA_FILE)?;
         let chain = parse_certificates(certificate_pem).context(CERTIFICATE_FILE)?;
@@ -228,6 +255,7 @@ impl Configuration {
         let provider = create_provider();
         let mut revocations = Revocations::parse(lists_pem.as_deref(), &authorities)?;
         loaded.inspect(|loaded| revocations.keep_newer_lists(&loaded.verifier.revocations));
+        saved.inspect(|saved| revocations.keep_newer_lists(saved));
         let verifier = Arc::new(Verifier::new(&authorities, revocations, &provider)?);
         let build_server = |verifier: Arc<Verifier>| -> Result<ServerConfig> {
             let mut server = ServerConfig::builder_with_provider(provider.clone())

@@ -81,6 +81,8 @@ struct IssuerRevocations {
     /// The issue time and the number of the newest list.
     version: (i64, Option<BigUint>),
     serials: BTreeSet<BigUint>,
+    /// The sources of `serials`, in DER.
+    lists: BTreeSet<Vec<u8>>,
 }
 
 impl Issuer {
@@ -133,6 +135,7 @@ impl Revocations {
             let version = (list.last_update().timestamp(), list.crl_number().cloned());
             entry.version = version.max(entry.version.clone());
             entry.serials.extend(list.iter_revoked_certificates().map(|it| it.serial().clone()));
+            entry.lists.insert(der.to_vec());
         }
         let authorities = authorities.iter().map(|it| (Issuer::from_authority(it), true)).collect();
         Ok(Self { issuers, authorities })
@@ -152,13 +155,20 @@ impl Revocations {
             if is_outdated {
                 tracing::warn!(
                     "{REVOCATION_FILE} lacks a loaded list or has an older one; the loaded list stays \
-                     in effect only until this process restarts"
+                     in effect"
                 );
                 let entry = self.issuers.entry(issuer.clone()).or_default();
                 entry.version = loaded_entry.version.clone();
                 entry.serials.extend(loaded_entry.serials.iter().cloned());
+                entry.lists.extend(loaded_entry.lists.iter().cloned());
             }
         }
+    }
+
+    /// Returns the lists in the format of `ca.crl`. Without a list, the result is empty.
+    pub fn encode_lists(&self) -> String {
+        let lists = self.issuers.values().flat_map(|entry| &entry.lists);
+        lists.map(|der| encode_pem("X509 CRL", der)).collect()
     }
 
     pub fn count_certificates(&self) -> usize {
@@ -174,6 +184,10 @@ impl Revocations {
             false => Ok(()),
         }
     }
+}
+
+pub(crate) fn encode_pem(label: &str, der: &[u8]) -> String {
+    pem::encode(&pem::Pem::new(label, der))
 }
 
 pub(crate) fn is_list_of(list: &CertificateRevocationList, authority: &X509Certificate) -> bool {
