@@ -88,7 +88,8 @@ operations. Each may hold as much as is still free, and always 128 KiB. Beyond t
 response gets `overloaded`, and a `Batch` stream waits. For one stream, the others of its connection count only half. A request counts at its decoded size, and a response with every
 repetition of a row.
 
-Running `Feed` calls and waiting `Batch` messages exceed that eighth, which is a [known issue](../../docs/known-issues.md). They have these limits:
+Streams have the further limits below. Each budget must hold its largest message, so those of requests, events, ranges, messages and unread bytes also
+share a *total*: half of `--memory`, and at least 112 MiB. Only unary calls and `Batch` operations may exceed it, by 32 MiB.
 
 | Memory | Limit | Beyond it |
 | --- | --- | --- |
@@ -96,7 +97,7 @@ Running `Feed` calls and waiting `Batch` messages exceed that eighth, which is a
 | Snapshots and changes that `Watch` calls have not sent | The same budget, and a reserve of 16 MiB for changes | A snapshot's pages shrink, and then wait. A call whose changes are a second late gets `overloaded` |
 | Large values while they are sent | Two fifths of that | A call whose client is slow drops them after 50 ms, and reads them again |
 | The order buffers of `Feed` calls that are over 1 s behind | Half of the first budget | They read a shorter interval at a time |
-| The key ranges of `Feed` calls, and watches | As much as that budget | A `Feed` call that needs over 128 KiB gets `overloaded`, and so does a watch once its connection holds that much |
+| The key ranges of `Feed` calls, and watches | As much as that budget | A `Feed` call that needs over 128 KiB gets `overloaded` after 500 ms, and so does a watch once its connection holds that much |
 | `Batch` and `Watch` messages whose operations have not all started | Half of that budget, and at least 80 MiB | The stream waits, for up to 60 s if other connections hold the memory |
 | Incomplete messages of `Direct` and reflection streams | The same | The stream waits for up to 10 s |
 | Calls that stay open, at 16 KiB each, apart from `Feed` calls | As much as that budget | A connection's ninth gets `overloaded` |

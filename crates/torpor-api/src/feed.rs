@@ -82,7 +82,9 @@ pub fn parse_feed_request(request: v1::FeedRequest) -> Result<(FeedOptions, Feed
 }
 
 pub(crate) fn join_ranges(prefixes: &[Bytes], ranges: Vec<v1::KeyRange>) -> Vec<KeyRange> {
-    let prefix_ranges = prefixes.iter().map(|prefix| KeyRange::from_prefix(prefix));
+    let prefix_ranges = prefixes
+        .iter()
+        .map(|prefix| KeyRange { start: prefix.clone(), ..KeyRange::from_prefix(prefix) });
     prefix_ranges.chain(ranges.into_iter().map(KeyRange::from)).collect()
 }
 

@@ -8,8 +8,7 @@ use std::marker::PhantomData;
 use prost::Message;
 use prost::bytes::{Buf, Bytes};
 use tonic::Status;
-use tonic::codec::{Codec, DecodeBuf, Decoder};
-use tonic_prost::ProstEncoder;
+use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use torpor_proto::Error;
 
 use crate::error::to_status;
@@ -30,15 +29,27 @@ impl<Response: Message + 'static, Request: Message + Default + 'static> Codec
 {
     type Encode = Response;
     type Decode = Request;
-    type Encoder = ProstEncoder<Response>;
+    type Encoder = Self;
     type Decoder = Self;
 
-    fn encoder(&mut self) -> Self::Encoder {
-        ProstEncoder::new(Default::default())
+    fn encoder(&mut self) -> Self {
+        Self::default()
     }
 
     fn decoder(&mut self) -> Self {
         Self::default()
+    }
+}
+
+impl<Response: Message, Request> Encoder for RequestCodec<Response, Request> {
+    type Item = Response;
+    type Error = Status;
+
+    fn encode(&mut self, response: Response, output: &mut EncodeBuf<'_>) -> Result<(), Status> {
+        // Growing by doubling would leave as many bytes again in freed buffers.
+        output.reserve(response.encoded_len());
+        response.encode_raw(output);
+        Ok(())
     }
 }
 

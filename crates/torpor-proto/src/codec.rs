@@ -35,6 +35,31 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Appender(buffer)).expect("writing to a Vec cannot fail")
 }
 
+/// Returns the CRC-32 of the encoding of `value`, without holding that encoding.
+pub fn compute_checksum<T: Serialize + ?Sized>(value: &T) -> u32 {
+    let hasher = Checksummer(crc32fast::Hasher::new());
+    postcard::serialize_with_flavor(value, hasher).expect("hashing cannot fail")
+}
+
+struct Checksummer(crc32fast::Hasher);
+
+impl Flavor for Checksummer {
+    type Output = u32;
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.update(bytes);
+        Ok(())
+    }
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn finalize(self) -> postcard::Result<u32> {
+        Ok(self.0.finalize())
+    }
+}
+
 /// Most slices are integers of a few bytes, which cost less to push than a call of `memcpy`.
 struct Appender<'a>(&'a mut Vec<u8>);
 

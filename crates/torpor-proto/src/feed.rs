@@ -62,6 +62,14 @@ impl FeedFilter {
     }
 }
 
+/// Ranges of up to this size, which includes those of a named feed, count toward no limit on bytes.
+pub const MAX_UNCOUNTED_RANGE_BYTES: usize = 128 << 10;
+
+/// Returns the memory that a subscription keeps for `ranges`.
+pub fn count_range_bytes(ranges: &[KeyRange]) -> usize {
+    ranges.iter().map(|range| size_of_val(range) + range.start.len() + range.end.len()).sum()
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedPoll {
     pub subscription: SubscriptionId,
@@ -88,6 +96,25 @@ pub struct FeedPoll {
 }
 
 impl FeedPoll {
+    /// Ends the subscription before its timeout. Release 0.3.0 answers `Unavailable`, and keeps it.
+    pub const END_SEQUENCE: u64 = u64::MAX;
+
+    /// Returns a poll that changes no region, and is answered at once.
+    pub fn new(subscription: SubscriptionId, sequence: u64) -> Self {
+        Self {
+            subscription,
+            sequence,
+            ranges: Vec::new(),
+            filter: FeedFilter::default(),
+            is_reserved: false,
+            removed: Vec::new(),
+            added: Vec::new(),
+            ceiling: Timestamp::MAX,
+            is_immediate: true,
+            max_frame_bytes: None,
+        }
+    }
+
     /// Lists the owners to any of which a store may charge a new reserved subscription. A poll of
     /// release 0.3.0 has none.
     pub fn list_owners(&self) -> impl Iterator<Item = SubscriptionOwner> {

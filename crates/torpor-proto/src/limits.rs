@@ -42,6 +42,11 @@ pub fn check_key(key: &[u8]) -> Result<(), Error> {
     check_limit("key size in bytes", key.len(), MAX_KEY_BYTES)
 }
 
+/// The first poll of a subscription holds its ranges, and must fit in one message.
+pub fn check_feed_bounds(bound_bytes: usize) -> Result<(), Error> {
+    check_limit("range bound bytes of the feed", bound_bytes, 32 << 20)
+}
+
 pub fn check_range(range: &KeyRange) -> Result<(), Error> {
     // A bound can be the successor of a maximal key, which is one byte longer.
     let bound_bytes = range.start.len().max(range.end.len());

@@ -35,10 +35,13 @@ pub fn restart_with_huge_pages() {
 /// Replaces this process with one whose allocator holds little unused memory, unless it is that one.
 ///
 /// By default freed pages stay resident for 10 s, and each thread has its own arena. On a busy store
-/// that is over 100 MB, which a small memory budget cannot spare. The largest buffers stay as long as
-/// others, since returning each at once costs a large write more in page faults than in copies.
+/// that is over 100 MB, which a small memory budget cannot spare. The buffers of a large write stay as long
+/// as others, since returning each at once costs more in page faults than in copies. Only those above
+/// 20 MiB are returned at once.
 pub fn restart_with_small_footprint() {
-    restart_with_configuration("dirty_decay_ms:500,narenas:2,tcache_max:4096,oversize_threshold:0");
+    restart_with_configuration(
+        "dirty_decay_ms:500,narenas:2,tcache_max:4096,oversize_threshold:20971520",
+    );
 }
 
 /// jemalloc reads its configuration before `main`, from the environment.

@@ -69,7 +69,7 @@ impl ChangeDigest {
 pub(super) fn hash_selection(ranges: &[KeyRange], filter: &FeedFilter) -> u32 {
     let mut filter = FeedFilter { has_old_values: false, ..filter.clone() };
     filter.skipped_origins.sort_unstable();
-    crc32fast::hash(&codec::encode(&(ranges, filter)))
+    codec::compute_checksum(&(ranges, filter))
 }
 
 /// A sum of these depends neither on the order of the transactions, nor on how they are divided.

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use torpor_proto::feed::{FeedFilter, FeedFrame, FeedPoll, SubscriptionId};
+use torpor_proto::request::Request;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use super::frontier::Frontier;
-use crate::Network;
 use crate::router::Path;
+use crate::{Network, Router};
 
 /// The first poll of a subscription adds no region, so a store answers it at once.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -49,6 +50,17 @@ pub(super) struct Connection {
     overload_time: Option<MonotonicTime>,
     /// The frame of the poll in progress must not be used.
     pub is_poll_invalid: bool,
+    /// Set while the store may hold large ranges for the subscription.
+    guard: Option<SubscriptionGuard>,
+}
+
+/// Ends a subscription when it is dropped.
+struct SubscriptionGuard(Box<dyn Fn() + Send + Sync>);
+
+impl Drop for SubscriptionGuard {
+    fn drop(&mut self) {
+        self.0();
+    }
 }
 
 impl Connection {
@@ -67,6 +79,7 @@ impl Connection {
             has_more: false,
             overload_time: None,
             is_poll_invalid: false,
+            guard: None,
         }
     }
 
@@ -93,18 +106,7 @@ impl Connection {
     ) -> (Path, FeedPoll, MonotonicTime) {
         let now = network.now();
         let is_catching_up = self.ceiling < frontier.get_newest_ts() && ceiling > self.ceiling;
-        let mut poll = FeedPoll {
-            subscription: self.subscription,
-            sequence: self.sequence,
-            ranges: Vec::new(),
-            filter: FeedFilter::default(),
-            is_reserved: false,
-            removed: Vec::new(),
-            added: Vec::new(),
-            ceiling,
-            is_immediate: true,
-            max_frame_bytes: None,
-        };
+        let mut poll = FeedPoll { ceiling, ..FeedPoll::new(self.subscription, self.sequence) };
         let timeout = if self.sequence == 0 {
             self.subscription = SubscriptionId(network.get_random());
             self.reconnect_time = now + RECONNECT_INTERVAL;
@@ -124,6 +126,17 @@ impl Connection {
         (self.send_time, self.is_poll_invalid) = (Some(now), false);
         self.is_direct_path_confirmed = false;
         (self.path, poll, now + timeout)
+    }
+
+    /// Makes the store release the subscription as soon as this connection abandons it.
+    pub fn guard_subscription<N: Network>(&mut self, router: Router<N>) {
+        let (path, subscription) = (self.path, self.subscription);
+        self.guard = Some(SubscriptionGuard(Box::new(move || {
+            let poll = FeedPoll::new(subscription, FeedPoll::END_SEQUENCE);
+            let request = path.wrap_request(Request::PollFeed(poll.into()));
+            let deadline = router.compute_deadline(POLL_TIMEOUT);
+            router.get_network().send_request(path.get_first_hop(), request, deadline);
+        })));
     }
 
     /// A handshake gets no changes, so it stays valid.
@@ -186,6 +199,7 @@ impl Connection {
         self.path.proxy = proxy.copied().filter(|_| !self.is_direct_path_confirmed);
         self.sequence = 0;
         self.has_more = false;
+        self.guard = None;
     }
 
     /// Returns how long the poll took.

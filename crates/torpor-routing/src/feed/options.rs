@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::future::try_join;
 use torpor_proto::feed::{FeedFilter, Shard, SubscriptionOwner, TxnIdPrefix};
 use torpor_proto::limits::{
-    MAX_ORIGIN_BYTES, MAX_READ_KEYS, MAX_SKIPPED_ORIGINS, check_limit, check_range,
+    MAX_ORIGIN_BYTES, MAX_READ_KEYS, MAX_SKIPPED_ORIGINS, check_feed_bounds, check_limit,
+    check_range,
 };
 use torpor_proto::named_feed::{ConsumeRequest, ConsumerId, FeedPosition, FeedTarget};
 use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
@@ -20,8 +21,6 @@ use crate::ranges::merge_ranges;
 use crate::request_ts::choose_request_ts;
 use crate::{Network, Router};
 
-/// The first poll of a subscription holds its ranges, and must fit in one message.
-const MAX_RANGE_BYTES: usize = 32 << 20;
 /// A consumer whose runs are too short to get a bound would otherwise lengthen its digest for ever.
 const MAX_INHERITED_DIGEST_AGE: Duration = Duration::from_secs(10);
 /// An unnamed feed that starts further back holds the history of its digest at once.
@@ -384,8 +383,7 @@ impl<N: Network> Router<N> {
 pub(super) fn normalize_ranges(ranges: Vec<KeyRange>) -> Result<Vec<KeyRange>, Error> {
     check_limit("range count of the feed", ranges.len(), MAX_READ_KEYS)?;
     ranges.iter().try_for_each(check_range)?;
-    let range_bytes = ranges.iter().map(|range| range.start.len() + range.end.len()).sum();
-    check_limit("range bound bytes of the feed", range_bytes, MAX_RANGE_BYTES)?;
+    check_feed_bounds(ranges.iter().map(|range| range.start.len() + range.end.len()).sum())?;
     if let Some(range) = ranges.iter().find(|range| range.is_empty()) {
         let message = format!("the feed's range {range:?} is empty; start must be below end");
         return Err(Error::InvalidArgument(message));

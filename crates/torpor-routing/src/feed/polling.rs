@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Either, FusedFuture, select};
+use torpor_proto::feed::{MAX_UNCOUNTED_RANGE_BYTES, count_range_bytes};
 use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
@@ -76,6 +77,9 @@ impl<N: Network> Feed<N> {
                 &self.filter,
                 ceiling,
             );
+            if count_range_bytes(&poll.ranges) > MAX_UNCOUNTED_RANGE_BYTES {
+                connection.guard_subscription(router.clone());
+            }
             poll.is_reserved = self.owner.is_some();
             poll.set_owners(self.owner);
             poll.max_frame_bytes = self.read_limit.get_max_bytes().try_into().ok();

@@ -36,13 +36,13 @@ pub(crate) struct Path {
 }
 
 impl Path {
-    pub(super) fn get_first_hop(self) -> NodeId {
+    pub(crate) fn get_first_hop(self) -> NodeId {
         self.proxy.unwrap_or(self.node)
     }
 
     /// Returns the request for the first hop.
     #[inline]
-    pub(super) fn wrap_request(self, request: Request) -> Request {
+    pub(crate) fn wrap_request(self, request: Request) -> Request {
         match self.proxy {
             None => request,
             Some(_) => Request::Forward { store: self.node, request: request.into() },

@@ -34,7 +34,8 @@ use self::operations::{DecodedSize, Operations};
 use self::watch::WatchHub;
 use crate::access::Caller;
 use crate::grpc::{
-    ClientConnection, EncodedMessages, PublicServices, ResponseAccount, take_request_stream,
+    ClientConnection, EncodedMessages, LargeFeedRequest, PublicServices, ResponseAccount,
+    take_request_stream,
 };
 
 /// The timeout of a call without a deadline, and of each operation of a `Batch` stream.
@@ -187,7 +188,10 @@ impl<N: Network> Torpor for PublicService<N> {
     /// The messages are in a [`crate::grpc::StreamExtension`].
     type FeedStream = stream::Empty<Result<v1::FeedResponse, Status>>;
 
-    async fn feed(&self, request: Request<v1::FeedRequest>) -> GrpcResult<Self::FeedStream> {
+    async fn feed(&self, mut request: Request<v1::FeedRequest>) -> GrpcResult<Self::FeedStream> {
+        if let Some(LargeFeedRequest(message)) = request.extensions_mut().remove() {
+            *request.get_mut() = message;
+        }
         let request_bytes = get_call_charge(&request).get_bytes();
         let (operations, request) = self.begin_call(request);
         let extensions =

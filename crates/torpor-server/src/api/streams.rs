@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -13,7 +14,7 @@ use torpor_api::feed::{convert_feed, parse_feed_request};
 use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
 use torpor_api::{parse_request_ts, v1};
 use torpor_proto::Error;
-use torpor_proto::limits::MAX_READ_KEYS;
+use torpor_proto::limits::{MAX_READ_KEYS, check_feed_bounds};
 use torpor_routing::{
     DeletePrefixOptions, DeletionCounts, FeedOptions, FeedStart, Network, RegionMemory,
 };
@@ -30,7 +31,7 @@ pub const TARGET_MESSAGE_BYTES: usize = 256 << 10;
 const FEED_RANGE_BYTES: usize = 384;
 
 /// Returns the extensions of the call's response, which hold its messages. The keys of `request` are
-/// slices of its `request_bytes`.
+/// slices of its `request_bytes`, or of a buffer that has its own charge.
 pub async fn serve_feed<N: Network>(
     operations: Operations<N>,
     request: v1::FeedRequest,
@@ -40,6 +41,12 @@ pub async fn serve_feed<N: Network>(
         (operations, request.auto_ack);
     let name = Some(request.name.clone()).filter(|name| !name.is_empty());
     name.iter().try_for_each(|name| caller.authorize_consumer_change("consume", name))?;
+    // The end of each prefix's range is a copy.
+    let prefix_bytes: usize = request.prefixes.iter().map(Bytes::len).sum();
+    let range_bytes: usize = request.ranges.iter().map(|it| it.start.len() + it.end.len()).sum();
+    check_feed_bounds(prefix_bytes + range_bytes)?;
+    let request_charge = client.limits.feed_request_memory.open_account().create_charge(0);
+    request_charge.try_add_bytes(prefix_bytes)?;
     let (options, format) = parse_feed_request(request)?;
     // Lists above their limits are not charged, so they must not wait for anything.
     options.validate()?;
@@ -52,7 +59,6 @@ pub async fn serve_feed<N: Network>(
         (true, None) => Some(Arc::new(client.limits.admit_old_value_feed()?)),
         (true, permit) => permit,
     };
-    let request_charge = client.limits.feed_request_memory.open_account().create_charge(0);
     let range_count = options.ranges.len().min(MAX_READ_KEYS);
     request_charge.try_add_bytes(request_bytes + range_count * FEED_RANGE_BYTES)?;
     if name.is_none() {

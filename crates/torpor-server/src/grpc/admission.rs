@@ -18,9 +18,11 @@ use torpor_proto::txn::TryKind;
 
 use super::attempt_scanner::find_identity_tag;
 use super::bodies::{self, CALL_BYTES, PREFIX_BYTES};
+use super::feed_body::receive_feed_request;
 use super::message_reader::read_messages;
 use super::{
-    ACKNOWLEDGE_PATH, BATCH_PATH, ClientConnection, EXCHANGE_PATH, StreamExtension, WATCH_PATH,
+    ACKNOWLEDGE_PATH, BATCH_PATH, ClientConnection, EXCHANGE_PATH, FEED_PATH, StreamExtension,
+    WATCH_PATH,
 };
 
 const HEALTH_WATCH_PATH: &str = "/grpc.health.v1.Health/Watch";
@@ -67,8 +69,11 @@ async fn run_admitted_call(request: Request, next: Next) -> Result<Response, Sta
                 ACKNOWLEDGE_PATH => &client.acknowledgement_memory,
                 _ => &client.memory,
             };
-            let (chunks, charge) = bodies::receive_chunks(path, chunks, memory).await?;
-            if path != HEALTH_WATCH_PATH {
+            let (chunks, charge) = match path {
+                FEED_PATH => receive_feed_request(&mut head, chunks, &client).await?,
+                _ => bodies::receive_chunks(path, chunks, memory).await?,
+            };
+            if head.uri.path() != HEALTH_WATCH_PATH {
                 let run_route = async |request| next.run(request).await;
                 return Ok(bodies::call_route(run_route, head, chunks, charge.into()).await);
             }

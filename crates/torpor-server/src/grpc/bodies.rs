@@ -23,6 +23,11 @@ use super::window::{MIN_STREAM_WINDOW_BYTES, ReceiveWindow};
 /// The task, the headers and the codec's buffers of one call.
 pub const CALL_BYTES: usize = 16 << 10;
 const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES + CALL_BYTES;
+/// The allocator returns one buffer of this size as soon as the codec has copied it, but would keep the
+/// pages of its chunks. No transaction is that large.
+const MIN_JOINED_MESSAGE_BYTES: usize = 22 << 20;
+/// A call that has sent less reserves no address space.
+const MAX_UNJOINED_BYTES: usize = 1 << 20;
 /// A gRPC message begins with a compression flag and its length.
 pub const PREFIX_BYTES: usize = 5;
 /// A message whose memory is already charged makes progress with each part of this size.
@@ -96,16 +101,30 @@ pub async fn receive_chunks(
     let (mut chunks, charge) = (Vec::new(), memory.create_charge(0));
     let mut body = body.inspect(|_| memory.record_progress()).fuse();
     let (mut byte_count, mut prefix) = (0, [0; PREFIX_BYTES]);
-    let mut admission = Ok(());
+    let (mut admission, mut tail) = (Ok(()), Vec::new());
     while admission.is_ok()
         && byte_count <= MAX_BODY_BYTES
         && let Some(chunk) = body.try_next().await.map_err(|it| Status::from_error(it.into()))?
     {
         prefix.iter_mut().skip(byte_count).zip(&chunk).for_each(|(target, byte)| *target = *byte);
         byte_count += chunk.len();
-        admission = parse_prefix(prefix, MAX_MESSAGE_BYTES)
-            .and_then(|_| charge.try_add_bytes(size_of::<Bytes>() + chunk.len()));
-        chunks.push(chunk);
+        let length = parse_prefix(prefix, MAX_MESSAGE_BYTES);
+        match length {
+            Ok(length @ MIN_JOINED_MESSAGE_BYTES..) if byte_count > MAX_UNJOINED_BYTES => {
+                // The reserved pages take no memory until they are written.
+                tail.reserve_exact(
+                    (length + PREFIX_BYTES + chunk.len()).saturating_sub(byte_count),
+                );
+                tail.extend_from_slice(&chunk);
+            }
+            _ => chunks.push(chunk.clone()),
+        }
+        admission = length.and_then(|_| charge.try_add_bytes(size_of::<Bytes>() + chunk.len()));
+    }
+    if !tail.is_empty() {
+        // The codec's copy, and later the response that repeats the keys.
+        admission = admission.and_then(|()| charge.try_add_copy(byte_count));
+        chunks.push(tail.into());
     }
     if let Err(error) = admission.and_then(|()| charge.try_add_bytes(CALL_BYTES)) {
         drop(charge);
@@ -182,6 +201,16 @@ mod tests {
                 .unwrap();
             assert_eq!(status.code(), expected, "attempt {attempt:?}");
         }
+    }
+
+    #[tokio::test]
+    async fn largest_message_is_received_whole_and_mostly_in_one_buffer() {
+        let memory = MemoryBudget::new(2 * MAX_MESSAGE_BYTES).open_account();
+        let payload = (0..MAX_MESSAGE_BYTES).map(|index| (index % 251) as u8);
+        let message = Bytes::from_iter(encode_prefix(MAX_MESSAGE_BYTES).into_iter().chain(payload));
+        let body = stream::iter(message.chunks(400_000).map(|it| Ok(message.slice_ref(it))));
+        let (chunks, _) = receive_chunks("", body, &memory).await.unwrap();
+        assert!(chunks.len() == 3 && chunks.concat() == message);
     }
 
     #[tokio::test]

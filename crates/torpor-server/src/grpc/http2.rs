@@ -29,8 +29,8 @@ use super::response::send_response;
 use super::unary::{UnaryCall, run_until_reset};
 use super::window::WindowController;
 use super::{
-    ACKNOWLEDGE_PATH, BATCH_PATH, ClientConnection, EXCHANGE_PATH, ReadPacer, SharedLimits,
-    WATCH_PATH,
+    ACKNOWLEDGE_PATH, BATCH_PATH, ClientConnection, EXCHANGE_PATH, FEED_PATH, ReadPacer,
+    SharedLimits, WATCH_PATH,
 };
 use crate::connection::AcceptedConnection;
 use crate::process::Process;
@@ -136,7 +136,7 @@ fn select_runtime<'a>(
     let runtime_kind = match request.uri().path() {
         ACKNOWLEDGE_PATH => return client.get_runtime(),
         EXCHANGE_PATH if !request.headers().contains_key(FEED_HEADER) => RuntimeKind::EventLoop,
-        EXCHANGE_PATH | "/torpor.v1.Torpor/Feed" | WATCH_PATH => RuntimeKind::Feed,
+        EXCHANGE_PATH | FEED_PATH | WATCH_PATH => RuntimeKind::Feed,
         _ => RuntimeKind::Client,
     };
     client.select_runtime(runtime_kind, label)

@@ -9,6 +9,8 @@ use torpor_proto::codec::{self, DecodeError};
 use torpor_proto::message::NodeMessage;
 use torpor_witness::Stamp;
 
+use super::stream::READ_BUFFER_BYTES;
+
 const HEADER_BYTES: usize = 8;
 /// Well above the largest request or reply, which is below 64 MiB.
 pub const MAX_PAYLOAD_BYTES: usize = 256 << 20;
@@ -84,7 +86,11 @@ pub fn take_payload(buffer: &mut BytesMut, limit: usize) -> Result<Option<BytesM
     if length > limit {
         return Err(FrameError::TooLarge { length, limit });
     }
-    let Some(payload) = buffer.get(HEADER_BYTES..HEADER_BYTES + length) else { return Ok(None) };
+    let Some(payload) = buffer.get(HEADER_BYTES..HEADER_BYTES + length) else {
+        // Growing by doubling would leave as many bytes again in freed buffers.
+        buffer.reserve(HEADER_BYTES + length + READ_BUFFER_BYTES - buffer.len());
+        return Ok(None);
+    };
     if crc32fast::hash(payload) != checksum {
         return Err(FrameError::ChecksumMismatch);
     }

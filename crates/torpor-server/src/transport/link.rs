@@ -66,6 +66,7 @@ impl Writer {
     /// Cancel-safe: a later call writes the remainder.
     async fn write_frames(&mut self, record_progress: impl Fn()) -> std::io::Result<()> {
         while !self.frames.is_empty() {
+            self.frames.merge_short_segments();
             match self.sink.write(self.frames.get_first_slice()).await? {
                 0 => return Err(std::io::ErrorKind::WriteZero.into()),
                 byte_count => self.frames.consume_bytes(byte_count),

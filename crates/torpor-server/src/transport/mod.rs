@@ -26,7 +26,7 @@ use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::{Reply, Request};
 use torpor_proto::version::LocalVersion;
-use torpor_proto::{ClusterId, MonotonicTime, NodeId, codec};
+use torpor_proto::{ClusterId, Key, MonotonicTime, NodeId, codec};
 use torpor_routing::CallError;
 use torpor_tls::{Credentials, is_tls_error};
 use torpor_witness::Stamp;
@@ -51,6 +51,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// A node that waits for a peer dials it again within this time.
 const MISMATCH_EXPIRY: Duration = Duration::from_secs(5);
+/// Sharing a shorter key takes more memory than copying it.
+const MIN_SHARED_BOUND_BYTES: usize = 128;
 
 pub trait FrameHandler: Send + Sync {
     /// Returns the first message of a new connection to `peer`.
@@ -202,7 +204,10 @@ impl Transport {
     /// Sends `message` in a frame of its own. Returns `false` if it certainly was not sent.
     pub fn send_message(self: &Arc<Self>, to: NodeId, lane: Lane, message: &NodeMessage) -> bool {
         let link = self.get_link(to, lane);
-        let is_queued = link.enqueue(&codec::encode(message));
+        let is_queued = match &list_long_bounds(message)[..] {
+            [] => link.enqueue(&codec::encode(message)),
+            bounds => link.enqueue_with_remainder(&[], SendQueue::encode_shared(message, bounds)),
+        };
         link.flush();
         is_queued
     }
@@ -336,6 +341,18 @@ impl Transport {
             self.links.read().values().flatten().for_each(|link| link.check_connection(period));
         }
     }
+}
+
+/// Every store that a feed polls gets all its ranges, so their queues share them.
+fn list_long_bounds(message: &NodeMessage) -> Vec<&Key> {
+    let NodeMessage::Request { request, .. } = message else { return Vec::new() };
+    let inner_request = match &**request {
+        Request::Forward { request, .. } => request,
+        request => request,
+    };
+    let Request::PollFeed(poll) = inner_request else { return Vec::new() };
+    let bounds = poll.ranges.iter().flat_map(|range| [&range.start, &range.end]);
+    bounds.filter(|bound| bound.len() >= MIN_SHARED_BOUND_BYTES).collect()
 }
 
 /// A reply returns on its request's lane, so a request with a large reply takes the bulk lane.

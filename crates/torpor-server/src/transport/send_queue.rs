@@ -1,4 +1,4 @@
-//! The bytes that wait for a socket. Large log entries are shared with the log tail, and not copied.
+//! The bytes that wait for a socket. Large log entries and the ranges of feeds are shared, and not copied.
 
 use std::collections::VecDeque;
 use std::{io, mem, ptr};
@@ -6,6 +6,9 @@ use std::{io, mem, ptr};
 use bytes::Bytes;
 
 use super::stream::MAX_RETAINED_BUFFER_BYTES;
+
+/// Copying this many bytes costs less than a socket write for each key among them.
+const MAX_MERGED_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct SendQueue {
@@ -39,6 +42,19 @@ impl SendQueue {
 
     pub fn get_first_slice(&self) -> &[u8] {
         self.segments.front().map_or(&self.tail[self.written_tail_bytes..], |segment| segment)
+    }
+
+    /// Makes one slice of the first segments, as far as they fit in `MAX_MERGED_BYTES`.
+    pub fn merge_short_segments(&mut self) {
+        let mut byte_count = 0;
+        let is_within_limit = |segment: &&Bytes| {
+            byte_count += segment.len();
+            byte_count <= MAX_MERGED_BYTES
+        };
+        if let segment_count @ 2.. = self.segments.iter().take_while(is_within_limit).count() {
+            let merged = Vec::from_iter(self.segments.drain(..segment_count)).concat();
+            self.segments.push_front(merged.into());
+        }
     }
 
     /// Removes `byte_count` bytes of the first slice.
@@ -119,6 +135,9 @@ mod tests {
 
         let (mut actual, mut expected) = (Vec::new(), Vec::new());
         while !queue.is_empty() {
+            if actual.len() > 20 {
+                queue.merge_short_segments();
+            }
             let byte_count = queue.get_first_slice().len().min(3);
             actual.extend_from_slice(&queue.get_first_slice()[..byte_count]);
             queue.consume_bytes(byte_count);

@@ -7,7 +7,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use torpor_tls::{Connection, Credentials, Service};
 
-const READ_BUFFER_BYTES: usize = 16 << 10;
+pub const READ_BUFFER_BYTES: usize = 16 << 10;
 /// A buffer that has grown past this size is released when it empties.
 pub const MAX_RETAINED_BUFFER_BYTES: usize = 256 << 10;
 

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::check::Health;
-use torpor_proto::feed::{FeedPoll, SubscriptionId, SubscriptionOwner};
+use torpor_proto::feed::{FeedPoll, MAX_UNCOUNTED_RANGE_BYTES, SubscriptionId, SubscriptionOwner};
 use torpor_proto::named_feed::{MAX_FEEDS, MAX_SHARDS};
 use torpor_proto::request::Response;
 use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
@@ -38,9 +38,7 @@ use crate::{Counter, Tuning};
 
 /// The reserved subscriptions and the others each have this limit.
 const MAX_SUBSCRIPTIONS: usize = 1024;
-/// The ranges of a named feed are within this size, and only `MAX_SUBSCRIPTIONS` bounds their memory.
-const MAX_UNCOUNTED_RANGE_BYTES: usize = 128 << 10;
-/// Of all other feeds together. It holds the largest ranges three times.
+/// Of all feeds together. It holds the largest ranges three times.
 const MAX_TOTAL_RANGE_BYTES: usize = 100 << 20;
 /// This many regions that a poll adds or removes take about as long as one cursor's visit, if the
 /// additions stay pending.
@@ -129,9 +127,17 @@ impl Feeds {
     fn drop_unpolled_subscriptions(&mut self, timeout: Duration, now: MonotonicTime) {
         self.subscriptions.retain(|_, subscription| {
             !matches!(subscription.poll_state, PollState::Answered)
-                || now - subscription.last_poll_at < timeout
+                || !subscription.is_ended && now - subscription.last_poll_at < timeout
         });
         self.poll_queue.adding_subscriptions.retain(|id| self.subscriptions.contains_key(id));
+    }
+
+    /// A subscription with an open poll stays until that has been answered.
+    fn end_subscription(&mut self, id: SubscriptionId, now: MonotonicTime) {
+        if let Some(subscription) = self.subscriptions.get_mut(&id) {
+            subscription.is_ended = true;
+            self.drop_unpolled_subscriptions(SUBSCRIPTION_TIMEOUT, now);
+        }
     }
 
     fn get_polled_subscription(&mut self, id: SubscriptionId) -> &mut Subscription {
@@ -234,6 +240,10 @@ impl Worker {
         if self.context.env.liveness.status.health == Health::Stopping {
             let message = format!("store {} is stopping", self.context.env.config.store);
             return self.context.output.reply(token, Err(Error::Unavailable(message)));
+        }
+        if poll.sequence == FeedPoll::END_SEQUENCE {
+            self.context.feeds.end_subscription(poll.subscription, self.context.env.now);
+            return self.context.output.reply(token, Ok(Response::Feed(Box::default())));
         }
         let cursor_count = match self.context.feeds.admit_poll(&mut poll, self.context.env.now) {
             Ok(subscription) if poll.is_immediate => subscription.count_cursors(),
@@ -426,6 +436,19 @@ mod tests {
         let subscription = feeds.admit_poll(&mut poll, create_time(0)).unwrap();
         subscription.update_liveness();
         subscription
+    }
+
+    #[test]
+    fn ended_subscription_is_dropped_once_it_has_no_open_poll() {
+        let (mut feeds, now) = (Feeds::default(), create_time(0));
+        add_feed(&mut feeds, 0);
+        add_feed(&mut feeds, 1).poll_state = PollState::Deferred;
+        add_feed(&mut feeds, 2);
+        [0, 1].into_iter().for_each(|id| feeds.end_subscription(SubscriptionId(id), now));
+        assert!(feeds.subscriptions.keys().map(|id| id.0).eq([1, 2]));
+        feeds.get_polled_subscription(SubscriptionId(1)).poll_state = PollState::Answered;
+        feeds.drop_unpolled_subscriptions(SUBSCRIPTION_TIMEOUT, now);
+        assert!(feeds.subscriptions.keys().map(|id| id.0).eq([2]));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::time::Duration;
 use torpor_proto::cpu_cache::{BATCH_LENGTH, prefetch};
 use torpor_proto::feed::{
     FeedBatch, FeedFrame, FeedPoll, GroupId, MAX_FRAME_WRITE_BYTES, RegionSubscription,
-    SubscriptionOwner,
+    SubscriptionOwner, count_range_bytes,
 };
 use torpor_proto::{Epoch, Error, KeyRange, MonotonicTime, RegionId, Timestamp};
 
@@ -97,6 +97,8 @@ pub(super) struct Source<'a> {
 pub(super) struct Subscription {
     pub selection: Arc<Selection>,
     pub range_bytes: usize,
+    /// Its consumer sends no further poll.
+    pub is_ended: bool,
     pub is_reserved: bool,
     /// Only a reserved subscription can have one.
     pub owner: Option<SubscriptionOwner>,
@@ -142,11 +144,8 @@ fn prefetch_replicas<'a>(replicas: &Replicas, regions: impl Iterator<Item = &'a 
 impl Subscription {
     pub fn new(selection: Selection, is_reserved: bool, now: MonotonicTime) -> Self {
         Self {
-            range_bytes: selection
-                .ranges
-                .iter()
-                .map(|it| size_of_val(it) + it.start.len() + it.end.len())
-                .sum(),
+            range_bytes: count_range_bytes(&selection.ranges),
+            is_ended: false,
             selection: Arc::new(selection),
             is_reserved,
             owner: None,
