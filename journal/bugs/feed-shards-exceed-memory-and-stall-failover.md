@@ -53,7 +53,7 @@ stalled the consumer's groups, so it added those regions at the other store, who
 
 ## Not covered
 
-A region that follows no group, because it is awake or has no leader, still costs each subscription about 80 uncharged bytes. A failover's
+A region that follows no group, because it is awake or has no leader, cost each subscription about 80 uncharged bytes, until its cursor was [packed](leaderless-regions-exceed-memory.md). A failover's
 work still follows shards times regions, so the case above exceeds 3 s.
 
 ## Tests

@@ -3,6 +3,7 @@
 
 mod additions;
 mod catch_up;
+mod cursors;
 mod groups;
 mod history_size;
 mod old_values;
@@ -288,7 +289,10 @@ impl Worker {
     /// Many additions stay pending unless `is_idle`, which tells that no other work waits.
     fn serve_poll(&mut self, PendingPoll { id, token, poll, .. }: PendingPoll, is_idle: bool) {
         let Context { feeds, env, output, .. } = &mut self.context;
+        // The trees of all subscriptions together take as much as half of a queue.
+        let tree_bytes = env.config.tuning.unsent_write_bytes / 2 / feeds.subscriptions.len();
         let subscription = feeds.get_polled_subscription(id);
+        subscription.cursors.limit_tree(tree_bytes);
         subscription.poll_state = PollState::AwaitingRound(token);
         let is_frame_due = poll.as_ref().is_none_or(|poll| poll.is_immediate);
         if let Some(poll) = poll {

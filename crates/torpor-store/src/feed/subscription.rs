@@ -17,6 +17,7 @@ use torpor_proto::{Epoch, Error, KeyRange, MonotonicTime, RegionId, Timestamp};
 
 use super::additions::PendingAdditions;
 use super::catch_up::{Interval, MAX_CATCH_UP_REGIONS};
+use super::cursors::{Cursor, Cursors};
 use super::groups::{Groups, MemberEpochs};
 use super::selection::Selection;
 use crate::io::Token;
@@ -49,23 +50,6 @@ const MAX_ENGINE_DELAY: Duration = Duration::from_secs(3);
 const BUSY_FRAME_DIVISOR: usize = 64;
 /// A feed of some keys is idle after this time without a write.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-
-struct Cursor {
-    /// The consumer expects the range of this epoch.
-    epoch: Epoch,
-    /// Every change at or below this timestamp has been sent.
-    sent_ts: Timestamp,
-    /// The group that the consumer still believes the region follows.
-    former_group: Option<Attachment>,
-    /// Equals `Subscription::next_sequence` while the frame under construction has the region's batch.
-    batch_sequence: u64,
-}
-
-impl Cursor {
-    fn new(epoch: Epoch, sent_ts: Timestamp, former_group: Option<Attachment>) -> Self {
-        Self { epoch, sent_ts, former_group, batch_sequence: 0 }
-    }
-}
 
 /// The regions that one step adds to a frame.
 enum Scope {
@@ -131,7 +115,7 @@ pub(super) struct Subscription {
     pause: Duration,
     is_poll_immediate: bool,
     ceiling: Timestamp,
-    cursors: BTreeMap<RegionId, Cursor>,
+    pub cursors: Cursors,
     groups: Groups,
     /// None of them has a cursor or follows a group.
     pub additions: PendingAdditions,
@@ -167,7 +151,7 @@ impl Subscription {
             pause: Duration::ZERO,
             is_poll_immediate: true,
             ceiling: Timestamp::ZERO,
-            cursors: BTreeMap::new(),
+            cursors: Cursors::default(),
             groups: Groups::default(),
             additions: PendingAdditions::default(),
         }
@@ -182,7 +166,7 @@ impl Subscription {
 
     /// Returns the number of regions that a frame visits.
     pub fn count_cursors(&self) -> usize {
-        self.cursors.len()
+        self.cursors.count_cursors()
     }
 
     /// Returns whether a burst of writes would probably reach this feed.
@@ -216,7 +200,7 @@ impl Subscription {
 
     pub fn find_oldest_live_cursor(&self, round_ts: Timestamp) -> Option<Timestamp> {
         let start_ts = self.get_retention_start(round_ts);
-        self.cursors.values().map(|cursor| cursor.sent_ts).filter(|ts| *ts >= start_ts).min()
+        self.cursors.list_timestamps().filter(|ts| *ts >= start_ts).min()
     }
 
     pub fn find_backlog_start(&self, round_ts: Timestamp) -> Option<Timestamp> {
@@ -299,7 +283,7 @@ impl Subscription {
                     self.selection.check_history(&replica.state.descriptor.range, from, engine)
                 };
                 match replicas.get(&region).map_or(Ok(()), |replica| check_history(replica)) {
-                    Ok(()) => drop(self.cursors.insert(region, Cursor::new(epoch, from, None))),
+                    Ok(()) => self.cursors.insert_cursor(region, Cursor::new(epoch, from, None)),
                     Err(error) => self.frame.dropped.push((region, error)),
                 }
             }
@@ -313,22 +297,22 @@ impl Subscription {
         {
             self.groups.remove_member(region, attachment);
         }
-        self.cursors.remove(&region);
+        self.cursors.remove_cursor(region);
     }
 
     pub fn drop_region(&mut self, region: RegionId, error: Error) {
-        self.cursors.remove(&region);
+        self.cursors.remove_cursor(region);
         self.frame.dropped.push((region, error));
     }
 
     pub fn detach_region(&mut self, region: RegionId, epoch: Epoch, attachment: Attachment) {
         if let Some(sent_ts) = self.groups.remove_member(region, attachment) {
-            self.cursors.insert(region, Cursor::new(epoch, sent_ts, Some(attachment)));
+            self.cursors.insert_cursor(region, Cursor::new(epoch, sent_ts, Some(attachment)));
         }
     }
 
     pub fn advance_cursor(&mut self, batch: FeedBatch) {
-        if let Some(cursor) = self.cursors.get_mut(&batch.region) {
+        if let Some(cursor) = self.cursors.get_cursor_mut(batch.region, batch.from) {
             (cursor.sent_ts, cursor.former_group) = (batch.to, None);
             cursor.batch_sequence = self.next_sequence;
         }
@@ -422,15 +406,12 @@ impl Subscription {
         let (worker_count, worker_index) = (source.config.worker_count, source.worker_index);
         let get_group_id = |number| GroupId(number * worker_count as u32 + worker_index as u32);
         let (range, is_partial) = match scope {
-            Scope::Awake(range) => (range, true),
-            Scope::Remaining => (RegionId(0)..=RegionId(u64::MAX), false),
+            Scope::Awake(range) => (Some(range), true),
+            Scope::Remaining => (None, false),
         };
-        let cursors = self.cursors.range(range.clone());
-        let regions = Vec::from_iter(
-            cursors.filter(|(_, it)| it.batch_sequence != self.next_sequence).map(|it| *it.0),
-        );
+        let regions = self.cursors.list_regions(range.clone(), self.next_sequence);
         let mut batches = regions.chunks(BATCH_LENGTH).peekable();
-        let mut keep_cursor = |region, cursor: &mut Cursor| {
+        let keep_cursor = |region, cursor: &mut Cursor| {
             if cursor.batch_sequence == self.next_sequence {
                 return true;
             }
@@ -488,9 +469,7 @@ impl Subscription {
             }
             true
         };
-        self.cursors
-            .extract_if(range, |region, cursor| !keep_cursor(*region, cursor))
-            .for_each(drop);
+        self.cursors.retain_cursors(range, keep_cursor);
         self.next_frame_from_ts =
             changed.iter().map(|it| it.0).chain(self.next_frame_from_ts).min();
         self.frame.joined.extend(joined);
