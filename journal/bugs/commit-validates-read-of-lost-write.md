@@ -19,7 +19,29 @@ has kept still returns its first outcome. The time is in seconds, in bits of the
 **Cost.** Every transaction that spans a recovery conflicts in its regions, also if its keys lost nothing. A merge carries only the summary, so a source that was ever recovered
 counts its newest commit as the gap's end. A replica on release 0.3.0 forgets the time.
 
-**Not tried.** `recover --placement` can roll back a transaction in doubt without recovering its regions, so a read of that is not noticed. A read from before `--restored` is
-a plain timestamp of the abandoned history, which the assumptions exclude.
-
 **Test.** `transaction_that_has_read_a_lost_write_conflicts`.
+
+## The same after `recover --placement` and `--restored`
+
+**Found by** a model's reading of the first fix, and then reproduced on processes.
+
+**Symptom.** A transaction reads a write, `recover --restored` loses that write, and the transaction commits. After `recover --placement`, a read set
+that overlapped a rolled-back transaction, with a timestamp in its gap, was accepted too. A read shows such a write once it has asked for the decision. We forced that
+read set, but not the read itself.
+
+**Cause.** Neither recovery gives a region the end of its gap. One changes no region, and the other rolls them back before that timestamp is chosen.
+
+**Fix.** Both restart every store, and write the gaps to its file `losses` before a new member starts. The store now loads that file once a member has
+confirmed it, and a read set that overlaps a gap conflicts. A store that joins later downloads the gaps before its first start. The file also keeps
+the gaps below the retained history, since a read of a present key can be older.
+
+| Option | Result |
+| --- | --- |
+| The region records the gap when it drops the lock | Rejected: the entry does not say why the attempt ended, and version 5 cannot add that |
+| The placement service sends the newest gap with its timestamps | Rejected: it would protect only finalized clusters |
+| Every read from before a store's join conflicts there | Rejected: it would fail imports after a move, in each cluster that was ever recovered |
+
+**Cost.** A store keeps the gaps in memory, and does not start if `losses` is damaged. A store of release 0.3.0, or one that joined a recovered cluster under
+that release, makes no such check. A read from before a rollback of every node remains a plain timestamp of the abandoned history, which the assumptions exclude.
+
+**Tests.** `operations/restored_write_fails_its_reader`, which also moves the region to a later store, and `gap_changes_the_reads_of_its_spans_within_its_interval`.

@@ -43,7 +43,7 @@ only a lower bound, and the stores supply the rest. The command holds every repl
 | A lock is completed if any store's log resolves its attempt, or any engine has a version of its transaction. Every other attempt expires | No region can then disagree with one that has committed |
 | The collection point is the highest of the stores', and a feed holds it there | A lost feed or a lost retention setting may need that history |
 | A store marks its feed frames with the generation, and a feed asks for the gaps before it uses a new one | The locks hold the feed back until then. A cluster that was never recovered sends no such request |
-| Every store writes the gaps to its file `losses` before the new members start | They outlast the next loss of all members |
+| Every store writes the gaps to its file `losses` before the new members start, and a later store downloads them | They outlast the next loss of all members, and a read set that overlaps one conflicts |
 | The new members start with empty witness records | Their IDs are new. Each store tells them its own position and those of its silent neighbors |
 
 ## How a restored cluster is recovered

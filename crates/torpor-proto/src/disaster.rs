@@ -75,6 +75,15 @@ impl Gap {
         }));
         (!spans.is_empty()).then_some(Self { spans, to_ts: self.to_ts })
     }
+
+    /// Returns whether the recovery may have removed a version that a snapshot of `range` at `read_ts` had shown.
+    pub fn may_have_changed(&self, range: &KeyRange, read_ts: Timestamp) -> bool {
+        read_ts < self.to_ts && {
+            let first = self.spans.partition_point(|span| !span.range.ends_after(&range.start));
+            let mut spans = self.spans[first..].iter().take_while(|it| it.range.overlaps(range));
+            spans.any(|span| span.from_ts < read_ts)
+        }
+    }
 }
 
 /// A replica's description of itself, for a recovery.

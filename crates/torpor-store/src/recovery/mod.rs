@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use rustc_hash::FxHashMap;
 use torpor_proto::codec::{self, DecodeError};
+use torpor_proto::disaster::Gap;
 use torpor_proto::inventory::Inventory;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Key, KeyRange, LogIndex, MonotonicTime, NodeId, RegionId, Timestamp};
@@ -114,6 +115,7 @@ pub struct Recovery {
     /// No version that an [unrecorded child](unrecorded_children) took from its parent is above this.
     max_inherited_ts: Timestamp,
     vote_floors: Arc<VoteFloors>,
+    recovery_gaps: Arc<[Gap]>,
 }
 
 impl Recovery {
@@ -159,11 +161,17 @@ impl Recovery {
             unlogged_children: BTreeMap::new(),
             max_inherited_ts: Timestamp::ZERO,
             vote_floors: Arc::default(),
+            recovery_gaps: Arc::default(),
         })
     }
 
     pub fn set_vote_floors(&mut self, floors: VoteFloors) {
         self.vote_floors = Arc::new(floors);
+    }
+
+    /// `gaps` must include those of every recovery of the placement service. Each of these restarts every store.
+    pub fn set_recovery_gaps(&mut self, gaps: Vec<Gap>) {
+        self.recovery_gaps = gaps.into();
     }
 
     /// Returns every store that a local region names, in ascending order.
@@ -453,6 +461,7 @@ impl Recovery {
                 let (engine, liveness) = (self.engine.clone(), control.get_liveness().clone());
                 let mut env = Environment::new(config.clone(), engine, liveness, now);
                 env.vote_floors = self.vote_floors.clone();
+                env.gaps = self.recovery_gaps.clone();
                 Worker::new(Context::new(env, index, range_table.clone(), rate_limit.clone()))
             })
             .collect();

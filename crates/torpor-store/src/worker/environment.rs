@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::check::Health;
+use torpor_proto::disaster::Gap;
 use torpor_proto::{MonotonicTime, Timestamp};
 
 use crate::internal::RoundInput;
@@ -17,6 +18,8 @@ pub(crate) struct Environment {
     pub engine: CachedEngine,
     pub liveness: Arc<Liveness>,
     pub vote_floors: Arc<VoteFloors>,
+    /// Those of the recoveries of the placement service, which no region's state records.
+    pub gaps: Arc<[Gap]>,
     pub now: MonotonicTime,
     /// The time that the store has run without its pauses, as of the latest round.
     pub running_time: Duration,
@@ -45,6 +48,7 @@ impl Environment {
             engine: CachedEngine::new(engine),
             liveness,
             vote_floors: Arc::default(),
+            gaps: Arc::default(),
             now,
             running_time: Duration::ZERO,
             round_ts: Timestamp::ZERO,

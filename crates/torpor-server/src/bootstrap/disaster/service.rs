@@ -16,6 +16,7 @@ use torpor_proto::{Error, NodeId, Timestamp, codec};
 use torpor_witness::StaleReason;
 
 use super::excerpt_file::{SavedExcerpt, read_excerpt};
+use super::loss_file::{read_losses, write_losses};
 use super::timeline_file::read_timelines;
 use super::timestamp_file::read_timestamps;
 use super::{Fence, NodeReport, PAGE_BYTES, RecoveryRequest, RecoveryResponse, Successor};
@@ -23,8 +24,6 @@ use crate::data_directory::{Identity, name_set_aside_directory};
 use crate::node::RecoveredLog;
 use crate::process::{Process, StartupPhase};
 use crate::{clock, fatal};
-
-const LOSSES_FILE: &str = "losses";
 
 #[derive(Default)]
 pub struct RecoveryState {
@@ -76,7 +75,7 @@ pub async fn handle_request(
             fence_store(process, topology, awaits_rollback)?;
         }
         RecoveryRequest::RecordLosses(record) => {
-            tokio::task::block_in_place(|| process.data_directory.write_file(LOSSES_FILE, &record))
+            tokio::task::block_in_place(|| write_losses(&process.data_directory, &record))
                 .map_err(convert_file_error)?;
         }
         RecoveryRequest::RollBack { checksum } => {
@@ -190,8 +189,7 @@ async fn create_export(process: &Process) -> Result<Vec<u8>, Error> {
     if !inventory.timeline_record.timelines.is_empty() {
         inventory.reached_ts = read_timestamps(process).reached_ts;
     }
-    inventory.loss_record =
-        process.data_directory.read_file(LOSSES_FILE).map_err(convert_file_error)?;
+    inventory.loss_record = read_losses(&process.data_directory).map_err(convert_file_error)?;
     Ok(codec::encode(&inventory))
 }
 

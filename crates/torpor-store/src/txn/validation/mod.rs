@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use torpor_engine::{CacheMiss, CachedEngine, HistoryBounds, Version};
 use torpor_flow::Cost;
 use torpor_proto::add::AddFailure;
+use torpor_proto::disaster::Gap;
 use torpor_proto::keys::merge_ranges;
 use torpor_proto::txn::{
     AttemptId, CommittedWrite, Condition, Expected, Mutation, Outcome, ReadSet, RecordedOutcome,
@@ -129,7 +130,10 @@ impl Proposer<'_> {
     ) -> Result<Option<Outcome>, Interruption> {
         // A recovery changes a key by removing a version, which no search above `read_ts` finds.
         let ReadSet { read_ts, spans } = &txn.read_set;
-        if !spans.is_empty() && self.applied_state.precedes_gap_end(*read_ts) {
+        let has_changed = |gap: &Gap| spans.iter().any(|it| gap.may_have_changed(it, *read_ts));
+        if (!spans.is_empty() && self.applied_state.precedes_gap_end(*read_ts))
+            || self.context.env.gaps.iter().any(has_changed)
+        {
             self.context.output.counters.increment(Counter::Conflicts);
             return Ok(Some(Outcome::Conflict));
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use torpor_engine::{Engine, MemoryEngine, WriteBatch};
+use torpor_proto::disaster::GapSpan;
 use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::request::ClientId;
@@ -174,5 +175,27 @@ fn absent_key_counts_as_changed_only_below_its_range_safe_point() {
     for (read_ts, expected) in [(4, [false, true]), (5, [false, false])] {
         let is_changed = |span| is_key_changed(span, None, Timestamp(read_ts), engine);
         assert_eq!(spans.each_ref().map(is_changed), expected);
+    }
+}
+
+#[test]
+fn gap_changes_the_reads_of_its_spans_within_its_interval() {
+    let spans = [("b", "c", 5), ("e", "g", 7)].map(|(start, end, from_ts)| GapSpan {
+        range: KeyRange::new(start, end),
+        from_ts: Timestamp(from_ts),
+    });
+    let gap = Gap { spans: spans.into(), to_ts: Timestamp(10) };
+    for (start, end, read_ts, expected) in [
+        ("b", "c", 5, false),
+        ("b", "c", 6, true),
+        ("b", "c", 10, false),
+        ("c", "e", 9, false),
+        ("c", "", 7, false),
+        ("c", "", 8, true),
+        ("", "", 6, true),
+        ("f", "z", 9, true),
+    ] {
+        let has_changed = gap.may_have_changed(&KeyRange::new(start, end), Timestamp(read_ts));
+        assert_eq!(has_changed, expected, "[{start}, {end}) at {read_ts}");
     }
 }

@@ -1,0 +1,42 @@
+//! A store's durable copy of the gaps. It outlasts the loss of all members, and the store validates reads with it.
+
+use anyhow::{Result, bail};
+use torpor_proto::disaster::Gap;
+use torpor_proto::inventory::LossRecord;
+use torpor_proto::operator::{OperatorRequest, OperatorResponse};
+use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::{ClusterId, KeyRange};
+
+use crate::bootstrap::client::{Endpoints, create_unexpected_error, retry_attempt};
+use crate::data_directory::DataDirectory;
+
+const FILE_NAME: &str = "losses";
+
+pub(super) fn read_losses(directory: &DataDirectory) -> Result<Option<LossRecord>> {
+    directory.read_file(FILE_NAME)
+}
+
+pub(super) fn write_losses(directory: &DataDirectory, record: &LossRecord) -> Result<()> {
+    directory.write_file(FILE_NAME, record)
+}
+
+/// A recovery writes its gap before its members start, so the result is complete once a member has answered.
+pub fn read_gaps(directory: &DataDirectory) -> Result<Vec<Gap>> {
+    Ok(read_losses(directory)?.unwrap_or_default().gaps)
+}
+
+/// Creates the file of a store that joins after a recovery of the placement service.
+pub async fn download_gaps(
+    directory: &DataDirectory,
+    endpoints: &Endpoints,
+    cluster: ClusterId,
+) -> Result<()> {
+    let request = PlacementRequest::Operate(OperatorRequest::ListGaps(vec![KeyRange::default()]));
+    let attempt = async || endpoints.call_placement(cluster, request.clone()).await;
+    let PlacementResponse::Operator(OperatorResponse::Gaps(gaps)) =
+        retry_attempt(None, attempt).await?
+    else {
+        bail!(create_unexpected_error());
+    };
+    write_losses(directory, &LossRecord { gaps, pending_from_ts: None })
+}
