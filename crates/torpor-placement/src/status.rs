@@ -293,12 +293,22 @@ impl<'a> Liveness<'a> {
         reported.flat_map(|it| it.report.silent_neighbors).flatten()
     }
 
-    /// A member has a report only while it is stopping, which holds just that health.
-    pub fn get_status_report(self, node: NodeId) -> Option<StoreReport> {
-        self.get_latest_report(node).or_else(|| {
-            (self.is_up(node) && self.is_stopping(node))
-                .then(|| StoreReport { health: Health::Stopping, ..StoreReport::default() })
-        })
+    /// A member has a report only while it is stopping, which holds just that health. A store that is down leads
+    /// nothing, and has the replicas that have not been rebuilt elsewhere.
+    pub fn get_status_report(self, node: NodeId, directory: &Directory) -> Option<StoreReport> {
+        match self.get_latest_report(node) {
+            Some(report) if self.is_down(node) => Some(StoreReport {
+                replica_count: directory.regions.totals.count_voters(node),
+                awake_replica_count: 0,
+                leader_count: 0,
+                awake_leader_count: 0,
+                ..report
+            }),
+            None if self.is_up(node) && self.is_stopping(node) => {
+                Some(StoreReport { health: Health::Stopping, ..StoreReport::default() })
+            }
+            report => report,
+        }
     }
 
     /// Returns the latest report of a store or a member, however old it is.

@@ -265,7 +265,7 @@ impl Member {
             is_unknown: liveness.is_unknown(node.id),
             is_log_stalled: liveness.is_log_stalled(node.id),
             is_incomplete: liveness.is_incomplete(node.id, directory),
-            report: liveness.get_status_report(node.id),
+            report: liveness.get_status_report(node.id, directory),
             version: liveness.find_version(node.id, &self.config),
         });
         let current_ts = self.estimate_current_ts();

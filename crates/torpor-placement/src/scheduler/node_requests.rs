@@ -288,7 +288,7 @@ fn summarize_node(info: &NodeInfo, view: &View, context: &Context) -> NodeSummar
             .then(|| liveness.get_silence(id).unwrap_or(liveness.get_listening_duration(id))),
         is_unknown: liveness.is_unknown(id),
         is_disk_stalled: is_disk_stalled && liveness.is_up(id),
-        report: liveness.get_status_report(id),
+        report: liveness.get_status_report(id, context.directory),
         replica_count: store.replica_count,
         preferred_leader_count: store.leader_count,
         size_bytes: store.size_bytes,

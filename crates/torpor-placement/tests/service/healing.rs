@@ -98,6 +98,19 @@ fn down_timeout_counts_only_time_in_which_this_leader_was_listening() {
 }
 
 #[test]
+fn status_of_a_dead_store_counts_the_replicas_that_are_not_rebuilt() {
+    let mut mock = start_with_down_timeout(2, 200);
+    let report = &mut mock.get_store(4).report;
+    (report.replica_count, report.leader_count) = (100, 30);
+    for (duration_s, expected) in [(3, (100, 30)), (10, (100, 0)), (70, (0, 0))] {
+        mock.run_for_seconds(duration_s);
+        let report = crate::directory::get_status(&mut mock.cluster).nodes[3].report.unwrap();
+        assert_eq!((report.replica_count, report.leader_count), expected);
+        mock.get_store(4).is_down = true;
+    }
+}
+
+#[test]
 fn lost_zone_is_not_rebuilt_even_while_it_returns_gradually() {
     let mut mock = start_with_down_timeout(2, 200);
     [4, 7].into_iter().for_each(|store| mock.get_store(store).is_down = true);
