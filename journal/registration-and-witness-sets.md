@@ -123,11 +123,36 @@ other run, those nodes and L were only cut off from the rest. They are a majorit
 must commit. They then fail, and L returns to a disk from the moment of the cut. `member_waits_for_an_attestation_if_the_silent_nodes_can_have_certified_it`
 plays both runs. Only a weaker promise of freshness would allow the start.
 
-**A store returns, and the only witness of its zone fails with another zone before it has joined the set.** Let x be the witness in the zone of F, and y the returned
-store. Suppose that L and F commit with x and y. Then the zone of F and y fail, the failed nodes return, and L starts from a disk from before the return of y. For all
-that the running nodes know, y has been dead since then and one zone is down, so L must start, and it loses that commit with T. So either a dead store blocks a start, or a returned
-store counts only after a quorum of the old set knows of it. That takes its first report and one change of the sets.
+**A store returns, and the only witness of its zone fails with another zone before it has joined the set.** The stores are w in the zone of L, x and y in that
+of F, and t in that of T. The store y has been down, so x is its zone's only witness.
+
+1. y returns, and x, T and t fail. L, F, w and y are a majority of the members and of some region. Suppose that they commit.
+2. As in run 1, but x, T and t were only cut off. After that commit F, w and y fail, the cut ends, and L starts from a disk from before the return of y.
+3. y never returns. L, F and w are cut off for as long, and then F and w fail. L restarts with its own disk.
+
+L, T, x and t see the same in runs 2 and 3. If they continue, run 2 loses the commit. If they wait, a running majority waits in run 3, for a store that may have
+been dead for weeks. So a majority waits in run 1 or in run 3. We chose run 1, whose window is the first report of y and one change of the sets.
+`member_restarts_beside_a_dead_store_while_another_member_and_its_own_stores_fail` plays run 3, and
+`feed_stays_fresh_if_a_zone_and_the_only_witness_of_another_fail_as_a_store_returns` is the expected failure of run 1.
 
 **A write is pending without a placement majority, while the third replica is down.** A get that showed the write could lose it: once the members return, the log registers the
 follower's old disk, which continues with the third replica if the leader has failed. A get that omitted it would precede a write with an earlier timestamp, and canceling the
-write needs an entry that is just as easy to lose. With [only a link down](bugs/gaps-of-the-commit-hold.md), that wait is not needed, and is still a bug.
+write needs an entry that is just as easy to lose. With only a link down, the leader [hands over](bugs/gaps-of-the-commit-hold.md) instead.
+
+**A store starts without a placement majority, while a store of one of its regions is down.** In the other run, the starting store, the failed one and the two members
+were cut off from the rest. They are a majority of the members and of that region, so they must commit. They then fail, and the store returns to a disk from the moment of
+the cut. With the third replica it would answer a get without that write.
+
+## Waits that remain without such an argument
+
+Both concern only gets, since nothing commits without a placement majority.
+
+**The store that is down shares no region with the starting one.** The old disk can lack a region that both have joined since, and the store would later be offered
+that region by its third replica. It could serve the regions on its disk, whose other voters have all answered, if it accepted no other region until the log has registered it. That needs a
+provisional state for stores, whose stamps must supersede nobody while its replicas vote. It was not built: after one repair that lost data, gets in a double
+outage did not justify a second kind of registration. The expected failure is `store_starts_without_placement_while_another_store_is_down`.
+
+**A leader fails without a placement majority.** Its successor cannot know whether the failed leader has an uncommitted write. If the voter then returns to a disk without
+the new term, the old leader wins again and [commits that write below the get](uncertified-terms.md#a-terms-first-entry). It must commit it, because its own log looks the same after an
+acknowledged write. Only the placement log could tell the two apart, if each winner asked it which of its entries were ever certified. That would add a placement call to every
+election. The gain would last for 10 s, after which a get needs every voter anyway. The expected failure is `get_succeeds_without_placement_after_its_leader_has_failed`.

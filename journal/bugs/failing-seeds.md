@@ -177,7 +177,7 @@ These remain open. The expected failures are in `known_gaps.rs`, unless the tabl
 
 | Seeds, above 94,000,000 | Cause | What was considered | Expected failure |
 | --- | --- | --- | --- |
-| 3441 | A zone was down and a store had just returned, when the last other store of its zone crashed. The two members then committed nothing | It matches [a running store that is no witness](../registration-and-witness-sets.md#a-running-store-that-is-no-witness) | None added |
+| 3441 | A zone was down and a store had just returned, when the last other store of its zone crashed. The two members then committed nothing | It matches [a running store that is no witness](../registration-and-witness-sets.md#a-running-store-that-is-no-witness) | `feed_stays_fresh_if_a_zone_and_the_only_witness_of_another_fail_as_a_store_returns` |
 | 4737 | After a session reset, a leader sent one claim in each round, for 2.8 s. The limit was drawn for 8 regions, which had since split many times | Larger chunks would pass the seed, but on processes the time is that of the visits | `feed_stays_fresh_after_a_session_reset_with_hundreds_of_rounds_of_claims` |
 | 3658 | Likewise with a limit of two campaigns. The region's turn then fell into a placement election, and a store with a slow disk won | A limit that grows with the backlog is what saturates large stores | `feed_stays_fresh_during_a_failover_with_hundreds_of_batches_of_campaigns` |
 | 5963 | Over links of up to 163 ms, a leader without followers stepped down just after one had returned. An election, its inherited split and the child's election took 3.4 s | A child that campaigns at once would save 0.25 s, which is too little, and race with its voters' syncs | None |

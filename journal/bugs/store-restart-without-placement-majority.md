@@ -17,10 +17,10 @@ all three replicas, so every get fails.
 - The first version failed `later_store_stops_rolled_back_cluster`: stores that had never heard of a store confirmed it. So one of the
   lists must name it.
 
-**What remains.** With a further store down or [restarted](stores-confirm-recent-copy.md), the restarted one waits. That store and the two members may be all who saw its last write.
+**What remains.** With a further store down, the restarted one [waits](../registration-and-witness-sets.md#waits-that-safety-needs). That store and the two members may be all who saw its last write.
 
 **Cost.** An answer to a store grows by up to 3 bytes for each store.
 
 **Tests.** `all_stores_confirm_a_store_without_a_placement_majority` and the three tests after it, and the process test
 `store_restart_without_placement_majority`.
-`two_stores_restart_without_placement_majority` is expected to fail.
+`store_starts_without_placement_while_another_store_is_down` is expected to fail.

@@ -7,6 +7,8 @@ use torpor_sim::{Fault, Links, NodeSet, filters};
 use crate::disasters::{create_script_with_config, recover_regions};
 use crate::fixture::*;
 use crate::missing_voters::check_child_during_flush;
+use crate::timestamp_service::stop_members_during_put;
+use crate::witness_sets::{list_zone, restart_nodes, stop_nodes};
 
 /// The voter is absent when the split begins. The failed leader may have committed it, so its successor
 /// cannot withdraw it.
@@ -26,22 +28,57 @@ fn feed_stays_fresh_if_only_a_log_only_replica_can_commit_an_inherited_split() {
     });
 }
 
-/// The write needs every voter or two members. The leader stays, although `follower` reaches both others.
+/// The write needs every voter or two members.
 #[test]
 #[should_panic(expected = "a held commit blocks the get")]
-fn get_succeeds_without_placement_if_a_write_is_pending_behind_a_broken_link() {
+fn get_succeeds_without_placement_if_a_write_is_pending_and_a_voter_is_down() {
     run_script(|script| {
-        let (leader, [follower, unreachable]) = script.get_roles();
-        let delay = script.hold_messages(follower, leader, filters::APPEND_ACCEPTANCES);
-        script.cut_links(leader, unreachable);
-        script.start_put("new");
-        script.expect_message(filters::APPEND_ACCEPTANCES);
-        script.get_members().iter().for_each(|member| _ = script.cut_power(member));
-        script.repair(delay);
-        script.advance(12 * SECOND);
-        let value = script.read_value(follower, Freshness::default());
+        script.cut_power(script.followers[1]);
+        stop_members_during_put(script);
+        script.advance(MAX_LAG);
+        let value = script.read_value(script.followers[0], Freshness::default());
         assert!(value.is_some(), "a held commit blocks the get");
     });
+}
+
+/// The first entry of the new term needs every voter or two members.
+#[test]
+#[should_panic(expected = "the new leader confirms no get")]
+fn get_succeeds_without_placement_after_its_leader_has_failed() {
+    run_script(|script| {
+        stop_nodes(script, script.get_members() | script.leader);
+        script.advance(MAX_LAG);
+        let value = script.read_value(script.followers[0], Freshness::default());
+        assert!(value.is_some(), "the new leader confirms no get");
+    });
+}
+
+/// The store that is down shares no region with the one that starts, but an old disk could lack such a region.
+#[test]
+#[should_panic(expected = "the store waits")]
+fn store_starts_without_placement_while_another_store_is_down() {
+    run_script_with_config(create_config(4, 1), |script| {
+        let (store, spare) =
+            (script.leader, script.get_stores() - script.get_replica_stores(REGION));
+        stop_nodes(script, script.get_members() | spare);
+        restart_nodes(script, store.into());
+        script.advance(2 * MAX_LAG);
+        assert!(script.get_serving_nodes().contains(store), "the store waits");
+    });
+}
+
+/// No quorum of the witnesses has learned that the returned store may certify a member.
+#[test]
+#[should_panic(expected = "the feed has stalled")]
+fn feed_stays_fresh_if_a_zone_and_the_only_witness_of_another_fail_as_a_store_returns() {
+    let script = &mut Script::new(create_config(6, 1));
+    let [returning, failed] = script.followers;
+    let witness = (list_zone(script, returning) & script.get_stores()) - returning;
+    let cut = script.cut_links(returning, NodeSet::ALL - returning);
+    script.advance(6 * SECOND);
+    script.repair(cut);
+    stop_nodes(script, list_zone(script, failed) | witness);
+    assert!(script.measure_max_lag(3 * MAX_LAG) < MAX_LAG, "the feed has stalled");
 }
 
 /// Both peers saw a stamp that reached no member, and are unreachable while the old disk registers.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use torpor_proto::{NodeId, Timestamp};
 use torpor_routing::{Freshness, ReadOptions};
-use torpor_sim::{Fault, Links, NodeSet, VirtualTime};
+use torpor_sim::{Fault, Links, NodeSet, VirtualTime, filters};
 
 use crate::fixture::*;
 
@@ -255,5 +255,31 @@ fn bounded_read_is_fresh_while_stores_delay_the_bound() {
             lagging_count += usize::from(read_time + staleness < start_time);
         }
         assert!(lagging_count > 0);
+    });
+}
+
+/// Leaves "new" in the logs of the leader and its first follower, without a certification. The caller has
+/// separated the other follower from the leader.
+pub fn stop_members_during_put(script: &mut Script) {
+    let delay =
+        script.hold_messages(script.followers[0], script.leader, filters::APPEND_ACCEPTANCES);
+    script.start_put("new");
+    script.expect_message(filters::APPEND_ACCEPTANCES);
+    script.get_members().iter().for_each(|member| _ = script.cut_power(member));
+    script.repair(delay);
+}
+
+/// The write needs every voter or two members, and only `follower` reaches both other voters.
+#[test]
+fn get_succeeds_without_placement_if_a_write_is_pending_behind_a_broken_link() {
+    run_script(|script| {
+        let (leader, [follower, unreachable]) = script.get_roles();
+        script.cut_links(leader, unreachable);
+        stop_members_during_put(script);
+        for duration in [MAX_LAG, 9 * SECOND] {
+            script.advance(duration);
+            let value = script.read_value(follower, Freshness::default());
+            assert_eq!(value.as_deref(), Some(&b"new"[..]), "a held commit blocks the get");
+        }
     });
 }

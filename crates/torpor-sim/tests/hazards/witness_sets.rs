@@ -7,7 +7,7 @@ use torpor_sim::{FaultId, NodeSet};
 
 use crate::fixture::*;
 
-fn list_zone(script: &Script, store: NodeId) -> NodeSet {
+pub fn list_zone(script: &Script, store: NodeId) -> NodeSet {
     (script.get_stores() | script.get_members())
         .iter()
         .filter(|it| is_same_zone(*it, store))
@@ -18,11 +18,11 @@ fn find_member(script: &Script, store: NodeId) -> NodeId {
     (list_zone(script, store) & script.get_members()).to_vec()[0]
 }
 
-fn stop_nodes(script: &mut Script, nodes: NodeSet) -> Vec<FaultId> {
+pub fn stop_nodes(script: &mut Script, nodes: NodeSet) -> Vec<FaultId> {
     nodes.iter().map(|node| script.cut_power(node)).collect()
 }
 
-fn restart_nodes(script: &mut Script, nodes: NodeSet) {
+pub fn restart_nodes(script: &mut Script, nodes: NodeSet) {
     stop_nodes(script, nodes).into_iter().for_each(|outage| script.repair(outage));
 }
 
@@ -175,4 +175,19 @@ fn member_waits_for_an_attestation_if_the_silent_nodes_can_have_certified_it() {
             script.put_value("new");
         }
     }
+}
+
+/// The member must start here, which is why a store that has just returned cannot certify it.
+#[test]
+fn member_restarts_beside_a_dead_store_while_another_member_and_its_own_stores_fail() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (leader, [follower, _]) = script.get_roles();
+        let (member, stores) = (find_member(script, leader), script.get_stores());
+        stop_nodes(script, (list_zone(script, follower) & stores) - follower);
+        script.advance(6 * SECOND);
+        stop_nodes(script, (list_zone(script, leader) & stores) | find_member(script, follower));
+        restart_nodes(script, member.into());
+        script.wait_until(MAX_LAG, |it| it.get_serving_nodes().contains(member));
+        script.put_value("new");
+    });
 }

@@ -1,6 +1,7 @@
 //! Handing leadership to another voter, and back to the preferred one after a failure.
 
 use torpor_proto::MonotonicTime;
+use torpor_proto::check::Health;
 use torpor_proto::message::RegionBody;
 use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::region::Peer;
@@ -66,9 +67,41 @@ impl Replica {
         if let Some(transfer) = transfer.filter(|transfer| !transfer.is_requested) {
             transfer.is_requested = true;
             transfer.deadline = context.env.now + context.env.get_rounds(TRANSFER_TIMEOUT_ROUNDS);
-            let message = RaftMessage { term: applied.term, body: RaftBody::TimeoutNow };
-            self.send_message(successor, RegionBody::Raft(message), &mut context.output);
+            self.request_campaign(successor, context);
         }
+    }
+
+    fn request_campaign(&self, successor: Peer, context: &mut Context) {
+        let message = RaftMessage { term: self.get_term(), body: RaftBody::TimeoutNow };
+        self.send_message(successor, RegionBody::Raft(message), &mut context.output);
+    }
+
+    /// Without the placement service an entry is safe only once every voter has it, and gets wait for that.
+    /// Returns a voter that has this leader's log, and reaches the voter that this leader cannot.
+    fn find_connected_successor(&self, context: &Context) -> Option<Peer> {
+        let (env, descriptor) = (&context.env, &self.state.descriptor);
+        let group = &self.get_awake()?.group;
+        let lacks_timestamps = |store| {
+            env.liveness.find_status(store).is_some_and(|it| it.health == Health::NoTimestamps)
+        };
+        if !lacks_timestamps(env.config.store)
+            || env
+                .placement_contact
+                .has_timestamp_within(env.now, env.config.tuning.get_stall_timeout())
+            || group.get_safe_index() >= group.get_last_index()
+            || descriptor.replica_move.is_some()
+        {
+            return None;
+        }
+        let followers = || descriptor.voters.iter().copied().filter(|it| it.replica != self.id);
+        let unreachable = followers().find(|it| !env.liveness.can_replicate_to(it.store))?;
+        followers().find(|voter| {
+            lacks_timestamps(voter.store)
+                && group.get_matched_index(voter.replica) == group.get_last_index()
+                && [unreachable.store, env.config.store]
+                    .iter()
+                    .all(|store| env.liveness.find_link(voter.store, *store).is_some())
+        })
     }
 
     /// Once a round: ends a transfer that timed out, or starts one to the preferred leader.
@@ -81,6 +114,13 @@ impl Replica {
             let delay = context.env.config.tuning.leader_return_delay;
             context.sessions.delay_returns(transfer.successor.store, delay);
             return;
+        }
+        // This leader appends nothing without timestamps, and cannot apply its log first.
+        if context.env.is_retry_round
+            && let Some(successor) = self.find_connected_successor(context)
+        {
+            context.output.counters.increment(Counter::Transfers);
+            return self.request_campaign(successor, context);
         }
         let preferred = self.state.descriptor.voters[0];
         if preferred.replica != self.id

@@ -28,6 +28,10 @@ impl PlacementContact {
         self.0 = now + PLACEMENT_CONTACT_TIMEOUT.saturating_sub(latency);
     }
 
+    pub fn has_timestamp_within(self, now: MonotonicTime, duration: Duration) -> bool {
+        self.is_current(now + PLACEMENT_CONTACT_TIMEOUT.saturating_sub(duration))
+    }
+
     fn is_current(self, now: MonotonicTime) -> bool {
         now < self.0
     }
