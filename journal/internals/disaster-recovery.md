@@ -23,7 +23,7 @@ The [router](../../crates/torpor-routing/src/router/disaster/mod.rs) drives the
 | A feed [asks for the gaps](../../crates/torpor-routing/src/feed/gap_filter.rs) before it uses a route with such an epoch | It cannot reach `to_ts` without that route. A cluster that was never recovered sends no such request |
 
 One gap holds 1 MiB of span boundaries, so a larger recovery records several, as can one that is repeated.
-`--accept-gap` can be repeated too.
+`--accept-gap` can be repeated too. A list of gaps above 4 MiB [widens](../bugs/large-recovery-aborts.md) each of them to one span.
 
 ## How the placement service is recovered
 

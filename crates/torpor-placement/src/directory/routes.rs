@@ -175,7 +175,7 @@ fn check_ranges(ranges: &[KeyRange]) -> Result<(), Error> {
     ranges.iter().try_for_each(limits::check_range)
 }
 
-pub(super) fn collect_page(
+pub(crate) fn collect_page(
     regions: impl Iterator<Item = Region>,
     limit: u32,
 ) -> Vec<RegionDescriptor> {

@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use torpor_proto::disaster::{
-    Gap, LostRegions, PLACEMENT_CONTACT_TIMEOUT, RECOVERY_EPOCH_STEP, RecoveryStep, RemovedPeers,
-    SurvivingReplica,
+    Gap, GapSpan, LostRegions, PLACEMENT_CONTACT_TIMEOUT, RECOVERY_EPOCH_STEP, RecoveryStep,
+    RemovedPeers, SurvivingReplica,
 };
 use torpor_proto::operator::{OperatorResponse, Progress};
 use torpor_proto::placement::RegionReport;
 use torpor_proto::region::{Peer, RegionAction, RegionCommand, RegionDescriptor};
-use torpor_proto::{Epoch, Error, Key, NodeId, RegionId, ReplicaId, Timestamp};
+use torpor_proto::{Epoch, Error, Key, KeyRange, NodeId, RegionId, ReplicaId, Timestamp};
 
 use super::node_requests::find_store;
 use super::{Context, Scheduler, make_response};
-use crate::directory::{DirectoryCommand, RegionUpdate, Step, StoreState};
+use crate::directory::{
+    DirectoryCommand, NodeRecord, RegionUpdate, Step, StoreState, collect_page,
+};
 
 /// Longer than an attempt without a lease can stay undecided, so that no transaction whose lock was lost
 /// can commit after the end of the gap. The lost stores have also stopped confirming reads by then: the margin
@@ -21,7 +23,9 @@ use crate::directory::{DirectoryCommand, RegionUpdate, Step, StoreState};
 const MIN_DOWN_DURATION: Duration =
     PLACEMENT_CONTACT_TIMEOUT.saturating_add(Duration::from_secs(5));
 /// The most regions that one request visits, while timestamps wait.
-const MAX_VISITED_REGIONS: usize = 4096;
+const MAX_VISITED_REGIONS: u32 = 4096;
+/// Above this size of its span boundaries, a list of gaps would delay timestamps, or exceed a reply.
+const MAX_LISTED_GAP_BYTES: usize = 4 << 20;
 
 impl Scheduler {
     pub(super) fn plan_recovery(
@@ -42,8 +46,8 @@ impl Scheduler {
             RecoveryStep::ListEarlierGaps => {
                 let is_present = |id| present_stores.iter().any(|store| store.info.id == id);
                 let is_first_run = lost.iter().copied().all(is_present);
-                let gaps = if is_first_run { Vec::new() } else { context.directory.gaps.to_vec() };
-                Ok(make_response(OperatorResponse::Gaps(gaps)))
+                let gaps = if is_first_run { &[][..] } else { &context.directory.gaps };
+                Ok(make_response(OperatorResponse::Gaps(list_gaps(gaps, &[KeyRange::default()]))))
             }
             // Only a lease keeps an attempt that old from expiring.
             RecoveryStep::RemoveStores
@@ -175,15 +179,27 @@ impl Scheduler {
         context: &Context,
     ) -> Result<NodeId, Error> {
         let zone = &find_store(lost, context)?.info.zone;
-        let stores = context.directory.list_stores().filter(|store| {
-            store.info.zone == *zone && self.conditions.get(store.info.id).can_receive()
-        });
-        let stores = Vec::from_iter(stores.map(|store| store.info.id));
-        stores.get(survivor.0 as usize % stores.len().max(1)).copied().ok_or_else(|| {
-            Error::InvalidArgument(format!(
+        let list_stores = || context.directory.list_stores().filter(|it| it.info.zone == *zone);
+        let stores = list_stores().map(|store| store.info.id);
+        let stores = Vec::from_iter(stores.filter(|it| self.conditions.get(*it).can_receive()));
+        if let Some(store) = stores.get(survivor.0 as usize % stores.len().max(1)) {
+            return Ok(*store);
+        }
+        // The load of a recovery can make its successors unhealthy, and a new leader has no reports yet.
+        let may_become_healthy = |store: &&NodeRecord| {
+            store.state == StoreState::Active
+                && !context.liveness.is_down(store.info.id)
+                && !self.conditions.get(store.info.id).is_full
+        };
+        Err(match list_stores().find(may_become_healthy) {
+            Some(store) => Error::Unavailable(format!(
+                "store {}, which can take the replicas of store {lost}, is not healthy",
+                store.info.id
+            )),
+            None => Error::InvalidArgument(format!(
                 "no store in zone {zone:?} can take the replicas of store {lost}; add a store to \
                  that zone"
-            ))
+            )),
         })
     }
 }
@@ -224,6 +240,24 @@ fn check_down(store: NodeId, context: &Context) -> Result<(), Error> {
         )));
     }
     Ok(())
+}
+
+/// Returns the parts of `gaps` in `ranges`. If those exceed `MAX_LISTED_GAP_BYTES`, each gap also gets the keys
+/// between its spans, which only widens what its reader treats as lost.
+pub(super) fn list_gaps(gaps: &[Gap], ranges: &[KeyRange]) -> Vec<Gap> {
+    let gaps = Vec::from_iter(gaps.iter().filter_map(|gap| gap.narrow(ranges)));
+    let spans = gaps.iter().flat_map(|gap| &gap.spans);
+    let get_size =
+        |it: &GapSpan| it.range.start.len() + it.range.end.len() + size_of::<Timestamp>();
+    if spans.map(get_size).sum::<usize>() <= MAX_LISTED_GAP_BYTES {
+        return gaps;
+    }
+    let widen_gap = |gap: Gap| {
+        let (first, last) = (gap.spans.first()?, gap.spans.last()?);
+        let range = KeyRange::new(first.range.start.clone(), last.range.end.clone());
+        Gap { spans: vec![GapSpan { range, from_ts: gap.get_from_ts() }], ..gap }.narrow(ranges)
+    };
+    gaps.into_iter().filter_map(widen_gap).collect()
 }
 
 fn find_gap<'a>(gap_ts: Timestamp, context: &Context<'a>) -> Result<&'a Gap, Error> {
@@ -275,15 +309,16 @@ fn may_have_removed_peers(region: &RegionDescriptor, lost: &[NodeId], context: &
 
 fn list_lost_regions(lost: &[NodeId], start: &Key, context: &Context) -> Result<Step, Error> {
     let lost_stores = list_lost_stores(lost, context);
-    let mut regions = context.directory.get_created_regions()?.list_regions_from(start);
-    let descriptors = regions.by_ref().take(MAX_VISITED_REGIONS).map(|it| it.into_descriptor());
+    let regions = context.directory.get_created_regions()?.list_regions_from(start);
+    let descriptors = collect_page(regions, MAX_VISITED_REGIONS);
+    let next_key = descriptors.last().map(|it| it.range.end.clone()).filter(|key| !key.is_empty());
     let may_be_lost = |region: &RegionDescriptor| {
         region.has_lost_majority(&lost_stores, &[])
             || may_have_removed_peers(region, &lost_stores, context)
     };
     let page = LostRegions {
-        regions: descriptors.filter(may_be_lost).collect(),
-        next_key: regions.next().map(|region| region.range.start),
+        regions: descriptors.into_iter().filter(may_be_lost).collect(),
+        next_key,
         lost_stores,
     };
     Ok(make_response(OperatorResponse::LostRegions(page)))

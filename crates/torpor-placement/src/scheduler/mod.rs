@@ -293,8 +293,8 @@ impl Scheduler {
             OperatorRequest::Locate(key) => region_requests::locate_key(key, context),
             OperatorRequest::Recover { lost, step } => self.plan_recovery(lost, step, context),
             OperatorRequest::ListGaps(ranges) => {
-                let gaps = context.directory.gaps.iter().filter_map(|gap| gap.narrow(ranges));
-                Ok(make_response(OperatorResponse::Gaps(gaps.collect())))
+                let gaps = disaster::list_gaps(&context.directory.gaps, ranges);
+                Ok(make_response(OperatorResponse::Gaps(gaps)))
             }
             OperatorRequest::UpdateSettings(changes) => {
                 self.is_pass_needed |= !changes.is_empty();

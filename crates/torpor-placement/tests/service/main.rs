@@ -11,6 +11,7 @@ mod failover;
 mod frame_rates;
 mod healing;
 mod hot_regions;
+mod large_recoveries;
 mod many_consumers;
 mod mock_stores;
 mod operating;

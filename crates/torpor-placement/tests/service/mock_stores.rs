@@ -87,8 +87,7 @@ pub struct MockCluster {
 }
 
 impl MockCluster {
-    /// Region `i` starts at `make_key(1000 * i)`.
-    pub fn start(seed: u64, tuning: Tuning, stores_per_zone: usize, region_count: u64) -> Self {
+    pub fn start_without_regions(seed: u64, tuning: Tuning, stores_per_zone: usize) -> Self {
         let mut mock = Self {
             cluster: Cluster::start(seed, tuning),
             stores: BTreeMap::new(),
@@ -105,6 +104,12 @@ impl MockCluster {
             tick_count: 0,
         };
         mock.add_stores(stores_per_zone);
+        mock
+    }
+
+    /// Region `i` starts at `make_key(1000 * i)`.
+    pub fn start(seed: u64, tuning: Tuning, stores_per_zone: usize, region_count: u64) -> Self {
+        let mut mock = Self::start_without_regions(seed, tuning, stores_per_zone);
         create_regions(
             &mut mock.cluster,
             &Vec::from_iter((1..region_count).map(|index| make_key(1000 * index))),
