@@ -200,3 +200,12 @@ Leaders postponed a change in 1,103 of the seeds. None of these causes is fixed,
 | 1529, 1726 | One member and stores of two zones were unreachable, and for 5 and 7 s nothing was certified. We infer that the two members waited for their witnesses, as in 94003441. Both pass at 1f50f569, with another schedule |
 | 1548, 2965 | Two members were left, with a link of 156 or 186 ms. The leader resigned, abstained, and won again, since only it had the whole log. In 1548 its follower then needed a snapshot. Ending the abstention early would save about 0.5 s of the 2.4 and 0.7 s in excess. Both fail at 1f50f569 too |
 | 472 | A hold released three old pre-votes together with their sender's checks, so that store was no longer silent, and each got an answer |
+
+## Seeds from 96000000
+
+These replay at 70d16637.
+
+| Seed | Cause |
+| --- | --- |
+| 96001595 | A router knew only replaced members, and [kept a dead proxy](client-keeps-dead-proxy.md). Fixed |
+| 96006599 | A neighbor prepared a merge over a range that a pull was importing, and rolled it back. The pull was then abandoned without data. That released the range, but `cancel_import` dropped the release, so no deletion followed and every later offer was blocked. Our first guess, a late worker in a checkpoint, was wrong |

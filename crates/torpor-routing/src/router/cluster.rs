@@ -346,12 +346,17 @@ impl<N: Network> Router<N> {
         let members = nodes.list_nodes(NodeRole::Placement, network.get_random());
         let is_healthy = |node: &NodeId| !nodes.get_health(*node).direct.is_suspected();
         let mut node = (members.iter().copied().find(is_healthy))
-            .or_else(|| self.choose_proxy(*members.first()?))
             .or_else(|| {
-                // Nothing else may end an old suspicion of every store, so they get half of the tries.
-                let random = network.get_random();
+                // Nothing else may end an old suspicion of a store, so random stores get some of the tries.
+                let (proxy, random) = (self.choose_proxy(*members.first()?), network.get_random());
+                let quarter_count = match (proxy, nodes.find_answering_store()) {
+                    // No request goes to that proxy itself, so it is not suspected even if it is dead.
+                    (Some(_), None) => 4,
+                    (Some(_), Some(_)) => 1,
+                    (None, _) => 2,
+                };
                 let store = nodes.list_nodes(NodeRole::Store, random).first().copied();
-                store.filter(|_| random >> 63 == 0 && !nodes.is_in_store())
+                store.filter(|_| random >> 62 < quarter_count && !nodes.is_in_store()).or(proxy)
             })
             .or(members.first().copied())?;
         loop {

@@ -182,3 +182,24 @@ fn get_finds_its_region_without_a_placement_majority() {
         });
     }
 }
+
+/// No request goes to the dead store itself, so it is the only one that the client does not suspect.
+#[test]
+fn client_without_a_member_asks_suspected_stores_if_its_proxy_is_dead() {
+    run_script(|script| {
+        let (client, (dead, running)) = (script.get_clients()[1], script.get_roles());
+        script.cut_power(dead);
+        script.cut_links(client, script.get_members());
+        let cut = script.cut_links(client, script.get_stores());
+        for store in running {
+            let inspection = script.execute(client, async move |it| {
+                it.get_router().inspect_replica(REGION, store, SECOND).await
+            });
+            assert!(inspection.is_err());
+        }
+        script.repair(cut);
+        let status =
+            script.execute(client, async |it| it.get_router().get_status(20 * SECOND).await);
+        assert!(status.is_ok(), "{status:?}");
+    });
+}
