@@ -28,6 +28,6 @@ The state has no elapsed time until its first tick, so a log of 0.2.0 replays as
 ## Costs
 
 - A steady cutoff is about half a second late.
-- Elections, outages below 2 s and stops of every node do not count. Of several outages within a duration, only one counts.
+- Elections, outages below 2 s and stops of every node do not count. Of several outages within a duration, the last 16 [count](bugs/max-hold-fails-late.md#several-outages) from version 6 on, and before that only one.
 - After an upgrade, or a recovery without a surviving member, all history is new, and stays for one more retention.
 - `--retain` is still a distance in timestamps behind a checkpoint, as `feed seek` measures it.

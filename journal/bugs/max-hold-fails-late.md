@@ -22,3 +22,19 @@ that did not reboot; that is not built.
 
 **Tests.** `shard_fails_at_once_after_a_partition_beyond_its_max_hold`, `shard_fails_at_once_after_an_outage_that_only_*` and
 `step_of_the_clocks_during_a_short_outage_fails_no_shard`. `shard_fails_at_once_after_an_outage_beyond_its_max_hold` is expected to fail.
+
+## Several outages
+
+**Symptom.** After outages of 20, 25 and 30 s, through which the members ran, a shard with a limit of 90 s was active at an age of about 96 s, and so was its history.
+
+**Cause.** Each outage gave a lower bound by itself, because two reports can describe one outage. So only one counted.
+
+**Fix.** An outage also counts the later ones that began after its tick, which cannot be the same. Members apply a collection by this rule, so it starts with version 6.
+The deadlines of keys keep the earlier rule.
+
+**Wrong guess.** We first let a shorter outage replace a node's report too. The test passed without any fix: for a minute the report of a longer outage
+grows older, which covers the later ones.
+
+**What remains.** The state keeps 16 outages, and none below 2 s.
+
+**Tests.** `shard_fails_once_several_outages_add_up_to_its_max_hold` and `cutoff_across_outages_counts_each_one_and_is_never_early`.

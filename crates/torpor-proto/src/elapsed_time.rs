@@ -92,19 +92,47 @@ impl ElapsedTime {
         }
     }
 
-    /// Returns the highest timestamp that is `age` old, both by `current_ts` and by elapsed time.
+    /// Returns the highest timestamp that is `age` old, both by `current_ts` and by elapsed time. Of several
+    /// outages within `age`, only one counts.
     pub fn get_cutoff_ts(&self, current_ts: Timestamp, age: Duration) -> Timestamp {
         let outage_cutoffs = self.outages.iter().map(|&(recorded_ms, outage)| {
             let outage_age = outage.age + Duration::from_millis(self.elapsed_ms - recorded_ms);
-            let Some(missing_age) = age.checked_sub(outage_age) else { return outage.ts };
-            let earlier = &self.samples[..self.samples.partition_point(|it| it.ts < outage.ts)];
-            let start_ms = earlier.last().map_or(0, |it| {
-                it.elapsed_ms + it.get_min_advance_ms(outage.ts.physical_ms() - it.ts.physical_ms())
-            });
-            self.get_sampled_ts(start_ms, missing_age)
+            self.get_ts_before(TimestampAge { age: outage_age, ..outage }, age)
         });
         let cutoff_ts = outage_cutoffs.fold(self.get_sampled_ts(self.elapsed_ms, age), Ord::max);
         cutoff_ts.min(current_ts.saturating_sub(age))
+    }
+
+    /// Is [`Self::get_cutoff_ts`], but an outage also counts the later ones that began after its tick. So two
+    /// reports of one outage never add up.
+    pub fn get_cutoff_ts_across_outages(&self, current_ts: Timestamp, age: Duration) -> Timestamp {
+        let mut cutoff_ts = self.get_sampled_ts(self.elapsed_ms, age);
+        // Each is an elapsed time, and the real time that has at least passed since.
+        let mut known_ages = vec![(self.elapsed_ms, Duration::ZERO)];
+        for &(recorded_ms, outage) in self.outages.iter().rev() {
+            // The elapsed time stands still during an outage, so an equal one can precede the tick.
+            let later = known_ages.iter().filter(|(elapsed_ms, _)| *elapsed_ms > recorded_ms);
+            let tick_ages = later.map(|(ms, age)| *age + Duration::from_millis(ms - recorded_ms));
+            let outage_age = outage.age + tick_ages.max().unwrap_or_default();
+            let start = TimestampAge { age: outage_age, ..outage };
+            cutoff_ts = cutoff_ts.max(self.get_ts_before(start, age));
+            known_ages.push((self.get_elapsed_ms(outage.ts), outage_age));
+        }
+        cutoff_ts.min(current_ts.saturating_sub(age))
+    }
+
+    /// Returns a timestamp at or below that of `start` which is `age` old.
+    fn get_ts_before(&self, start: TimestampAge, age: Duration) -> Timestamp {
+        let Some(missing_age) = age.checked_sub(start.age) else { return start.ts };
+        self.get_sampled_ts(self.get_elapsed_ms(start.ts), missing_age)
+    }
+
+    /// Returns an elapsed time that had passed when the cluster's time reached `ts`.
+    fn get_elapsed_ms(&self, ts: Timestamp) -> u64 {
+        let earlier = &self.samples[..self.samples.partition_point(|it| it.ts < ts)];
+        earlier.last().map_or(0, |it| {
+            it.elapsed_ms + it.get_min_advance_ms(ts.physical_ms() - it.ts.physical_ms())
+        })
     }
 
     /// Returns whether a tick with `outage` would raise a cutoff noticeably.
@@ -259,5 +287,31 @@ mod tests {
             elapsed.get_cutoff_ts(Timestamp::MAX, Duration::from_secs(411)),
             Timestamp::ZERO
         );
+    }
+
+    /// Several nodes report each outage, with different last timestamps and delays.
+    #[test]
+    fn cutoff_across_outages_counts_each_one_and_is_never_early() {
+        let (mut elapsed, mut reports) = (ElapsedTime::default(), Vec::new());
+        for times_s in [0..=100, 400..=420, 620..=640, 740..=760] {
+            for (index, time_s) in (0..).zip(times_s.clone()) {
+                let outage = reports.pop().filter(|_| index > 0).map(|last_s| TimestampAge {
+                    ts: build_ts(last_s),
+                    age: Duration::from_secs(time_s - last_s),
+                });
+                let (interval_ms, ts) = (1000 * index.min(1), build_ts(time_s));
+                elapsed.apply_tick(Tick { interval_ms, ts, outage, ..Tick::default() });
+            }
+            reports = [3, 0, 1, 2, 0].map(|delay_s| times_s.end() - delay_s).into();
+        }
+        for age_s in 0..760 {
+            let age = Duration::from_secs(age_s);
+            let cutoff_ts = elapsed.get_cutoff_ts_across_outages(Timestamp::MAX, age);
+            assert!(cutoff_ts <= build_ts(760 - age_s), "{age_s} s");
+            assert!(cutoff_ts >= elapsed.get_cutoff_ts(Timestamp::MAX, age), "{age_s} s");
+            if (660..750).contains(&age_s) {
+                assert!(cutoff_ts >= build_ts(760 - age_s - 5), "{age_s} s");
+            }
+        }
     }
 }

@@ -357,6 +357,9 @@ impl History {
     /// Returns the highest timestamp that is `age` old.
     pub fn get_cutoff_ts(&self, age: Duration) -> Timestamp {
         match &self.elapsed_time {
+            Some(elapsed_time) if self.version >= Version::V6 => {
+                elapsed_time.get_cutoff_ts_across_outages(self.current_ts, age)
+            }
             Some(elapsed_time) => elapsed_time.get_cutoff_ts(self.current_ts, age),
             None => self.current_ts.saturating_sub(age),
         }
