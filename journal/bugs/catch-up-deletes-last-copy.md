@@ -1,6 +1,6 @@
-# A store that caught up after a split deleted its old rows first
+# A store that caught up deleted its old rows first
 
-Fixed for a missed split, and for most missed merges. **Open after a collected deletion.**
+Fixed in two steps. **Open on a full disk.**
 
 **Found by** a model's independent test of the disaster recovery, on real processes in 3 of 3 runs, and in 3 of 5 random rounds with two lost stores.
 
@@ -11,7 +11,7 @@ have been lost. In the random rounds that affected up to 22 of 25 regions.
 **Cause.** A snapshot created a replica only [in an empty range](../range-ownership.md), so `release_offered_keys` gave up the retained copy when the offer
 arrived. A replica that had missed a merge dropped its data in the same way.
 
-## Fix
+## First fix: pull the later versions
 
 If retained copies hold all offered keys, the pull asks only for the versions after their lowest `complete_ts`. The copies keep their hold until the new
 replica is durable, so a recovery finds them at every moment. A replica that has missed a merge now becomes such a copy too. No encoding changes, and a
@@ -34,31 +34,73 @@ parent wait for the flush of 5 s too, which is a [known gap](snapshot-waits-for-
 **Cost.** The pull writes chunks through the log, and ingests no table. It transfers only what was missed, and waits for no checkpoint. Neither effect was
 measured. Five scripts reached a deleted range through a missed split or merge alone, and now miss a collected deletion too.
 
-## What remains
+A model's independent test of that fix found no regression in 62 directed runs, four runs against a model, and one recorded run. Four directed runs went unchecked
+through an error of its own. It showed the third case below in 3 of 5 runs. One more run with a missed merge, two splits and a second failure lost two regions,
+and was not reproduced.
 
-In these cases the rows are still deleted before the pull. Only the first was run.
+## Second fix: replace the rows one by one
+
+The rows were still deleted first wherever no single lower bound described them:
 
 | Case | Why |
 | --- | --- |
-| The store has missed a deletion that is collected, so it was behind for longer than the history retention | The source cannot name the deleted keys |
-| The keys, or a region that they were merged with, have been through a disaster recovery since | The rows may have diverged |
-| A part of the offered range has no copy | A pull has one lower bound. That includes a merge's source whose copy was released because the prepared target held its keys, which takes 3 s |
+| The store has missed a deletion that is collected | The source cannot name the deleted keys |
+| The keys have been through a disaster recovery since | The rows may have diverged |
+| After a missed merge, one half has been idle since before a collected deletion in the other | Its `complete_ts` is below the merged region's newest deletion |
+| A part of the offered range has no copy | A pull has one lower bound |
 | A log-only replica has missed a merge | An older offer could then be blocked by the copy |
-| The disk is full, and the majority does not need the voter | No deletion would reach the rows |
 
-| Option | State |
+One rule now covers them: **only a full disk gives up a copy before its replacement is durable.** Every discarded replica becomes a retained copy. If the first
+fix does not apply, the store pulls all versions, as for an empty range. They arrive by key and then newest first, so each chunk also shows which versions the
+source lacks since the previous one, and [those are removed](../../crates/torpor-engine/src/replacement.rs). Nothing is assumed about the local rows. No encoding
+changes, and a source of 0.3.0 serves it like any creation.
+
+| Rule | Why |
 | --- | --- |
-| Pull into a table file first, and release the copy just before the ingestion | Untried. The deletion needs a checkpoint, and the ingestion must survive a restart in between. It needs space for both |
-| Pull everything over the copy, and remove each local key that a chunk's interval lacks | Untried. It needs a new engine operation and log item |
+| The pull starts after a checkpoint, and after the tasks that began before it | A removal has no log item, so a restart would replay the removed put. A former replica's read may still run |
+| A removal is durable before its chunk is written, and both need the pull's permit | A recovery can continue the copy at any moment, and its successors must get the rows that a restart finds |
+| The removal precedes the write | The collection of a dropped deletion would take the chunk's older put with it |
+| A version that a received one hides at the GC safe point is left to the collector | An overwritten key would otherwise be absent between the two steps |
+| Retry records are compared too, where the copy precedes a recovery or is missing | A resend would learn of a dropped commit |
+| The last chunk advances the seals, as a deletion does | An older copy of the engine has the removed rows |
+| A prepared merge does not count as another holder of its source's copy | The target leaves no copy of those keys, so they were deleted 3 s after the source's removal |
+| The copy of a discarded replica has the previous epoch | Only a later epoch takes over a copy |
+
+The first version let an offer of the same epoch take over the copy. By reading, a store that then returned to 0.3.0 would have blocked that offer for ever.
+
+| Option | Why not |
+| --- | --- |
+| Pull into a table file, and release the copy just before the ingestion | A crash between the deletion and the ingestion still leaves nothing, and a table can fail for lack of memory |
+| Keep the whole snapshot in log pages, and import it after the deletion | It writes everything three times, needs a new log item, and a rollback must find and drop it |
+| Hide each stale row with an invented deletion at the next timestamp | It needs no engine operation, but the same checkpoint, cannot undo a dropped commit, and the invented version would reach other replicas |
+| `delete_range` for each run of stale keys | One range tombstone and one pass over the indexes for each run, and it takes the key's valid versions too |
+
+**Cost.** Such a pull goes through the log and the write buffer, not a table file, and needs space for both copies until a compaction. It reads each local key once,
+and flushes RocksDB's memtables for each chunk that removes something. It no longer waits for a deletion and its flush. None of this was measured. A worker that abandons
+a pull during a removal waits for that flush.
+
+A crash between the removal of a dropped commit and the write of its chunk can leave the copy without the version that this commit had overwritten, if that was collected
+locally. The next pull brings it. Only a second recovery from that copy would lack it, and would otherwise have had the dropped commit.
+
+## What remains
+
+A full disk still deletes the old rows first, unless the majority needs the voter and the later versions suffice. It has no space for both copies, and
+[no deletion would reach rows that it keeps](full-store-keeps-rows-of-missed-split.md). Untried: a pull that only removes, repeated while the disk is full. It would transfer
+the whole region each time. The expected failure is `region_is_recovered_from_a_full_store_that_has_missed_a_collected_deletion`.
 
 ## Tests
 
-`operations/catch_up_deletes_last_copy` on processes, and `retained_copies.rs` in the simulator. The expected failure for the first open case is
-`region_is_recovered_from_a_store_that_was_pulling_after_a_collected_deletion` in `known_gaps.rs`.
+| Test | Without the fix |
+| --- | --- |
+| `operations/catch_up_deletes_last_copy` and `retained_copies.rs`, for the first fix | The region needs a restore |
+| `operations/catch_up_after_collected_deletion` | The same |
+| `replaced_copies.rs`: the loss of two stores after each chunk, a crash after each step, a dropped commit | The same. Without the removal or the checkpoint, a deleted key returns |
+| `replaced_range_matches_its_source_and_keeps_the_unchanged_rows_meanwhile`, on RocksDB | |
 
-## A second test
+A run on processes against a model, with a retention of 2 s and outages of up to 16 s, had 91 replacements and no violation.
+Five scripts expected the deletion. Two now fill the disk to reach it, and three wait for the replacement instead.
 
-A model's independent test of this fix found no regression in 62 directed runs, four runs against a model, and one recorded run. Four directed runs went unchecked
-through an error of its own. It showed one more remainder, in 3 of 5 runs: after a missed merge, one half has been idle since before a collected deletion in the other.
-That half's `complete_ts` is then below the merged region's newest deletion, so its copy counts as unusable. One more run with a missed merge, two splits and a second
-failure lost two regions, and was not reproduced. Neither has a test.
+## A lead that is no bug
+
+RocksDB exports retry records before versions, so a recovered copy can have the record of a commit without its rows. By reading, that commit is above the copy's
+`complete_ts`, and so within the reported gap, and a resend gets its true first outcome. The other order would let a resend apply a commit twice.

@@ -6,6 +6,7 @@
 
 mod cached;
 mod memory;
+mod replacement;
 mod table;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,7 @@ use torpor_proto::{Key, KeyRange, RegionId, Timestamp, Value};
 
 pub use self::cached::{CachedEngine, HistoryBounds};
 pub use self::memory::MemoryEngine;
+pub use self::replacement::{Replacement, ReplacementStep};
 pub use self::table::{ItemCounts, TableWriter};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,6 +76,20 @@ impl WriteBatch {
             && self.retry_records.is_empty()
             && self.region_records.is_empty()
             && self.log_pages.is_empty()
+    }
+}
+
+/// The argument of [`Engine::remove_items`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StaleItems {
+    /// Each is a key and a commit timestamp.
+    pub versions: Vec<(Key, Timestamp)>,
+    pub retry_keys: Vec<RetryKey>,
+}
+
+impl StaleItems {
+    pub fn is_empty(&self) -> bool {
+        self.versions.is_empty() && self.retry_keys.is_empty()
     }
 }
 
@@ -263,6 +279,11 @@ pub trait Engine: Send + Sync {
     /// its changes, until a later flush has returned. A concurrent get can find any of the removed
     /// versions, but has no effect on a later read.
     fn delete_range(&self, range: &KeyRange);
+
+    /// Removes `items` and their changes, and makes that and the current GC safe points durable. No item has
+    /// been written since the last flush, and nothing else reads or writes their keys. Returns `false` if
+    /// the engine is closing.
+    fn remove_items(&self, items: &StaleItems) -> bool;
 
     fn read_log_page(&self, id: LogPageId) -> Option<Bytes>;
 

@@ -18,7 +18,9 @@ use torpor_proto::txn::{
 };
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId, codec};
 
-use super::{CacheMiss, ChangePage, Engine, FlushBacklog, LogPageId, Version, WriteBatch};
+use super::{
+    CacheMiss, ChangePage, Engine, FlushBacklog, LogPageId, StaleItems, Version, WriteBatch,
+};
 
 pub struct MemoryEngine {
     state: RwLock<State>,
@@ -38,6 +40,7 @@ struct State {
 enum Update {
     Write(WriteBatch),
     DeleteRange(KeyRange),
+    Remove(StaleItems),
     /// Collects at once, which is the least that a caller may rely on.
     Collect(GcSafePoint),
     CollectSpans(RangeSafePoints),
@@ -151,9 +154,22 @@ impl Tables {
                     !write.mutations.is_empty()
                 });
             }
+            Update::Remove(items) => self.remove_items(items),
             Update::Collect(point) => self.collect(*point),
             Update::CollectSpans(points) => self.collect_spans(points),
         }
+    }
+
+    fn remove_items(&mut self, items: &StaleItems) {
+        for (key, commit_ts) in &items.versions {
+            self.versions.get_mut(key).and_then(|history| history.remove(commit_ts));
+            if let Some(write) = self.writes.get_mut(commit_ts) {
+                Arc::make_mut(write).mutations.retain(|mutation| mutation.key() != key);
+            }
+        }
+        self.versions.retain(|_, history| !history.is_empty());
+        self.writes.retain(|_, write| !write.mutations.is_empty());
+        items.retry_keys.iter().for_each(|key| drop(self.retry_records.remove(key)));
     }
 
     fn collect(&mut self, point: GcSafePoint) {
@@ -360,6 +376,12 @@ impl Engine for MemoryEngine {
 
     fn delete_range(&self, range: &KeyRange) {
         self.state.write().add_update(Update::DeleteRange(range.clone()));
+    }
+
+    fn remove_items(&self, items: &StaleItems) -> bool {
+        self.state.write().add_update(Update::Remove(items.clone()));
+        self.flush();
+        true
     }
 
     fn get_flush_backlog(&self) -> FlushBacklog {

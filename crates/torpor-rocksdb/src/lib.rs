@@ -30,6 +30,7 @@ mod partition;
 mod quota_errors;
 mod range_safe_points;
 mod read_tracker;
+mod removal;
 mod row_cache;
 mod scan;
 #[cfg(test)]
@@ -54,8 +55,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::ReadTier;
 use torpor_engine::{
-    CacheMiss, ChangePage, Engine, FlushBacklog, HistoryReader, LogPageId, TableWriter, Version,
-    WriteBatch,
+    CacheMiss, ChangePage, Engine, FlushBacklog, HistoryReader, LogPageId, StaleItems, TableWriter,
+    Version, WriteBatch,
 };
 use torpor_files::Volume;
 use torpor_proto::feed::Shard;
@@ -432,6 +433,10 @@ impl Engine for RocksEngine {
 
     fn delete_range(&self, range: &KeyRange) {
         self.storage.delete_range(range);
+    }
+
+    fn remove_items(&self, items: &StaleItems) -> bool {
+        self.storage.remove_items(items)
     }
 
     fn read_log_page(&self, id: LogPageId) -> Option<Bytes> {

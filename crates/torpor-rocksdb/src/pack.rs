@@ -241,7 +241,7 @@ pub fn is_every_key(pack_key: &[u8], mut entries: &[u8], is_match: impl Fn(&[u8]
     is_every_match
 }
 
-/// Removes the entries in `bounds` from `first_bucket` on. A shortened pack keeps its key, which is
+/// Removes the selected entries in `bounds` from `first_bucket` on. A shortened pack keeps its key, which is
 /// still at or above its own entries and below those of the next pack.
 pub fn remove_entries(
     database: &Database,
@@ -249,13 +249,14 @@ pub fn remove_entries(
     family: Family,
     first_bucket: u64,
     bounds: &Bounds,
+    is_selected: impl Fn(&[u8]) -> bool,
 ) {
     let mut reader = PackReader::new(database, family, first_bucket..=get_bucket(u64::MAX));
     while reader.get_group().is_some() {
         reader.visit_packs(bounds, |pack_key, entries| {
             let (mut kept, mut is_changed) = (Pack::default(), false);
             visit_entries(entries, database.get_directory(), |key, value| {
-                if bounds.contains(key) {
+                if bounds.contains(key) && is_selected(key) {
                     is_changed = true;
                 } else {
                     kept.append_entry(key, value);

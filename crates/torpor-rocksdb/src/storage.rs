@@ -52,8 +52,8 @@ pub struct Storage {
     /// between the comparison and the insertion of [`Self::insert_unless_collected`].
     point_lock: RwLock<()>,
     flush_state: Mutex<FlushState>,
-    /// Serializes range deletions, since two can rewrite the same pack.
-    deletion_lock: Mutex<()>,
+    /// Serializes range deletions and removals, since two can rewrite the same pack.
+    pub deletion_lock: Mutex<()>,
     /// The log pages whose deletion was flushed after the latest compaction of their family.
     pub deleted_page_count: AtomicU64,
 }
@@ -341,7 +341,7 @@ impl Storage {
         {
             let (bucket, bounds) =
                 (get_first_live_bucket(family, point), Bounds::from_range(space, range));
-            remove_entries(&self.database, &mut updater, family, bucket, &bounds);
+            remove_entries(&self.database, &mut updater, family, bucket, &bounds, |_| true);
         }
         let bounds = Bounds::from_range(VERSION_SPACE, range);
         // The cursor still sees the versions after their removal.

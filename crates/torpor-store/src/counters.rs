@@ -122,6 +122,8 @@ pub enum Counter {
     LateSplits,
     /// Key ranges kept as retained copies, because their replica had missed a change of its region.
     RangesRetained,
+    /// Pulls of all versions that replace the rows of retained copies.
+    ReplacingPulls,
     /// Key ranges that lost their last holder.
     RangesReleased,
     /// Key ranges whose rows were deleted.

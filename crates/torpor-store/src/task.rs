@@ -226,10 +226,10 @@ impl Task {
         matches!(self.job, Job::Import(_))
     }
 
-    /// Returns whether the task deletes ranges or ingests a table. Replaying the log does not repeat that,
+    /// Returns whether the task deletes ranges, ingests a table or ends a replacement. No replay repeats that,
     /// so the records that follow the task's result are invalid for an earlier copy of the engine.
     pub fn bypasses_log(&self) -> bool {
         matches!(self.job, Job::Delete(_))
-            || matches!(&self.job, Job::Import(import) if import.is_ingestion())
+            || matches!(&self.job, Job::Import(import) if import.bypasses_log())
     }
 }

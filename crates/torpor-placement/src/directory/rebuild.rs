@@ -50,6 +50,9 @@ impl Directory {
 
     /// The keys have left the region of `descriptor`, so its records are fragments.
     fn adopt_retained_copy(&mut self, descriptor: &RegionDescriptor) {
+        // The copy of a discarded replica has the epoch before that replica's, which can be the placeholder's.
+        let epoch = descriptor.epoch.max(Epoch(PLACEHOLDER_EPOCH.0 + 1));
+        let descriptor = &RegionDescriptor { epoch, ..descriptor.clone() };
         let regions = self.regions.list_overlapping(&descriptor.range);
         let older = regions.filter(|known| known.record.epoch < descriptor.epoch);
         for range in Vec::from_iter(older.filter_map(|it| it.range.intersect(&descriptor.range))) {

@@ -161,6 +161,14 @@ fn attempt_commits_everywhere_if_any_part_has_and_is_otherwise_in_the_gap() {
 }
 
 #[test]
+fn copy_of_a_discarded_replica_of_the_first_epoch_describes_its_keys() {
+    let mut inventory = create_inventory([create_replica(1, 1, ["", "m"], &[])]);
+    inventory.retained_copies.push(create_replica(2, 0, ["m", ""], &[]));
+    let (state, _) = rebuild_state(None, &inventory, &create_nodes(&[4, 5, 6]), &[]).unwrap();
+    assert_eq!(state.directory.count_regions(), 2);
+}
+
+#[test]
 fn lost_gap_of_a_region_is_recorded_again_over_the_retained_history() {
     let mut inventory = create_inventory([
         create_replica(1, 1, ["", "m"], &[]),

@@ -3,6 +3,7 @@
 mod comparison;
 mod generator;
 mod moves;
+mod replacements;
 mod tables;
 
 use rand::Rng;

@@ -32,7 +32,7 @@ fn build_table(
     (table, counts)
 }
 
-fn compare_range(generator: &mut Generator, engine: &dyn Engine, model: &dyn Engine) {
+pub fn compare_range(generator: &mut Generator, engine: &dyn Engine, model: &dyn Engine) {
     for key in generator.list_written_keys() {
         let get_value = |engine: &dyn Engine| engine.get(&key, Timestamp::MAX)?.value;
         assert_eq!(get_value(engine), get_value(model), "the newest value of {key:?}");

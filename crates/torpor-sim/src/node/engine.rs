@@ -9,7 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use torpor_engine::{
-    CacheMiss, ChangePage, Engine, FlushBacklog, LogPageId, MemoryEngine, Version, WriteBatch,
+    CacheMiss, ChangePage, Engine, FlushBacklog, LogPageId, MemoryEngine, StaleItems, Version,
+    WriteBatch,
 };
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
@@ -196,6 +197,10 @@ impl Engine for RecordingEngine {
 
     fn delete_range(&self, range: &KeyRange) {
         self.inner.delete_range(range);
+    }
+
+    fn remove_items(&self, items: &StaleItems) -> bool {
+        self.inner.remove_items(items)
     }
 
     fn read_log_page(&self, id: LogPageId) -> Option<Bytes> {

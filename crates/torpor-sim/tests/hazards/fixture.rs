@@ -224,7 +224,7 @@ impl Script {
         cut
     }
 
-    /// A store that misses this must delete its rows of `REGION`. It needs [`create_collection_config`].
+    /// A store that misses this must replace its rows of `REGION`. It needs [`create_collection_config`].
     pub fn collect_deletion(&mut self) {
         self.delete_key(get_key(REGION, 9));
         self.advance(15 * SECOND);

@@ -184,18 +184,19 @@ fn idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds() {
     }
 }
 
-/// No pull can update rows that lack a collected deletion, so the store deletes them first.
+/// A full disk has no space for a second copy of the rows, so the store deletes them first.
 #[test]
 #[should_panic(expected = "survivor: Err")]
-fn region_is_recovered_from_a_store_that_was_pulling_after_a_collected_deletion() {
+fn region_is_recovered_from_a_full_store_that_has_missed_a_collected_deletion() {
     let mut config = create_collection_config();
     (config.worker_counts, config.region_count) = (vec![2; 6], 2);
     let script = &mut create_script_with_config(config);
     let (leader, [survivor, follower]) = script.get_roles();
     let cut = script.cut_links(survivor, script.get_stores());
     script.collect_deletion();
+    script.inject(Fault::FillDisk(survivor));
     script.repair(cut);
-    script.wait_for_count("replicas_discarded", MAX_LAG);
+    script.wait_for_count("ranges_released", MAX_LAG);
     [leader, follower].into_iter().for_each(|store| _ = script.cut_power(store));
     recover_regions(script, &[leader, follower]);
 }

@@ -49,6 +49,7 @@ mod reads;
 mod reconnected_feed;
 mod region_changes;
 mod region_sizes;
+mod replaced_copies;
 mod reserved_writes;
 mod resolved_timestamps;
 mod restarts;

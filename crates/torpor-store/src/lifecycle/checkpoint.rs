@@ -47,7 +47,10 @@ impl Worker {
     /// Runs in every flush, after the replicas have advanced.
     pub(crate) fn advance_checkpoint(&mut self) {
         let context = &mut self.context;
-        context.ownership.start_deletions(context.env.now, &mut context.output);
+        if let Some(fence) = context.ownership.start_deletions(context.env.now, &mut context.output)
+        {
+            context.pulls.end_fences(fence);
+        }
         let checkpoints = &mut self.checkpoints;
         match &mut checkpoints.phase {
             Phase::Idle => {

@@ -50,6 +50,7 @@ impl Replica {
     pub(crate) fn mark_log_only(&mut self, data: HeldData, context: &mut Context) {
         let log_only = LogOnly { data, blocked_term: None, request_offer_at: context.env.now };
         self.wake(context).log_only = Some(Box::new(log_only));
+        self.update_merge_hold(context);
     }
 
     pub(super) fn replace_hold(&self, previous_range: Option<KeyRange>, context: &mut Context) {

@@ -64,8 +64,16 @@ impl Context {
 }
 
 impl Replica {
+    fn update_merge_hold(&self, context: &mut Context) {
+        let own_range = &self.state.descriptor.range;
+        let held_range = self.state.merge.as_ref().and_then(|_| self.find_held_range());
+        let source_range = held_range.and_then(|range| range.subtract(own_range).pop());
+        context.ownership.set_merge_hold(self.get_region_id(), source_range);
+    }
+
     /// Updates the store's indexes after an entry or a snapshot has changed the region.
     pub(crate) fn handle_new_shape(&mut self, previous: Shape, context: &mut Context) {
+        self.update_merge_hold(context);
         let covered_range = self.state.get_covered_range();
         if covered_range != previous.covered_range {
             context.ownership.add_replica(&covered_range);
@@ -101,6 +109,7 @@ impl Worker {
         let context = &mut self.context;
         context.index_region(&record.state.descriptor);
         let replica = Replica::load(record, log, is_leader, context);
+        replica.update_merge_hold(context);
         if replica.reported_epoch < replica.state.descriptor.epoch {
             replica.report_descriptor(context);
         }
@@ -206,6 +215,7 @@ impl Worker {
         }
         replica.revoke_claim(replica.get_term(), context);
         context.unindex_region(&replica.state.descriptor);
+        context.ownership.set_merge_hold(region, None);
         context.elections.timers.cancel(region);
         context.stored_logs.release_log(region, &mut context.output);
         context.regions.awake.remove(&region);

@@ -24,7 +24,7 @@ pub(crate) struct RangeReleaseRequest {
     pub is_needed: bool,
     /// The blocked regions that no longer wait for the holder of their range.
     urgent_regions: Vec<(RegionId, Epoch, KeyRange)>,
-    /// The requirement and the range of every blocked offer, by start key.
+    /// The requirement and the range of every offer that is blocked on a full disk, by start key.
     offers: BTreeMap<Key, (CopyRequirement, KeyRange)>,
 }
 
@@ -49,18 +49,35 @@ impl RangeReleaseRequest {
 impl Replica {
     /// Precedes the loss of this replica's keys. Those in `superseded` are known to have another copy.
     pub(super) fn retain_keys(&self, superseded: Option<&KeyRange>, context: &mut Context) {
+        self.retain_keys_in_epoch(superseded, self.state.descriptor.epoch, context);
+    }
+
+    /// The same for a replica that an offer of its own epoch may create again. Only a later epoch takes over
+    /// a copy, in release 0.3.0 too, so this one counts as of the previous epoch.
+    pub(super) fn retain_keys_for_rebuild(&self, context: &mut Context) {
+        let epoch = Epoch(self.state.descriptor.epoch.0.saturating_sub(1));
+        self.retain_keys_in_epoch(None, epoch, context);
+    }
+
+    fn retain_keys_in_epoch(
+        &self,
+        superseded: Option<&KeyRange>,
+        epoch: Epoch,
+        context: &mut Context,
+    ) {
         let range = &self.state.descriptor.range;
         let parts = superseded.map_or_else(|| vec![range.clone()], |other| range.subtract(other));
         for part in parts {
             let Some(survivor) = self.describe_survivor(context) else { return };
             let index =
                 self.get_awake().map_or(self.get_applied().index, |it| it.group.get_last_index());
-            let copy = RetainedCopy {
+            let mut copy = RetainedCopy {
                 replica: self.id,
                 state: self.state.clone(),
                 log_end: LogPosition { index, term: self.get_term() },
                 complete_ts: survivor.complete_ts,
             };
+            copy.state.descriptor.epoch = epoch;
             context.output.counters.increment(Counter::RangesRetained);
             context.ownership.add_retained_copy(
                 copy.narrow(part),

@@ -8,6 +8,8 @@
 //! 2. A checkpoint has truncated the log records that a recovery would replay into the range.
 //! 3. The tasks that any worker began before that checkpoint have ended.
 //!
+//! A pull that replaces a retained copy removes single versions, and waits for the same two steps: a *fence*.
+//!
 //! [`state`] has the transitions of one key, and nothing outside this module deletes a range.
 
 mod retained_copies;
@@ -15,12 +17,12 @@ mod state;
 mod table;
 mod unowned_data;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use torpor_proto::{Key, KeyRange, MonotonicTime};
+use torpor_proto::{Key, KeyRange, MonotonicTime, RegionId};
 
 use self::retained_copies::RetainedCopies;
 pub(crate) use self::retained_copies::{CopyRequirement, CopyStatus};
@@ -47,9 +49,21 @@ pub(crate) struct RangeOwnership {
     synced_releases: VecDeque<(u64, KeyRange)>,
     /// The running checkpoint truncates their records.
     checkpointed_releases: Vec<KeyRange>,
-    /// Each waits for the tasks that hold these guards.
-    waiting_deletions: VecDeque<(Vec<KeyRange>, Vec<Weak<()>>)>,
+    waiting_deletions: VecDeque<WaitingDeletion>,
     checkpoint_at: Option<MonotonicTime>,
+    /// The latest fence that no checkpoint has started to truncate.
+    requested_fence: Option<u64>,
+    /// The running checkpoint ends the fences up to this sequence.
+    checkpointed_fence: Option<u64>,
+    /// The keys of the sources of this worker's prepared merges, by target.
+    merge_holds: BTreeMap<RegionId, KeyRange>,
+}
+
+/// It waits for the tasks that hold `guards`.
+struct WaitingDeletion {
+    ranges: Vec<KeyRange>,
+    fence: Option<u64>,
+    guards: Vec<Weak<()>>,
 }
 
 impl RangeOwnership {
@@ -59,6 +73,33 @@ impl RangeOwnership {
 
     pub fn add_replica(&mut self, range: &KeyRange) {
         self.table.lock().apply_event(range, Event::Acquire(Holder::Replica));
+    }
+
+    /// Names the part of the hold of `region` that only its prepared merge explains.
+    pub fn set_merge_hold(&mut self, region: RegionId, range: Option<KeyRange>) {
+        if self.merge_holds.get(&region) == range.as_ref() {
+            return;
+        }
+        let mut table = self.table.lock();
+        if let Some(previous) = self.merge_holds.remove(&region) {
+            table.apply_event(&previous, Event::EndMergeHold);
+        }
+        if let Some(range) = range {
+            table.apply_event(&range, Event::StartMergeHold);
+            self.merge_holds.insert(region, range);
+        }
+    }
+
+    /// Returns whether a replica has any key of `range`.
+    pub fn has_replica(&self, range: &KeyRange) -> bool {
+        !self.table.lock().list_parts(range, KeyState::has_own_replica).is_empty()
+    }
+
+    /// Returns the sequence that [`Self::start_deletions`] reaches once the engine has flushed every earlier
+    /// write, the log has lost every earlier record, and every earlier task has ended.
+    pub fn request_fence(&mut self, now: MonotonicTime, output: &mut Output) -> u64 {
+        self.checkpoint_at = Some(now);
+        *self.requested_fence.insert(output.log.require_record())
     }
 
     /// Returns `false` unless all of `range` is vacant.
@@ -71,9 +112,9 @@ impl RangeOwnership {
         is_vacant
     }
 
-    /// Ends an import that has neither found nor written a row.
-    pub fn cancel_import(&mut self, range: &KeyRange) {
-        self.table.lock().apply_event(range, Event::CancelImport);
+    /// Ends an import that has neither found nor written a row. Another holder can have left some meanwhile.
+    pub fn cancel_import(&mut self, range: &KeyRange, now: MonotonicTime, output: &mut Output) {
+        self.apply_release(range, Event::CancelImport, now, output);
     }
 
     /// Returns whether `key` awaits a deletion that no crash can undo.
@@ -155,7 +196,10 @@ impl RangeOwnership {
         self.handle_log_synced(truncated_sequence);
         let count = self.synced_releases.partition_point(|it| it.0 <= truncated_sequence);
         self.checkpointed_releases.extend(self.synced_releases.drain(..count).map(|it| it.1));
-        let has_later_releases = self.synced_releases.len() + self.unsynced_releases.len() > 0;
+        self.checkpointed_fence = self.requested_fence.map(|_| truncated_sequence);
+        self.requested_fence.take_if(|sequence| *sequence <= truncated_sequence);
+        let has_later_releases = self.synced_releases.len() + self.unsynced_releases.len() > 0
+            || self.requested_fence.is_some();
         self.checkpoint_at = has_later_releases.then(|| self.checkpoint_at.unwrap_or(now));
         let guards = &mut self.table.lock().task_guards;
         guards.retain(|guard| guard.strong_count() > 0);
@@ -164,19 +208,28 @@ impl RangeOwnership {
 
     pub fn finish_checkpoint(&mut self) {
         let ranges = mem::take(&mut self.checkpointed_releases);
-        if !ranges.is_empty() {
+        let fence = self.checkpointed_fence.take();
+        if !ranges.is_empty() || fence.is_some() {
             // Every worker has started this checkpoint, and so has retired its guard after the release.
-            self.waiting_deletions.push_back((ranges, self.table.lock().task_guards.clone()));
+            let guards = self.table.lock().task_guards.clone();
+            self.waiting_deletions.push_back(WaitingDeletion { ranges, fence, guards });
         }
     }
 
     /// Only a deletion waits for the tasks that may read its ranges, so a long task delays no checkpoint.
-    pub fn start_deletions(&mut self, now: MonotonicTime, output: &mut Output) {
-        let is_unused =
-            |(_, guards): &mut (_, Vec<Weak<()>>)| guards.iter().all(|it| it.strong_count() == 0);
-        while let Some((ranges, _)) = self.waiting_deletions.pop_front_if(is_unused) {
-            output.run_task(Job::Delete(ranges), now);
+    /// Returns the sequence up to which fences have ended in this call.
+    pub fn start_deletions(&mut self, now: MonotonicTime, output: &mut Output) -> Option<u64> {
+        let is_unused = |deletion: &mut WaitingDeletion| {
+            deletion.guards.iter().all(|it| it.strong_count() == 0)
+        };
+        let mut ended_fence = None;
+        while let Some(deletion) = self.waiting_deletions.pop_front_if(is_unused) {
+            ended_fence = ended_fence.max(deletion.fence);
+            if !deletion.ranges.is_empty() {
+                output.run_task(Job::Delete(deletion.ranges), now);
+            }
         }
+        ended_fence
     }
 
     pub fn finish_deletion(&mut self, ranges: &[KeyRange], output: &mut Output) {
@@ -184,5 +237,24 @@ impl RangeOwnership {
             output.counters.increment(Counter::RangesDeleted);
             self.table.lock().apply_event(range, Event::FinishDeletion);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StoreConfig;
+
+    /// The neighbor's replica holds the range for a merge, which is then rolled back.
+    #[test]
+    fn canceled_import_deletes_a_range_that_another_holder_has_left() {
+        let (mut ownership, range) = (RangeOwnership::default(), KeyRange::new("a", "m"));
+        let (now, mut output) = (MonotonicTime(0), Output::new(&StoreConfig::create_for_test(), 0));
+        assert!(ownership.try_start_import(&range));
+        ownership.add_replica(&range);
+        ownership.release_range(Holder::Replica, &range, now, &mut output);
+        ownership.cancel_import(&range, now, &mut output);
+        ownership.handle_log_synced(u64::MAX);
+        assert!(ownership.is_deleting(&range.start));
     }
 }

@@ -3,10 +3,12 @@
 //! A replica that has missed a split is shrunk by its parent's snapshot, or dropped for another
 //! region's. That snapshot says nothing about the other keys, whose replicas can all be lost. So those
 //! keys become a *retained copy*, which votes and serves nothing, but which a recovery can continue.
-//! A snapshot of those keys pulls only the later versions, and the copy stays until its replica is durable.
-//! It is released only on evidence of another copy:
+//! So do those of a replica that has missed a collected deletion.
 //!
-//! - A replica of a later epoch offers the keys, and no pull can update the rows.
+//! A snapshot of those keys pulls the later versions, or else replaces the rows one by one. The copy stays
+//! until its replica is durable, and is released only on evidence of another copy:
+//!
+//! - The disk is full, and a replica offers the keys that cannot send only the later versions.
 //! - Another holder on this store has the rows.
 //! - The directory has heard from a majority of their regions' stores since the copy was made, and
 //!   expects no replica of them on this store.
@@ -41,7 +43,7 @@ pub(crate) enum CopyStatus {
     Importing(Timestamp),
     /// A replica or a pull must leave the range first.
     InUse,
-    /// The range must become vacant.
+    /// No pull of only the later versions can update the rows.
     Unusable,
 }
 
@@ -90,6 +92,24 @@ impl RangeOwnership {
         let Some(complete_ts) = timestamps.min().flatten() else { return CopyStatus::Unusable };
         table.apply_event(range, Event::Acquire(Holder::Import));
         CopyStatus::Importing(complete_ts)
+    }
+
+    /// Starts an import of all versions in `epoch`, if each key of `range` is vacant, or has only copies of
+    /// earlier epochs. Returns the parts that can have commits which the region lacks.
+    pub fn try_replace_copies(&mut self, range: &KeyRange, epoch: Epoch) -> Option<Vec<KeyRange>> {
+        let (mut table, mut diverged_ranges) = (self.table.lock(), Vec::new());
+        for (part, state) in table.list_pieces(range) {
+            let copy_epoch = state.find_copy_version().map(|version| version.epoch);
+            if !copy_epoch.map_or(state.is_vacant(), |copy_epoch| copy_epoch < epoch) {
+                return None;
+            }
+            // A crash can have left any rows in a vacant part.
+            if copy_epoch.map(|it| it.count_recoveries()) != Some(epoch.count_recoveries()) {
+                diverged_ranges.push(part);
+            }
+        }
+        table.apply_event(range, Event::Acquire(Holder::Import));
+        Some(diverged_ranges)
     }
 
     /// Another worker's log record can overtake this one's. So until its sync, no pull relies on the copies
@@ -176,7 +196,7 @@ impl RangeOwnership {
         self.release_range(Holder::RetainedCopy, copy.get_range(), retained_at, output);
     }
 
-    /// Releases the keys that a snapshot waits for and cannot update. `offers` is by start key.
+    /// On a full disk: releases the keys that a snapshot waits for and cannot update. `offers` is by start key.
     pub fn release_offered_keys(
         &mut self,
         offers: &BTreeMap<Key, (CopyRequirement, KeyRange)>,

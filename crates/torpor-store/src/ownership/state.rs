@@ -12,7 +12,7 @@
 //!
 //! A split, a merge and a recovery add the next holder before they remove the previous one, so replicas
 //! and retained copies are counted. A deletion starts only where nothing else holds the key. So does an
-//! import, unless it updates a retained copy, which keeps its hold meanwhile.
+//! import, unless it updates or replaces a retained copy, which keeps its hold meanwhile.
 
 use torpor_proto::{Epoch, Timestamp};
 
@@ -57,14 +57,19 @@ pub(super) enum Event {
     /// Another holder leaves a key that has a retained copy, and a crash can still undo that.
     StartHolderChange,
     SyncHolderChange,
+    /// One replica holds the key only for a merge that it has prepared.
+    StartMergeHold,
+    EndMergeHold,
 }
 
 /// The default is vacant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct KeyState {
     replica_count: u16,
+    /// Those among `replica_count` that cannot leave a retained copy of the key.
+    merge_hold_count: u8,
     copy_count: u8,
-    /// The newest since `copy_count` was 0. No row has been deleted since.
+    /// The newest since `copy_count` was 0. The key's range has not been deleted since.
     copy_version: CopyVersion,
     unsynced_change_count: u16,
     operation: Option<Operation>,
@@ -89,7 +94,12 @@ impl KeyState {
 
     /// Returns whether one retained copy is the only holder with complete rows that a restart would find.
     pub fn has_only_one_copy(self) -> bool {
-        self.copy_count == 1 && (self.replica_count == 0 || self.unsynced_change_count > 0)
+        self.copy_count == 1 && (!self.has_own_replica() || self.unsynced_change_count > 0)
+    }
+
+    /// Returns whether the key is in a replica's range, and not only in that of its prepared merge.
+    pub fn has_own_replica(self) -> bool {
+        self.replica_count > self.merge_hold_count.into()
     }
 
     /// Returns whether a replica or a pull may write the key, now or after a restart.
@@ -123,6 +133,10 @@ impl KeyState {
             (Event::StartHolderChange, _) => self.unsynced_change_count += 1,
             (Event::SyncHolderChange, _) => {
                 self.unsynced_change_count = self.unsynced_change_count.checked_sub(1)?
+            }
+            (Event::StartMergeHold, _) => self.merge_hold_count += 1,
+            (Event::EndMergeHold, _) => {
+                self.merge_hold_count = self.merge_hold_count.checked_sub(1)?
             }
             (Event::Release(Holder::Replica), _) => {
                 self.replica_count = self.replica_count.checked_sub(1)?

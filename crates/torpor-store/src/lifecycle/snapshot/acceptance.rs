@@ -17,8 +17,9 @@ impl Context {
     pub(crate) fn abandon_pull(&mut self, region: RegionId) {
         let Some(pull) = self.pulls.remove_pull(region) else { return };
         match (pull.since, pull.offer.get_range()) {
+            (_, range) if pull.replacement.is_some() => self.release_imported_range(range),
             (None, range) if pull.has_received_data() => self.release_imported_range(range),
-            (None, range) => self.ownership.cancel_import(range),
+            (None, range) => self.ownership.cancel_import(range, self.env.now, &mut self.output),
             (Some(_), range) if pull.is_creation => self.release_imported_range(range),
             (Some(_), _) => {}
         }
@@ -81,6 +82,9 @@ impl Worker {
         if let Some(pull) = self.context.pulls.find_pull(region) {
             if pull.replay.is_some() && pull.offer.recipient == offer.recipient {
                 return;
+            }
+            if pull.can_restart_from(&offer) {
+                return self.context.pulls.replace_offer(offer, self.context.env.now);
             }
             if pull.should_change_source(&offer, &self.context.env) {
                 let timeout_doublings = pull.timeout_doublings;
@@ -182,14 +186,14 @@ impl Worker {
         replica.rebase_on_offer(offer, Some(data), context);
     }
 
-    /// Drops a replica that `offer` cannot update in place. A later offer creates it again.
+    /// Drops a replica that `offer` cannot update in place. A later offer creates it over its retained rows.
     pub(super) fn discard_outdated_replica(&mut self, offer: &Offer) {
         let region = offer.get_region_id();
         let Some(replica) = self.replicas.get_mut(&region) else { return };
         if replica.is_log_only() {
             self.context.output.counters.increment(Counter::ReplicasDiscarded);
             self.range_release_request.is_needed = true;
-            replica.retain_keys(Some(offer.get_range()), &mut self.context);
+            replica.retain_keys_for_rebuild(&mut self.context);
             return replica.set_held_data(HeldData::Nothing, &mut self.context);
         }
         // Only this replica and the source may hold the writes that the third voter has skipped.
@@ -205,9 +209,7 @@ impl Worker {
         if offer.has_merge_of(replica) {
             return self.context.abandon_pull(region);
         }
-        // After a missed merge, the next pull can update the rows. After a collected deletion, none can.
-        let superseded = offer.is_within(replica).then(|| offer.get_range());
-        replica.retain_keys(superseded, &mut self.context);
+        replica.retain_keys_for_rebuild(&mut self.context);
         let last = replica.wake(&mut self.context).group.get_last_position();
         let floor = std::cmp::max_by_key(last, offer.applied, |it| (it.term, it.index));
         let (replica, hard_state) = (replica.id, replica.get_hard_state());

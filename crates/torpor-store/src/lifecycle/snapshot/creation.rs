@@ -13,7 +13,7 @@ use crate::Counter;
 use crate::ownership::{CopyRequirement, CopyStatus};
 use crate::region::{HeldData, LogItem, RegionRecord};
 use crate::task::Job;
-use crate::worker::Worker;
+use crate::worker::{Context, Worker};
 
 /// The most offers that one worker keeps until their ranges are vacant.
 const MAX_BLOCKED_OFFERS: usize = 256;
@@ -83,9 +83,14 @@ impl Worker {
         }
     }
 
-    /// The retained rows can be the last copy until the pull ends, so it updates them if it can.
+    /// The retained rows can be the last copy until the pull ends, so only a full disk gives them up first.
     fn try_creation_from_copies(&mut self, blocked: BlockedOffer) {
         let (offer, range) = (&blocked.offer, blocked.get_range());
+        // The copy that a log-only replica has left can be newer than an offer from before its log.
+        let replica = self.replicas.get(&offer.get_region_id());
+        if replica.is_some_and(|it| offer.applied.index < it.get_applied().index) {
+            return;
+        }
         let (point, range_safe_points) = get_range_points(&self.context.env.engine, range);
         let min_complete_ts = offer.get_min_since(get_collected_ts(point, &range_safe_points));
         let (epoch, newest_ts) =
@@ -95,18 +100,42 @@ impl Worker {
         } else {
             CopyRequirement { epoch, min_complete_ts }
         };
-        let requirement = match self.context.ownership.try_import_over_copies(range, requirement) {
+        let ownership = &mut self.context.ownership;
+        let needs_space = self.context.env.liveness.disk_state.is_full();
+        // Where a pull starts, no local split can create the replica: its parent has durably lost the keys.
+        match ownership.try_import_over_copies(range, requirement) {
             CopyStatus::Importing(complete_ts) => {
-                // No local split can create the replica, since its parent has durably lost the keys.
                 self.create_log_only_if_needed(offer);
                 let (since, now) = (complete_ts.min(newest_ts), self.context.env.now);
                 return self.context.pulls.start_pull_over_copies(blocked.offer, since, now);
             }
-            CopyStatus::InUse => requirement,
-            CopyStatus::Unusable => CopyRequirement::for_vacant_range(epoch),
-        };
-        self.range_release_request.add_offer(requirement, range.clone());
+            CopyStatus::InUse if needs_space => {
+                self.range_release_request.add_offer(requirement, range.clone())
+            }
+            CopyStatus::InUse => {}
+            CopyStatus::Unusable if needs_space => self.request_vacant_range(offer),
+            CopyStatus::Unusable => {
+                if let Some(diverged_ranges) = ownership.try_replace_copies(range, epoch) {
+                    self.create_log_only_if_needed(offer);
+                    return self.start_replacement(blocked.offer, diverged_ranges);
+                }
+            }
+        }
         self.block_offer(blocked);
+    }
+
+    /// The caller holds the range for an import.
+    pub(super) fn start_replacement(&mut self, offer: Offer, diverged_ranges: Vec<KeyRange>) {
+        let Context { ownership, pulls, env, output, .. } = &mut self.context;
+        output.counters.increment(Counter::ReplacingPulls);
+        let fence = ownership.request_fence(env.now, output);
+        pulls.start_replacement(offer, diverged_ranges, fence, env.now);
+    }
+
+    /// A full disk has no space for all versions beside the retained ones.
+    pub(super) fn request_vacant_range(&mut self, offer: &Offer) {
+        let requirement = CopyRequirement::for_vacant_range(offer.state.descriptor.epoch);
+        self.range_release_request.add_offer(requirement, offer.get_range().clone());
     }
 
     fn admit_creation(&mut self, offer: &Offer) -> bool {
@@ -145,7 +174,8 @@ impl Worker {
             self.create_log_only_if_needed(offer);
             self.context.pulls.start_pull(blocked.offer, None, self.context.env.now);
         } else {
-            self.context.ownership.cancel_import(blocked.get_range());
+            let Context { ownership, env, output, .. } = &mut self.context;
+            ownership.cancel_import(blocked.get_range(), env.now, output);
             if is_admitted {
                 let reply = offer.address_reply(RegionBody::CreationDeferred);
                 self.context.output.send(offer.source.store, reply);

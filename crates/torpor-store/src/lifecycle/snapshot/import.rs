@@ -13,7 +13,7 @@ use torpor_proto::{RegionId, Timestamp, codec};
 use super::PendingTable;
 use super::transfer_check::TransferCheck;
 use crate::region::LogItem;
-use torpor_engine::{Engine, ItemCounts, WriteBatch};
+use torpor_engine::{Engine, ItemCounts, Replacement, WriteBatch};
 
 /// Lets the tasks of one pull write to the engine, until that pull is abandoned.
 #[derive(Clone, Default)]
@@ -41,6 +41,7 @@ pub(crate) struct Import {
     pub permit: ImportPermit,
     /// Takes the chunk instead of the log and the write buffer.
     pub table: Option<PendingTable>,
+    pub replacement: Option<Replacement>,
     pub check: TransferCheck,
 }
 
@@ -67,6 +68,11 @@ impl Import {
         self.table.is_some() && self.chunk.next_cursor.is_none()
     }
 
+    /// Returns whether this is the last chunk of a pull that has changed the engine without log items.
+    pub fn bypasses_log(&self) -> bool {
+        (self.table.is_some() || self.replacement.is_some()) && self.chunk.next_cursor.is_none()
+    }
+
     pub fn run(mut self, engine: &dyn Engine) -> ImportResult {
         let (check, summary) = (self.check.clone(), self.check.summarize_chunk(&self.chunk));
         let (region, id, next_cursor) = (self.region, self.id, self.chunk.next_cursor.take());
@@ -79,7 +85,7 @@ impl Import {
         let is_last = next_cursor.is_none();
         let written = match self.table.take() {
             Some(table) => table.add_chunk(*self.chunk, is_last, engine).zip(Some(Vec::new())),
-            None => self.write_chunk(engine),
+            None => self.write_chunk(is_last, engine),
         };
         let Some((stored, log_items)) = written else {
             return ImportResult { region, id, imported: None, mismatch: None };
@@ -91,9 +97,15 @@ impl Import {
     }
 
     /// Returns what the engine has taken and the log items, unless it has refused the chunk.
-    fn write_chunk(self, engine: &dyn Engine) -> Option<(ItemCounts, Vec<Vec<u8>>)> {
+    fn write_chunk(self, is_last: bool, engine: &dyn Engine) -> Option<(ItemCounts, Vec<Vec<u8>>)> {
         let Self { region, chunk, gc_safe_point, range_safe_points, complete_ts, permit, .. } =
             self;
+        let get_point = |key: &[u8]| {
+            let key_points = range_safe_points.iter().map(|points| points.get_key_ts(key));
+            key_points.fold(gc_safe_point.history_ts, Timestamp::max)
+        };
+        let step =
+            self.replacement.as_ref().map(|it| it.plan_step(&chunk, is_last, get_point, engine));
         let item = LogItem::Import { region, chunk, gc_safe_point };
         let log_item = codec::encode(&item);
         let LogItem::Import { chunk, .. } = item else { unreachable!("the item was just built") };
@@ -104,13 +116,19 @@ impl Import {
         log_items.push(log_item);
         let counts = ItemCounts::from_chunk(&chunk);
         let is_revoked = permit.is_revoked.lock();
-        // A higher point may have collected a deletion whose older version is in the chunk.
+        let stale_items = step.as_ref().map(|it| &it.stale_items).filter(|it| !it.is_empty());
         let is_written = !*is_revoked
+            // The collection of a stale version would take the chunk's older ones with it.
+            && stale_items.is_none_or(|items| engine.remove_items(items))
+            // A higher point may have collected a deletion whose older version is in the chunk.
             && engine.write_unless_collected(
                 WriteBatch::from_chunk(*chunk),
                 gc_safe_point.history_ts.max(complete_ts),
                 &range_safe_points.unwrap_or_default(),
             );
+        if let Some((replacement, step)) = self.replacement.zip(step).filter(|_| is_written) {
+            replacement.finish_step(step);
+        }
         is_written.then_some((counts, log_items))
     }
 }
@@ -153,6 +171,7 @@ mod tests {
                 complete_ts: Timestamp::ZERO,
                 permit: ImportPermit::default(),
                 table: None,
+                replacement: None,
                 check: TransferCheck::default(),
             }
         })

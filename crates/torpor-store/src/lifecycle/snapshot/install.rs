@@ -13,7 +13,6 @@ use super::pull::{Pull, Replay};
 use super::transfer_check::TransferCheck;
 use super::{Import, ImportResult, MAX_VOTER_CHUNK_BYTES, Offer};
 use crate::feed::RecentWrites;
-use crate::ownership::CopyRequirement;
 use crate::region::{HeldData, LogItem, RegionState, Shape};
 use crate::replica::{Replica, get_configuration};
 use crate::stored_log::ReadPurpose;
@@ -30,8 +29,9 @@ impl Worker {
         gc_safe_point: GcSafePoint,
         range_safe_points: Option<RangeSafePoints>,
     ) {
-        let Context { pulls, env, output, .. } = &mut self.context;
-        let Some(Pull { offer, since, is_creation, check, .. }) = pulls.finish_request(region, id)
+        let Context { pulls, ownership, env, output, .. } = &mut self.context;
+        let Some(Pull { offer, since, is_creation, replacement, check, .. }) =
+            pulls.finish_request(region, id)
         else {
             return;
         };
@@ -39,16 +39,25 @@ impl Worker {
         let Some(chunk) = chunk else { return self.context.abandon_pull(region) };
         let collected_ts = super::export::get_collected_ts(gc_safe_point, &range_safe_points);
         // The sender may have collected a deletion, and this replica may hold the deleted version.
-        if since.is_some_and(|since| offer.may_lack_deletion(since, collected_ts)) {
-            if *is_creation {
-                let descriptor = &offer.state.descriptor;
-                let requirement = CopyRequirement::for_vacant_range(descriptor.epoch);
-                self.range_release_request.add_offer(requirement, descriptor.range.clone());
-                return self.context.abandon_pull(region);
+        let may_lack_deletion =
+            since.is_some_and(|since| offer.may_lack_deletion(since, collected_ts));
+        let needs_space = env.liveness.disk_state.is_full();
+        if may_lack_deletion || (needs_space && replacement.is_some()) {
+            let is_creation = *is_creation;
+            let offer = pulls.remove_pull(region).expect("the pull was just found").offer;
+            if !is_creation {
+                return self.discard_outdated_replica(&offer);
+            } else if !needs_space {
+                return self.start_replacement(offer, Vec::new());
             }
-            let pull = pulls.remove_pull(region).expect("the pull was just found");
-            return self.discard_outdated_replica(&pull.offer);
+            self.request_vacant_range(&offer);
+            return self.context.release_imported_range(offer.get_range());
         }
+        // A recovery has continued the copy, so no version of it is stale.
+        if replacement.is_some() && ownership.has_replica(offer.get_range()) {
+            return self.context.abandon_pull(region);
+        }
+        let replacement = replacement.clone();
         let (mut complete_ts, check) = (offer.state.get_complete_ts(), check.clone());
         // The GC safe point has passed an idle region's last commit, and rises during a slow transfer.
         if self.import_bounds.raise_bound(region, &chunk, output) <= complete_ts {
@@ -64,6 +73,7 @@ impl Worker {
             complete_ts,
             permit,
             table,
+            replacement,
             check,
         };
         if import.is_ingestion() {
@@ -103,6 +113,7 @@ impl Worker {
             complete_ts: Timestamp::MAX,
             permit: pulls.start_import(region, id),
             table: None,
+            replacement: None,
             check: TransferCheck::default(),
         };
         output.run_task(Job::Import(import), env.now);

@@ -4,6 +4,7 @@
 //! own, chunk by chunk, and installs the state last. Versions are committed and immutable, so the
 //! sender keeps nothing between chunks, the receiver deletes nothing, and a crash or a read at any
 //! point finds every key that it found before. A follower that missed only an election pulls nothing.
+//! One that has missed a collected deletion pulls every version, as a [`torpor_engine::Replacement`] of its rows.
 //! One that the majority needs meanwhile takes the state first, and is [log-only](super::log_only).
 //!
 //! [`offer`], [`export`] and [`pulls`] are the three steps of a transfer, and know no other component.

@@ -1,6 +1,7 @@
 //! The state of one region's pull, and the rules for changing its source.
 
 use bytes::Bytes;
+use torpor_engine::Replacement;
 use torpor_proto::message::QueryId;
 use torpor_proto::placement::{PULL_REPORT_INTERVAL, RegionReport};
 use torpor_proto::raft::LogPosition;
@@ -20,10 +21,13 @@ pub(super) const CHUNK_TIMEOUT_ROUNDS: u32 = 4;
 
 pub(super) struct Pull {
     pub offer: Offer,
-    /// `None` if the range has no rows.
+    /// `None` if the range has no rows, or `replacement` removes those that the source lacks.
     pub since: Option<Timestamp>,
     /// The pull creates the replica or its data, and holds its range meanwhile.
     pub is_creation: bool,
+    pub replacement: Option<Replacement>,
+    /// A replacement requests nothing until the fence with this sequence has ended.
+    pub fence: Option<u64>,
     pub cursor: Bytes,
     pub started_at: MonotonicTime,
     /// The latest round in which the source's store answered.
@@ -75,6 +79,8 @@ impl Pull {
             offer,
             since,
             is_creation: since.is_none(),
+            replacement: None,
+            fence: None,
             cursor: Bytes::new(),
             started_at,
             source_heard_at: started_at,
@@ -124,6 +130,14 @@ impl Pull {
         !self.cursor.is_empty() || self.import.is_some()
     }
 
+    /// A pull that waits for its fence follows the latest offer, since a new one would need another fence.
+    pub fn can_restart_from(&self, offer: &Offer) -> bool {
+        self.fence.is_some()
+            && offer.recipient == self.offer.recipient
+            && offer.applied.index >= self.offer.applied.index
+            && offer.get_range() == self.offer.get_range()
+    }
+
     /// A creation that has received nothing has nothing to lose by a change of its source.
     pub fn should_change_source(&self, offer: &Offer, env: &Environment) -> bool {
         let timeout = env.get_rounds(CHUNK_TIMEOUT_ROUNDS << self.timeout_doublings);
@@ -150,6 +164,7 @@ impl Pull {
     /// A new source becomes a neighbor only with its first check message.
     pub fn is_source_silent(&self, env: &Environment) -> bool {
         self.replay.is_none()
+            && self.fence.is_none()
             && env.now - self.started_at >= env.config.tuning.get_response_timeout()
             && !env.liveness.can_replicate_to(self.offer.source.store)
     }

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
+use torpor_engine::Replacement;
 use torpor_proto::message::{QueryId, RegionBody, SnapshotPull};
-use torpor_proto::{MonotonicTime, RegionId, Timestamp};
+use torpor_proto::{KeyRange, MonotonicTime, RegionId, Timestamp};
 
 use super::import::{ImportPermit, ImportResult, ImportedChunk};
 use super::pull::{CHUNK_TIMEOUT_ROUNDS, ChunkRequest, Pull, Replay};
@@ -105,6 +106,35 @@ impl Pulls {
         self.pulls.get_mut(&region).expect("the pull was just started").is_creation = true;
     }
 
+    /// Starts a creation in a range with any rows. `diverged_ranges` can have commits that the region lacks.
+    pub(super) fn start_replacement(
+        &mut self,
+        offer: Offer,
+        diverged_ranges: Vec<KeyRange>,
+        fence: u64,
+        now: MonotonicTime,
+    ) {
+        let replacement = Some(Replacement::new(offer.get_range().clone(), diverged_ranges));
+        let pull = Pull { replacement, fence: Some(fence), ..Pull::new(offer, None, now) };
+        self.pulls.insert(pull.offer.get_region_id(), pull);
+    }
+
+    /// Lets the replacements begin whose fences are at or below `sequence`.
+    pub fn end_fences(&mut self, sequence: u64) {
+        let regions = self.pulls.iter_mut().filter_map(|(region, pull)| {
+            pull.fence.take_if(|fence| *fence <= sequence).map(|_| *region)
+        });
+        for region in Vec::from_iter(regions) {
+            self.get_queue(region).push_back(region);
+        }
+    }
+
+    /// The region's pull has requested nothing.
+    pub(super) fn replace_offer(&mut self, offer: Offer, now: MonotonicTime) {
+        let pull = self.pulls.get_mut(&offer.get_region_id()).expect("the pull was just found");
+        (pull.offer, pull.started_at, pull.source_heard_at) = (offer, now, now);
+    }
+
     /// No chunk of the pull is written after this call.
     pub(super) fn remove_pull(&mut self, region: RegionId) -> Option<Pull> {
         let pull = self.pulls.remove(&region)?;
@@ -149,7 +179,9 @@ impl Pulls {
         let tuning = &env.config.tuning;
         loop {
             let queue = self.queues.iter_mut().find(|queue| !queue.is_empty())?;
-            let is_waiting = |pull: &&mut Pull| pull.request.is_none() && pull.import.is_none();
+            let is_waiting = |pull: &&mut Pull| {
+                pull.request.is_none() && pull.import.is_none() && pull.fence.is_none()
+            };
             let Some(pull) = self.pulls.get_mut(&queue[0]).filter(is_waiting) else {
                 queue.pop_front();
                 continue;
@@ -211,7 +243,8 @@ impl Pulls {
             let history_ts = env.engine.get_gc_safe_point().history_ts;
             let is_large = pull.offer.state.get_estimated_bytes(history_ts)
                 >= env.config.tuning.min_table_bytes;
-            let needs_table = is_large && pull.since.is_none() && !pull.has_table_failed;
+            let is_range_empty = pull.since.is_none() && pull.replacement.is_none();
+            let needs_table = is_large && is_range_empty && !pull.has_table_failed;
             pull.table = needs_table.then(PendingTable::default);
         }
         pull.table.clone()
@@ -312,7 +345,7 @@ mod tests {
     use std::sync::Arc;
 
     use torpor_proto::region::{Peer, RegionDescriptor};
-    use torpor_proto::{KeyRange, NodeId, ReplicaId};
+    use torpor_proto::{NodeId, ReplicaId};
 
     use super::*;
     use crate::region::RegionState;

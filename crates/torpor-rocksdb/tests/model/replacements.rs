@@ -1,0 +1,151 @@
+//! A pull of all versions replaces rows that have missed collected deletions, or have diverged.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rand::Rng;
+use torpor_engine::{Engine, MemoryEngine, Replacement, WriteBatch};
+use torpor_proto::range_safe_points::RangeSafePoints;
+use torpor_proto::txn::{Outcome, RecordedOutcome};
+use torpor_proto::{Key, KeyRange, Timestamp, Value};
+use torpor_rocksdb::RocksEngine;
+
+use crate::generator::{Batch, Generator};
+use crate::tables::compare_range;
+use crate::{MEMORY_BYTES, list_seeds};
+
+const REPLACED_PREFIX: &[u8] = b"\x01";
+const NEIGHBOR_PREFIXES: [&[u8]; 2] = [b"\x00", b"\x02"];
+
+fn write_commits(generator: &mut Generator, count: usize, engines: &[&dyn Engine]) -> Vec<Batch> {
+    let batches = Vec::from_iter((0..count).map(|_| generator.generate_commit()));
+    for engine in engines {
+        batches.iter().for_each(|batch| batch.write_to(*engine));
+    }
+    batches
+}
+
+fn raise_points(generator: &mut Generator, engines: &[&dyn Engine]) {
+    let max_age_bits = generator.rng.random_range(26..34);
+    generator.raise_point(max_age_bits);
+    engines.iter().for_each(|engine| engine.raise_gc_safe_point(generator.point));
+    if generator.rng.random_ratio(1, 4) {
+        let (held_ranges, span_ts) = ([generator.generate_range()], generator.raise_span_ts());
+        let held_ranges = Vec::from_iter(held_ranges.into_iter().filter(|it| !it.is_empty()));
+        let points = RangeSafePoints::from_ranges(&held_ranges, Timestamp::ZERO, span_ts);
+        engines.iter().for_each(|engine| engine.raise_range_safe_points(&points));
+    }
+}
+
+fn get_value(engine: &dyn Engine, key: &[u8]) -> Option<Value> {
+    engine.get(key, Timestamp::MAX)?.value
+}
+
+/// Returns the next cursor, and the number of removed items.
+fn copy_chunk(
+    (source, target): (&dyn Engine, &dyn Engine),
+    (replacement, range): (&Replacement, &KeyRange),
+    cursor: &Bytes,
+    byte_limit: usize,
+) -> (Option<Bytes>, usize) {
+    let chunk = source.export_chunk(range, Timestamp::ZERO, Timestamp::MAX, cursor, byte_limit);
+    let (chunk, point) = (chunk.unwrap(), source.get_gc_safe_point());
+    let points = source.get_range_safe_points_above(Timestamp::ZERO).unwrap_or_default();
+    target.raise_gc_safe_point(point);
+    target.raise_range_safe_points(&points);
+    let get_point = |key: &[u8]| point.history_ts.max(points.get_key_ts(key));
+    let next_cursor = chunk.next_cursor.clone();
+    let step = replacement.plan_step(&chunk, next_cursor.is_none(), get_point, target);
+    let removed_count = step.stale_items.versions.len() + step.stale_items.retry_keys.len();
+    assert!(step.stale_items.is_empty() || target.remove_items(&step.stale_items));
+    target.write(WriteBatch::from_chunk(chunk));
+    replacement.finish_step(step);
+    (next_cursor, removed_count)
+}
+
+/// Returns the number of removed items.
+fn run_seed(seed: u64) -> usize {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let open_engine = |index: usize| RocksEngine::open(directories[index].path(), MEMORY_BYTES);
+    let (mut target, source) = (open_engine(0).unwrap(), open_engine(1).unwrap());
+    let (model, mut generator) = (MemoryEngine::new(), Generator::new(seed, 1 + seed as usize % 3));
+    for prefix in NEIGHBOR_PREFIXES.into_iter().chain([REPLACED_PREFIX]) {
+        generator.key_prefix = prefix;
+        write_commits(&mut generator, 80, &[&target, &source, &model]);
+    }
+    let range = generator.get_scope();
+    let dropped = write_commits(&mut generator, [0, 60][seed as usize % 2], &[&target]);
+    let dropped_records = Vec::from_iter(dropped.iter().flat_map(|it| it.retry_records.clone()));
+    // The retry of a dropped commit has had another outcome.
+    let mut retries = Batch::default();
+    retries.retry_records.extend(dropped_records.first().cloned());
+    for record in &mut retries.retry_records {
+        record.outcome = RecordedOutcome::new(Outcome::Committed(Timestamp(7)), None);
+    }
+    [&source as &dyn Engine, &model].into_iter().for_each(|engine| retries.write_to(engine));
+    let missed = write_commits(&mut generator, 60, &[&source, &model]);
+    let keys = generator.list_written_keys().into_iter();
+    let mut unchanged_rows: BTreeMap<Key, _> =
+        keys.map(|key| (key.clone(), get_value(&model, &key))).collect();
+    for write in dropped.iter().chain(&missed).flat_map(|batch| &batch.writes) {
+        write.mutations.iter().for_each(|mutation| drop(unchanged_rows.remove(mutation.key())));
+    }
+    raise_points(&mut generator, &[&source, &model]);
+    source.flush();
+    source.collect_garbage();
+
+    let (mut removed_count, byte_limit) = (0, 1 << generator.rng.random_range(4..14));
+    let pulled: &dyn Engine = if seed.is_multiple_of(5) { &model } else { &source };
+    for chunk_limit in [generator.rng.random_range(0..20), usize::MAX] {
+        target.flush();
+        let diverged_ranges = Vec::from_iter((!dropped.is_empty()).then(|| range.clone()));
+        let replacement = Replacement::new(range.clone(), diverged_ranges);
+        let mut next_cursor = Some(Bytes::new());
+        for _ in 0..chunk_limit {
+            let Some(cursor) = next_cursor else { break };
+            let count;
+            (next_cursor, count) =
+                copy_chunk((pulled, &target), (&replacement, &range), &cursor, byte_limit);
+            removed_count += count;
+            match generator.rng.random_range(0..30) {
+                0 => raise_points(&mut generator, &[&target, &source, &model]),
+                1 => (target.flush(), target.collect_garbage()).0,
+                2 => source.collect_garbage(),
+                _ => {}
+            }
+            for (key, expected) in &unchanged_rows {
+                assert_eq!(get_value(&target, key), *expected, "{key:?} during the pull");
+            }
+        }
+        if chunk_limit < usize::MAX {
+            drop(target);
+            target = open_engine(0).unwrap();
+            target.raise_gc_safe_point(generator.point);
+        }
+    }
+
+    for is_restarted in [false, true] {
+        if is_restarted {
+            target.flush();
+            target.collect_garbage();
+            drop(target);
+            target = open_engine(0).unwrap();
+        }
+        for prefix in NEIGHBOR_PREFIXES.into_iter().chain([REPLACED_PREFIX]) {
+            generator.key_prefix = prefix;
+            compare_range(&mut generator, &target, &model);
+        }
+        for key in dropped_records.iter().map(|record| &record.key) {
+            let is_expired = key.first_try_ms < generator.point.first_try_ms;
+            assert!(is_expired || target.get_outcome(key) == model.get_outcome(key), "{key:?}");
+        }
+    }
+    removed_count
+}
+
+#[test]
+fn replaced_range_matches_its_source_and_keeps_the_unchanged_rows_meanwhile() {
+    let removed_counts = Vec::from_iter(list_seeds(20).map(run_seed));
+    // The even seeds have no dropped commit.
+    assert!(removed_counts.iter().step_by(2).sum::<usize>() > 0);
+}
