@@ -27,7 +27,14 @@ A later review found two more. Neither was built:
 | Send nothing while the offer is blocked | The pull itself then follows the end of the budget, so only a shorter wait passes the check |
 | A child adopts its parent's retained copy, and pulls only the newer versions | It covers a missed split, but neither a merge nor a rebuild, and a wrong bound would bring deleted keys back |
 
-The second [was built later](catch-up-deletes-last-copy.md), for merges too, so the scripts now need a collected deletion.
+The second [was built later](catch-up-deletes-last-copy.md), for merges too, so the scripts now need a collected deletion. After one, the pull now
+replaces the rows without deleting the range, but it still waits for a checkpoint: a restart would otherwise replay the puts that it has removed. The scripts assert that
+they reach that replacement, and run without a deletion too, where no worker is awaited.
+
+| Option | Why not |
+| --- | --- |
+| Start the replacement at once | Tried. A restart brings deleted keys back, in `copy_is_replaced_despite_a_crash_after_any_step` |
+| Log each removal, and start at once | An abandoned pull can have written a real deletion without logging it. Once that is collected, the next pull finds nothing to remove, and a restart replays the put |
 
 ff7dd3ce had shortened the flush of an idle child from 5 s to 3.1 s. The case of 5 s is back, as the expected failure
 `idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds`.

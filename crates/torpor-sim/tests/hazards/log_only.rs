@@ -665,8 +665,11 @@ fn log_only_survivor_without_data_is_refused() {
     script.delete_key(get_key(REGION, 2));
     script.advance(15 * SECOND);
     let faults = start_log_only_after_cut(script, cut);
+    // Only a full disk gives up its rows before the pull.
+    script.inject(Fault::FillDisk(survivor));
+    script.advance(SECOND);
     script.repair(faults.chunks);
-    script.wait_for_count("replicas_discarded", MAX_LAG);
+    script.wait_for_count("ranges_released", MAX_LAG);
 
     let report = recover_from_first_follower(script);
     assert_eq!((report.gaps.len(), report.refused_regions.len()), (0, 1), "{report:?}");

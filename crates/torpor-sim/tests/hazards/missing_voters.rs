@@ -303,7 +303,7 @@ fn stalled_leader_leaves_its_successor_the_time_to_create_a_voter() {
     });
 }
 
-/// A collected deletion requires that of the parent's rows. It follows a checkpoint, whose flush can take
+/// After a collected deletion, the parent's rows are replaced. That follows a checkpoint, whose flush can take
 /// seconds.
 pub fn check_child_during_flush(
     is_leader_lost: bool,
@@ -334,6 +334,7 @@ pub fn check_child_during_flush(
         script.repair(isolation);
         let lag = script.measure_max_lag(2 * MAX_LAG);
         assert!(lag < MAX_LAG, "the feed has stalled for {lag:?}");
+        assert_eq!(script.get_count("replacing_pulls") > 0, has_collected_deletion);
     });
 }
 
@@ -349,7 +350,30 @@ fn child_that_needs_a_returning_voter_does_not_wait_for_its_checkpoint() {
     }
 }
 
-/// A slow checkpoint delays the deletion, so the restart finds the parent's rows in the child's range.
+/// A full store deletes the parent's rows first, and the idle child offers the first state of the split.
+#[test]
+fn child_that_needs_a_full_store_does_not_wait_for_the_deletion_of_its_range() {
+    for is_leader_lost in [false, true] {
+        let config = ClusterConfig { region_count: 1, ..create_collection_config() };
+        run_script_with_config(config, |script| {
+            let (leader, [missing, other]) = script.get_roles();
+            let isolation = script.cut_links(missing, script.get_stores());
+            script.inject(Fault::FillDisk(missing));
+            script.collect_deletion();
+            script.start_split();
+            script.advance(SECOND + MAX_LAG);
+
+            script.start_skewed_checkpoint(missing, 0, 3100 * MILLISECOND);
+            script.cut_power(if is_leader_lost { leader } else { other });
+            script.repair(isolation);
+            let lag = script.measure_max_lag(2 * MAX_LAG);
+            assert!(lag < MAX_LAG, "the feed has stalled for {lag:?}");
+            assert!(script.get_count("ranges_released") > 0);
+        });
+    }
+}
+
+/// A slow checkpoint delays the replacement, so the restart finds the parent's rows in the child's range.
 #[test]
 fn log_only_child_gets_all_rows_after_a_power_loss_before_the_deletion_of_its_range() {
     for crash_delay in [Duration::ZERO, 20 * MILLISECOND, SECOND] {
@@ -377,7 +401,7 @@ fn log_only_child_gets_all_rows_after_a_power_loss_before_the_deletion_of_its_ra
             script.wait_until(MAX_LAG, |it| it.inspect_replica(CHILD, missing).is_some());
             script.advance(crash_delay);
             assert!(script.get_count("log_only_starts") > 0);
-            assert_eq!(script.get_count("snapshot_chunks"), 0, "the deletion has ended");
+            assert_eq!(script.get_count("snapshot_chunks"), 0, "the checkpoint has ended");
             script.restart_node(missing);
 
             script.wait_for_commit(commit);

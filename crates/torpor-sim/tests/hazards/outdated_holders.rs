@@ -2,7 +2,7 @@
 
 use torpor_proto::NodeId;
 use torpor_proto::region::RegionAction;
-use torpor_sim::{NodeSet, filters, get_key};
+use torpor_sim::{Fault, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
@@ -64,7 +64,7 @@ fn frozen_source_vacates_the_range_of_its_later_child() {
     });
 }
 
-/// After a collected deletion, the child's keys are retained, released, deleted and imported again. A
+/// After a collected deletion, a full store's keys are retained, released, deleted and imported again. A
 /// leftover row would bring the deleted key back, and a repeated deletion would lose the others.
 #[test]
 fn keys_change_their_holder_despite_a_crash_after_any_step() {
@@ -100,11 +100,20 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
         script.put(&keys[1], "child").unwrap();
         script.delete_key(keys[2].clone());
         script.advance(15 * SECOND);
+        let full_disk = script.inject(Fault::FillDisk(missing));
+        let initial_counts = steps.map(|it| script.get_count(it));
         script.repair(cut);
 
-        script.wait_for_count(step, MAX_LAG);
-        script.advance(delay_ms * MILLISECOND);
-        script.restart_node(missing);
+        for (next_step, initial_count) in steps.into_iter().zip(initial_counts) {
+            script.wait_until(MAX_LAG, |it| it.get_count(next_step) > initial_count);
+            if next_step == step {
+                script.advance(delay_ms * MILLISECOND);
+                script.restart_node(missing);
+            }
+            if next_step == "ranges_deleted" {
+                script.repair(full_disk);
+            }
+        }
         script.advance(MAX_LAG);
         script.restart_node(missing);
         assert_child_values(&mut script, missing, &[Some("parent"), Some("child"), None]);
@@ -134,7 +143,7 @@ fn target_that_missed_the_rollback_vacates_the_range_of_its_source() {
             script.repair(source_cut);
             script.wait_for_count("replicas_discarded", MAX_LAG);
             if is_restarted {
-                script.wait_for_count("ranges_released", MAX_LAG);
+                script.wait_for_count("replacing_pulls", MAX_LAG);
                 script.restart_node(missing);
             }
 

@@ -163,59 +163,74 @@ fn checkpoint_waits_for_no_split_that_follows_its_records() {
     });
 }
 
-/// An open bug: the snapshot's range is vacant only after a checkpoint, which waits for every worker.
+/// An open bug: a pull replaces rows only after a checkpoint, which waits for every worker.
 /// The checkers run after the failed assertion, and their report replaces its message.
 #[test]
 #[should_panic(expected = "P5 silence")]
 fn blocked_snapshot_does_not_wait_for_a_late_worker() {
-    check_snapshot_behind_late_worker(10 * SECOND);
+    check_snapshot_behind_late_worker(10 * SECOND, true);
 }
 
 #[test]
 fn snapshot_arrives_if_no_worker_is_late() {
-    check_snapshot_behind_late_worker(Duration::ZERO);
+    for has_collected_deletion in [false, true] {
+        check_snapshot_behind_late_worker(Duration::ZERO, has_collected_deletion);
+    }
 }
 
-/// A snapshot has one chunk per key, and a missed deletion makes it wait for a vacant range.
-fn create_rebuild_config() -> ClusterConfig {
-    let store_tuning = create_snapshot_config().store_tuning;
-    ClusterConfig { store_tuning, ..create_collection_config() }
+#[test]
+fn snapshot_after_a_missed_merge_without_a_deletion_waits_for_no_late_worker() {
+    check_snapshot_behind_late_worker(10 * SECOND, false);
 }
 
-fn check_snapshot_behind_late_worker(skew: Duration) {
-    run_script_with_config(create_rebuild_config(), |script| {
-        let lagging = script.followers[0];
-        script.put(&get_key(NEXT_REGION, 0), "source").unwrap();
-        let held = script.merge_without_telling(lagging);
-        let cut = script.make_snapshot_necessary(lagging);
+/// Returns once the first follower is back. A snapshot has one chunk per key, and only a collected
+/// deletion makes it wait for a checkpoint.
+fn miss_merge(script: &mut Script, skew: Duration, has_collected_deletion: bool) {
+    let lagging = script.followers[0];
+    script.put(&get_key(NEXT_REGION, 0), "source").unwrap();
+    let held = script.merge_without_telling(lagging);
+    let cut = script.make_snapshot_necessary(lagging);
+    if has_collected_deletion {
         script.collect_deletion();
-        script.start_skewed_checkpoint(lagging, CHILD_WORKER, skew);
-        script.repair(held);
-        script.repair(cut);
-        if !skew.is_zero() {
-            script.wait_for_count("snapshots_blocked", MAX_LAG);
+    }
+    script.start_skewed_checkpoint(lagging, CHILD_WORKER, skew);
+    script.repair(held);
+    script.repair(cut);
+}
+
+fn create_rebuild_config(has_collected_deletion: bool) -> ClusterConfig {
+    let config = create_snapshot_config();
+    match has_collected_deletion {
+        true => ClusterConfig { store_tuning: config.store_tuning, ..create_collection_config() },
+        false => config,
+    }
+}
+
+fn check_snapshot_behind_late_worker(skew: Duration, has_collected_deletion: bool) {
+    run_script_with_config(create_rebuild_config(has_collected_deletion), |script| {
+        miss_merge(script, skew, has_collected_deletion);
+        if !skew.is_zero() && has_collected_deletion {
+            script.wait_for_count("replacing_pulls", MAX_LAG);
         }
         script.advance(MAX_LAG);
         assert!(script.get_count("replicas_created") > 0, "the snapshot is blocked after MAX_LAG");
+        assert_eq!(script.get_count("replacing_pulls") > 0, has_collected_deletion);
     });
 }
 
 #[test]
 fn majority_that_needs_a_blocked_snapshot_does_not_wait_for_a_late_worker() {
-    run_script_with_config(create_rebuild_config(), |script| {
-        let [lagging, other] = script.followers;
-        script.put(&get_key(NEXT_REGION, 0), "source").unwrap();
-        let held = script.merge_without_telling(lagging);
-        let cut = script.make_snapshot_necessary(lagging);
-        script.collect_deletion();
-        let checkpoint_time = script.get_time() + MAX_LAG;
-        script.start_skewed_checkpoint(lagging, CHILD_WORKER, MAX_LAG);
-        script.repair(held);
-        script.repair(cut);
-        script.wait_for_count("snapshots_blocked", MAX_LAG);
-        script.inject(Fault::Crash { node: other, is_power_loss: false });
-        script.put(&get_key(REGION, 0), "newer").unwrap();
-        assert!(script.get_time() < checkpoint_time, "the put has waited for the checkpoint");
-        assert!(script.measure_max_lag(MAX_LAG) < MAX_LAG);
-    });
+    for (has_collected_deletion, step) in [(false, "replicas_discarded"), (true, "replacing_pulls")]
+    {
+        run_script_with_config(create_rebuild_config(has_collected_deletion), |script| {
+            miss_merge(script, MAX_LAG, has_collected_deletion);
+            let checkpoint_time = script.get_time() + MAX_LAG;
+            script.wait_for_count(step, MAX_LAG);
+            let node = script.followers[1];
+            script.inject(Fault::Crash { node, is_power_loss: false });
+            script.put(&get_key(REGION, 0), "newer").unwrap();
+            assert!(script.get_time() < checkpoint_time, "the put has waited for the checkpoint");
+            assert!(script.measure_max_lag(MAX_LAG) < MAX_LAG);
+        });
+    }
 }

@@ -200,12 +200,13 @@ fn copy_is_replaced_if_a_deletion_is_collected_during_its_pull() {
         let pulls = script.hold_messages(store, NodeSet::ALL, SNAPSHOT_PULLS);
         script.repair(cut);
         script.advance(25 * SECOND);
-        assert_eq!(script.get_count("ranges_released"), 0);
+        assert_eq!(script.get_count("replacing_pulls"), 0);
         script.repair(pulls);
 
         script.advance(2 * MAX_LAG);
         assert_eq!(script.get(&keys[0], store), Ok(Some("parent".into())));
         assert_eq!(script.get(&keys[1], store), Ok(None));
-        assert!(script.get_count("ranges_released") > 0);
+        assert!(script.get_count("replacing_pulls") > 0);
+        assert_eq!(script.get_count("ranges_released"), 0);
     });
 }
