@@ -41,3 +41,8 @@ busy process.
 
 At the default rate the whole cluster therefore takes about 100 s, so requests for many regions were not worth building.
 The scan rate on large regions has not been measured.
+
+## A missed deletion
+
+By reading, a store that has kept a deleted row has a count of 0 missing rows, and the right stores have 1. Checksums omit deletions, since each engine collects
+them at its own time. After the collection no replica can tell such a row from one that the others have lost, so the manual now says to check the listed keys.

@@ -34,6 +34,11 @@ child's rows until W has them. That one may hold the split without its confirmat
 | An outgoing W accepts a joint configuration | W passes its entries to a candidate without the commit index. That one could win under the old voters, beside a leader of the new ones |
 | Begin no change while any voter is absent | Regions could not split during a zone's outage, and no replica could be repaired |
 
+A later review asked whether the [retained copies](catch-up-deletes-last-copy.md), which now outlast every offer, make the third option safe. They do not, and nothing was
+built. A copy has no log and no vote, so the loss of the survivor's disk would need a `recover` after a single loss. A store of 0.3.0 or with a full disk still deletes it.
+Letting a successor withdraw a split whose confirmation it lacks fails too: the absent leader holds that confirmation, and would apply the split for any offer of a later epoch.
+Both need offers that say how a split ended, which is a new encoding.
+
 What remains takes two overlapping failures, of which the second falls within two round trips, or a transfer that outlasts the limits.
 
 **Cost.** While a store catches up, a split or a move of one of its regions starts later by that region's transfer. It was not measured on processes.
