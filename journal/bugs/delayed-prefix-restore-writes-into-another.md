@@ -26,4 +26,4 @@
 **Cost.** A prefix restore takes 5 s longer, and needs a resolved lag below 5 s for a row without a condition. An application that deletes each row before the next batch arrives
 slows the restore to one row for each try. A store of 0.3.0 ignores the deadline. No encoding has changed.
 
-**Test.** `bulk/delayed_prefix_restore_writes_into_another`, which releases the transaction both after the second restore and within its 5 s.
+**Test.** `bulk/delayed_prefix_restore_writes_into_another`, which releases the transaction both after the second restore and within its 5 s. `unfenced_row_of_a_restore_expires_after_5_s` checks the store.

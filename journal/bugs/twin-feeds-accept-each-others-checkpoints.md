@@ -25,7 +25,7 @@ chain's total now continues across every restart of its consumer, and its first 
 treats it as that feed's, unless this feed can be its successor: a create or a seek has stored an earlier position, which that consumer has passed. This takes one listing of the
 feeds, and only for such a checkpoint from another than the feed's latest consumer. `feeds/nameless_checkpoint_of_twin_is_accepted` failed without it, for two twins.
 
-**What remains.** The twin has had a further consumer or has been dropped, or the caller may not list feeds. No rule can then be right for every checkpoint. Take two feeds with the same
+**What remains.** The twin has had a further consumer or has been dropped, the caller may not list feeds, or this feed can be its successor. No rule can then be right for every checkpoint. Take two feeds with the same
 start, and the sessions 1 to 3. In one history, consumer 1 reads `billing`. In the other, it reads `audit`. In both, consumer 2 then attaches to `billing`, and 3 to `audit`, and none
 acknowledges. The checkpoint of consumer 1 and the stored state are the same, but the first history is a consumer that has crashed twice, and must continue. Also considered:
 

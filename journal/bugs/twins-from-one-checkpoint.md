@@ -17,6 +17,6 @@ timestamp. Such a create or seek now stores a total of its own, derived from the
 `feeds/unfinalized_feed_accepts_checkpoint_of_twin` failed without that, for both.
 
 **What remains.** A command or a member of 0.3.0 has handled the create or the seek, or it has stored a checkpoint of 0.3.0. The state is then the same for a successor and for a twin, so
-refusing the twin would refuse the documented change of a definition. The finalization ends this rule. `feeds/feed_of_old_release_accepts_checkpoint_of_twin` is expected to fail.
+refusing the twin would refuse the documented change of a definition. The finalization ends this rule: with two twins whose totals the binary of 0.3.0 had stored, a later checkpoint of one then continued that feed, and not the other. `feeds/feed_of_old_release_accepts_checkpoint_of_twin` is expected to fail.
 
 **Test.** `feeds/twins_from_one_checkpoint_accept_each_other`.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use torpor_proto::named_feed::RESTORE_ORIGIN;
 use torpor_proto::operator::{OperatorRequest, Setting};
 use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, ReadSet};
 use torpor_proto::{Error, Key, KeyRange, RegionId, TxnId};
@@ -192,6 +193,34 @@ fn commit_expires_after_a_clock_step_unless_it_has_an_outcome() {
         let settings = vec![Setting::RetryWindow(600 * SECOND)];
         script.operate(OperatorRequest::UpdateSettings(settings)).unwrap();
         assert_eq!(resend_draft(script, &late), expiry);
+    });
+}
+
+/// Each try has an outdated read set, so one that has not expired gets a conflict.
+#[test]
+fn unfenced_row_of_a_restore_expires_after_5_s() {
+    run_script(|script| {
+        let keys = [get_key(REGION, 5)];
+        let TxnDraft { mutations, read_set, .. } = create_claim(script, &keys[0], &keys);
+        resend_draft(script, &create_draft(&keys, "later")).unwrap();
+        for (origin, age_ms, is_expired) in
+            [(RESTORE_ORIGIN, 4000, false), (RESTORE_ORIGIN, 5001, true), ("other", 5001, false)]
+        {
+            let request = CommitRequest {
+                mutations: mutations.clone(),
+                read_set: read_set.clone(),
+                origin: origin.into(),
+                first_try_ms: Some(script.fetch_timestamp().physical_ms() - age_ms),
+                ..Default::default()
+            };
+            let client = script.consumer;
+            match script.execute(client, async |it| it.get_router().commit(request, MAX_LAG).await)
+            {
+                Err(Error::Expired(_)) if is_expired => {}
+                Ok(Outcome::Conflict) if !is_expired => {}
+                result => panic!("origin {origin:?} at the age of {age_ms} ms: {result:?}"),
+            }
+        }
     });
 }
 

@@ -177,6 +177,8 @@ impl Producer {
                 Err(_) => {}
             }
             sleep(RESTART_DELAY).await;
+            // The partition may have another leader.
+            _ = self.refresh_partition_count(OFFSET_QUERY_TIMEOUT).await;
         }
     }
 
