@@ -14,6 +14,8 @@ use torpor_proto::timeline::Restart;
 pub(crate) const MAX_EXTENSION: Duration = Duration::from_secs(15);
 /// A feed has sent its next request when its position is this far above the time of a request.
 const MAX_ADVANCE: Duration = Duration::from_millis(1500);
+/// Above the seconds of the default retention. About 60 KB of an image.
+const MAX_HOLD_COUNT: usize = 4096;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct DigestHolds {
@@ -26,6 +28,22 @@ impl DigestHolds {
         let lowest_ts =
             self.held_timestamps.entry(current_ts.physical_ms() / 1000).or_insert(held_ts);
         *lowest_ts = held_ts.min(*lowest_ts);
+    }
+
+    /// Merges neighboring holds while there are too many. Each then ends later, by up to 0.1% of the time
+    /// that all of them span. A power of two keeps a repeated rounding from adding up.
+    pub fn merge_holds(&mut self) {
+        if self.held_timestamps.len() <= MAX_HOLD_COUNT {
+            return;
+        }
+        let holds = std::mem::take(&mut self.held_timestamps);
+        let span_s = holds.keys().next_back().zip(holds.keys().next()).map_or(0, |it| it.0 - it.1);
+        let interval_s = (2 * span_s / MAX_HOLD_COUNT as u64).next_power_of_two();
+        for (second, held_ts) in holds {
+            let lowest_ts =
+                self.held_timestamps.entry(second.next_multiple_of(interval_s)).or_insert(held_ts);
+            *lowest_ts = held_ts.min(*lowest_ts);
+        }
     }
 
     /// Lowers `history_ts`, the start of the retention. The last checkpoints before each of `restarts`

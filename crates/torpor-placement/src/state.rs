@@ -225,7 +225,11 @@ impl State {
                 self.feeds.record_total(name, &update, total_hash);
             }
             Command::HoldDigest(held_ts) => {
-                self.digest_holds.add_hold(held_ts, self.timestamp_bound)
+                self.digest_holds.add_hold(held_ts, self.timestamp_bound);
+                // A member of release 0.3.0 would compute another GC safe point.
+                if self.directory.version.active >= Version::V6 {
+                    self.digest_holds.merge_holds();
+                }
             }
             Command::Directory(command) => {
                 let had_catalog_history = self.has_catalog_history();

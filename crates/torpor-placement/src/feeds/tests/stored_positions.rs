@@ -1,5 +1,6 @@
 //! What a position needs is held as long as that position is.
 
+use torpor_proto::codec::count_encoded_bytes;
 use torpor_proto::named_feed::ChangeTotal;
 use torpor_proto::timeline::{Timeline, TimelineId};
 use torpor_proto::version::ClusterVersion;
@@ -52,5 +53,23 @@ fn limit_of_a_digest_hold_does_not_count_an_outage() {
         fixture.state.apply_command(Command::HoldDigest(build_ts(held_s)));
         assert_eq!(fixture.collect_history(990), expected_s);
         assert_eq!(fixture.collect_history(1003), 1003);
+    }
+}
+
+#[test]
+fn digest_holds_of_a_long_retention_stay_small_and_end_only_slightly_later() {
+    const END_S: u64 = 1_000_000;
+    let mut fixture = Fixture::new();
+    fixture.state.directory.version = ClusterVersion::new_finalized(Version::V6);
+    fixture.state.directory.settings.history_retention = Duration::from_secs(END_S);
+    for time_s in 1000..END_S {
+        fixture.state.timestamp_bound = build_ts(time_s);
+        fixture.state.apply_command(Command::HoldDigest(build_ts(time_s - 5)));
+    }
+    let byte_count = count_encoded_bytes(&fixture.state.digest_holds);
+    assert!(byte_count < 100_000, "the holds take {byte_count} bytes");
+    for history_s in (10_000..END_S).step_by(99_991) {
+        let held_s = fixture.collect_history(history_s);
+        assert!((history_s - END_S / 1000..=history_s - 6).contains(&held_s), "{held_s} s");
     }
 }
