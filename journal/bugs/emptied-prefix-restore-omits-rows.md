@@ -12,6 +12,9 @@ application's, and counted the rows that it left out as restored.
 scans only when that is deleted, so its memory is constant. Rows that it leaves out after a partial deletion are in `deleted_rows` and in a warning, and
 not in `rows`.
 
+A further test ran the same restore and emptied the prefix while a first run was still verifying. That run dated the empty prefix before its verification, and
+so left out all 100 rows. It now takes the timestamp of its second check (`bulk/prefix_restore_omits_rows_after_verification`).
+
 **Options.** Starting again at the last empty moment would complete the operator's restore. But an application that consumes the rows as fast as they
 arrive leaves the same history, and would get its rows twice. Refusing at any deleted row would leave that application no way to complete a restore.
 Counting the rows from old values would read every deleted value.

@@ -74,16 +74,17 @@ pub(super) async fn restore_prefix(
         result => result?,
     };
     let leased_ts = leases.iter().map(|feed| feed.shards[0].acknowledged.timestamp).max();
-    let (is_resumed, mut empty_ts) = (leased_ts.is_some(), client.get_timestamp().await?);
+    let is_resumed = leased_ts.is_some();
     // A restore into an empty prefix starts again, whatever an earlier run has written.
     let first_key = find_first_key(client, &target_range, ScanOptions::default()).await?;
-    if let Some(key) = &first_key {
-        empty_ts = leased_ts.ok_or_else(|| create_occupied_error(key))?;
-    }
+    let get_leased_ts = |key| leased_ts.ok_or_else(|| create_occupied_error(key));
+    let resumed_ts = first_key.as_ref().map(get_leased_ts).transpose()?;
     let pool = StorePool::connect(client, &plan.storage).await?;
     let summary = plan.verify_files(&source_range, pool.as_ref(), progress).await?;
     let changes = sort_changes(plan, &source_range, progress).await?.into_sorted()?;
     let start_ts = client.get_timestamp().await?;
+    // Another run can have filled the prefix during the verification, and an operator emptied it again.
+    let empty_ts = resumed_ts.unwrap_or(start_ts);
     if let Some(key) = &first_key
         && let Some(emptied_ts) = find_emptied_ts(client, &target_range, empty_ts).await?
     {
@@ -97,12 +98,7 @@ pub(super) async fn restore_prefix(
     {
         return Err(create_occupied_error(&key));
     }
-    let mut renewal = hold.renew_lease(empty_ts).await;
-    // The verification can outlast the history retention.
-    if first_key.is_none() && matches!(renewal, Err(Error::TooOld(_))) {
-        empty_ts = start_ts;
-        renewal = hold.renew_lease(empty_ts).await;
-    }
+    let renewal = hold.renew_lease(empty_ts).await;
     let history =
         PrefixHistory::subscribe(client, id_prefix, target_range.clone(), start_ts).await?;
     let mut writer = PrefixWriter {
