@@ -19,6 +19,9 @@ acknowledgement would grow with the consumers' rate, and a restore needs none: a
 backup does not have the answer, so a restore is refused before it writes. It used to merge two catalogs, warn and succeed, which `--accept-uncertain-feeds` still does: after a disaster, an
 estimate can be better than no feeds. A catalog of 0.3.0 has no date, and never warned. The bound of its segment, which was requested just after it, now dates it.
 
+An increment ignored from when its catalog is complete, as a model's independent test of the recovery tools found. After the loss of all members, a restore to a time before that had no
+feeds, and no warning. The same rule now applies to it (`operations/increment_after_recovery_omits_feeds`).
+
 A record in the members' memory alone would need no new log entry. But the request for it is unknown to a member of 0.3.0, and each restart of a rolling upgrade would erase it.
 
 **Cost.** One log entry, one image chunk and one request are new in version 6. Each segment of a log's first shard takes two more requests to the placement service.

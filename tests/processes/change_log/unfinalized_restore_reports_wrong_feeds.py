@@ -26,7 +26,7 @@ with UnfinalizedCluster() as cluster:
         assert "was behind" in errors, errors
         cluster.run_command(*restore, "--rows-only")
         estimate, warnings = cluster.try_command(*restore, "--accept-uncertain-feeds")
-        assert estimate and "warning: the change log was behind" in warnings, warnings
+        assert estimate and "warning: the backup has only earlier" in warnings, warnings
 finish(
     summary is None or "billing" in summary["feeds"],
     f"expected: a refusal, or the feed; actual: {summary}",

@@ -1,6 +1,7 @@
 //! What a backup holds beside the rows: the named feeds and the settings.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::try_join_all;
@@ -16,6 +17,9 @@ use torpor_proto::named_feed::{
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 
 use super::is_transient;
+
+/// A backup that keeps up reads its catalog at most this long after each timestamp of a segment.
+const MAX_CATALOG_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Catalog {
@@ -142,6 +146,10 @@ impl Catalog {
         catalog.complete_ts = Some(complete_ts.max(from_ts));
         catalog.rewind_to(to_ts);
         Ok(catalog)
+    }
+
+    pub fn is_read_long_after(&self, timestamp: Timestamp) -> bool {
+        self.read_ts > timestamp.saturating_add(MAX_CATALOG_DELAY)
     }
 
     /// Undoes the recorded changes that follow `timestamp`. Acknowledgements remain.

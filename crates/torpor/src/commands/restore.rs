@@ -35,7 +35,7 @@ pub struct Args {
     /// Restore neither named feeds nor settings
     #[arg(long)]
     rows_only: bool,
-    /// Estimate the named feeds and the settings, if the change log was behind and has no record of them
+    /// Estimate the named feeds and the settings, if the backup has no record of them at that timestamp
     #[arg(long, conflicts_with_all = ["rows_only", "prefix"])]
     accept_uncertain_feeds: bool,
     /// Only verify the backup, without a cluster
@@ -100,7 +100,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     if summary.is_catalog_uncertain {
         print_notice(
-            "warning: the change log was behind at this timestamp, so the backup has only earlier and later records of the feeds and the settings, and lacks any that existed only in between; check `torpor feed list` and `torpor settings`",
+            "warning: the backup has only earlier and later records of the feeds and the settings at this timestamp, and lacks any that existed only in between; check `torpor feed list` and `torpor settings`",
         );
     }
     if summary.deleted_row_count > 0 {

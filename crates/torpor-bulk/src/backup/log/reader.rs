@@ -1,7 +1,6 @@
 //! Reads a change log: its end, and the transactions of all its shards in commit order.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use futures::future::try_join_all;
@@ -19,9 +18,6 @@ use crate::backup::storage::Storage;
 
 /// Of all shards together. Most segments are small, so their round trips limit the rate.
 const PARALLEL_SEGMENTS: usize = 16;
-
-/// A log that keeps up reads its catalog at most this long after each timestamp of the segment.
-const MAX_CATALOG_DELAY: Duration = Duration::from_secs(5);
 
 struct ShardReader {
     batches: BoxStream<'static, Result<ChangeBatch>>,
@@ -70,7 +66,7 @@ impl ChangeLog {
         let starts = self.list_segments(storage, 0, self.start_ts, timestamp).await?;
         let (mut low, mut high) = (0, starts.len() - 1);
         let Some(mut catalog) = read_catalog(starts[high]).await? else { return Ok(None) };
-        if catalog.read_ts > timestamp.saturating_add(MAX_CATALOG_DELAY)
+        if catalog.is_read_long_after(timestamp)
             && catalog.complete_ts.is_none_or(|complete_ts| timestamp < complete_ts)
         {
             catalog.is_uncertain = true;

@@ -85,7 +85,7 @@ pub struct RestoreSummary {
     /// Without them, a feed that is sharded by transaction has a row's expiry, and the row in an initial
     /// scan, in another shard than before.
     pub has_partition_hashes: bool,
-    /// The change log was behind at `timestamp`, so the feeds and the settings are estimates.
+    /// The backup has no record of the feeds and the settings at `timestamp`, so they are estimates.
     pub is_catalog_uncertain: bool,
 }
 

@@ -53,14 +53,15 @@ impl RestorePlan {
                 let start_catalog = manifest.layers.iter().rev().find_map(|it| it.catalog.as_ref());
                 log.read_catalog(&storage, timestamp, start_catalog).await?
             }
-            None => last.catalog.clone(),
+            None => find_layer_catalog(&manifest.layers, timestamp),
         };
         let mut catalog = catalog.unwrap_or_default();
         if catalog.is_uncertain && !options.accepts_uncertain_catalog {
             return Err(invalid_argument(format!(
-                "the change log was behind at timestamp {timestamp}, so the backup in {storage} lacks \
-                 the feeds and the settings of that time; restore another timestamp, leave them out \
-                 with --rows-only, or pass --accept-uncertain-feeds for those of the nearest records"
+                "the backup in {storage} has no record of the feeds and the settings at timestamp \
+                 {timestamp}, because its change log was behind or the cluster lacked their history; \
+                 restore another timestamp, leave them out with --rows-only, or pass \
+                 --accept-uncertain-feeds for those of the nearest records"
             )));
         }
         let (min_ts, mut feed_outcomes) = (manifest.get_first_txn_ts(), Vec::new());
@@ -178,6 +179,21 @@ impl RestorePlan {
             is_catalog_uncertain: self.catalog.is_uncertain,
         }
     }
+}
+
+/// Returns the catalog of the last of `layers`, which holds `timestamp`. If the cluster's record of the changes
+/// begins later, as after a recovery of the placement service, that is merged with the previous catalog.
+fn find_layer_catalog(layers: &[Layer], timestamp: Timestamp) -> Option<Catalog> {
+    let (last, earlier_layers) = layers.split_last()?;
+    let mut catalog = last.catalog.clone()?;
+    if catalog.complete_ts.is_some_and(|complete_ts| timestamp < complete_ts)
+        && (timestamp < last.timestamp || catalog.is_read_long_after(timestamp))
+    {
+        catalog.is_uncertain = true;
+        let earlier = earlier_layers.iter().rev().find_map(|layer| layer.catalog.clone());
+        earlier.into_iter().for_each(|earlier| catalog.merge_earlier(earlier, timestamp));
+    }
+    Some(catalog)
 }
 
 fn has_partition_hashes(manifest: &Manifest) -> bool {
