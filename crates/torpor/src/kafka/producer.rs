@@ -82,6 +82,8 @@ struct Partition {
     acknowledgement_time: Option<Instant>,
     /// Follows the offset of the last acknowledged record. Zero before the first.
     end_offset: i64,
+    /// Of the last acknowledged batch.
+    batch_offset: Option<i64>,
     /// When the batch in progress was first sent, by any client.
     batch_start_time: Option<Instant>,
 }
@@ -349,11 +351,13 @@ impl Producer {
     fn finish_batch(&self, index: u32, first_offset: Option<i64>) -> Result<(), RecordsLost> {
         let partition = &mut self.lock_partitions()[index as usize];
         if let Some(offset) = first_offset {
+            // This needs only ascending offsets, and not that each is the batch's first.
             let expected_offset = partition.end_offset;
-            if offset < expected_offset {
+            if partition.batch_offset.replace(offset).is_some_and(|previous| offset <= previous) {
                 return Err(RecordsLost { partition: index, offset, expected_offset });
             }
-            partition.end_offset = offset + partition.batch_record_count as i64;
+            partition.end_offset =
+                expected_offset.max(offset + partition.batch_record_count as i64);
         }
         let records = partition.queue.drain(..std::mem::take(&mut partition.batch_record_count));
         let bytes = records.map(|(record, _)| self.count_queue_bytes(&record) as usize).sum();
