@@ -14,6 +14,7 @@ use crate::client_args::ClientArgs;
 use crate::kafka::{
     Producer, RecordEncoder, RecordFormat, Session, Sink, TopicUrl, build_producer_config,
 };
+use crate::output::print_notice;
 use crate::parse::{create_bytes_parser, parse_duration, parse_timestamp};
 use crate::signals::wait_for_termination;
 
@@ -87,7 +88,8 @@ async fn deliver_feed(args: Args) -> Result<()> {
     };
     let subscription_time = Instant::now();
     let feed = client.subscribe(options).await?;
-    let start = feed.get_checkpoint(feed.get_start_ts());
+    let start_ts = feed.get_start_ts();
+    let start = feed.get_checkpoint(start_ts);
     let shard = start.consumer.expect("the feed is named").shard;
     // The feed may have been created again meanwhile.
     check_shard_mode(&args.name, shard)?;
@@ -100,7 +102,16 @@ async fn deliver_feed(args: Args) -> Result<()> {
         until_ts: args.until.unwrap_or(Timestamp::MAX),
     };
     let replay_end_ts = match &definition.purpose {
-        Some(FeedPurpose::Restored(restored)) => restored.end_ts,
+        Some(FeedPurpose::Restored(restored)) => {
+            if start_ts <= restored.end_ts {
+                print_notice(format_args!(
+                    "warning: the feed was restored at timestamp {}; if the topic has later changes of \
+                     the old cluster, nothing retracts them",
+                    restored.restored_ts
+                ));
+            }
+            restored.end_ts
+        }
         _ => Timestamp::ZERO,
     };
     let encoder = RecordEncoder {

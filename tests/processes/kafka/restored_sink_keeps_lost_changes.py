@@ -1,0 +1,32 @@
+"""After a restore, a sink does not continue a topic that has changes from after the backup.
+
+`--control` takes the backup after the last change.
+"""
+
+import sys
+
+from harness import Cluster, finish
+from support import CLUSTER_OPTIONS, Kafka, run_sink
+from torpor import Client
+
+with (
+    Cluster(3, 1, CLUSTER_OPTIONS) as source,
+    Cluster(3, 1, (*CLUSTER_OPTIONS, "--base-port", "8400")) as target,
+):
+    client, kafka = Client(source.env["TORPOR_ENDPOINTS"], timeout=60), Kafka()
+    client.create_feed("billing")
+    assert run_sink(source, "billing", kafka, "--until", client.put("charge/1", "1200"))[0] == 0
+    source.run_command("backup", source.directory / "backup")
+    assert run_sink(source, "billing", kafka, "--until", client.put("charge/1", "300"))[0] == 0
+    if "--control" in sys.argv:
+        source.run_command("backup", source.directory / "backup")
+    target.run_command("restore", source.directory / "backup")
+    client = Client(target.env["TORPOR_ENDPOINTS"], timeout=60)
+    status, errors = run_sink(target, "billing", kafka, "--until", client.put("other", "1"))
+    expected = client.get("charge/1").decode()
+actual = [it["value"] for it in kafka.list_values("change") if it["key"] == "charge/1"][-1]
+assert "the feed was restored at timestamp" in errors, errors
+finish(
+    actual == expected or status != 0,
+    f"expected the value {expected} in the topic, or a refusal; actual {actual}, status {status}",
+)
