@@ -19,10 +19,12 @@ pub(crate) struct LoadDelays {
     pub sync: Duration,
 }
 
-/// Returns whether at least half of the stores with `delays`, and at least one, have saturated disks.
-pub(crate) fn are_disks_saturated(delays: impl Iterator<Item = LoadDelays> + Clone) -> bool {
-    let saturated_count = delays.clone().filter(|it| !it.sync.is_zero()).count();
-    saturated_count > 0 && 2 * saturated_count >= delays.count()
+/// Returns whether at least half of `delays`, and at least one, are `min_delay` or longer.
+pub(crate) fn is_delay_shared(delays: impl Iterator<Item = Duration>, min_delay: Duration) -> bool {
+    let (count, long_count) = delays.fold((0, 0), |(count, long_count), delay| {
+        (count + 1, long_count + usize::from(delay >= min_delay))
+    });
+    long_count > 0 && 2 * long_count >= count
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -84,16 +86,30 @@ impl Liveness {
     /// Returns how long one step waits in the queues of the fastest majority of `region`. So the delay of a
     /// single store, which may have a fault, counts only if another voter is down.
     pub fn get_region_load_delay(&self, region: &RegionDescriptor) -> Duration {
+        self.get_majority_delay(region, |delays| delays.round.max(delays.sync))
+    }
+
+    /// Is [`Self::get_region_load_delay`] for a step that needs no log sync.
+    pub fn get_region_round_delay(&self, region: &RegionDescriptor) -> Duration {
+        self.get_majority_delay(region, |delays| delays.round)
+    }
+
+    fn get_majority_delay(
+        &self,
+        region: &RegionDescriptor,
+        select_delay: fn(LoadDelays) -> Duration,
+    ) -> Duration {
         let stores = region.voters.iter().map(|voter| voter.store);
         let stores = stores.filter(|store| *store == self.store || self.can_replicate_to(*store));
         let delays = stores.map(|store| self.get_load_delays(store));
-        let mut delays = SmallVec::<[_; 3]>::from_iter(delays.map(|it| it.round.max(it.sync)));
+        let mut delays = SmallVec::<[_; 3]>::from_iter(delays.map(select_delay));
         delays.sort_unstable();
         delays.get(region.voters.len() / 2).copied().unwrap_or_default()
     }
 
     pub fn has_saturated_neighbor_disks(&self) -> bool {
-        are_disks_saturated(self.neighbors.values().flatten().map(|it| it.load_delays))
+        let delays = self.neighbors.values().flatten().map(|it| it.load_delays.sync);
+        is_delay_shared(delays, Duration::from_nanos(1))
     }
 
     /// Returns `false` for a store that is not a neighbor.

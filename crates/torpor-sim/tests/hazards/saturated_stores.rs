@@ -119,6 +119,41 @@ fn one_hung_disk_under_a_load_lengthens_no_election_and_fails_no_read() {
 }
 
 #[test]
+fn hung_disk_beside_slow_disks_is_replaced_within_the_bound() {
+    for seed in 0..4 {
+        let config = ClusterConfig { seed, worker_counts: vec![1; 3], ..create_config(3, 30) };
+        let script = &mut Script::new(config);
+        start_writers(script, 48, 50_000);
+        // The locks of these transactions keep the stalled leaders appending.
+        for index in 1..=6 {
+            let keys = [get_key(RegionId(index), 95), get_key(RegionId(index + 1), 96)];
+            script.start_loop(script.get_clients()[0], async move |session, _| {
+                session.commit(create_draft(&keys, "new")).await.is_ok()
+            });
+        }
+        for node in script.get_stores().iter() {
+            script.inject(Fault::SlowDisk { node, max_latency: 200 * MILLISECOND });
+        }
+        script.advance(4 * SECOND);
+        let leader = script.leader;
+        script.inject(Fault::HangDisk(leader));
+        let lag = script.measure_max_lag(5 * SECOND);
+        assert!(lag < MAX_LAG, "the lag is {lag:?} with seed {seed}");
+    }
+}
+
+#[test]
+fn unanswered_pre_vote_is_repeated_without_the_allowance_for_saturated_disks() {
+    let script = &mut create_script(12);
+    saturate_disks(script);
+    script.hold_all_messages(filters::PRE_VOTE_REQUESTS);
+    script.cut_power(script.leader);
+    script.wait_for_count("campaigns", SECOND);
+    script.advance(200 * MILLISECOND);
+    script.wait_for_count("campaigns", 200 * MILLISECOND);
+}
+
+#[test]
 fn late_read_at_saturated_stores_that_refuse_nothing_is_retried() {
     let script = &mut create_script(12);
     saturate_disks(script);

@@ -15,7 +15,7 @@ use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use super::saturation::SaturationDetector;
 use crate::liveness::{
-    Liveness, LoadDelays, NeighborLiveness, SATURATED_TIMEOUT_FACTOR, are_disks_saturated,
+    Liveness, LoadDelays, NeighborLiveness, SATURATED_TIMEOUT_FACTOR, is_delay_shared,
 };
 use crate::{StoreConfig, Tuning};
 
@@ -30,6 +30,8 @@ const MAX_PROBATION_DOUBLINGS: u32 = 6;
 const MAX_SLOW_RETURNS: u32 = 1;
 /// A disk counts as slow for this long after a late probe. Several probes in a row can be prompt by chance.
 const SLOW_DISK_DURATION: Duration = Duration::from_secs(2);
+/// A log sync is as slow as a neighbor's while its wait is at most this many times that neighbor's delay.
+const MAX_SYNC_DELAY_RATIO: u32 = 3;
 
 /// All times are running times.
 #[derive(Default)]
@@ -379,15 +381,16 @@ impl FailureDetector {
         saturation.get_delays(self.running_time, self.tuning.round_interval)
     }
 
-    /// If half of the neighbors' disks are saturated too, a successor would wait for syncs as slow.
+    /// If half of the neighbors' saturated disks are about as slow, a successor would wait as long.
     fn is_sync_stalled(&self) -> bool {
-        let has_saturated_neighbors = || {
+        let has_slow_neighbors = || {
             let neighbors = self.neighbors.values().filter(|it| self.is_answering(it));
-            are_disks_saturated(neighbors.map(|it| self.get_load_delays(&it.saturation)))
+            let delays = neighbors.map(|it| it.saturation.get_sync_delay(self.running_time));
+            is_delay_shared(delays, self.sync_wait / MAX_SYNC_DELAY_RATIO)
         };
         let timeout = self.tuning.get_stall_timeout();
         self.sync_wait > timeout
-            && (self.sync_wait > SATURATED_TIMEOUT_FACTOR * timeout || !has_saturated_neighbors())
+            && (self.sync_wait > SATURATED_TIMEOUT_FACTOR * timeout || !has_slow_neighbors())
     }
 
     pub fn get_health(&self) -> Health {
@@ -489,7 +492,9 @@ mod tests {
     fn late_sync_is_a_stall_unless_a_load_delays_the_neighbors_syncs_too() {
         for (neighbor_delay_ms, cost_rate, sync_wait_ms, expected) in [
             (600, 1_000_000, 1500, Health::Healthy),
-            (600, 1_000_000, 2400, Health::DiskStalled),
+            (600, 1_000_000, 1900, Health::DiskStalled),
+            (900, 1_000_000, 2400, Health::DiskStalled),
+            (350, 1_000_000, 1200, Health::DiskStalled),
             (600, 1000, 1500, Health::DiskStalled),
             (100, 1_000_000, 1500, Health::DiskStalled),
         ] {

@@ -50,6 +50,11 @@ impl SaturationDetector {
         }
     }
 
+    /// Is zero unless a load saturates the disk.
+    pub fn get_sync_delay(&self, now: Duration) -> Duration {
+        self.syncs.get_delay(now)
+    }
+
     /// Rounding keeps the liveness from changing with every check.
     pub fn get_delays(&self, now: Duration, round_interval: Duration) -> LoadDelays {
         let round_up = |recent: &RecentDelay| {

@@ -17,6 +17,11 @@ use crate::Counter;
 use crate::replica::{Activity, Replica};
 use crate::worker::Context;
 
+/// Returns the time for a request and its response, if each waits for `delay`.
+fn compute_allowance(delay: Duration, context: &Context) -> Duration {
+    2 * delay.min(context.env.config.tuning.get_response_timeout())
+}
+
 impl Replica {
     pub(crate) fn get_view(&self, context: &Context) -> View {
         context.elections.voter_sets.get_view(&self.state.descriptor, &context.env.liveness)
@@ -115,18 +120,26 @@ impl Replica {
 
     /// A turn includes a pre-vote and a vote with the nearest voter.
     pub(super) fn get_turn_duration(&self, context: &Context) -> Duration {
+        self.get_unloaded_turn_duration(context) + self.get_load_allowance(context)
+    }
+
+    /// A pre-vote waits for no sync, and the vote that follows it restarts the timer.
+    fn get_pre_vote_timeout(&self, context: &Context) -> Duration {
+        let delay = context.env.liveness.get_region_round_delay(&self.state.descriptor);
+        self.get_unloaded_turn_duration(context) + compute_allowance(delay, context)
+    }
+
+    fn get_unloaded_turn_duration(&self, context: &Context) -> Duration {
         let voters = self.state.descriptor.voters.iter();
         let neighbors = voters.filter_map(|voter| context.env.liveness.find_answering(voter.store));
         let round_count = neighbors.map(|neighbor| neighbor.round_trip_rounds).min().unwrap_or(0);
-        context.env.config.tuning.election_duration
-            + context.env.get_rounds(round_count.min(4))
-            + self.get_load_allowance(context)
+        context.env.config.tuning.election_duration + context.env.get_rounds(round_count.min(4))
     }
 
     /// Returns how much longer an election takes because voters are saturated. A vote waits for two syncs.
     pub(crate) fn get_load_allowance(&self, context: &Context) -> Duration {
         let delay = context.env.liveness.get_region_load_delay(&self.state.descriptor);
-        2 * delay.min(context.env.config.tuning.get_response_timeout())
+        compute_allowance(delay, context)
     }
 
     /// Returns the time for the turns of the better-ranked voters, other than the leader and `loser`.
@@ -165,7 +178,7 @@ impl Replica {
             return self.abandon_listed_election(context);
         }
         let (region, duration) = (self.get_region_id(), self.get_turn_duration(context));
-        let retry_delay = duration.mul_f32(1.0 + context.random.random::<f32>() / 2.0);
+        let retry_factor = 1.0 + context.random.random::<f32>() / 2.0;
         // It would lose, and force the others to campaign, which restarts its catch-up.
         let is_catching_up = context.pulls.contains(region)
             && self
@@ -173,6 +186,8 @@ impl Replica {
                 .is_some_and(|leader| context.env.liveness.can_replicate_to(leader));
         // Its vote has not left yet, so the election that it would end has had no chance.
         let is_voting = match self.get_awake() {
+            // It has a leader's claim, so its unsynced records are that leader's entries.
+            Some(_) if self.get_claim().is_some() => false,
             Some(awake) => !context.output.log.is_synced(awake.log_sequence),
             // A hibernated replica stores no log sequence, so the worker's oldest unsynced record counts.
             None => {
@@ -189,10 +204,13 @@ impl Replica {
                 trigger,
             );
         }
-        let kind = if must_wait { TimerKind::Waiting } else { TimerKind::Campaigning };
+        let (kind, retry_delay) = match must_wait {
+            true => (TimerKind::Waiting, duration),
+            false => (TimerKind::Campaigning, self.get_pre_vote_timeout(context)),
+        };
         context.elections.timers.schedule(
             region,
-            context.env.now + retry_delay,
+            context.env.now + retry_delay.mul_f32(retry_factor),
             kind,
             Trigger::Timeout,
         );

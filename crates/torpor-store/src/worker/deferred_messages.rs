@@ -56,15 +56,25 @@ impl Worker {
 
     /// A store without the replica need not be the sender's neighbor, so it may not know of that one's silence.
     /// A leader that still runs has a session with the store of each follower.
+    ///
+    /// A stalled store still sends while the other voters elect its successor. A voter that accepted an entry
+    /// between its pre-vote and its vote would refuse the candidate.
     fn is_append_from_unlinked_store(&self, from: NodeId, message: &PeerMessage) -> bool {
         let PeerMessage::Region(RegionMessage { region, body: RegionBody::Raft(message), .. }) =
             message
         else {
             return false;
         };
+        let liveness = &self.context.env.liveness;
         matches!(message.body, RaftBody::Append { .. })
-            && !self.context.env.liveness.can_replicate_to(from)
-            && !self.replicas.contains_key(region)
+            && !liveness.can_replicate_to(from)
+            && self.replicas.get(region).is_none_or(|replica| {
+                let mut stores = replica.state.descriptor.voters.iter().map(|voter| voter.store);
+                liveness.is_answering(from)
+                    && stores.all(|it| {
+                        [from, liveness.store].contains(&it) || liveness.can_replicate_to(it)
+                    })
+            })
     }
 
     /// Returns whether `message` holds more than pre-votes of campaigns that may have long ended. Their
