@@ -5,7 +5,7 @@ use torpor_proto::message::NodeMessage;
 use torpor_proto::region::RegionAction;
 use torpor_proto::request::{RegionOperation, Request};
 use torpor_routing::Freshness;
-use torpor_sim::{FaultId, MessageFilter, Pending, filters, get_key};
+use torpor_sim::{ClusterConfig, FaultId, MessageFilter, Pending, filters, get_key};
 
 use crate::fixture::*;
 
@@ -255,5 +255,27 @@ fn waiters_of_one_key_do_not_refuse_a_waiter_of_its_holders_other_key() {
         script.advance(50 * MILLISECOND);
         script.repair(decisions);
         script.wait_for_commit(write);
+    });
+}
+
+#[test]
+fn lock_whose_abort_overtakes_it_in_the_admission_queue_is_not_appended() {
+    let mut config = ClusterConfig { worker_counts: vec![1; 3], ..create_config(3, 4) };
+    config.store_tuning.admission_window.0 = 1;
+    run_script_with_config(config, |script| {
+        let [first, second, shared, queued] = [1, 2, 3, 4].map(|id| get_key(RegionId(id), 1));
+        assert_eq!(script.find_leader(RegionId(4)), Some(script.leader));
+        // The lock of `first` fills the window of the leader of `queued`.
+        let appends = script.hold_all_messages(MESSAGES_OF_REGION);
+        let older = script.start_commit(&[first, shared.clone()], "older");
+        script.advance(50 * MILLISECOND);
+        let younger = script.start_commit(&[second, shared, queued], "younger");
+        script.advance(50 * MILLISECOND);
+        script.repair(appends);
+        script.wait_for_commit(older);
+        script.wait_for_commit(younger);
+        // One for each part, and at most that of `second` in the aborted attempt.
+        let lock_count = script.get_count("locks");
+        assert!(lock_count <= 6, "{lock_count} locks");
     });
 }
