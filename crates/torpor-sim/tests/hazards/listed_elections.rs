@@ -30,6 +30,41 @@ fn failover_and_return_wake_no_idle_region() {
     }
 }
 
+#[test]
+fn rotating_isolation_wakes_no_region_that_has_missed_one_election() {
+    for isolation_duration in [3 * SECOND, 6 * SECOND] {
+        run_script_with_config(create_config(3, 99), |script| {
+            let (leader, [second, third]) = script.get_roles();
+            let wakeup_count = script.get_count("wakeups");
+            for store in [leader, second, third] {
+                let cut = script.cut_links(store, script.get_stores());
+                let lag = script.measure_max_lag(isolation_duration);
+                assert!(lag < FAILOVER_TIMEOUT, "{lag:?}");
+                assert_eq!(script.get_count("wakeups"), wakeup_count);
+                script.repair(cut);
+            }
+        });
+    }
+}
+
+#[test]
+fn replica_that_missed_a_write_and_an_election_does_not_skip_the_write() {
+    run_script(|script| {
+        let (leader, [absent, _]) = script.get_roles();
+        let cut = script.cut_links(absent, script.get_stores());
+        script.put_value("new");
+        script.advance(MAX_LAG);
+        script.restart_node(leader);
+        script.advance(MAX_LAG);
+        let leader = script.find_leader(REGION).unwrap();
+        script.cut_power(leader);
+        script.repair(cut);
+
+        script.advance(MAX_LAG);
+        assert_eq!(script.read_value(absent, Freshness::Fresh).unwrap(), "new");
+    });
+}
+
 /// Cuts the leader off with an unreplicated write, while the followers stay hibernated.
 fn isolate_leader_with_write(script: &mut Script) -> FaultId {
     let cut = script.cut_links(script.leader, script.followers);

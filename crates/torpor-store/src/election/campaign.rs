@@ -36,7 +36,7 @@ impl Replica {
     }
 
     /// Takes the view's step, unless that is a campaign. Returns whether it is.
-    fn needs_campaign(&self, trigger: Trigger, context: &mut Context) -> bool {
+    pub(super) fn needs_campaign(&self, trigger: Trigger, context: &mut Context) -> bool {
         // A joint voter needs only its own evidence, so without timestamps each would depose the other.
         let liveness = &context.env.liveness;
         if self.state.descriptor.is_joint()
@@ -109,12 +109,9 @@ impl Replica {
     /// Gives another replica `delay` to win its election and to claim this one.
     pub(crate) fn postpone_campaign(&self, delay: Duration, context: &mut Context) {
         let deadline = context.env.now + delay + self.get_rank_delay(None, context);
-        context.elections.timers.schedule(
-            self.get_region_id(),
-            deadline,
-            TimerKind::Waiting,
-            Trigger::Timeout,
-        );
+        let kind =
+            if self.has_missed_election() { TimerKind::Yielding } else { TimerKind::Waiting };
+        context.elections.timers.schedule(self.get_region_id(), deadline, kind, Trigger::Timeout);
         context.membership_checks.add(self.get_region_id(), context.env.now);
     }
 
@@ -146,6 +143,8 @@ impl Replica {
     pub(super) fn get_rank_delay(&self, loser: Option<NodeId>, context: &Context) -> Duration {
         let rank =
             self.get_view(context).get_rank(&self.state.descriptor, [self.get_claimant(), loser]);
+        // Its log is probably behind, and its campaign would wake the region. So it follows both other turns.
+        let rank = if self.has_missed_election() && loser.is_none() { 2 } else { rank };
         rank * self.get_turn_duration(context)
     }
 

@@ -44,6 +44,12 @@ impl ListPhase {
     }
 }
 
+/// Returns whether `later` is the first entry of the term after that of `earlier`, and so is empty. Both must be
+/// committed. A disaster recovery also takes one index, but it skips many terms.
+fn is_next_election(earlier: LogPosition, later: LogPosition) -> bool {
+    later.index == earlier.index.next() && later.term.0 == earlier.term.0 + 1
+}
+
 #[derive(Default)]
 pub(super) struct Lists {
     outgoing: BTreeMap<(NodeId, ElectionStep), Vec<ElectionItem>>,
@@ -86,7 +92,7 @@ impl Worker {
             |item| item.region,
             |worker, &item| {
                 let (context, from) = (&mut worker.context, Peer { replica: item.from, store });
-                let replica = worker.replicas.get_mut(&item.region).filter(|replica| {
+                let mut replica = worker.replicas.get_mut(&item.region).filter(|replica| {
                     replica.id == item.to && replica.state.descriptor.voters.contains(&from)
                 });
                 if replica
@@ -94,6 +100,14 @@ impl Worker {
                     .is_some_and(|it| it.is_item_obsolete(store, list.step, item, context))
                 {
                     return;
+                }
+                if list.step == ElectionStep::RequestPreVote
+                    && let Some(replica) = &mut replica
+                {
+                    replica.apply_missed_election(item.last, context);
+                    if replica.take_turn_of_outdated_candidate(item.last, context) {
+                        return;
+                    }
                 }
                 let answer =
                     replica.and_then(|it| it.handle_election_item(from, list.step, item, context));
@@ -164,6 +178,44 @@ impl Replica {
         self.start_list_timer(context);
         context.output.counters.increment(Counter::Campaigns);
         self.broadcast_election_item(ElectionStep::RequestPreVote, context);
+    }
+
+    /// Lets a replica that has missed only one election vote in a list. A candidate has applied `last`, and
+    /// the first entry of a term is applied only once no old disk can lose it.
+    fn apply_missed_election(&mut self, last: LogPosition, context: &mut Context) {
+        let hard_state = HardState { term: last.term, vote: None };
+        if self.can_use_lists(context)
+            && is_next_election(self.get_applied(), last)
+            && self.get_hard_state() <= hard_state
+        {
+            if self.get_term() < last.term {
+                self.step_down_for_term(last.term, context);
+            }
+            self.apply_empty_entries(last, context);
+        }
+    }
+
+    /// Returns whether this replica campaigns instead of a candidate that has missed only one election. Its
+    /// pre-vote brings that one up to date, while a refusal would wake both.
+    fn take_turn_of_outdated_candidate(
+        &mut self,
+        last: LogPosition,
+        context: &mut Context,
+    ) -> bool {
+        let is_taken = is_next_election(last, self.get_applied())
+            && self.can_campaign_in_list(context)
+            && self.needs_campaign(Trigger::Timeout, context);
+        if is_taken && !context.elections.timers.is_required(self.get_region_id()) {
+            self.take_turn_in_list(context);
+        }
+        is_taken
+    }
+
+    /// Returns whether this hibernated replica knows only the term of a later election.
+    pub(super) fn has_missed_election(&self) -> bool {
+        self.get_awake().is_none()
+            && self.get_hard_state().vote.is_none()
+            && self.get_term() > self.get_applied().term
     }
 
     /// An ordinary campaign follows. It waits long, since it would wake every region of a late list.
@@ -334,6 +386,7 @@ impl Replica {
 
     pub(crate) fn step_down_for_term(&mut self, term: Term, context: &mut Context) {
         self.enter_list_phase(ListPhase::Idle, HardState { term, vote: None }, context);
+        self.postpone_campaign(context.env.config.tuning.election_duration, context);
     }
 
     /// Supports another replica in `hard_state.term`, and gives it time to claim this one.
