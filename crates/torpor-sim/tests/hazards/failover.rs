@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use torpor_proto::message::NodeMessage;
 use torpor_proto::{NodeId, RegionId};
-use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, Property, filters, get_key};
+use torpor_sim::{ClusterConfig, Fault, Links, MessageFilter, NodeSet, Property, filters, get_key};
 
 use crate::fixture::*;
 use crate::region_changes::CHILD;
@@ -117,5 +118,30 @@ fn voter_does_not_campaign_while_both_other_stores_are_stalled() {
 
         script.repair_all();
         script.put_value("new");
+    });
+}
+
+fn is_message_of_parity(message: &NodeMessage, parity: u64) -> bool {
+    matches!(message, NodeMessage::Region(it) if it.region.0 % 2 == parity)
+}
+
+/// Each follower lacks the last write of half of the regions, and its campaigns for those are refused.
+#[test]
+fn refused_campaigns_do_not_delay_those_that_can_succeed() {
+    let mut config = ClusterConfig { worker_counts: vec![1; 3], ..create_config(3, 150) };
+    config.store_tuning.max_campaigns = 1;
+    run_script_with_config(config, |script| {
+        let (leader, [first, second]) = script.get_roles();
+        let even = MessageFilter { name: "EVEN", matches: |it| is_message_of_parity(it, 0) };
+        let odd = MessageFilter { name: "ODD", matches: |it| is_message_of_parity(it, 1) };
+        script.hold_messages(leader, first, even);
+        script.hold_messages(leader, second, odd);
+        let regions = (1..=150).map(RegionId).filter(|it| script.find_leader(*it) == Some(leader));
+        for region in Vec::from_iter(regions) {
+            script.put(&get_key(region, 0), "new").unwrap();
+        }
+        script.cut_power(leader);
+        let lag = script.measure_max_lag(2 * MAX_LAG);
+        assert!(lag < FAILOVER_TIMEOUT, "the lag is {lag:?}");
     });
 }

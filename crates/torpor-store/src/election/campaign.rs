@@ -242,6 +242,15 @@ impl Replica {
         }
     }
 
+    /// A campaign that the only linked voter has refused no longer counts toward `max_campaigns`. That voter has
+    /// the longer log and campaigns instead, so each further refusal starts an election that can succeed.
+    pub(crate) fn handle_refused_pre_vote(&self, from: Peer, context: &mut Context) {
+        let mut others = self.state.descriptor.list_peers().filter(|peer| *peer != from);
+        if !others.any(|peer| context.env.liveness.can_replicate_to(peer.store)) {
+            context.elections.timers.end_campaign(self.get_region_id());
+        }
+    }
+
     /// Two pre-candidates that grant each other would split the vote, so one abandons its pre-vote.
     /// Only the store IDs decide which: pre-votes mostly cross because the views of eligibility differ.
     pub(super) fn yield_to_candidate(&mut self, candidate: Peer, context: &mut Context) {

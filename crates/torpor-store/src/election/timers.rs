@@ -73,6 +73,13 @@ impl Timers {
         self.deadlines[kind as usize].insert((deadline, region));
     }
 
+    /// Stops counting the region's campaign as in progress. Its retry keeps its time.
+    pub(super) fn end_campaign(&mut self, region: RegionId) {
+        if let Some(&(deadline, TimerKind::Campaigning, _)) = self.timers.get(&region) {
+            self.schedule(region, deadline, TimerKind::Waiting, Trigger::Timeout);
+        }
+    }
+
     /// Has the region's timer fire by `deadline`, with [`Trigger::Required`].
     pub(super) fn require_campaign(&mut self, region: RegionId, deadline: MonotonicTime) {
         let current = self.timers.get(&region).map_or(deadline, |timer| timer.0);

@@ -74,6 +74,9 @@ impl Replica {
         if message.body == (RaftBody::VoteResponse { is_granted: false }) {
             self.handle_refused_vote(from, message.term);
         }
+        if message.body == (RaftBody::PreVoteResponse { is_granted: false }) {
+            self.handle_refused_pre_vote(from, context);
+        }
         if message.body == RaftBody::TimeoutNow {
             let region = self.get_region_id();
             let awake = self.wake(context);
