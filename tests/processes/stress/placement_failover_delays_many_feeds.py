@@ -54,7 +54,7 @@ def print_expired_requests(member):
 
 
 enter_network_namespace()
-delay_proxy.start_proxy()
+set_round_trip = delay_proxy.start_proxy_processes()
 with tempfile.NamedTemporaryFile("w", suffix=".toml") as configuration_file:
     print('advertise = "127.0.0.2"', file=configuration_file, flush=True)
     with Cluster(regions=1, options=("--config", configuration_file.name)) as cluster:
@@ -65,7 +65,7 @@ with tempfile.NamedTemporaryFile("w", suffix=".toml") as configuration_file:
                 time.sleep(0.05)
             # The delay rises slowly, so that no node suspects another.
             for step in range(1, 11):
-                delay_proxy.round_trips_s["peer"] = ROUND_TRIP_S * step / 10
+                set_round_trip(ROUND_TRIP_S * step / 10)
                 time.sleep(0.5)
             steady_lag_s = max(measure_max_lags(consumers, 5))
             members = cluster.run_command("status")[0]["placement"]
