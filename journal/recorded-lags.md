@@ -57,3 +57,20 @@ In that failover, only 78,000 elections were won, of 667,000 regions, so the sto
 Each is one run on seven shared cores that were 93 to 100% busy. None had another violation than lag. At 4eb81b77, eight of ten scenarios passed.
 `many-regions` lagged by 5.5 s under rotating isolation, and `overlapping-faults` by 4.4 s. Neither was diagnosed. At ff7dd3ce, six scenarios ran and passed,
 `overlapping-faults` among them, which shows no fix. `many-regions` was not run again.
+
+## The audit at 70d16637
+
+Each is one run with the default rates, on seven cores that a compiler shared at times.
+
+| Scenario | Cores busy, % | Largest lag, s | Violations |
+| --- | --- | --- | --- |
+| `partitions` | 95 | 1.8 | |
+| `random-cuts` | 85 | 1.9 | |
+| `links-and-crashes` | 80 | 1.7 | |
+| `degraded-nodes` | 81 | 2.5 | |
+| `many-regions` | 76 | **12.0** under rotating isolation, and otherwise 2.0 | Lag, [since fixed](bugs/missed-election-wakes-regions.md) |
+| `region-changes` | 85 | 1.8 | The audit's own: its setup sent its only read to a store without a replica |
+| `collection` | 87 | 2.3 | **One key expired after 2.04 s** instead of 2 s, during a drain with splits, merges and moves. Not traced |
+| `overlapping-faults` | 88 | 2.2 | That of `region-changes` |
+| `old-disks` | 99 | 2.6 | |
+| `silence` | | 1.6 | |

@@ -101,7 +101,7 @@ The script stays an expected failure. The simulator's seed 94008730 also still s
 
 - Far more workers than cores serve up to a quarter less beyond saturation, as in the table above.
 - While survivors are saturated, they serve about a tenth of their rate until their elections have ended, for about a second.
-- A hung disk or a stalled leader among saturated stores is replaced after 2.3 s instead of 1.15 s.
+- A stalled leader among saturated stores is replaced after 2.3 s instead of 1.15 s, and a hung disk [after up to that long](hung-disk-beside-slow-disks.md).
 - A transfer of leadership to a saturated store waits until its load falls.
 
 **Tests.** `crates/torpor-sim/tests/hazards/saturated_stores.rs`, the last two of `crates/torpor-routing/tests/routing/retries.rs`, and the

@@ -1,14 +1,21 @@
-# Open: a placement failover delays many feeds between distant zones
+# A placement failover delayed many feeds between distant zones
 
 **Found by.** A model's independent test of the placement service.
 
 **How it showed.** With 128 unnamed feeds and a round trip of 100 ms, a paused placement leader gave 3.8 to 8.1 s of lag.
 
-**Cause.** The feeds' history checks shared a queue of four requests. What remains is not known.
+**Cause.** The feeds' history checks shared a queue of four requests.
 
-**Fix.** They have a wide window of their own. The script still gave 2.7, 3.2 and 5.3 s on a quiet machine. Its one proxy thread is
-saturated, and with one proxy process for each port a run gave 1.6 s. So the rest may be the script's, but that has been measured only
-once.
+**Fix.** They have a wide window of their own.
 
-**Test.** `many_consumers.rs` in the placement crate, and the expected failure
-`tests/processes/stress/placement_failover_delays_many_feeds.py`.
+The script still gave 2.7, 3.2 and 5.3 s, which was its own fault. Its proxy was one thread in the interpreter that also reads the 128 feeds.
+A probe through that proxy measured the round trip in the 8 s after the pause:
+
+| Proxy | Median, ms | Maximum, ms | Lag, s |
+| --- | --- | --- | --- |
+| One thread | 105 | 458 | 2.3 |
+| One process for each port | 102 | 104 | 1.3 |
+
+The supported round trip is 200 ms. The script now has the processes, and ten runs, two at a time, gave 1.3 to 2.0 s.
+
+**Test.** `many_consumers.rs` in the placement crate, and `tests/processes/stress/placement_failover_delays_many_feeds.py`.

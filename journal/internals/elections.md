@@ -44,7 +44,7 @@ A store does not count its own pauses. It replaces a silent leader only after so
 that leader's next check was due, since the checks that reach an isolated store can have been in flight.
 
 Once a neighbor has been suspected for the response timeout, its Raft messages are [deferred](../../crates/torpor-store/src/worker/deferred_messages.rs)
-until it answers, and dropped after that timeout.
+until it answers, and dropped after that timeout. So are the appends of a stalled store while the other voters are linked, since they would make the logs differ during the election.
 
 ## Saturated stores
 
@@ -53,10 +53,10 @@ at a load above 1,000 gets a second. Both are the 85th percentile over 2 s, whic
 
 | While | Then |
 | --- | --- |
-| The fastest majority has a saturated voter | Turns and the timeouts of elections grow by twice its delay, up to 1.5 s |
+| The fastest majority has a saturated voter | Turns and the timeouts of elections grow by twice its delay, up to 1.5 s. For a pre-vote, only the delay of rounds counts |
 | A follower is saturated | It is no part of a majority that could commit sooner |
 | Both followers are saturated | A leader may commit nothing for two stall timeouts |
-| Half of the neighbors have saturated disks | A log sync may take two stall timeouts |
+| Half of the neighbors have saturated disks | A log sync may take three times their delay, up to two stall timeouts |
 | A preferred leader is saturated | No leadership returns to it |
 
 ## The rules
@@ -76,7 +76,7 @@ at a load above 1,000 gets a second. Both are the 85th percentile over 2 s, whic
    than the stall timeout. The latter needs two other voters that have a good link, are neither congested nor saturated, and have not both stalled.
    It then leaves the election to two such voters for the stall timeout. Without two such voters, congestion delays the step-down to four stall timeouts, which is a [known issue](../../docs/known-issues.md).
 6. **Budget.** If 16 of a worker's campaigns expire in one congested round, it [starts](../../crates/torpor-store/src/election/budget.rs) only four
-   a round, and one more for each that wins. Each round without congestion doubles that number. Listed campaigns need no budget.
+   a round, and one more for each that wins. Each round without congestion doubles that number. Listed campaigns need no budget. A campaign that its only linked voter has refused no longer counts toward `max_campaigns`.
 
 A replica without a claim that hears only one voter [asks it](../../crates/torpor-store/src/election/replica_query.rs), inside
 the check, whether it has a current replica. If not, it campaigns, which creates that replica. A replica that
@@ -100,6 +100,9 @@ Each list waits for at most one log sync.
 A claim says how many of the latest entries are empty. A hibernated follower that lacks only those applies them without
 waking. So a store that returns wakes only the regions that were written meanwhile. When its probation ends, its
 leaderships return in lists too.
+
+A voter that has missed exactly one election needs no claim. A listed pre-vote that is one index and one term ahead names an empty entry, which the voter
+applies. If that voter asks first, the other one campaigns instead.
 
 A feed's consumer waits 900 ms for such an election before it also subscribes at other replicas. It waits only 325 ms at a
 store that is silent or isolated.
