@@ -39,6 +39,18 @@ impl LossRecord {
         self.gaps.dedup_by_key(|gap| gap.to_ts);
         self.pending_from_ts = self.pending_from_ts.into_iter().chain(other.pending_from_ts).min();
     }
+
+    /// Takes the record of a recovery, which may have been suspended during later ones. So no gap is dropped, and a
+    /// pending loss ends only with a gap that covers it. `fenced_ts` is the store's newest timestamp at its latest fence.
+    pub fn apply_update(&mut self, update: Self, fenced_ts: Timestamp) {
+        let is_covered = |from_ts: &mut Timestamp| {
+            let mut spans =
+                update.gaps.iter().filter(|gap| gap.to_ts > fenced_ts).flat_map(|it| &it.spans);
+            spans.any(|it| it.range == KeyRange::default() && it.from_ts <= *from_ts)
+        };
+        self.pending_from_ts.take_if(is_covered);
+        self.merge(update);
+    }
 }
 
 /// The parts of the placement state that no replica shows, and whose loss would extend every TTL or make a feed

@@ -506,3 +506,23 @@ fn stale_feed_moves_only_to_what_the_excerpt_shows_and_a_change_log_is_kept() {
         assert_eq!(Vec::from_iter(shards), Vec::from_iter(expected));
     }
 }
+
+#[test]
+fn late_record_of_losses_drops_no_gap_and_no_later_pending_loss() {
+    let build_record = |to_ts: Option<u64>, pending_ts: Option<u64>| {
+        let spans = vec![GapSpan { range: KeyRange::default(), from_ts: Timestamp(10) }];
+        let gaps = Vec::from_iter(to_ts.map(|it| Gap { spans, to_ts: Timestamp(it) }));
+        LossRecord { gaps, pending_from_ts: pending_ts.map(Timestamp) }
+    };
+    for (update_ts, expected_gap_count, is_pending) in
+        [(None, 1, true), (Some(40), 2, true), (Some(60), 2, false)]
+    {
+        let mut record = build_record(Some(30), Some(20));
+        record.apply_update(build_record(update_ts, None), Timestamp(50));
+        assert_eq!(
+            (record.gaps.len(), record.pending_from_ts.is_some()),
+            (expected_gap_count, is_pending),
+            "{update_ts:?}"
+        );
+    }
+}

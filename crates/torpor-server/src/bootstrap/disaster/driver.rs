@@ -116,9 +116,7 @@ impl PlacementRecovery {
         let (records, report) = self.rebuild_state(is_record_current).await?;
         let gaps = report.earlier_gaps.iter().chain(&report.gap).cloned().collect();
         publish_report(report)?;
-        // The report omits the gaps below the retained history, which a transaction's reads can still precede.
-        losses.merge(LossRecord { gaps, pending_from_ts: None });
-        self.record_losses(&LossRecord { pending_from_ts: None, ..losses }).await?;
+        self.record_losses(&LossRecord { gaps, pending_from_ts: None }).await?;
         self.install_log(codec::encode(&records).into()).await?;
         self.wait_for_leader().await?;
         Ok(self.survey.nodes.members.map(|(_, info)| info))

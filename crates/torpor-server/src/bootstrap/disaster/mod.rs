@@ -49,7 +49,7 @@ pub enum RecoveryRequest {
     /// Makes a store restart with this topology. It then accepts nothing from the previous members,
     /// and changes no replica until a new member answers. Gives `Done`.
     Fence { topology: Topology, awaits_rollback: bool },
-    /// Durably replaces a store's record, which its inventory returns. Gives `Done`.
+    /// Durably updates a store's record, which its inventory returns. Gives `Done`.
     RecordLosses(LossRecord),
     /// Makes a store that awaits a rollback restart with only the staged replicas. Gives `Done`.
     RollBack { checksum: u32 },

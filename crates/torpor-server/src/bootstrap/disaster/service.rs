@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use torpor_engine::Engine;
-use torpor_proto::inventory::Inventory;
+use torpor_proto::inventory::{Inventory, LossRecord};
 use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::version::VersionRange;
 use torpor_proto::{Error, NodeId, Timestamp, codec};
@@ -38,6 +38,7 @@ pub struct RecoveryState {
     /// Each reader's latest export, and its checksum.
     exports: Mutex<BTreeMap<Option<NodeId>, (Bytes, u32)>>,
     staged_bytes: Mutex<Vec<u8>>,
+    loss_file_lock: Mutex<()>,
 }
 
 /// A node that has replayed its log, and does not start because its disk is old.
@@ -75,7 +76,7 @@ pub async fn handle_request(
             fence_store(process, topology, awaits_rollback)?;
         }
         RecoveryRequest::RecordLosses(record) => {
-            tokio::task::block_in_place(|| write_losses(&process.data_directory, &record))
+            tokio::task::block_in_place(|| record_losses(process, record))
                 .map_err(convert_file_error)?;
         }
         RecoveryRequest::RollBack { checksum } => {
@@ -92,6 +93,14 @@ pub async fn handle_request(
         }
     }
     Ok(RecoveryResponse::Done)
+}
+
+fn record_losses(process: &Process, update: LossRecord) -> anyhow::Result<()> {
+    let _guard = process.recovery_state.loss_file_lock.lock();
+    let fenced_ts = process.get_identity().fence.map(|fence| fence.newest_ts).unwrap_or_default();
+    let mut record = read_losses(&process.data_directory)?.unwrap_or_default();
+    record.apply_update(update, fenced_ts);
+    write_losses(&process.data_directory, &record)
 }
 
 fn convert_file_error(error: anyhow::Error) -> Error {
