@@ -1,6 +1,6 @@
 //! The leader's part of an upgrade. [`torpor_proto::version`] describes the protocol.
 
-use torpor_proto::operator::{OperatorResponse, Progress};
+use torpor_proto::operator::{OperatorResponse, Progress, RequestTime};
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::version::{ClusterVersion, NodeVersion};
 use torpor_proto::{Error, NodeId};
@@ -11,7 +11,10 @@ use crate::scheduler::Context;
 const MAX_NAMED_NODES: usize = 10;
 
 /// Prepares the highest version that every node supports, and then reports the nodes that lack it.
-pub(crate) fn plan_finalization(context: &Context) -> Result<Step, Error> {
+pub(crate) fn plan_finalization(
+    time: Option<RequestTime>,
+    context: &Context,
+) -> Result<Step, Error> {
     let current = context.directory.version;
     let running_versions = list_versions(context)
         .filter_map(|(node, version)| version.filter(|_| context.liveness.is_up(node)));
@@ -24,7 +27,8 @@ pub(crate) fn plan_finalization(context: &Context) -> Result<Step, Error> {
     if let Some(nodes) = name_nodes(context, |node, _| context.liveness.is_unknown(node)) {
         return Err(Error::Unavailable(format!("no report has arrived from {nodes} yet")));
     }
-    if let Some(nodes) = name_nodes(context, |node, _| !context.liveness.is_up(node)) {
+    let is_down = |node, _| !context.liveness.is_up(node) || context.liveness.is_stopping(node);
+    if let Some(nodes) = name_nodes(context, is_down) {
         return Err(Error::InvalidArgument(format!(
             "cannot finalize the upgrade without {nodes}; start or remove every node that is down"
         )));
@@ -35,6 +39,16 @@ pub(crate) fn plan_finalization(context: &Context) -> Result<Step, Error> {
         return Err(Error::InvalidArgument(format!(
             "cannot finalize the upgrade to version {newest}; first restart {nodes} with the new \
              release"
+        )));
+    }
+    // A node that has just stopped still counts as up.
+    let precedes_request = |node, _| {
+        let silence = context.liveness.get_silence(node).unwrap_or_default();
+        time.is_some_and(|time| context.current_ts.saturating_sub(silence) < time.issued_ts)
+    };
+    if let Some(nodes) = name_nodes(context, precedes_request) {
+        return Err(Error::Unavailable(format!(
+            "no report has arrived from {nodes} since the request"
         )));
     }
     let prepared = supported_versions.into_iter().fold(newest, Ord::min);

@@ -250,7 +250,7 @@ impl Scheduler {
             }
         }
         self.is_pass_needed |= self.conditions.refresh(context);
-        let result = self.dispatch_request(request, context);
+        let result = self.dispatch_request(request, time, context);
         if let (Ok(Step::Respond(_)), Some(record)) = (&result, missing_record) {
             return Ok(Step::Propose(DirectoryCommand::RecordRequest(record)));
         }
@@ -271,11 +271,12 @@ impl Scheduler {
     fn dispatch_request(
         &mut self,
         request: &OperatorRequest,
+        time: Option<RequestTime>,
         context: &mut Context,
     ) -> Result<Step, Error> {
         match request {
             OperatorRequest::ListNodes => Ok(self.list_nodes(context)),
-            OperatorRequest::FinalizeUpgrade => crate::upgrade::plan_finalization(context),
+            OperatorRequest::FinalizeUpgrade => crate::upgrade::plan_finalization(time, context),
             OperatorRequest::Drain(store) => self.plan_drain(*store, context),
             OperatorRequest::UndoDrain(store) => node_requests::plan_undo_drain(*store, context),
             OperatorRequest::CheckRetirement(node) => Ok(self.check_retirement(*node, context)),

@@ -12,7 +12,7 @@ use torpor_proto::{Error, ErrorCode, Key, NodeId};
 use crate::mock_stores::{MockCluster, make_key};
 use crate::timestamps::get_timestamp;
 
-fn fetch_request_time(mock: &mut MockCluster, timeout_seconds: u64) -> RequestTime {
+pub fn fetch_request_time(mock: &mut MockCluster, timeout_seconds: u64) -> RequestTime {
     let leader = mock.cluster.get_roles()[0];
     let issued_ts = get_timestamp(&mut mock.cluster, leader);
     RequestTime {
@@ -21,7 +21,7 @@ fn fetch_request_time(mock: &mut MockCluster, timeout_seconds: u64) -> RequestTi
     }
 }
 
-fn send_request_at(
+pub fn send_request_at(
     mock: &mut MockCluster,
     request: &OperatorRequest,
     time: RequestTime,

@@ -2,12 +2,13 @@
 
 use torpor_placement::{MEMBER_IDS, Tuning};
 use torpor_proto::operator::{OperatorRequest, OperatorResponse};
-use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse};
 use torpor_proto::version::{ClusterVersion, LocalVersion, Version, VersionRange};
 use torpor_proto::{Error, NodeId};
 
 use crate::mock_stores::MockCluster;
 use crate::replacement::join_member;
+use crate::request_order::{fetch_request_time, send_request_at};
 use crate::timestamps::get_timestamp;
 
 const OLD: Version = Version::FIRST;
@@ -78,6 +79,27 @@ fn finalization_is_refused_while_a_node_is_downgraded_or_down() {
     mock.run_for_seconds(2);
     mock.complete_request(OperatorRequest::FinalizeUpgrade);
     assert_eq!(list_stored_versions(&mut mock), [ACTIVE; 9]);
+}
+
+#[test]
+fn finalization_begins_only_once_every_node_has_reported_since_its_request() {
+    for (stopped_role, expected) in
+        [(Some(NodeRole::Store), INITIAL), (Some(NodeRole::Placement), INITIAL), (None, ACTIVE)]
+    {
+        let mut mock = start_upgraded_cluster();
+        match stopped_role {
+            Some(NodeRole::Placement) => mock.cluster.pause_member(mock.cluster.get_roles()[2]),
+            Some(NodeRole::Store) => mock.get_store(8).is_down = true,
+            None => {}
+        }
+        mock.run_for_ms(500);
+        let time = fetch_request_time(&mut mock, 60);
+        for _ in 0..50 {
+            let _ = send_request_at(&mut mock, &OperatorRequest::FinalizeUpgrade, time);
+            mock.run_for_ms(100);
+        }
+        assert_eq!(get_version(&mut mock), expected, "{stopped_role:?}");
+    }
 }
 
 #[test]
