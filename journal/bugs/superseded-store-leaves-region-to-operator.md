@@ -74,3 +74,9 @@ Demanding evidence for every set that shares two stores with the request would h
 about a region that the directory lists elsewhere. A retirement has the same evidence, and sets its files aside. A repair deletes them, so we reverted it: the old bug loses nothing.
 
 Another attempt should ask the two other voters about each region and epoch, keep the discarded rows until the replica is rebuilt, and list every lost incarnation in its request.
+
+## A design that deletes nothing
+
+We considered keeping each doubtful replica as a retained copy, instead of discarding it. That keeps the rows, but a later snapshot updates a retained copy from its complete timestamp on,
+which would carry diverged versions into the rebuilt replica. An unusable copy is deleted before its pull, so it is again not kept until the region is whole. The engine has no second
+place for a range. The design thus needs that first, and the questions to each region's voters as well. It was not built.
