@@ -208,4 +208,4 @@ These replay at 70d16637.
 | Seed | Cause |
 | --- | --- |
 | 96001595 | A router knew only replaced members, and [kept a dead proxy](client-keeps-dead-proxy.md). Fixed |
-| 96006599 | A neighbor prepared a merge over a range that a pull was importing, and rolled it back. The pull was then abandoned without data. That released the range, but `cancel_import` dropped the release, so no deletion followed and every later offer was blocked. Our first guess, a late worker in a checkpoint, was wrong |
+| 96006599 | A neighbor prepared a merge over a range that a pull was importing, and rolled it back. The pull was then abandoned without data. That released the range, but `cancel_import` dropped the release, so no deletion followed and every later offer was blocked. [Fixed](canceled-import-never-deletes-range.md). Our first guess, a late worker in a checkpoint, was wrong |
