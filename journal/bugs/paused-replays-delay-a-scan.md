@@ -21,7 +21,6 @@ hits consumers that are processing a batch. Dropping a paused call's whole subsc
 
 **Cost.** While memory is scarce, a large value is read twice, and by a slow client up to once for each 64 KiB.
 
-**Still open.** Keys, and values below 256 bytes, have no placeholders. A call keeps its permit while it holds a transaction with over 256 KiB of them. So once paused replays of such
-transactions have filled the budget, four more make other replays wait for 10 s (`paused_replays_of_large_keys_delay_a_replay.py`).
+Keys, and values below 256 bytes, have no placeholders. A paused call [releases them](paused-call-keeps-large-transaction.md) in another way.
 
 **Tests.** `paused_replays_delay_a_scan.py`, `paused_scans_of_large_rows_delay_a_scan.py` and `paused_calls_hold_no_large_values.py` in `tests/processes/limits`.

@@ -104,7 +104,9 @@ share a *total*: half of `--memory`, and at least 112 MiB. Only unary calls and 
 | Unread bytes of `Batch` and `Watch` streams | Half of that budget | The windows of the connection's streams shrink |
 
 A `Feed` call keeps only [placeholders](../../crates/torpor-routing/src/feed/placeholders.rs) for large old values, and for the values of a row or
-transaction that exceeds its reads. It reads them as it sends them, so a response of 63 MiB takes a few MiB.
+transaction that exceeds its reads. It reads them as it sends them, so a response of 63 MiB takes a few MiB. While that
+budget is scarce, a call that takes no chunk for 400 ms also [releases](../../crates/torpor-server/src/api/unsent_txns.rs) the rest of its large transactions, and
+the frames that have arrived since. It reads them again when its client reads on.
 
 A client that stops reading holds [only this memory](../../crates/torpor-server/src/grpc/response.rs). After 10 s, its call ends with
 `unavailable` if it holds more than 128 KiB, and three quarters of its budget are in use or another client lacks that memory. For

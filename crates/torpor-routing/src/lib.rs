@@ -18,7 +18,7 @@ pub use add::AddOutcome;
 pub use feed::{
     ChangeDigest, Checkpoint, CheckpointTable, CreateFeedOptions, DeliveredSpan, Delivery, Feed,
     FeedEvent, FeedOptions, FeedStart, FeedStatus, NamedShard, RegionMemory, RegionTable,
-    SessionConfirmation, is_placeholder, matches_placeholder,
+    SessionConfirmation, TxnReader, hash_value, is_placeholder, matches_placeholder,
 };
 pub use gateway::{AsyncPermit, AsyncWindow, Gateway, GatewayNetwork, Host};
 pub use network::{CallError, Network, ProbeState, SLOW_TRANSFER_DURATION};

@@ -50,7 +50,7 @@ pub(super) struct Connection {
     overload_time: Option<MonotonicTime>,
     /// The frame of the poll in progress must not be used.
     pub is_poll_invalid: bool,
-    /// Set while the store may hold large ranges for the subscription.
+    /// Set if the subscription must not wait for its timeout.
     guard: Option<SubscriptionGuard>,
 }
 

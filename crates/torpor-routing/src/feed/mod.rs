@@ -26,6 +26,7 @@ mod seek_confirmation;
 mod session;
 mod status;
 mod timeline;
+mod txn_reader;
 mod verification;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -62,7 +63,7 @@ use self::options::Subscription;
 pub use self::options::{Delivery, FeedOptions, FeedStart, NamedShard};
 use self::order::OrderBuffer;
 use self::placeholders::{count_placeholder_bytes, defer_large_writes, replace_with_placeholder};
-pub use self::placeholders::{is_placeholder, matches_placeholder};
+pub use self::placeholders::{hash_value, is_placeholder, matches_placeholder};
 use self::replay::Replay;
 pub use self::route_loads::RegionMemory;
 use self::route_loads::{LoadedRoutes, RouteLoads};
@@ -70,6 +71,7 @@ pub use self::session::SessionConfirmation;
 use self::session::{REPORT_TIMEOUT, Report, Session};
 pub use self::status::FeedStatus;
 use self::timeline::TimelineGuard;
+pub use self::txn_reader::TxnReader;
 use crate::router::DISCOVERY_INTERVAL;
 use crate::{CallError, Network, Router};
 
@@ -111,6 +113,8 @@ pub struct Feed<N> {
     session: Option<Session>,
     /// No region is subscribed until the initial scan has been delivered.
     is_scanning: bool,
+    /// Many such feeds follow each other, so their subscriptions do not wait for a timeout.
+    is_short_lived: bool,
     frontier: Frontier,
     order_buffer: OrderBuffer,
     /// Set for per-region delivery.
@@ -163,6 +167,11 @@ enum Completion {
     RescanPage(Result<Page, Error>),
     OldValues(Result<Vec<Option<Value>>, Error>),
     Report(Report, Result<(), Error>),
+}
+
+fn count_frame_bytes(frame: &FeedFrame) -> usize {
+    let writes = frame.batches.iter().flat_map(|batch| &batch.writes);
+    writes.map(|write| write.count_bytes() - count_placeholder_bytes(write)).sum()
 }
 
 impl<N: Network> Router<N> {
@@ -223,6 +232,7 @@ impl<N: Network> Feed<N> {
             owner,
             session,
             is_scanning: false,
+            is_short_lived: false,
             frontier,
             order_buffer: OrderBuffer::new(start_ts, delivery, ORDER_BUFFER_BYTES),
             alignment,
@@ -283,16 +293,14 @@ impl<N: Network> Feed<N> {
 
     /// Returns the memory of the changes that have been received and not yet returned.
     pub fn count_buffered_bytes(&self) -> usize {
-        let batches = self.deferred_completions.iter().flat_map(|completion| match completion {
+        let frame_sizes = self.deferred_completions.iter().map(|completion| match completion {
             Completion::Poll(
                 _,
                 Ok(Ok(Response::Feed(frame) | Response::FeedAfterRecovery { frame, .. })),
-            ) => &frame.batches[..],
-            _ => &[],
+            ) => count_frame_bytes(frame),
+            _ => 0,
         });
-        let writes = batches.flat_map(|batch| &batch.writes);
-        let frame_bytes: usize =
-            writes.map(|it| it.count_bytes() - count_placeholder_bytes(it)).sum();
+        let frame_bytes: usize = frame_sizes.sum();
         frame_bytes + self.order_buffer.count_held_bytes() + self.assembler.count_held_bytes()
     }
 

@@ -4,7 +4,7 @@
 //! none of that, the call reads such a value twice, and meanwhile keeps only a *placeholder* of the
 //! same length. Both reads are of one snapshot.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
 use rustc_hash::FxBuildHasher;
@@ -40,6 +40,17 @@ pub fn is_placeholder(value: &Value) -> bool {
 pub fn matches_placeholder(value: &Value, placeholder: &Value) -> bool {
     value.len() == placeholder.len()
         && PLACEHOLDER_SOURCE[compute_offset(value)..].as_ptr() == placeholder.as_ptr()
+}
+
+/// Hashes a value and its placeholder alike.
+pub fn hash_value(value: &Value, hasher: &mut impl Hasher) {
+    if is_placeholder(value) {
+        (value.len(), value.as_ptr().addr() - PLACEHOLDER_SOURCE.as_ptr().addr()).hash(hasher);
+    } else if value.len() >= MIN_PLACEHOLDER_BYTES {
+        (value.len(), compute_offset(value)).hash(hasher);
+    } else {
+        value.hash(hasher);
+    }
 }
 
 /// Returns the part of [`CommittedWrite::count_bytes`] that takes no memory.

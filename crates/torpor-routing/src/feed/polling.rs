@@ -77,7 +77,8 @@ impl<N: Network> Feed<N> {
                 &self.filter,
                 ceiling,
             );
-            if count_range_bytes(&poll.ranges) > MAX_UNCOUNTED_RANGE_BYTES {
+            let has_large_ranges = count_range_bytes(&poll.ranges) > MAX_UNCOUNTED_RANGE_BYTES;
+            if poll.sequence == 0 && (has_large_ranges || self.is_short_lived) {
                 connection.guard_subscription(router.clone());
             }
             poll.is_reserved = self.owner.is_some();

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
@@ -16,6 +17,7 @@ use torpor_routing::{Feed, FeedEvent, Network};
 
 use super::feed_sessions::SessionCall;
 use super::isolation::run_unless_isolated;
+use super::unsent_txns::UnsentTxns;
 use crate::clock;
 use crate::grpc::{MEMORY_POLL_INTERVAL, SharedLimits};
 
@@ -25,14 +27,16 @@ const MAX_LIVE_LAG_MS: u64 = 1000;
 const READ_BYTES: usize = MAX_READ_BYTES + MAX_VALUE_BYTES;
 const MIN_READ_BYTES: usize = 32 << 10;
 /// After a minimal read, only the keys and the small values of a large transaction exceed this.
-const MAX_MINIMAL_EVENT_BYTES: usize = 256 << 10;
-/// A read that takes longer has stalled, and a client that takes longer has paused.
+pub const MAX_MINIMAL_EVENT_BYTES: usize = 256 << 10;
+/// A read that takes longer has stalled.
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
+/// A client that takes no chunk in such an interval has paused.
+const PAUSE_INTERVAL: Duration = Duration::from_millis(400);
 
 type EventResult = Result<Vec<FeedEvent>, Error>;
 
 /// What lets a feed that is behind read more.
-enum Admission {
+pub enum Admission {
     Reservation {
         _charge: MemoryCharge,
     },
@@ -48,6 +52,7 @@ pub struct FeedSource<N> {
     pub limits: Arc<SharedLimits>,
     /// This call's share of `feed_event_memory`.
     pub memory: Arc<MemoryAccount>,
+    pub unsent_txns: Arc<UnsentTxns>,
 }
 
 impl<N: Network> FeedSource<N> {
@@ -77,14 +82,26 @@ impl<N: Network> FeedSource<N> {
         mut requests: mpsc::UnboundedReceiver<oneshot::Sender<EventResult>>,
     ) {
         let (mut unsent_bytes, mut lag_marker, mut admission) = (0, None, None);
+        // What the call can release is no reason to end it, so that has its own account.
+        let txn_memory = self.limits.feed_event_memory.open_account();
         loop {
             // The frames that arrive during a pause are counted in the next iteration.
-            let charge = self.memory.create_charge(unsent_bytes + self.feed.count_buffered_bytes());
-            let request = timeout(STEP_TIMEOUT, requests.recv());
-            let Ok(request) = self.feed.finish_calls_during(request).await else { continue };
+            let charges = (
+                self.memory.create_charge(self.count_kept_bytes(unsent_bytes)),
+                txn_memory.create_charge(self.unsent_txns.count_held_bytes()),
+            );
+            let is_scarce = txn_memory.watch_scarcity();
+            let request = timeout(PAUSE_INTERVAL, requests.recv());
+            let Ok(request) = self.feed.finish_calls_during(request).await else {
+                if !self.unsent_txns.has_progress.swap(false, Relaxed) && is_scarce() {
+                    self.release_memory(unsent_bytes, &mut admission);
+                }
+                continue;
+            };
             let Some(result_sender) = request else { return };
             // A call that waits for memory holds none, so such calls cannot block each other.
-            drop((charge, admission));
+            drop((charges, admission));
+            self.unsent_txns.start_batch();
             admission = self.wait_for_capacity(&mut lag_marker).await;
             let lag_ms = (!self.feed.is_scanning()).then(|| self.measure_lag_ms());
             let read = run_unless_isolated(lag_ms, self.feed.read_events());
@@ -99,6 +116,19 @@ impl<N: Network> FeedSource<N> {
         }
     }
 
+    /// Returns what the feed has read ahead, and the part of a batch's `unsent_bytes` that cannot be read again.
+    fn count_kept_bytes(&self, unsent_bytes: usize) -> usize {
+        unsent_bytes.saturating_sub(self.unsent_txns.get_registered_bytes())
+            + self.feed.count_buffered_bytes()
+    }
+
+    fn release_memory(&mut self, unsent_bytes: usize, admission: &mut Option<Admission>) {
+        self.unsent_txns.release_changes();
+        self.feed.discard_large_frames(2 * MIN_READ_BYTES);
+        let held_bytes = self.count_kept_bytes(unsent_bytes) + self.unsent_txns.count_held_bytes();
+        admission.take_if(|_| held_bytes <= MAX_MINIMAL_EVENT_BYTES);
+    }
+
     fn measure_lag_ms(&self) -> u64 {
         clock::get_cluster_ms().saturating_sub(self.feed.get_resolved_ts().physical_ms())
     }
@@ -106,7 +136,7 @@ impl<N: Network> FeedSource<N> {
     /// Feeds that are behind share one memory budget, and take turns so that they delay no live one.
     async fn wait_for_capacity(&mut self, lag_marker: &mut Option<Arc<()>>) -> Option<Admission> {
         let lag_ms = self.measure_lag_ms();
-        let Self { feed, limits, memory } = self;
+        let Self { feed, limits, memory, .. } = self;
         let (mut buffer_bytes, mut admission) = (limits.memory.get_limit_bytes(), None);
         let mut read_bytes = None;
         if lag_ms > MAX_RESOLVED_LAG_MS || feed.is_scanning() {
@@ -150,7 +180,7 @@ fn choose_read_bytes(limits: &SharedLimits, memory: &MemoryAccount) -> Option<us
     (memory.count_free_bytes() < limit_bytes / 3 * 2).then_some(share_bytes.max(MIN_READ_BYTES))
 }
 
-async fn admit_read(
+pub async fn admit_read(
     limits: &SharedLimits,
     memory: &Arc<MemoryAccount>,
     is_scan: bool,

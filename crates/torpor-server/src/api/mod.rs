@@ -10,6 +10,7 @@ mod isolation;
 mod operations;
 mod streams;
 mod unary;
+mod unsent_txns;
 mod watch;
 
 use std::sync::Arc;

@@ -87,6 +87,8 @@ pub async fn serve_feed<N: Network>(
         limits: client.limits.clone(),
         session,
         scan_ts: start.timestamp,
+        unsent_txns: Arc::default(),
+        txn_reader: feed.create_txn_reader(),
     });
     // A consumer needs its session even if the call fails before the first checkpoint.
     let empty_response = Ok(encode_message(&v1::FeedResponse { events: Vec::new(), session }));
@@ -99,7 +101,9 @@ pub async fn serve_feed<N: Network>(
     if let Some(call) = &call {
         extensions.insert(call.termination.clone());
     }
-    let source = FeedSource { feed, limits, memory: memory.clone() }.spawn_reader(call);
+    let unsent_txns = encoder.unsent_txns.clone();
+    let source =
+        FeedSource { feed, limits, memory: memory.clone(), unsent_txns }.spawn_reader(call);
     let later_chunks = record_delivery(convert_feed(source, checkpoints, format)?, recorder)
         .map_ok(move |mut events| {
             let _held = (&permit, &request_charge);

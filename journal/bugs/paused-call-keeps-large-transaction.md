@@ -1,0 +1,28 @@
+# A paused `Feed` call kept the keys of a large transaction
+
+**Found by** a model's independent tests of the documented limits.
+
+**How it showed.** Fifty calls paused within a transaction with 4 MB of keys. Another replay waited for 10 s, and then the paused calls ended with `unavailable`.
+
+**Cause.** Only large values have [placeholders](paused-replays-delay-a-scan.md). A call could free its keys only by ending, and kept its permit until then.
+
+**Fix.** While the budget of events is scarce, a call that takes no chunk for 400 ms releases the unsent changes of each transaction above 256 KiB. It keeps their key
+range and a hash. When its client reads on, a short feed with the call's own filter reads that range at that timestamp, and the message continues at the same
+byte. If the hash differs, as after a disaster recovery, the call ends with `unavailable`. The large frames that have arrived during the pause are dropped, as if the
+network had lost them. The replay now takes 0.1 s, and all fifty calls complete.
+
+**Rejected.** Placeholders for keys: a feed sorts, filters and counts by them. A temporary file would make a feed depend on a disk that can be full or hung.
+
+**Cost.** While memory is scarce, a client below about 160 KB/s has the rest of a transaction read again for each 64 KiB. That read needs the placement service and the
+history, and ends the call with `too_old` if that is gone.
+
+**Tests.** `paused_replays_of_large_keys_delay_a_replay.py`, `unread_feed_call_is_ended.py` and `released_transactions_are_sent_unchanged.py` in `tests/processes/limits`.
+
+## Open
+
+- A call of several regions keeps the later transactions that are in its order buffer, and any call keeps its small events. If those alone leave the budget scarce, it is still
+  ended (`unread_feed_call_of_many_regions_is_ended.py`). Dropping the buffer means moving the frontier back, and taking its receipts out of the digests that verify a checkpoint
+  after a restart. A mistake there skips changes, so it was not tried.
+- A read reserves 3 MiB, but a frame has at least one whole transaction from each worker of each polled store, and the next poll is already sent. Forty calls on three
+  transactions of 4 MB in two regions took stores of 256 MB to 764, 300 and 296 MiB before this fix, and to 444, 240 and 266 after it
+  (`replays_of_large_keys_exceed_small_store.py`). A bound needs a store to announce a large transaction before it sends it, which changes the protocol.
