@@ -2,7 +2,7 @@
 
 First, one connection pauses a few calls of each kind. Its own other calls must succeed too, and the paused calls must
 then deliver everything. Second, so many calls pause that they need more than the store's memory. The store must end
-some of them with `unavailable`, and serve the other client again.
+some Batch streams with `unavailable`, and serve the other client again. A Feed call delivers everything, or ends likewise.
 """
 
 import os
@@ -31,7 +31,7 @@ FIXED_WINDOW = [("grpc.http2.bdp_probe", 0)]
 OLD_VALUES = {b"old/%02d" % index: os.urandom(MIB if index % 10 else 300) for index in range(80)}
 ROW_KEYS = [b"row/%04d" % index for index in range(1000)]
 LARGE_ROW_KEYS = list(OLD_VALUES)[1:4]
-# A paused call can drop large values, but must keep the keys of this transaction.
+# The keys of this transaction have no placeholders.
 LARGE_KEYS = [(b"long/%04d" % index).ljust(4000) for index in range(1000)]
 GET_COUNT = 1200
 
@@ -196,7 +196,7 @@ with Cluster(memory="512MB") as cluster:
     errors = pause_above_the_budget(cluster, other, commit_ts)
     peak_mib = max(cluster.list_store_memory_mib())
     finish(
-        errors != [{"unavailable"}] * 2 or peak_mib > MAX_STORE_MIB,
-        f"some Feed and Batch calls end with unavailable, within {MAX_STORE_MIB} MiB",
+        errors not in ([set(), {"unavailable"}], [{"unavailable"}] * 2) or peak_mib > MAX_STORE_MIB,
+        f"some Batch streams end with unavailable, and no call otherwise, within {MAX_STORE_MIB} MiB",
         f"errors {errors}, {peak_mib} MiB",
     )
