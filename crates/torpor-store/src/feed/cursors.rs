@@ -209,7 +209,8 @@ mod tests {
                     }
                     2 => {
                         let keep_cursor = |other: RegionId, cursor: &mut Cursor| {
-                            cursor.sent_ts = if other.0 % 5 == 0 { ts } else { cursor.sent_ts };
+                            cursor.sent_ts =
+                                if other.0.is_multiple_of(5) { ts } else { cursor.sent_ts };
                             other != region
                         };
                         let (regions, mut visits) = (cursors.list_regions(None, 1), Vec::new());
