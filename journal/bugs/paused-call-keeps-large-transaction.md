@@ -11,6 +11,9 @@ range and a hash. When its client reads on, a short feed with the call's own fil
 byte. If the hash differs, as after a disaster recovery, the call ends with `unavailable`. The large frames that have arrived during the pause are dropped, as if the
 network had lost them. The replay now takes 0.1 s, and all fifty calls complete.
 
+The first version dropped those frames only while memory was scarce, and failed 6 of 20 runs on busy cores. A hedged frame had arrived in between, and when all clients read on,
+the scarcity ended its call before the next check. They are now also dropped after a pause of 6 s.
+
 **Rejected.** Placeholders for keys: a feed sorts, filters and counts by them. A temporary file would make a feed depend on a disk that can be full or hung.
 
 **Cost.** While memory is scarce, a client below about 160 KB/s has the rest of a transaction read again for each 64 KiB. That read needs the placement service and the

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use futures::{Stream, stream};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::Error;
@@ -32,6 +32,10 @@ pub const MAX_MINIMAL_EVENT_BYTES: usize = 256 << 10;
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
 /// A client that takes no chunk in such an interval has paused.
 const PAUSE_INTERVAL: Duration = Duration::from_millis(400);
+/// A longer pause drops the large frames also without scarcity. That can begin at any moment, and after
+/// 10 s it would end the call for holding them.
+const MAX_FRAME_AGE: Duration = Duration::from_secs(6);
+const MAX_KEPT_FRAME_BYTES: usize = 16 << 10;
 
 type EventResult = Result<Vec<FeedEvent>, Error>;
 
@@ -82,6 +86,7 @@ impl<N: Network> FeedSource<N> {
         mut requests: mpsc::UnboundedReceiver<oneshot::Sender<EventResult>>,
     ) {
         let (mut unsent_bytes, mut lag_marker, mut admission) = (0, None, None);
+        let mut progress_time = Instant::now();
         // What the call can release is no reason to end it, so that has its own account.
         let txn_memory = self.limits.feed_event_memory.open_account();
         loop {
@@ -93,8 +98,12 @@ impl<N: Network> FeedSource<N> {
             let is_scarce = txn_memory.watch_scarcity();
             let request = timeout(PAUSE_INTERVAL, requests.recv());
             let Ok(request) = self.feed.finish_calls_during(request).await else {
-                if !self.unsent_txns.has_progress.swap(false, Relaxed) && is_scarce() {
+                if self.unsent_txns.has_progress.swap(false, Relaxed) {
+                    progress_time = Instant::now();
+                } else if is_scarce() {
                     self.release_memory(unsent_bytes, &mut admission);
+                } else if progress_time.elapsed() > MAX_FRAME_AGE {
+                    self.feed.discard_large_frames(MAX_KEPT_FRAME_BYTES);
                 }
                 continue;
             };
@@ -124,7 +133,7 @@ impl<N: Network> FeedSource<N> {
 
     fn release_memory(&mut self, unsent_bytes: usize, admission: &mut Option<Admission>) {
         self.unsent_txns.release_changes();
-        self.feed.discard_large_frames(2 * MIN_READ_BYTES);
+        self.feed.discard_large_frames(MAX_KEPT_FRAME_BYTES);
         let held_bytes = self.count_kept_bytes(unsent_bytes) + self.unsent_txns.count_held_bytes();
         admission.take_if(|_| held_bytes <= MAX_MINIMAL_EVENT_BYTES);
     }
