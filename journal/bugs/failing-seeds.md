@@ -209,3 +209,6 @@ These replay at 70d16637.
 | --- | --- |
 | 96001595 | A router knew only replaced members, and [kept a dead proxy](client-keeps-dead-proxy.md). Fixed |
 | 96006599 | A neighbor prepared a merge over a range that a pull was importing, and rolled it back. The pull was then abandoned without data. That released the range, but `cancel_import` dropped the release, so no deletion followed and every later offer was blocked. [Fixed](canceled-import-never-deletes-range.md). Our first guess, a late worker in a checkpoint, was wrong |
+
+With the router's fix, 1 of 500 seeds from 96200000 failed. In 96200483 a join timed out because all six nodes that the simulator's operator knew had been replaced, refused or
+superseded. A real process would be given current endpoints, so that is a limit of the simulator, which was left as it is.
