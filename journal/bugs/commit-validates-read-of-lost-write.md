@@ -16,8 +16,8 @@ has kept still returns its first outcome. The time is in seconds, in bits of the
 | A field of `DataSummary` | Built. A hibernated replica then exceeded 256 bytes, and a packed struct broke nine comparisons |
 | A field of `RegionState`, which had four bytes of padding | Chosen |
 
-**Cost.** Every transaction that spans a recovery conflicts in its regions, also if its keys lost nothing. A merge carries only the summary, so a source that was ever recovered
-counts its newest commit as the gap's end. A replica on release 0.3.0 forgets the time.
+**Cost.** Every transaction that spans a recovery conflicts in its regions, also if its keys lost nothing. A merge at first counted the source's newest commit as the gap's end, which
+[caused false conflicts](delete-prefix-loops-after-recovery.md). A replica on release 0.3.0 forgets the time.
 
 **Test.** `transaction_that_has_read_a_lost_write_conflicts`.
 

@@ -201,7 +201,7 @@ pub struct SnapshotPull {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SourceStatus {
     /// The replica has durably applied the freeze, so its store holds all of the source's data.
-    Frozen(DataSummary),
+    Frozen(SourceSummary),
     /// The source is past the merge's epoch, so that merge can no longer hold or freeze it.
     Released,
 }
@@ -230,6 +230,28 @@ impl DataSummary {
     pub fn add_deadline(&mut self, deadline_ms: u64) {
         let secs = NonZeroU32::new((deadline_ms / 1000).clamp(1, u32::MAX.into()) as u32);
         self.next_expiry_secs = self.next_expiry_secs.into_iter().chain(secs).min();
+    }
+}
+
+/// What the target of a merge takes over from the state of its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredSummary", into = "StoredSummary")]
+pub struct SourceSummary {
+    pub data: DataSummary,
+    /// The Unix time at which the source's latest gap has ended. It is 0 if the source was never recovered, or
+    /// if a node of release 0.3.0 has encoded the summary.
+    pub gap_end_secs: u32,
+}
+
+impl From<SourceSummary> for StoredSummary {
+    fn from(summary: SourceSummary) -> Self {
+        Self::from(summary.data).with_gap_end(summary.gap_end_secs)
+    }
+}
+
+impl From<StoredSummary> for SourceSummary {
+    fn from(stored: StoredSummary) -> Self {
+        Self { gap_end_secs: stored.get_gap_end_secs(), data: stored.into() }
     }
 }
 

@@ -15,6 +15,7 @@ use torpor_proto::read::Consistency;
 use torpor_proto::txn::{Mutation, Outcome, ReadSet};
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
+use super::read::get_read_ts;
 use super::{CommitRequest, ReadOptions, Router, Scan};
 use crate::Network;
 
@@ -72,6 +73,12 @@ struct Batch {
     /// Those with no version above `request_ts`.
     old_keys: Vec<Key>,
     kept_count: u64,
+    read_ts: Timestamp,
+}
+
+/// Keys that had no version above `request_ts` in a snapshot at or after `read_ts`.
+struct Group {
+    keys: Vec<Key>,
     read_ts: Timestamp,
 }
 
@@ -146,27 +153,29 @@ impl<N: Network> Deletion<N> {
         if kept_count == 0 && self.try_delete(&old_keys, ReadSet { read_ts, spans }).await? {
             return Ok(DeletionCounts { deleted_count: old_keys.len() as u64, kept_count });
         }
-        // Each conflict removes at least one key from its group, so the loop ends.
-        let mut groups = vec![old_keys];
+        // Each conflict removes a key from its group or passes the end of a recovery's gap, so the loop ends.
+        let mut groups = vec![Group { keys: old_keys, read_ts }];
         while !groups.is_empty() {
             let tries = groups.split_off(groups.len().saturating_sub(SUBGROUP_COUNT));
-            let tries = tries.iter().map(|keys| self.delete_group(keys));
-            for (group_counts, remaining_keys) in future::try_join_all(tries).await? {
+            let tries = tries.iter().map(|group| self.delete_group(group));
+            for (group_counts, Group { keys, read_ts }) in future::try_join_all(tries).await? {
                 counts += group_counts;
-                let group_length = remaining_keys.len().div_ceil(SUBGROUP_COUNT).max(1);
-                groups.extend(remaining_keys.chunks(group_length).map(Vec::from));
+                let subgroups = keys.chunks(keys.len().div_ceil(SUBGROUP_COUNT).max(1));
+                groups.extend(subgroups.map(|keys| Group { keys: keys.to_vec(), read_ts }));
             }
         }
         Ok(counts)
     }
 
-    /// Makes one try. After a conflict, it also returns those of `keys` that still need a delete.
-    async fn delete_group(&self, keys: &[Key]) -> Result<(DeletionCounts, Vec<Key>), Error> {
-        let (mut counts, mut remaining_keys) = (DeletionCounts::default(), Vec::new());
+    /// Makes one try. After a conflict, it also returns the keys of `group` that still need a delete.
+    async fn delete_group(&self, group: &Group) -> Result<(DeletionCounts, Group), Error> {
+        let (keys, read_ts) = (&group.keys[..], group.read_ts.max(self.request_ts));
+        let mut counts = DeletionCounts::default();
+        let mut remaining = Group { keys: Vec::new(), read_ts: Timestamp::MAX };
         let spans = keys.iter().map(|key| KeyRange::from_key(key)).collect();
-        if self.try_delete(keys, ReadSet { read_ts: self.request_ts, spans }).await? {
+        if self.try_delete(keys, ReadSet { read_ts, spans }).await? {
             counts.deleted_count = keys.len() as u64;
-            return Ok((counts, remaining_keys));
+            return Ok((counts, remaining));
         }
         let mut unread_keys = keys;
         while !unread_keys.is_empty() {
@@ -181,10 +190,11 @@ impl<N: Network> Deletion<N> {
             let old_keys =
                 self.select_old_keys(page.rows.iter().map(|row| (&row.key, row.commit_ts)));
             counts.kept_count += (page.rows.len() - old_keys.len()) as u64;
-            remaining_keys.extend(old_keys);
+            remaining.keys.extend(old_keys);
+            remaining.read_ts = remaining.read_ts.min(get_read_ts(&page)?);
             unread_keys = rest;
         }
-        Ok((counts, remaining_keys))
+        Ok((counts, remaining))
     }
 
     async fn try_delete(&self, keys: &[Key], read_set: ReadSet) -> Result<bool, Error> {

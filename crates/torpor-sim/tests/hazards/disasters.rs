@@ -609,6 +609,27 @@ fn transaction_that_has_read_a_lost_write_conflicts() {
 }
 
 #[test]
+fn merge_after_a_recovery_keeps_the_end_of_the_gap() {
+    let script = &mut create_script();
+    let (leader, [follower, _]) = script.get_roles();
+    let (keys, client, lost_ts) = (list_keys(), script.get_clients()[0], script.fetch_timestamp());
+    [leader, follower].into_iter().for_each(|store| _ = script.cut_power(store));
+    recover_regions(script, &[leader, follower]);
+    script.advance(MAX_LAG);
+    let fresh_ts = script.fetch_timestamp();
+    script.advance(2 * SECOND);
+    script.put(&keys[3], "later").unwrap();
+    script.merge_regions();
+
+    for (read_ts, is_conflict) in [(lost_ts, true), (fresh_ts, false)] {
+        let read_set = ReadSet { read_ts, spans: vec![KeyRange::from_key(&keys[2])] };
+        let draft = TxnDraft { read_set, ..create_draft(&keys[1..2], "derived") };
+        let outcome = script.execute(client, async |it| it.commit(draft).await).unwrap();
+        assert_eq!(outcome == Outcome::Conflict, is_conflict, "{outcome:?}");
+    }
+}
+
+#[test]
 fn region_is_refused_if_its_survivor_is_lost_before_a_successor_has_its_data() {
     let script = &mut create_script();
     let (leader, [follower, survivor]) = script.get_roles();

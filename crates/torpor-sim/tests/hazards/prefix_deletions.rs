@@ -12,6 +12,7 @@ use torpor_proto::{Error, Key, Timestamp};
 use torpor_routing::{DeletePrefixOptions, DeletionCounts, FeedEvent, FeedOptions, FeedStart};
 use torpor_sim::{ClusterConfig, Fault, Links, MessageFilter, Pending, TxnDraft};
 
+use crate::disasters::{create_script_with_config, recover_regions};
 use crate::fixture::*;
 
 pub const ORIGIN: &str = "deletion";
@@ -162,4 +163,23 @@ fn deletion_needs_no_history() {
     let deletion = start_deletion(&mut script, start_ts, MILLISECOND);
     assert_eq!(script.wait_for_task(deletion), build_result(2, 2));
     assert_eq!(list_deleted_keys(&mut script, retained_ts), keys[..2]);
+}
+
+#[test]
+fn prefix_deletion_whose_request_ts_precedes_a_recovery_ends() {
+    let script = &mut create_script_with_config(create_config(6, 2));
+    let (keys, (leader, [follower, _])) = (list_keys(script, 10), script.get_roles());
+    let commit = script.start_commit(&keys, "old");
+    let start_ts = script.wait_for_commit(commit);
+    script.advance(SECOND);
+    [leader, follower].into_iter().for_each(|store| _ = script.cut_power(store));
+    recover_regions(script, &[leader, follower]);
+    script.advance(MAX_LAG);
+    script.put(&keys[5], "kept").unwrap();
+    let deletion = start_deletion(script, start_ts, Duration::ZERO);
+    script.advance(SECOND);
+    assert_eq!(script.get_count("conflicts"), 0);
+    let counts = script.wait_for_task(deletion).unwrap();
+    // The script has created one more key with the prefix.
+    assert_eq!(counts, Ok(vec![DeletionCounts { deleted_count: 10, kept_count: 1 }]));
 }

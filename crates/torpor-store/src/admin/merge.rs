@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use torpor_proto::message::{DataSummary, RegionBody, SourceStatus};
+use torpor_proto::message::{RegionBody, SourceStatus, SourceSummary};
 use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::{Epoch, MonotonicTime, RegionId, ReplicaId};
 
@@ -48,7 +48,7 @@ pub(super) struct PreparedMerge {
     /// The voters whose stores hold the source frozen.
     ready_voters: SmallVec<[ReplicaId; 3]>,
     /// The sequence of the request that certifies their reports, and the source's summary.
-    certification: Option<(u64, DataSummary)>,
+    certification: Option<(u64, SourceSummary)>,
 }
 
 impl Replica {
@@ -149,7 +149,8 @@ impl Replica {
                 None => self.unfreeze(epoch, context),
             }
         } else if self.state.is_frozen() {
-            return (!self.is_log_only()).then_some(SourceStatus::Frozen(self.state.summary));
+            let summary = self.state.get_source_summary();
+            return (!self.is_log_only()).then_some(SourceStatus::Frozen(summary));
         } else if self.is_leader() && self.state.merge.is_none() {
             self.wake(context);
             // A log-only follower reports no freeze, so the source would stall until the rollback.

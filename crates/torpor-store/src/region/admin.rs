@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use torpor_proto::measured_size::{MeasuredSize, saturate_to_u32};
-use torpor_proto::message::DataSummary;
+use torpor_proto::message::SourceSummary;
 use torpor_proto::raft::Entry;
 use torpor_proto::region::{MovePhase, Peer, RegionDescriptor, ReplicaMove};
 use torpor_proto::{Epoch, Key, KeyRange, RegionId, Timestamp, codec};
@@ -24,7 +24,7 @@ pub(crate) enum AdminCommand {
     },
     /// In the target's log. It bars the target's other changes until the merge has ended.
     PrepareMerge(MergeSource),
-    CommitMerge(DataSummary),
+    CommitMerge(SourceSummary),
     RollBackMerge,
     /// Ends a merge that was rolled back, once the source is known to be released.
     FinishMerge,
@@ -110,6 +110,12 @@ impl RegionState {
         matches!(self.merge.as_deref(), Some(MergeState::Frozen { .. }))
     }
 
+    pub fn get_source_summary(&self) -> SourceSummary {
+        // A region that release 0.3.0 has recovered has no `gap_end_secs`, and 0 would mean that it was dropped.
+        let min_secs = self.descriptor.epoch.may_follow_recovery().into();
+        SourceSummary { data: self.summary, gap_end_secs: self.gap_end_secs.max(min_secs) }
+    }
+
     /// Returns whether the region had its current range in `epoch`.
     pub fn has_range_of(&self, epoch: Epoch) -> bool {
         (self.range_epoch..=self.descriptor.epoch).contains(&epoch)
@@ -170,12 +176,14 @@ impl RegionState {
         child
     }
 
-    fn absorb(&mut self, source: MergeSource, summary: DataSummary) {
+    fn absorb(&mut self, source: MergeSource, source_summary: SourceSummary) {
+        let SourceSummary { data: summary, gap_end_secs } = source_summary;
         self.descriptor.epoch = Epoch(self.descriptor.epoch.max(source.epoch).0 + 1);
         self.range_epoch = self.descriptor.epoch;
         self.descriptor.range.end = source.end_key;
-        // The summary lacks the end of the source's gap, but its newest commit is no earlier.
-        if source.epoch.may_follow_recovery() {
+        self.gap_end_secs = self.gap_end_secs.max(gap_end_secs);
+        // A node of release 0.3.0 has dropped the end of the source's gap, but its newest commit is no earlier.
+        if gap_end_secs == 0 && source.epoch.may_follow_recovery() {
             self.raise_gap_end(summary.newest_commit_ts);
         }
         let own = &mut self.summary;
@@ -194,6 +202,47 @@ impl RegionState {
         own.deleted_key_count = own.deleted_key_count.saturating_add(summary.deleted_key_count);
         if let Some(deadline_ms) = summary.get_next_expiry_ms() {
             own.add_deadline(deadline_ms);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
+    use torpor_proto::message::DataSummary;
+
+    use super::*;
+
+    fn create_state(epoch: u32) -> RegionState {
+        RegionState::new(RegionDescriptor {
+            id: RegionId(1),
+            epoch: Epoch(epoch),
+            range: KeyRange::default(),
+            voters: SmallVec::new(),
+            replica_move: None,
+        })
+    }
+
+    #[test]
+    fn target_takes_the_gap_end_of_its_source() {
+        for (epoch, gap_end_secs, is_relayed_by_0_3_0, expected_secs) in [
+            (1, 0, false, 0),
+            (1, 0, true, 0),
+            (RECOVERY_EPOCH_STEP, 5, false, 5),
+            (RECOVERY_EPOCH_STEP, 0, false, 1),
+            (RECOVERY_EPOCH_STEP, 5, true, 9),
+        ] {
+            let mut source = RegionState { gap_end_secs, ..create_state(epoch) };
+            source.summary.newest_commit_ts = Timestamp::from_physical_ms(9000);
+            let mut encoded = codec::encode(&source.get_source_summary());
+            if is_relayed_by_0_3_0 {
+                encoded = codec::encode(&codec::decode::<DataSummary>(&encoded).unwrap());
+            }
+            let RegionDescriptor { id, epoch, voters, range, .. } = source.descriptor;
+            let (source, mut target) =
+                (MergeSource { id, epoch, voters, end_key: range.end }, create_state(1));
+            target.absorb(source, codec::decode(&encoded).unwrap());
+            assert_eq!(target.gap_end_secs, expected_secs);
         }
     }
 }
