@@ -8,7 +8,7 @@ the same in one region, even at 20 Mbit/s. That region was mostly without a lead
 **Cause.** The first guess was only that a store extends no try that holds locks. But the counters showed step-downs. An entry whose copies take over 1.15 s counts as a stall, the
 successor lacks it and truncates it, and the client sends it again. That is right if one store's link is slow. If all are, it never ends.
 
-**Fix, for one region.** A store that is on probation after a stall leads only while no other is fitter. An entry of 32 KiB or more that it appends then gets 5 s for each MB,
+**Fix, for one region.** Once [every voter](stalled-store-holds-other-regions.md) is on probation after a stall, an entry of 32 KiB or more gets 5 s for each MB,
 during which the leader counts as making progress. The first try at each store is judged as before, so a store whose links alone are slow still loses its regions in time.
 
 | One run of 2.1 MB in one region, on a busy machine | Before | After |

@@ -143,7 +143,11 @@ fn start_commit_on_slow_links(
 ) -> Pending<WriteResult> {
     let links = Links::one_way(senders, script.get_stores());
     script.inject(Fault::LimitBandwidth { links, bytes_per_second: 2_000_000 / transfer_secs });
-    let draft = create_draft(&[1, 2].map(|index| get_key(REGION, index)), vec![0; 1_000_000]);
+    start_large_commit(script, REGION)
+}
+
+fn start_large_commit(script: &mut Script, region: RegionId) -> Pending<WriteResult> {
+    let draft = create_draft(&[1, 2].map(|index| get_key(region, index)), vec![0; 1_000_000]);
     let client = script.get_clients()[0];
     script.spawn(client, async |session| session.with_timeout(60 * SECOND).commit(draft).await)
 }
@@ -161,6 +165,21 @@ fn entry_that_outlasts_the_stall_timeout_on_every_link_commits() {
 fn large_entry_leaves_a_store_whose_links_alone_are_slow() {
     let script = &mut Script::new(create_config(3, 1));
     let commit = start_commit_on_slow_links(script, script.leader.into(), 8);
+    let lag = script.measure_max_lag(10 * SECOND);
+    assert!(lag < MAX_LAG, "the lag is {lag:?}");
+    script.wait_for_commit(commit);
+}
+
+#[test]
+fn large_entry_leaves_a_store_that_has_stalled_in_another_region() {
+    let script = &mut Script::new(create_config(3, 6));
+    let slow_store = script.leader;
+    let mut regions = (2..=6).map(RegionId);
+    let region = regions.find(|it| script.find_leader(*it) == Some(slow_store)).unwrap();
+    let commit = start_commit_on_slow_links(script, slow_store.into(), 8);
+    script.wait_for_commit(commit);
+    assert_eq!(script.find_leader(region), Some(slow_store));
+    let commit = start_large_commit(script, region);
     let lag = script.measure_max_lag(10 * SECOND);
     assert!(lag < MAX_LAG, "the lag is {lag:?}");
     script.wait_for_commit(commit);

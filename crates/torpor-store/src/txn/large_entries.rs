@@ -1,15 +1,17 @@
-//! Gives a large entry the time for its transfer, if its leader's store has already stalled.
+//! Gives a large entry the time for its transfer, if every store that could lead its region has already stalled.
 //!
 //! An entry that takes longer than the stall timeout deposes its leader, and the successor drops it. If only that
-//! store's link is slow, the next try commits. If all are, no try ever would. A store on probation leads only while
-//! no other is fitter, so there the transfer continues.
+//! store's link is slow, the next try commits. If all are, no try ever would. So the transfer continues once
+//! no voter is left to try.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use torpor_proto::LogIndex;
-use torpor_proto::check::Probation;
+use torpor_proto::check::{Health, Probation};
+use torpor_proto::region::RegionDescriptor;
 
+use crate::liveness::Liveness;
 use crate::replica::{Activity, Replica};
 use crate::worker::{Context, Environment};
 
@@ -27,9 +29,24 @@ pub(super) struct LargeEntries {
     start_time: Duration,
 }
 
+/// This store's probation does not imply that, since it keeps the leaderships of its other regions.
+fn have_all_voters_stalled(descriptor: &RegionDescriptor, liveness: &Liveness) -> bool {
+    let statuses = descriptor.voters.iter().filter_map(|voter| liveness.find_status(voter.store));
+    liveness.status.probation == Some(Probation::AfterStall)
+        && statuses
+            .filter(|status| status.health == Health::Healthy)
+            .all(|status| status.probation == Some(Probation::AfterStall))
+}
+
 impl LargeEntries {
-    pub fn record_append(&mut self, index: LogIndex, byte_count: usize, env: &Environment) {
-        if byte_count >= MIN_BYTES && env.liveness.status.probation == Some(Probation::AfterStall) {
+    pub fn record_append(
+        &mut self,
+        index: LogIndex,
+        byte_count: usize,
+        descriptor: &RegionDescriptor,
+        env: &Environment,
+    ) {
+        if byte_count >= MIN_BYTES && have_all_voters_stalled(descriptor, &env.liveness) {
             if self.entries.is_empty() {
                 self.start_time = env.running_time;
             }

@@ -307,7 +307,8 @@ impl Proposer<'_> {
         }
         let data = codec::encode(&(self.descriptor.epoch, command));
         let (byte_count, index) = (data.len(), self.group.propose(data.into()));
-        self.pipeline.large_entries.record_append(index, byte_count, &self.context.env);
+        let env = &self.context.env;
+        self.pipeline.large_entries.record_append(index, byte_count, self.descriptor, env);
         index
     }
 
