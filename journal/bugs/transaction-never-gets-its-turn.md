@@ -36,18 +36,36 @@ With twelve clients that run only such transactions, of 36 (4 seeds):
 
 **Cost.** Writers wait the whole 0.5 s for a dead client, instead of 0.4 to 0.5 s. A router's first slow reservation is still a sequence.
 
-## Open above about 110 ms
+## The second fix: renewals
 
-Two promises exclude each other there: that writers take turns, and that they wait at most 0.5 s for a reservation's commit. Take a key that always has a write
-in flight, with the client and the placement leader in other zones than its leader. The transaction must read the last write that it does not hold back. That write
-needs its timestamp (2 round trips) and a majority (1), and its value must reach the client and return in the commit (1). The next writer waits for all 4, which exceed
-0.5 s above 125 ms.
+Above 125 ms no fixed 0.5 s can do. Take a key that always has a write in flight, with the client and the placement leader in other zones than its leader. The transaction must read the
+last write that it does not hold back. That write needs its timestamp (2 round trips) and a majority (1), and its value must reach the client and return in the commit (1). A body with one
+`get` for each key starved at 100 ms already.
 
-| Option | Why not |
+**Fix.** Progress decides. While a transaction waits for its reservations or for a later read, its router renews them ten times a second, by the same paths as any request. A reservation
+ends 0.5 s after its latest renewal, and 2.5 s after its grant at the latest, which is before its waiters give up. A client that dies, or whose body computes, renews nothing.
+A leader grants renewals only if a voter is at least 40 ms away, and its first refusal ends them. A renewal is a reservation without keys, which 0.3.0 refuses as invalid, so no encoding changes.
+
+A coordinator also takes its `begin_ts` from a round of up to 500 ms ago, instead of 200 ms. At a round trip of 200 ms the fetch had cost every other commit its reservation.
+
+| In the simulator, before and after | 100 ms | 150 ms | 200 ms |
+| --- | --- | --- | --- |
+| Commits of 72, beside 1 to 16 writers | 72, 72 | 18, 72 | 8, 72 |
+| Twelve clients with only such transactions: commits a second | 0.64, 1.04 | 0.40, 0.51 | 0.27, 0.41 |
+
+The figures after the fix for 100 and 150 ms precede the change of `begin_ts` and the overlapping renewals. No transaction of the twelve ends in `conflict` any more. The keys serve one in about ten
+round trips. The excess gets `overloaded`, or reaches its timeout of 10 s in the queues (19 of 252 at 200 ms).
+
+**Cost.** Between distant zones, other writers wait for a live holder's reads, for up to 2.5 s instead of 0.5 s. There a waiting transaction sends ten requests a second to each region. Elsewhere
+it sends one to each, once it has waited for 100 ms. A gRPC caller's later reads renew nothing, since they do not name its reservation.
+
+| Option | Result |
 | --- | --- |
-| A longer lifetime, or one that starts at the read's reply | Writers wait for over 0.5 s, also for a dead client |
-| Let a late commit overtake the writers that have been released, but still wait for their timestamps | They need a new timestamp, so they lose up to 0.5 s plus 2 round trips |
-| Take the read's timestamp before the grant | It helps only a key that is sometimes idle, and the snapshots of two regions then rarely overlap. Not built |
+| A longer lifetime, or one in proportion to the round trip | Not built: a dead client would stall the keys for as long |
+| A lifetime that starts at the read's reply | Not built: the other region's read, and a second read for a common snapshot, still outlast it |
+| A renewal that waits for the previous one's reply | Built. A client that had taken a distant leader for silent used a proxy, so they were 400 ms apart, and 11 reserved commits of 250 conflicted |
+| Renewals during the commit too | Built. 22 such conflicts instead of 24 by itself, and needless beside the other changes |
+| After a refusal, wait for the smallest key first, so that all share one queue | Built. The rate stayed within 10% |
+| Let a late commit overtake the writers that have been released | Not built: they need a new timestamp, so they lose up to 0.5 s plus 2 round trips |
 
-**Tests.** `transaction_passes_the_writers_of_its_keys_at_a_round_trip_of_100_ms` and `transactions_of_three_zones_take_turns`. `..._200_ms` and
-`tests/processes/distant_zones/transaction_never_gets_its_turn.py`, now at 150 ms, are expected to fail.
+**Tests.** The simulator's `distant_reservations.rs`, and `tests/processes/distant_zones/transaction_never_gets_its_turn.py`.

@@ -119,7 +119,9 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<MultiGetResult, Error> {
         let guard = self.guard_reservation(owner.id, reserved_keys);
-        let result = self.reserve_and_read_keys(owner, reserved_keys, keys, timeout).await;
+        let read = self.reserve_and_read_keys(owner, reserved_keys, keys, timeout);
+        let start_time = self.get_network().now();
+        let result = self.run_with_renewals(owner, reserved_keys, start_time, read).await;
         guard.disarm();
         result
     }
@@ -185,7 +187,7 @@ impl<N: Network> Router<N> {
         }
     }
 
-    async fn group_by_region(
+    pub(super) async fn group_by_region(
         &self,
         keys: &BTreeSet<Key>,
         deadline: MonotonicTime,
