@@ -13,7 +13,7 @@ use torpor_proto::placement::{Decision, DecisionRequest, GcSafePoint, RegionRepo
 use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::region::{RegionCommand, RegionDescriptor};
 use torpor_proto::txn::AttemptId;
-use torpor_proto::{Epoch, Key, NodeId, RegionId, ReplicaId, Timestamp};
+use torpor_proto::{Epoch, Key, MonotonicTime, NodeId, RegionId, ReplicaId, Timestamp};
 
 use crate::admin::MergeQuery;
 use crate::control::SpeedSample;
@@ -71,6 +71,11 @@ pub(crate) enum LocalMessage {
     MergeQuery(MergeQuery),
     /// Has the target send its query now instead of in the next round.
     SourceFrozen,
+    /// The local source of this merge had not frozen at `time`.
+    SourceUnfrozen {
+        merge: (RegionId, Epoch),
+        time: MonotonicTime,
+    },
     SourceStatus {
         merge: (RegionId, Epoch),
         status: SourceStatus,

@@ -119,9 +119,65 @@ fn busy_region_merges_between_distant_zones() {
     check_merge_of_busy_region(false);
 }
 
-/// An open bug: the source must resolve its locks and freeze within the merge's timeout.
 #[test]
-#[should_panic(expected = "no merge has committed")]
 fn region_with_cross_region_transactions_merges_between_distant_zones() {
     check_merge_of_busy_region(true);
+}
+
+/// Returns a script at `round_trip` whose clients run about 20 transactions a second across `regions`.
+fn start_busy_script(
+    mut config: ClusterConfig,
+    round_trip: Duration,
+    regions: [RegionId; 2],
+) -> Script {
+    config.settings.is_balancing_enabled = false;
+    let mut script = Script::new(config);
+    for zone in script.get_stores().iter().map(get_zone) {
+        script.inject(Fault::DelayLinks(Links::one_way(zone, NodeSet::ALL - zone), round_trip / 2));
+    }
+    for (index, client) in script.get_clients().into_iter().cycle().take(12).enumerate() {
+        script.start_loop(client, async move |session, iteration| {
+            let keys = regions.map(|region| get_key(region, index));
+            session.commit(create_draft(&keys, iteration.to_string())).await.is_ok()
+        });
+        script.advance(50 * MILLISECOND);
+    }
+    script.advance(3 * SECOND);
+    script
+}
+
+#[test]
+fn feed_stays_fresh_if_a_store_fails_while_a_busy_region_merges_between_distant_zones() {
+    for (store_index, step) in (0..3).flat_map(|index| (0..8).map(move |step| (index, step))) {
+        let regions = [NEXT_REGION, RegionId(3)];
+        let script = &mut start_busy_script(create_config(3, 3), 150 * MILLISECOND, regions);
+        script.start_merge();
+        script.advance(step * 250 * MILLISECOND);
+        let store = script.get_stores().iter().nth(store_index).unwrap();
+        script.inject(Fault::PauseProcess(store));
+        let lag = script.measure_max_lag(2 * MAX_LAG);
+        assert!(lag < MAX_LAG, "the lag is {lag:?} for store {store} at step {step}");
+    }
+}
+
+/// An open bug: each step of a move waits until the locks leave the resolved timestamp under 750 ms late.
+#[test]
+#[should_panic(expected = "the move has not ended")]
+fn region_with_cross_region_transactions_moves_promptly_between_distant_zones() {
+    for seed in 0..12 {
+        let config = ClusterConfig { seed, ..create_config(6, 3) };
+        let script = &mut start_busy_script(config, 150 * MILLISECOND, [REGION, NEXT_REGION]);
+        let from = script.get_replica_stores(REGION).iter().nth(seed as usize % 3).unwrap();
+        let to = script.find_spare_store(from);
+        for _ in 0..12 {
+            if script.find_leader(REGION).is_some() && script.inspect_replica(REGION, to).is_none()
+            {
+                script.start_move(REGION, from);
+            }
+            script.advance(500 * MILLISECOND);
+        }
+        let has_ended =
+            script.inspect_replica(REGION, to).is_some_and(|it| it.0.replica_move.is_none());
+        assert!(has_ended, "the move has not ended within 6 s with seed {seed}");
+    }
 }

@@ -27,6 +27,11 @@ use crate::worker::{Context, Worker};
 /// more for long round trips, of which the reports take 3.5. It is granted once more for their
 /// certification, or after a rollback, since the source may have needed that time to release its locks.
 const MERGE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Between distant zones, the source's locks can outlast that. The timeout then ends no sooner than this long after
+/// the latest sign that the source has not frozen. So it stalls for no longer than after a rollback.
+const FREEZE_TIMEOUT: Duration = Duration::from_millis(600);
+/// Those signs count for this long after the merge was prepared, during which the source refuses locks.
+const MAX_FREEZE_DELAY: Duration = Duration::from_secs(2);
 /// A query is repeated in every round.
 const LOCK_REFUSAL_ROUNDS: u32 = 2;
 
@@ -42,6 +47,7 @@ pub(crate) struct MergeQuery {
 
 /// What the target's leader keeps about a merge that it has prepared.
 pub(super) struct PreparedMerge {
+    prepared_at: MonotonicTime,
     deadline: MonotonicTime,
     /// Replaces `deadline` when the certification begins.
     certification_deadline: MonotonicTime,
@@ -74,6 +80,7 @@ impl Replica {
             let is_retry = std::mem::take(&mut administration.has_rolled_back_merge);
             let deadline = context.env.now + MERGE_TIMEOUT * (1 + u32::from(has_slow_link));
             administration.prepared_merge = Some(Box::new(PreparedMerge {
+                prepared_at: context.env.now,
                 deadline: deadline + MERGE_TIMEOUT * u32::from(is_retry),
                 certification_deadline: deadline + MERGE_TIMEOUT,
                 ready_voters: SmallVec::new(),
@@ -155,18 +162,54 @@ impl Replica {
             self.wake(context);
             // A log-only follower reports no freeze, so the source would stall until the rollback.
             let log_only_follower = context.log_only_followers.find_follower(self.get_region_id());
-            if self.can_begin_change(context) && log_only_follower.is_none() {
+            if log_only_follower.is_none() {
                 self.try_freeze(query.target, context);
             }
+        }
+        if !query.is_rolled_back && self.is_known_unfrozen(context) {
+            let (merge, time) = ((self.get_region_id(), epoch), context.env.now);
+            let message = LocalMessage::SourceUnfrozen { merge, time };
+            context.output.send_local_after_sync(query.target, message);
         }
         None
     }
 
+    /// Returns whether no freeze has reached this replica, although it hears from its leader.
+    fn is_known_unfrozen(&self, context: &Context) -> bool {
+        let has_recent_message =
+            |leader: Peer| context.sessions.get_silence(leader.store) < context.env.get_rounds(2);
+        self.has_slow_link(context)
+            && self.state.merge.is_none()
+            && self.find_unapplied_change().is_none()
+            && (self.is_leader() || self.find_leader().is_some_and(has_recent_message))
+    }
+
+    /// On the target: postpones the rollback, since the source had not frozen at `time`.
+    pub(crate) fn extend_merge_timeout(&mut self, merge: (RegionId, Epoch), time: MonotonicTime) {
+        let is_prepared = matches!(self.state.merge.as_deref(),
+            Some(MergeState::Prepared(source)) if (source.id, source.epoch) == merge);
+        if let Some(merge) = self.find_prepared_merge().filter(|_| is_prepared)
+            && merge.ready_voters.is_empty()
+            && time - merge.prepared_at <= MAX_FREEZE_DELAY
+        {
+            merge.deadline = merge.deadline.max(time + FREEZE_TIMEOUT);
+            merge.certification_deadline =
+                merge.certification_deadline.max(time + FREEZE_TIMEOUT + MERGE_TIMEOUT);
+        }
+    }
+
     /// A lock could commit at any time, and the frozen log could not take that commit. A busy region
-    /// always has one, so it grants none until the query is repeated.
+    /// always has one, so it grants none until the query is repeated. Between distant zones, its locks also
+    /// keep its resolved timestamp too late for a change, so it grants none until that has caught up.
     fn try_freeze(&mut self, target: RegionId, context: &mut Context) {
+        let can_begin_change = self.can_begin_change(context);
+        let is_delayed_by_distance =
+            self.has_slow_link(context) && self.can_append() && self.can_commit_change(context);
+        if !can_begin_change && !is_delayed_by_distance {
+            return;
+        }
         let pipeline = self.get_pipeline().expect("a leader that can append has a pipeline");
-        if !pipeline.has_locks() {
+        if !pipeline.has_locks() && can_begin_change {
             return self.propose_admin(AdminCommand::Freeze { target }, context);
         }
         let (now, administration) = (context.env.now, &mut pipeline.administration);

@@ -204,6 +204,9 @@ impl Worker {
             LocalMessage::SplitMissed => self.handle_missed_split(region),
             LocalMessage::MergeQuery(query) => self.handle_merge_query(region, query),
             LocalMessage::SourceFrozen => self.with_replica(region, Replica::query_merge_source),
+            LocalMessage::SourceUnfrozen { merge, time } => {
+                self.with_replica(region, |replica, _| replica.extend_merge_timeout(merge, time))
+            }
             LocalMessage::SourceStatus { merge, status } => {
                 self.with_replica(region, |replica, context| {
                     replica.relay_source_status(merge, status, context)
