@@ -59,6 +59,8 @@ pub(crate) struct History {
     /// The time and sender of every message that carries a node's data or opinion, although the
     /// node runs on an old copy of its disk.
     pub old_disk_messages: Vec<(VirtualTime, NodeId)>,
+    /// When a node has received a recent copy of its disk.
+    pub restored_disks: Vec<(VirtualTime, NodeId)>,
     pub timeline: Timeline,
     /// The highest timestamp that starts a batch which a member has sent to a store.
     pub newest_issued_ts: Timestamp,

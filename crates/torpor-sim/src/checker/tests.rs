@@ -366,6 +366,23 @@ fn leadership_may_try_to_return_twice_and_not_indefinitely() {
 }
 
 #[test]
+fn leader_of_a_lower_term_counts_only_after_the_old_disk_of_the_previous_one() {
+    for (restored_index, is_allowed) in [(None, false), (Some(2), false), (Some(0), true)] {
+        let violated = find_violated_properties(|history, _| {
+            record_leader_message(history, 900, 0, Term(3));
+            if let Some(index) = restored_index {
+                let node = history.regions.get_newest(RegionId(2)).voters[index].store;
+                history.restored_disks.push((get_time(950), node));
+            }
+            record_leader_message(history, 1000, 1, Term(2));
+            // Only a leader that is not the preferred one may hand over.
+            record_traffic(history, 5000, 1, TrafficKind::ElectionRequest);
+        });
+        assert_eq!(violated.is_empty(), is_allowed, "{restored_index:?} gave {violated:?}");
+    }
+}
+
+#[test]
 fn unrepaired_partition_violates_recovery() {
     let mut cluster = Cluster::new(ClusterConfig::default());
     let leader = cluster.get_leader(RegionId(1));

@@ -150,6 +150,7 @@ impl Cluster {
         environment.coverage.add_count("fault", "restore_recent_copy", 1);
         environment.restores.restored_nodes = environment.restores.restored_nodes | node;
         environment.restores.last_time = Some(environment.now);
+        environment.recorder.history.borrow_mut().restored_disks.push((environment.now, node));
         self.nodes[node.0 as usize].storage = copy;
     }
 

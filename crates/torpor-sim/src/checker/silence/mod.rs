@@ -11,8 +11,8 @@ mod shared_traffic;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_proto::RegionId;
 use torpor_proto::region::RegionDescriptor;
+use torpor_proto::{NodeId, RegionId};
 
 use super::CheckResult;
 use crate::config::ClusterConfig;
@@ -27,6 +27,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 enum Event<'a> {
     Descriptor(&'a RegionDescriptor),
     Connectivity,
+    RestoredDisk(NodeId),
     Traffic(&'a TrafficRecord),
     Probe,
 }
@@ -52,6 +53,9 @@ pub(super) fn check_silence(
                     .handle_descriptor(time, descriptor, has_lock);
             }
             Event::Connectivity => regions.values_mut().for_each(|it| it.handle_connectivity(time)),
+            Event::RestoredDisk(node) => {
+                regions.values_mut().for_each(|it| it.handle_restored_disk(node));
+            }
             // A request can name a region that does not exist.
             Event::Traffic(record) => {
                 regions.get_mut(&record.region).map_or(Ok(()), |it| it.check_record(record))?;
@@ -67,6 +71,8 @@ fn list_events(history: &History) -> Vec<(VirtualTime, Event<'_>)> {
     let changes = history.regions.get_changes().iter();
     let mut events = Vec::from_iter(changes.map(|(time, it)| (*time, Event::Descriptor(it))));
     events.extend(history.timeline.get_change_times().map(|time| (time, Event::Connectivity)));
+    let restored_disks = history.restored_disks.iter();
+    events.extend(restored_disks.map(|&(time, node)| (time, Event::RestoredDisk(node))));
     events.extend(history.traffic.iter().map(|record| (record.time, Event::Traffic(record))));
     let end_time = history.traffic.last().map(|record| record.time).unwrap_or_default();
     let probe_times = (1..).map(|index| VirtualTime(0) + PROBE_INTERVAL * index);

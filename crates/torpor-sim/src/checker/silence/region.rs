@@ -186,6 +186,13 @@ impl<'a> RegionActivity<'a> {
         self.update_obstacles(now);
     }
 
+    /// The old disk can undo the leader's election, so the next leader need not have a higher term.
+    pub fn handle_restored_disk(&mut self, node: NodeId) {
+        if node == self.leader {
+            self.term = Term(0);
+        }
+    }
+
     /// An isolated store wakes no region. It cannot know of its isolation at once, so a leader may still
     /// begin a return of leadership, and any replica may answer a message that was sent in time.
     /// After another fault among the voters, one suspicion can complete a majority against the leader.
