@@ -14,7 +14,8 @@ partitions, the index and the properties.
 | A checksum of each whole file | Existing files have none |
 | Gets with RocksDB's counter of checksum mismatches | Statistics cost every request |
 
-**Limits.** RocksDB ignores damage to a filter's top-level index, about 40 bytes in a small table, and opens that table without a filter. That slows its gets until the next
+**Open.** RocksDB ignores damage to a filter's top-level index, about 40 bytes in a small table, and opens that table without a filter. That slows its gets until the next
 compaction. The empty database lies in the system's temporary directory. If that is not writable, the scrub only scans.
 
-**Tests.** `verification_finds_a_flipped_bit_in_a_filter_or_the_properties`, and `pass_accepts_an_ingested_table`.
+**Tests.** `verification_finds_a_flipped_bit_in_a_filter_or_the_properties`, and `pass_accepts_an_ingested_table`. The first once tolerated any one miss. It now
+finds the top-level index through the metaindex and exempts only that block, for which `verification_finds_a_flipped_bit_in_the_top_level_index_of_a_filter` is expected to fail.

@@ -1,6 +1,7 @@
 //! Damaged and unsupported files are refused, and never served.
 
 use std::ffi::OsStr;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::{Arc, mpsc};
@@ -115,34 +116,64 @@ fn verification_finds_a_flipped_bit_in_rows_that_nothing_reads() {
     assert!(stderr.starts_with("fatal:") && stderr.contains(path.to_str().unwrap()), "{stderr}");
 }
 
+const FILTER_TEST_NAME: &str = "verification_finds_a_flipped_bit_in_a_filter_or_the_properties";
+const OFFSET_FILE: &str = "offset";
+
+/// Returns whether a scrub of a copy of `original` names the table whose byte at `offset` is damaged.
+fn is_flip_found_by_scrub(original: &Path, offset: usize) -> bool {
+    let copy = copy_directory(original);
+    fs::write(copy.path().join(OFFSET_FILE), offset.to_string()).unwrap();
+    let path = find_file(copy.path(), ".sst");
+    let output = run_test_in_child_process(FILTER_TEST_NAME, copy.path());
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    stderr.starts_with("fatal:") && stderr.contains(path.to_str().unwrap())
+}
+
+/// Returns the offsets of the filter's top-level index and its trailer. The table's metaindex entry has
+/// the lengths of its key and its value, the key, and the block's offset and length as two varints.
+fn find_filter_index(table: &[u8]) -> Range<usize> {
+    const KEY_PREFIX: &[u8] = b"partitionedfilter.";
+    const TRAILER_BYTES: usize = 5;
+    let key_offset = table.windows(KEY_PREFIX.len()).rposition(|it| it == KEY_PREFIX).unwrap();
+    let value = &table[key_offset + usize::from(table[key_offset - 2])..];
+    let mut varints = value
+        .split_inclusive(|byte| byte & 0x80 == 0)
+        .map(|bytes| bytes.iter().rfold(0, |number, byte| number << 7 | usize::from(byte & 0x7f)));
+    let (offset, length) = (varints.next().unwrap(), varints.next().unwrap());
+    assert!(length < 64, "the top-level index has {length} bytes");
+    offset..offset + length + TRAILER_BYTES
+}
+
 /// The child process flips the bit after its start, which verifies the same blocks.
 #[test]
 fn verification_finds_a_flipped_bit_in_a_filter_or_the_properties() {
-    const TEST_NAME: &str = "verification_finds_a_flipped_bit_in_a_filter_or_the_properties";
-    const OFFSET_FILE: &str = "offset";
     /// Covers the filter, which has 10 bits for each row. Not all of the footer has a checksum.
-    const TAIL_OFFSETS: std::ops::Range<usize> = 60..5000;
+    const TAIL_OFFSETS: Range<usize> = 60..5000;
     if let Some(directory) = env::var_os(DIRECTORY_VARIABLE).map(PathBuf::from) {
         let engine = RocksEngine::open(&directory, MEMORY_BYTES).unwrap();
         let offset: usize = fs::read_to_string(OFFSET_FILE).unwrap().parse().unwrap();
-        edit_file(&find_file(&directory, ".sst"), |it| {
-            *it.iter_mut().nth_back(offset).unwrap() ^= 1
-        });
+        edit_file(&find_file(&directory, ".sst"), |content| content[offset] ^= 1);
         return run_scrub_pass(&engine);
     }
     let original = tempfile::tempdir().unwrap();
     create_engine(original.path());
-    let is_missed = |offset: &usize| {
-        let copy = copy_directory(original.path());
-        fs::write(copy.path().join(OFFSET_FILE), offset.to_string()).unwrap();
-        let path = find_file(copy.path(), ".sst");
-        let output = run_test_in_child_process(TEST_NAME, copy.path());
-        let stderr = String::from_utf8_lossy(&output.stderr);
-        !(stderr.starts_with("fatal:") && stderr.contains(path.to_str().unwrap()))
-    };
-    // RocksDB opens a table without its filter if the 40 bytes of that filter's top-level index are damaged.
-    let missed_offsets = Vec::from_iter(TAIL_OFFSETS.step_by(97).filter(is_missed));
-    assert!(missed_offsets.len() <= 1, "missed {missed_offsets:?}");
+    let table = fs::read(find_file(original.path(), ".sst")).unwrap();
+    let filter_index = find_filter_index(&table);
+    let offsets = TAIL_OFFSETS.step_by(97).map(|tail_offset| table.len() - 1 - tail_offset);
+    let edges = [filter_index.start - 1, filter_index.end];
+    for offset in offsets.chain(edges).filter(|offset| !filter_index.contains(offset)) {
+        assert!(is_flip_found_by_scrub(original.path(), offset), "missed offset {offset}");
+    }
+}
+
+/// An open bug: RocksDB opens such a table without its filter, and reports nothing.
+#[test]
+#[should_panic(expected = "the scrub has missed the damage")]
+fn verification_finds_a_flipped_bit_in_the_top_level_index_of_a_filter() {
+    let original = tempfile::tempdir().unwrap();
+    create_engine(original.path());
+    let offset = find_filter_index(&fs::read(find_file(original.path(), ".sst")).unwrap()).start;
+    assert!(is_flip_found_by_scrub(original.path(), offset), "the scrub has missed the damage");
 }
 
 /// The MANIFEST can end with records that name no file, and whose loss is harmless.
