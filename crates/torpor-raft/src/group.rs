@@ -724,6 +724,22 @@ impl RaftGroup {
 mod tests {
     use super::*;
 
+    /// A restart applies the entries up to the logged commit index without a leader.
+    #[test]
+    fn appended_entries_are_logged_with_the_commit_index() {
+        let configuration = Configuration::from_voters([1, 2, 3].map(ReplicaId));
+        let previous = LogPosition { index: LogIndex(1), term: Term(1) };
+        let state = DurableState::new(HardState { term: Term(1), vote: None }, previous);
+        let mut group = RaftGroup::new(ReplicaId(1), configuration, state);
+        let entries = vec![Entry { term: Term(1), data: Default::default() }; 2];
+        let body = RaftBody::Append { previous, commit: LogIndex(2), entries };
+        group.handle_message(ReplicaId(2), RaftMessage { term: Term(1), body });
+
+        let append = group.take_log_append().unwrap();
+        assert_eq!((append.first_index, append.entries.len()), (LogIndex(2), 2));
+        assert_eq!(append.commit, LogIndex(2));
+    }
+
     #[test]
     fn unsent_vote_outlasts_a_rebase_of_the_log() {
         let configuration = Configuration::from_voters([1, 2, 3].map(ReplicaId));

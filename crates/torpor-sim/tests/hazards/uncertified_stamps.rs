@@ -2,7 +2,7 @@
 
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::operator::{OperatorRequest, Setting};
-use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
+use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage};
 use torpor_proto::region::RegionAction;
 use torpor_proto::{LogIndex, Term};
 use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, filters, get_key};
@@ -133,6 +133,39 @@ fn append_that_contradicts_the_applied_entries_stops_the_store() {
 #[should_panic(expected = "Diverged")]
 fn commit_that_contradicts_the_applied_entries_stops_the_store() {
     deliver_contradiction(RegionBody::CommitNotice);
+}
+
+/// A forged append gives a follower entries that the next leader lacks. Only that leader's claim reaches it.
+#[test]
+#[should_panic(expected = "Diverged")]
+fn claim_that_contradicts_the_applied_entries_stops_the_store() {
+    let script = &mut Script::new(ClusterConfig::default());
+    let (leader, [follower, successor]) = script.get_roles();
+    let (descriptor, status) = (script.get_descriptor(REGION), script.get_status(REGION, follower));
+    let [from, to] = [leader, follower].map(|it| descriptor.find_peer(it).unwrap().replica);
+    let (term, index) = (status.term, status.applied_index);
+    let body = RaftBody::Append {
+        previous: LogPosition { index, term },
+        commit: LogIndex(index.0 + 10),
+        entries: vec![Entry { term, data: Default::default() }; 10],
+    };
+    let body = RegionBody::Raft(RaftMessage { term, body });
+    let message = NodeMessage::Region(RegionMessage::new(REGION, from, to, body));
+    script.deliver_message(leader, follower, message);
+    let cut = script.cut_links(follower, script.get_stores());
+    script.advance(SECOND);
+    assert_eq!(script.get_status(REGION, follower).applied_index.0, index.0 + 10);
+
+    script.send_action(REGION, RegionAction::PreferLeader(successor));
+    script.wait_until(3 * MAX_LAG, |it| it.find_leader(REGION) == Some(successor));
+    script.advance(SECOND);
+    for (from, to) in
+        [(script.get_stores(), follower.into()), (follower.into(), script.get_stores())]
+    {
+        script.hold_messages(from, to, filters::REGION_MESSAGES);
+    }
+    script.repair(cut);
+    script.advance(MAX_LAG);
 }
 
 /// A member that lacked the change would let the removed stores confirm an old disk.
