@@ -26,4 +26,4 @@ The same rows now form 16 regions, and the move transfers 38 MB, in one run.
 ## Costs
 
 Deleted rows now count in `node list`, and delay merges, until the retention has passed. All of a measured history counts until its
-newest version expires, and in an idle region until the oldest feed has passed it. Hot regions split sooner.
+newest version expires, and in an idle region until the oldest feed [of its keys](bugs/stopped-feed-keeps-other-sizes.md) has passed it. Hot regions split sooner.

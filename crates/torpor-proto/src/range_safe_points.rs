@@ -73,9 +73,22 @@ impl RangeSafePoints {
 
     /// Returns the highest timestamp of any key in `range`.
     pub fn get_range_ts(&self, range: &KeyRange) -> Timestamp {
+        self.fold_range(range, Timestamp::max)
+    }
+
+    /// Returns the lowest timestamp of any key in `range`.
+    pub fn get_min_range_ts(&self, range: &KeyRange) -> Timestamp {
+        self.fold_range(range, Timestamp::min)
+    }
+
+    fn fold_range(
+        &self,
+        range: &KeyRange,
+        combine: fn(Timestamp, Timestamp) -> Timestamp,
+    ) -> Timestamp {
         let later_steps = self.steps[self.count_steps_through(&range.start)..].iter();
         let inner_steps = later_steps.take_while(|(start, _)| range.ends_after(start));
-        inner_steps.fold(self.get_key_ts(&range.start), |max_ts, step| max_ts.max(step.1))
+        inner_steps.map(|step| step.1).fold(self.get_key_ts(&range.start), combine)
     }
 
     /// Refuses a read of `range`, or the start of its feed, if a key's history may be incomplete.

@@ -8,6 +8,7 @@ use torpor_proto::txn::Mutation;
 use torpor_proto::{Epoch, Key, KeyRange, RegionId, Timestamp};
 
 use super::deleted_rows::{DeletedRows, measure_deleted_rows};
+use super::history_expiry::get_collected_ts;
 use crate::region::Measurement;
 
 /// What a deleted key is assumed to have freed, to decide whether to measure. It is high, so that a
@@ -118,7 +119,7 @@ impl MeasureJob {
         let DataSummary { measured, newest_commit_ts, .. } = self.summary;
         let live_bytes = measured.get_live_bytes();
         let history_bytes =
-            measured.get_history_bytes(engine.get_gc_safe_point().history_ts) + rows.byte_count;
+            measured.get_history_bytes(get_collected_ts(engine, &self.range)) + rows.byte_count;
         rows.are_large().then(|| Measurement {
             measured: MeasuredSize::new(
                 live_bytes.saturating_sub(rows.byte_count),

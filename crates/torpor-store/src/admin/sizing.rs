@@ -8,6 +8,7 @@ use std::time::Duration;
 use torpor_proto::placement::RegionStatistics;
 use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp};
 
+use super::history_expiry::get_collected_ts;
 use super::measurement::{
     ASSUMED_ROW_BYTES, MeasureJob, MeasureResult, choose_separator, get_separator,
 };
@@ -88,7 +89,12 @@ impl Replica {
     }
 
     pub(super) fn get_retained_bytes(&self, context: &Context) -> u64 {
-        self.state.get_estimated_bytes(context.env.engine.get_gc_safe_point().history_ts)
+        let mut history_ts = context.env.engine.get_gc_safe_point().history_ts;
+        // Most regions have no such history, and so take no lock for the range safe points.
+        if self.state.summary.measured.get_history_bytes(history_ts) > 0 {
+            history_ts = get_collected_ts(&context.env.engine, &self.state.descriptor.range);
+        }
+        self.state.get_estimated_bytes(history_ts)
     }
 
     pub(super) fn is_size_significant(&self, context: &Context) -> bool {
