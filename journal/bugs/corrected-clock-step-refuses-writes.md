@@ -17,4 +17,7 @@ correction of clocks that were behind.
 | Ignore a step for a day | Each stop of a whole cluster would then keep a day of retry records, which can fill a disk in plain use |
 | Move the point back after the correction | The records of transactions that were dated during the step are gone, so their resends could execute twice |
 
-**Tests.** `step_that_outlasts_the_retry_window_refuses_no_write_after_its_correction`. The same for the history retention is expected to fail.
+**Since then,** the retry window [ends by the commit timestamp](../definite-commit-errors.md). That undid this fix: while the timestamps are over a window ahead, such a write gets
+`expired`, however short the step was once the timestamps had followed it. 8d90e6bf removed both tests of this entry.
+
+**Test.** `commit_that_a_correct_clock_dates_succeeds_after_a_corrected_clock_step` is expected to fail.

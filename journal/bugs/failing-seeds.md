@@ -80,7 +80,7 @@ Five of 3,000 seeds failed because the simulated operator's drain began after th
 | 2015860, 2017494, 2018899, 4103825 | Needed work exceeds a budget: an election with a log-only catch-up, a pull's chunks, a catch-up that a transfer made possible, and one of the only voter with timestamps | The checker was left as it is |
 | 3052 | A read repeated its query in each round over a link that delayed it by up to 2.5 s. The last answer followed the read's budget | It resembles 612350 below. The checker was left as it is |
 | 4207280 | The scheduler begins moves after the recovery check has found the regions settled, and the audit asks a former voter | Not traced further |
-| 3003908 | [A parent with an uncommitted change keeps the range of its child](parent-with-uncommitted-change-blocks-child.md) | Fixed for an unchanged child. Expected failure |
+| 3003908 | [A parent with an uncommitted change keeps the range of its child](parent-with-uncommitted-change-blocks-child.md) | Fixed |
 | 3304724 | During faults among the members, a leader is replaced that the checker counts as having timestamps | Not traced. It resembles 3405054 and 4006649 |
 | 3103761 | A removed replica in a joint configuration sends one round of pre-votes 6 s after its restart | Not traced further |
 | 9707484, 9719108 | A consumer lags by over 3 s | Not traced. No script |
@@ -182,12 +182,12 @@ These remain open. The expected failures are in `known_gaps.rs`, unless the tabl
 | 3658 | Likewise with a limit of two campaigns. The region's turn then fell into a placement election, and a store with a slow disk won | A limit that grows with the backlog is what saturates large stores | `feed_stays_fresh_during_a_failover_with_hundreds_of_batches_of_campaigns` |
 | 5963 | Over links of up to 163 ms, a leader without followers stepped down just after one had returned. An election, its inherited split and the child's election took 3.4 s | A child that campaigns at once would save 0.25 s, which is too little, and race with its voters' syncs | None |
 | 3920 | A leader's syncs took up to 0.85 s while the third voter was down. After that one's return, the verdict took 2.7 s, and commits with a log-only follower wait for the leader's sync | The region that held the feed back was not identified | None |
-| 131 | A read's repeated queries were delayed by up to 2.5 s, and answered after the repair, as in 3052 | A query has no time, so its receiver cannot tell its age | `read_query_that_arrives_long_after_the_repair_of_its_link_gets_no_answer` |
+| 131 | A read's repeated queries were delayed by up to 2.5 s, and answered after the repair, as in 3052 | A query has no time, so its receiver cannot tell its age. [Partly fixed](late-answer-to-read-query.md) | `query_of_a_follower_that_arrives_long_after_the_repair_of_its_link_gets_no_answer` |
 | 201248 | An isolated leader had a follower's read waiting for a commit, and answered it after its return 3 s later | | None |
 | 16963 | Leadership returned to a store whose syncs took up to 60 ms. The checker counts that as down, and the disk probe as healthy | Either threshold would move the gap | `leadership_does_not_return_to_a_store_whose_syncs_take_60_ms` |
 | 8200 | A fault kept a merge's source from ending its epoch for 6 s. The target then finished its rollback, after its own budget | The target must wait, and the checker knows no obstacle in another region | `target_stays_silent_when_its_source_learns_of_a_rollback_late` |
 | 103790 | After a paused worker, a store was rated slow for 8 s, as after a relapse. Leadership returned after the budget | Only leading shows that a store has recovered, so an earlier return stalls its regions again | `leadership_returns_soon_after_the_repair_of_repeated_stalls`, in `late_leaders.rs` |
-| 101659 | A restored disk undid an election, and the old leader went on in its term. The checker kept the undone leader, and so refused the return of leadership | The checker was left as it is | None |
+| 101659 | A restored disk undid an election, and the old leader went on in its term. The checker kept the undone leader, and so refused the return of leadership | [Corrected](#seeds-from-96000000) once that leader sends an append | None |
 
 ## Seeds from 95000000
 
@@ -209,6 +209,7 @@ These replay at 70d16637.
 | --- | --- |
 | 96001595 | A router knew only replaced members, and [kept a dead proxy](client-keeps-dead-proxy.md). Fixed |
 | 96006599 | A neighbor prepared a merge over a range that a pull was importing, and rolled it back. The pull was then abandoned without data. That released the range, but `cancel_import` dropped the release, so no deletion followed and every later offer was blocked. [Fixed](canceled-import-never-deletes-range.md). Our first guess, a late worker in a checkpoint, was wrong |
+| 96002315, 96006715 | The checker was wrong, as for 94101659. The preferred leader won term 4 with a store that was cut off, and its restored disk undid that. Another voter then led in term 4 or 3, which the checker ignored, so it took the later return of leadership for a needless election. After the restore of the leader's disk, it now accepts a leader of any term. No budget has changed. `leader_of_a_lower_term_counts_only_after_the_old_disk_of_the_previous_one` |
 
 With the router's fix, 1 of 500 seeds from 96200000 failed. In 96200483 a join timed out because all six nodes that the simulator's operator knew had been replaced, refused or
 superseded. A real process would be given current endpoints, so that is a limit of the simulator, which was left as it is.

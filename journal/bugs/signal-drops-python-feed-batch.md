@@ -13,7 +13,7 @@ CPython runs handlers only at calls and at the ends of loops. A watch uses the s
 
 **Other options.** An earlier fix checked for signals inside the call, which only narrowed the window.
 
-**What remains.** With `event = next(watch)`, a handler that raised every 200 µs lost 38 and 54 of 50,000 rows. `for` lost none in 25,000
+**Open.** With `event = next(watch)`, a handler that raised every 200 µs lost 38 and 54 of 50,000 rows. `for` lost none in 25,000
 interruptions. The handler runs in the caller's frame, after the builtin has returned, so no iterator can prevent that.
 
-**Test.** `test_interruption_at_any_step_loses_no_batch_and_no_event`.
+**Test.** `test_interruption_at_any_step_loses_no_batch_and_no_event`. `test_interruption_at_the_return_of_the_builtin_next_loses_no_event` is expected to fail.

@@ -58,13 +58,25 @@ store. It now begins at the nearest member. The result is 0 of 400, with a media
 On processes, with two cores for each cluster, 24 losses took 2.31 to 2.83 s. With one core for each, 4 of 28 exceeded the bound, with 3.02 to 5.68 s. All
 four were the third loss of the same round, during which simulator runs shared those cores.
 
-**What remains.** If the consumer runs in the zone whose store and placement leader fail, 90 of 150 runs exceed 3 s, with a mean of 3.05 s and at most 3.55 s.
+**What this left.** If the consumer runs in the zone whose store and placement leader fail, 90 of 150 runs exceed 3 s, with a mean of 3.05 s and at most 3.55 s.
 Locks keep a region about 1.3 s late before the fault, and the election, a decision and a commit bring the stores to 2.47 s on average. The timestamps have jumped by
 then, so the consumer checks its history, first at the failed member, and polls again only afterwards. Sending that check to all members at once left 59 of 150
 runs above 3 s, and was not kept. The stores alone reached 3.04 s once, so no change to the consumer closes the gap.
-`feed_stays_fresh_if_the_nodes_of_its_own_distant_zone_fail` is an expected failure.
+`feed_stays_fresh_if_the_nodes_of_its_own_distant_zone_fail` was an expected failure until 78ffb3e2.
 
 **Cost.** While answers take over 25 ms, a store has up to 16 batches of decisions in flight, and a member 20.
 
 **Tests.** `crossing_pre_votes_of_members_split_no_vote`, `late_timestamps_change_the_current_member_only_after_a_whole_cycle`,
 `feed_stays_fresh_if_a_distant_zone_fails_under_cross_region_transactions` and `successor_continues_above_a_bound_that_it_has_not_applied`.
+
+## Open
+
+A later run of that scenario, with the consumer in the failed zone, still exceeded the bound now and then. The last row has a consumer elsewhere.
+
+| Added round trip | Syncs | Seeds above 3 s | Median | Largest |
+| --- | --- | --- | --- | --- |
+| 196 ms | Fast | 2 of 300 | 2.63 s | 3.03 s |
+| 200 ms | Fast | 4 of 200 | 2.70 s | 3.13 s |
+| 196 ms | Up to 40 ms | 3 of 40 | 2.79 s | 3.10 s |
+
+No further fix was tried. `feed_stays_fresh_if_a_zone_fails_at_round_trips_near_200_ms_with_ordinary_disks` is expected to fail.

@@ -160,3 +160,23 @@ def test_interruption_at_any_step_loses_no_batch_and_no_event(client, prefix):
             event = read_with_interruptions(watch)
             actual += [event.transaction.commit_ts] if event.transaction else []
         assert actual == expected
+
+
+@pytest.mark.xfail(
+    reason="Python runs a handler after the builtin has returned, and discards its result",
+    raises=AssertionError,
+    strict=True,
+)
+def test_interruption_at_the_return_of_the_builtin_next_loses_no_event(client, prefix):
+    def raise_at_return(frame, event, function):
+        if event == "c_return" and function is next:
+            raise TimeoutError
+
+    with client.watch([prefix]) as watch:
+        sys.setprofile(raise_at_return)
+        try:
+            with contextlib.suppress(TimeoutError):
+                next(watch)
+        finally:
+            sys.setprofile(None)
+        assert next(watch).kind == "started"

@@ -175,6 +175,22 @@ fn commit_after_a_corrected_clock_step_expires_unless_a_timestamp_dates_it() {
     });
 }
 
+/// An open bug: the timestamps stay more than a retry window ahead of the corrected clocks.
+#[test]
+#[should_panic(expected = "Err(Expired")]
+fn commit_that_a_correct_clock_dates_succeeds_after_a_corrected_clock_step() {
+    run_expiry_script(|script, keys| {
+        step_member_clocks(script);
+        script.fetch_timestamp();
+        script.repair_all();
+        script.advance(SECOND);
+
+        let identity = Some((TxnId([1; 16]), script.get_time().to_unix_ms()));
+        let result = resend_draft(script, &TxnDraft { identity, ..create_draft(keys, "new") });
+        assert!(result.is_ok(), "{result:?}");
+    });
+}
+
 #[test]
 fn commit_expires_after_a_clock_step_unless_it_has_an_outcome() {
     run_expiry_script(|script, keys| {

@@ -152,3 +152,19 @@ fn returning_store_does_not_refuse_a_delayed_pre_vote() {
         assert_store_stays_silent(script, voter);
     });
 }
+
+#[test]
+fn follower_does_not_answer_the_delayed_read_query_of_a_silent_leader() {
+    run_script(|script| {
+        let (leader, followers) = script.get_roles();
+        script.start_read(leader, Freshness::Fresh);
+        let (sent, query) = script.capture_message(filters::READ_QUERIES, SECOND).unwrap();
+        script.advance(100 * MILLISECOND);
+        let cut = script.inject(Fault::CutLinks(Links::one_way(leader, followers)));
+        script.advance(2500 * MILLISECOND);
+
+        script.deliver_message(leader, sent.to, query);
+        script.repair(cut);
+        assert!(script.wait_for_message(filters::READ_CONFIRMATIONS, MAX_LAG).is_none());
+    });
+}

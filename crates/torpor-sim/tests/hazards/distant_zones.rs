@@ -12,7 +12,7 @@ pub fn get_zone(peer: NodeId) -> NodeSet {
 }
 
 /// Pauses the placement leader's zone under the load that `start_load` starts.
-fn measure_zone_loss_lag(
+pub fn measure_zone_loss_lag(
     seed: u64,
     round_trip: Duration,
     start_load: impl Fn(&mut Script),
@@ -53,7 +53,7 @@ fn idle_regions_stay_fresh_if_a_distant_zone_fails() {
     }
 }
 
-fn start_cross_region_writers(script: &mut Script) {
+pub fn start_cross_region_writers(script: &mut Script) {
     for (index, client) in script.get_clients().into_iter().cycle().take(12).enumerate() {
         script.start_loop(client, async move |session, iteration| {
             let get_region = |offset| RegionId(1 + ((index + iteration + offset) % 6) as u64);

@@ -1,13 +1,16 @@
 //! Scripts that the product does not pass yet. Each test expects its failure, and so fails once the gap
 //! is closed. Then remove `should_panic`, and move the script to the file of its topic.
 
+use torpor_proto::RegionId;
 use torpor_proto::operator::OperatorRequest;
 use torpor_routing::Freshness;
 use torpor_sim::{Fault, Links, NodeSet, filters, get_key};
 
 use crate::disasters::{create_script_with_config, recover_regions};
+use crate::distant_zones::{measure_zone_loss_lag, start_cross_region_writers};
 use crate::fixture::*;
 use crate::missing_voters::check_child_during_flush;
+use crate::saturated_stores::{create_script, start_writers};
 use crate::timestamp_service::stop_members_during_put;
 use crate::witness_sets::{list_zone, restart_nodes, stop_nodes};
 
@@ -158,14 +161,84 @@ fn feed_stays_fresh_during_a_failover_with_hundreds_of_batches_of_campaigns() {
     });
 }
 
-/// The leader repeats its query in each round, and each copy is answered when it arrives.
+/// Without the syncs of up to 50 ms, about one seed in a hundred exceeds the bound.
+#[test]
+#[should_panic(expected = "the feed has stalled")]
+fn feed_stays_fresh_if_a_zone_fails_at_round_trips_near_200_ms_with_ordinary_disks() {
+    let start_load = |script: &mut Script| {
+        for node in (script.get_stores() | script.get_members()).iter() {
+            script.inject(Fault::SlowDisk { node, max_latency: 50 * MILLISECOND });
+        }
+        start_cross_region_writers(script);
+    };
+    for seed in 0..200 {
+        let lag = measure_zone_loss_lag(seed, 196 * MILLISECOND, start_load);
+        assert!(lag < MAX_LAG, "the feed has stalled for {lag:?} with seed {seed}");
+    }
+}
+
+/// The slow processors stand for 10,000 regions, each of which wakes for its election.
+#[test]
+#[should_panic(expected = "the feed has stalled")]
+fn feed_stays_fresh_if_a_store_is_isolated_as_another_returns_that_has_missed_writes() {
+    const REGION_COUNT: u64 = 3000;
+    let script = &mut create_script(REGION_COUNT);
+    let (first, [second, _]) = script.get_roles();
+    let isolation = script.inject(Fault::CutLinks(Links::around(first)));
+    script.advance(2 * SECOND);
+    for region in (1..=REGION_COUNT).map(RegionId) {
+        script.start_commit(&[get_key(region, 0)], "new");
+        script.advance(MILLISECOND / 5);
+    }
+    script.advance(MAX_LAG);
+    script.set_cpu_slowdown(128);
+    script.repair(isolation);
+    script.inject(Fault::CutLinks(Links::around(second)));
+    assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG, "the feed has stalled");
+}
+
+/// The elections go before the requests, although no writer uses most of their regions.
+#[test]
+#[should_panic(expected = "the survivors serve")]
+fn saturated_stores_keep_half_of_their_rate_during_a_failover() {
+    let script = &mut create_script(6000);
+    script.set_cpu_slowdown(128);
+    let writers = start_writers(script, 500, 2000);
+    let measure_commit_count = |script: &mut Script| {
+        let count_commits = || writers.iter().map(|it| it.success_count.get()).sum::<usize>();
+        let previous_count = count_commits();
+        script.advance(SECOND / 2);
+        count_commits() - previous_count
+    };
+    script.advance(3 * SECOND);
+    let usual_count = measure_commit_count(script);
+    script.cut_power(script.leader);
+    let lowest_count = (0..4).map(|_| measure_commit_count(script)).min().unwrap();
+    assert!(2 * lowest_count > usual_count, "the survivors serve {lowest_count} of {usual_count}");
+}
+
+/// Without the congestion, it steps down after 1.2 s.
+#[test]
+#[should_panic(expected = "the stalled leader has kept its region")]
+fn stalled_leader_steps_down_promptly_while_the_stores_are_congested() {
+    let script = &mut create_script(12);
+    script.set_cpu_slowdown(128);
+    start_writers(script, 500, 2000);
+    script.advance(2 * SECOND);
+    script.hold_messages(script.leader, script.followers, MESSAGES_OF_REGION);
+    script.advance(2 * SECOND);
+    assert!(script.get_count("stalled_leaders") > 0, "the stalled leader has kept its region");
+}
+
+/// A follower asks its leader only once, so a leader that dropped the query could fail a current read.
 #[test]
 #[should_panic(expected = "P5 silence")]
-fn read_query_that_arrives_long_after_the_repair_of_its_link_gets_no_answer() {
+fn query_of_a_follower_that_arrives_long_after_the_repair_of_its_link_gets_no_answer() {
     run_script(|script| {
-        let links = Links::one_way(script.leader, script.followers);
+        let follower = script.followers[0];
+        let links = Links::one_way(follower, script.leader);
         let delay = script.inject(Fault::DelayLinks(links, 2500 * MILLISECOND));
-        script.start_read(script.leader, Freshness::Fresh);
+        script.start_read(follower, Freshness::Fresh);
         script.advance(100 * MILLISECOND);
         script.repair(delay);
         script.advance(2 * MAX_LAG);

@@ -9,12 +9,12 @@ use torpor_sim::{ClusterConfig, Fault, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 
-fn create_script(region_count: u64) -> Script {
+pub fn create_script(region_count: u64) -> Script {
     Script::new(ClusterConfig { worker_counts: vec![1; 3], ..create_config(3, region_count) })
 }
 
 /// Starts `writer_count` closed loops over the first 12 regions.
-fn start_writers(
+pub fn start_writers(
     script: &mut Script,
     writer_count: usize,
     value_bytes: usize,

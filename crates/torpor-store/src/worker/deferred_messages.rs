@@ -37,6 +37,7 @@ impl Worker {
                     RegionBody::Raft(_)
                         | RegionBody::SnapshotOffer { .. }
                         | RegionBody::ReplicaMissing
+                        | RegionBody::TermRequest { .. }
                 )
             }
             PeerMessage::Elections(_) => true,
@@ -77,8 +78,8 @@ impl Worker {
             })
     }
 
-    /// Returns whether `message` holds more than pre-votes of campaigns that may have long ended. Their
-    /// sender's return would make them look current, and a live candidate retries.
+    /// Returns whether `message` holds more than the queries of campaigns and reads that may have long ended.
+    /// Their sender's return would make them look current, and a live candidate or leader retries.
     fn retain_current_part(&self, message: &mut PeerMessage) -> bool {
         let is_outdated = |region, last: LogPosition| match self.replicas.get(&region) {
             Some(replica) => last.index < replica.get_applied().index,
@@ -93,6 +94,9 @@ impl Worker {
             }) => {
                 !is_outdated(*region, *last)
                     && self.replicas.get(region).is_none_or(|it| it.get_term() < *term)
+            }
+            PeerMessage::Region(RegionMessage { body: RegionBody::TermRequest { .. }, .. }) => {
+                false
             }
             PeerMessage::Elections(ElectionList { step: ElectionStep::RequestPreVote, items }) => {
                 items.retain(|item| !is_outdated(item.region, item.last));
