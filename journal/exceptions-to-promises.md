@@ -11,7 +11,7 @@ A [joined CSV header](bugs/import-second-header-shifts-columns.md) that omits or
 
 ## Open, and now marked as known issues
 
-A test with (x) is expected to fail. The others assert the deviation itself, because the fix of a worse bug needs it.
+This is the list of that time, and [another entry](expected-failures.md) has today's. A test with (x) was expected to fail. The others assert the deviation itself, because the fix of a worse bug needs it.
 
 | Promise | Deviation | Why it stays | Test |
 | --- | --- | --- | --- |

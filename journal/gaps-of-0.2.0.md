@@ -4,6 +4,8 @@ The recorded lags of this version, and the rules by which it detected old disks.
 
 ## Known gaps
 
+These were the gaps of 0.2.0. Many have been closed, and the [known issues](../docs/known-issues.md) list the others.
+
 **Resolved timestamp freshness and silence do not yet hold under every combination of faults.** With up to five overlapping
 faults and regions that split, merge and move, 11 of 29,000 seeds of the simulator failed in the latest long run. A stall delays the feed, and loses or
 reorders nothing. [The journal](bugs/failing-seeds.md) lists the seeds and their causes.

@@ -7,8 +7,10 @@ Another program had filled the disk. The new store took 8 replicas, and the othe
 
 **Cause.** Balancing evens out replica counts and bytes, and knows no capacities. The runbook named only the new store.
 
-**Open.** The runbook now has the drain. The scheduler is unchanged, because no small rule works. A store that sheds replicas while it is full falls
+**First answer.** The runbook got the drain. The scheduler stayed unchanged, because no small rule works. A store that sheds replicas while it is full falls
 below the mean, so balancing fills it again, without end. One that sheds all of them can fill the rest of a nearly full zone. It would take
-balancing by free space, which the stores do not report.
+balancing by free space, which the stores did not report.
 
-**Test.** `added_store_takes_every_replica_of_a_store_that_stays_full` is expected to fail.
+**Fix.** They now do, and [balancing divides by capacity](../disk-capacity.md) (47b8717b).
+
+**Test.** `added_store_takes_every_replica_of_a_store_that_stays_full`, which was an expected failure.

@@ -11,7 +11,7 @@ fails, the checkpoint stays unfinished, which skips nothing.
 
 **Cost.** One more read for each full page of such a scan.
 
-**Not fixed.** A second feed that was created at the first one's checkpoint refuses a much later checkpoint of a restarted consumer of the first. That
+**A related bug,** which has [its own entry](successor-feed-refused-without-total.md). A second feed that was created at the first one's checkpoint refuses a much later checkpoint of a restarted consumer of the first. That
 checkpoint does not show where its consumer began, so it looks like one that skips changes. The error now says when a seek is the right remedy.
 
 **Test.** `feed_delivers_the_rest_of_a_limited_scan_and_refuses_a_reverse_one`.

@@ -21,4 +21,4 @@ scenario confirmed it: the member served although both certifying stores were do
 - Ignoring drained stores like removed ones: a drain can be undone. The store then certifies entries, and a copy from before the undo would not wait for it.
   A removal is safe, because a removed store never answers, so an old disk counts it as silent.
 
-**Tests,** both expected to fail: `last_active_stores_of_each_zone_certify_a_member` and `member_starts_while_a_zone_and_a_drained_store_are_down`.
+**Tests.** The witness sets replaced the two expected failures, `last_active_stores_of_each_zone_certify_a_member` and `member_starts_while_a_zone_and_a_drained_store_are_down`.

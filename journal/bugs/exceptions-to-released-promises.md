@@ -1,6 +1,6 @@
-# Open: four fixes that each break a released promise
+# Open: fixes that break a released promise
 
-**Found by** a model's comparison of the fixes with the released promises. The manual had described the first three as ordinary behavior.
+**Found by** a model's comparison of the fixes with the released promises. The manual had described the first three as ordinary behavior, and the fourth is fixed.
 
 | Promise | Breach | Why it stays | Expected failure |
 | --- | --- | --- | --- |

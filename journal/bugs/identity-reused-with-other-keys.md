@@ -1,4 +1,6 @@
-# An identity that is reused with another smallest key is applied (no fix)
+# An identity that is reused with another smallest key was applied
+
+Fixed for identities with [`record_key`](../definite-commit-errors.md). The argument below assumes that the request cannot change, and still holds without that field.
 
 **Found by** a model's review of the retry records.
 
@@ -21,4 +23,4 @@ whose state is in memory. The design exists to keep work per commit away from th
 | A second record in a region that the identity selects | Every one-key write becomes a transaction across regions, and one lost region fails a share of the writes to all others |
 | The entry store remembers recent identities | It catches a program with a constant identity, but creates a false answer. If B has committed through another store, its resend through the first one gets `invalid_argument`, which says that nothing was written |
 
-**Tests.** `tests/processes/limits/identity_reused_with_other_keys.py` is expected to fail.
+**Tests.** `tests/processes/limits/identity_reused_with_other_keys.py`, which passes since it sets `record_key`.

@@ -9,4 +9,4 @@
 **Fix.** Such a row is refused if it has over two filled fields, and more fields than the shortest of the file's first rows.
 If all of those have the surplus field, the file cannot be told from one with final delimiters.
 
-**Test.** `empty_surplus_field_is_refused_if_it_can_hide_a_delimiter`. `unquoted_delimiter_in_every_row_is_refused` is expected to fail.
+[Strict CSV](../strict-csv.md) later replaced this rule and its tests, and refuses that file too.

@@ -17,5 +17,5 @@ incomplete: a model's independent test of the operator's tools left one name out
 
 **Cost.** The data row `ann,active,key,value` is refused as ambiguous, although 26897c9 accepted it. The message says how to import it.
 
-**Open.** `id,2026,key,value` after `key,value,x,y` still counts as data. Refusing it would also refuse `a,1,key,value`, which an earlier fix made valid again.
-`joined_header_that_looks_like_data_is_refused` is expected to fail.
+**The last form.** `id,2026,key,value` after `key,value,x,y` still counted as data, since refusing it also refuses `a,1,key,value`. [Strict CSV](../strict-csv.md) later refused both,
+and replaced these rules and their tests.

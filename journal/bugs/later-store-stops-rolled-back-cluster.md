@@ -13,7 +13,7 @@ A real newcomer objects again once it is listed. No required answer is affected,
 That alone failed 20 of 20 runs. A store that the topology lacks asked whether it was removed by sending a join, and so joined the new
 history, under the same ID. That join now names the store's own ID as the one to replace, which a directory without it refuses.
 
-**Still open.** A node that *starts* beside that store believes it. It must: an old disk has an old topology, and the only store that
+**Outside the promise,** which assumes that every node is rolled back: a node that *starts* beside that store believes it. It must: an old disk has an old topology, and the only store that
 knows better can be missing from it. The objection also counts once the new history has reused or passed the store's ID.
 
 **Test.** The process test `later_store_stops_rolled_back_cluster`.

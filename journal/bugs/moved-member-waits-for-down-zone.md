@@ -16,4 +16,5 @@ its copy. So one of the stores must also serve. None can, if the other zone has 
 restored zone beside one that missed the writes, where serving loses them.
 
 **Tests.** `stores_of_two_zones_confirm_a_copied_member`, and the process tests `moved_member_waits_for_down_zone` and `zone_copy_waits`.
-`moved_member_waits_for_restarted_stores` is expected to fail.
+The [witness sets](../registration-and-witness-sets.md) later replaced the rule for copies, with the first test and the expected failure
+`moved_member_waits_for_restarted_stores`. The remaining wait is that of a restarted zone, which `attestation_ends_wait` tests.

@@ -50,11 +50,11 @@ the digest. So a busy feed gains nothing. Letting the stores compute the sum is 
 - Each backup and export takes up to 2 s longer.
 - A named feed's consumer is refused only after it has fenced its predecessor. A replay before the start would have to fit in the caller's timeout.
 
-## Open
+## What this fix left
 
 [Proofs](../checkpoint-proofs.md) have since closed these cases, and replaced the timeout.
 
 [The manual](../internals/placement.md#timelines) lists the positions whose digest is missing or cannot be compared. That includes a named feed's own checkpoint once the copy is older than the retention. A running feed also does not verify
 the changes that it has received above its resolved timestamp. And a feed without recent changes has no digest, so it misses a write that only the copy commits.
 
-`position_between_a_copy_of_running_nodes_and_their_bound_is_refused` expects that failure.
+`position_between_a_copy_of_running_nodes_and_their_bound_is_refused` expected that failure until then.

@@ -46,7 +46,7 @@ copying its files does not start while another member is down. Snapshots of all 
 
 **Tests.** `copy_that_lacks_only_the_last_write_is_detected`, `report_of_a_store_outlasts_a_power_loss_of_the_members`,
 `zone_that_was_restored_from_copied_files_waits_for_every_member`, and the process tests `recent_disk_copy` and `zone_copy_waits`.
-`zone_snapshot_loses_write` is run 1, and is expected to fail.
+`zone_snapshot_loses_write` was run 1, and an expected failure. The [witness sets](../registration-and-witness-sets.md) later replaced the rule for copies and its tests. Such a zone now waits (`zone_snapshot_waits`).
 
 The new messages changed the simulator's random draws, and three scripts failed that had passed by their phase. Two were faults of the
 tests. The third was a read that asked a new leader one round late.

@@ -14,7 +14,7 @@ queued or locked there, or confirms with an empty entry that there is none. If i
 
 **Cost.** Each refusal of a commit with an identity takes one more request and one empty log entry.
 
-**What has no fix.** A first try can wait in a socket or in the network, and commit after its resend was refused. Take two runs.
+**What seemed to have no fix,** until requests [stated their attempt](../definite-commit-errors.md). A first try can wait in a socket or in the network, and commit after its resend was refused. Take two runs.
 In the first, a try is delayed, its resend is refused, and then the delayed try arrives. In the second, a try is refused, and its
 caller sends it again, as the manual asks after `overloaded`. The cluster receives the same bytes at the same times in both, from
 a caller that still waits. In the second run the last message must commit, so it commits in the first too. The refusal could only
@@ -26,4 +26,4 @@ report an unknown outcome.
 
 **Tests.** The two `resend_to_a_full_disk_*` scripts, and
 `resend_to_an_overloaded_store_returns_the_first_outcome_and_a_new_transaction_is_refused`.
-`tests/processes/limits/refused_resend_precedes_delayed_try.py` is expected to fail.
+`tests/processes/limits/refused_resend_precedes_delayed_try.py` was an expected failure until then.
