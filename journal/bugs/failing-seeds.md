@@ -213,3 +213,6 @@ These replay at 70d16637.
 
 With the router's fix, 1 of 500 seeds from 96200000 failed. In 96200483 a join timed out because all six nodes that the simulator's operator knew had been replaced, refused or
 superseded. A real process would be given current endpoints, so that is a limit of the simulator, which was left as it is.
+
+With the fix for [late read queries](late-answer-to-read-query.md), 1 of 500 seeds from 96300000 failed. In 96300177 the lag was 3.4 s, with dense splits, after one store
+had been cut from the members and another's acceptances were held. Its limits were one campaign and one claim in each round, as in 94003658 and 94004737. It was not traced further.

@@ -1,0 +1,65 @@
+# The expected failure of each open bug
+
+Each row of the [known issues](../docs/known-issues.md) should have a test that is expected to fail, so that a fix is noticed and the row is removed. A model's review found
+rows without one, and this table is the result. A name with a slash is a script in [open_bugs.toml](../tests/processes/open_bugs.toml). The others are `should_panic` tests of the simulator, unless a crate is named.
+
+| Known issue | Expected failure |
+| --- | --- |
+| Two disks are lost while the third is full | `region_is_recovered_from_a_full_store_that_has_missed_a_collected_deletion` |
+| A checkpoint of 0.3.0 names no feed | `feeds/nameless_checkpoint_of_replaced_consumer_is_accepted` |
+| A twin's checkpoint before the finalization | `feeds/feed_of_old_release_accepts_checkpoint_of_twin` |
+| A sink continues after a restore | `kafka/restored_sink_keeps_lost_changes` |
+| A topic is created again | `kafka/sink_leaves_resolved_record_in_new_topic` |
+| A signal at the return of `next` | `test_interruption_at_the_return_of_the_builtin_next_loses_no_event`, in the Python client |
+| A snapshot of a store's last moments | `region_keeps_a_majority_if_both_peers_saw_a_lost_stamp` |
+| A member waits for its witnesses | `operations/member_restart_beside_failed_zone_and_store` |
+| A store fails under 256 shards | **None** |
+| A store fails without a placement majority | `get_succeeds_without_placement_after_its_leader_has_failed` |
+| A pending write without a placement majority | `get_succeeds_without_placement_if_a_write_is_pending_and_a_voter_is_down` |
+| A store starts without a placement majority | `store_starts_without_placement_while_another_store_is_down` |
+| The only witness of a zone fails | `feed_stays_fresh_if_a_zone_and_the_only_witness_of_another_fail_as_a_store_returns` |
+| Two clocks are corrected | `commit_that_a_correct_clock_dates_succeeds_after_a_corrected_clock_step` |
+| Another program fills a full disk | `limits/other_program_takes_released_reserve` |
+| A transaction in 10,000 regions | `large_attempt_commits_although_its_pushes_saturate_the_processors` |
+| A voter fails during a split or a move | `feed_stays_fresh_if_only_a_log_only_replica_can_commit_an_inherited_split` |
+| Overlapping faults | `feed_stays_fresh_after_a_session_reset_with_hundreds_of_rounds_of_claims`, for one of [their causes](bugs/failing-seeds.md) |
+| Thousands of clients connect | **None** |
+| A zone fails under a hot region | `stress/hot_region_collapses_without_zone` |
+| A new cluster has a million replicas for each worker | **None** |
+| A store with 2,000,000 replicas fails | `feed_stays_fresh_during_a_failover_with_hundreds_of_batches_of_campaigns` |
+| A store is cut off as another returns | `feed_stays_fresh_if_a_store_is_isolated_as_another_returns_that_has_missed_writes` |
+| A failure at round trips near 200 ms | `feed_stays_fresh_if_a_zone_fails_at_round_trips_near_200_ms_with_ordinary_disks` |
+| Deletes and failed conditions on a full store | `failed_condition_returns_a_large_value_on_a_full_disk`, for the condition only |
+| Slow links between stores | `limits/large_transaction_on_slow_peer_link` |
+| An unread `Feed` call is ended | `limits/unread_feed_call_of_many_regions_is_ended` |
+| A suspended import | `bulk/import_suspended_beyond_retention` |
+| A distant import meets a hot key | `distant_deletion_delays_no_writer_beyond_an_ordinary_reservation`, `long_reservation_ends_with_its_deletion` |
+| A transaction in over 256 regions | `lock_of_a_live_large_attempt_ends_within_2_s` |
+| A replica waits for a flush | `blocked_snapshot_does_not_wait_for_a_late_worker`, `idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds` |
+| A busy region moves slowly | `region_with_cross_region_transactions_moves_promptly_between_distant_zones` |
+| An idle region sends messages | `query_of_a_follower_that_arrives_long_after_the_repair_of_its_link_gets_no_answer`, `leadership_does_not_return_to_a_store_whose_syncs_take_60_ms`, `target_stays_silent_when_its_source_learns_of_a_rollback_late` |
+| A store fails beside saturated ones | `saturated_stores_keep_half_of_their_rate_during_a_failover` |
+| An export lacks the role for a hold | `bulk/export_without_role_holds_no_history` |
+| A filter's top-level index is damaged | `verification_finds_a_flipped_bit_in_the_top_level_index_of_a_filter`, in `torpor-rocksdb` |
+| Two stores reach no member | `region_splits_while_only_its_leader_reaches_the_members` |
+| `status` lists an uncertified join | `status_omits_a_store_whose_join_is_not_certified` |
+| Repeated stalls | `leadership_returns_soon_after_the_repair_of_repeated_stalls` |
+| A leader stalls under congestion | `stalled_leader_steps_down_promptly_while_the_stores_are_congested` |
+| The retention ends late | `shard_fails_at_once_after_an_outage_beyond_its_max_hold`, in `torpor-placement` |
+| An interrupted full backup | **None**. `interrupted_full_backup_holds_its_snapshot_for_keep_history` asserts the longer hold, and so fails if that changes |
+| Replays of large keys | `limits/replays_of_large_keys_exceed_small_store` |
+| A slow consumer on a saturated store | **None** |
+| A backup beside other traffic | **None** |
+| Hundreds of feeds over awake regions | **None** |
+| A successor feed of 0.3.0 | `feeds/successor_of_old_release_refuses_checkpoint` |
+| A recovery revives a stopped log | `change_log/unfinalized_recovery_revives_stopped_log` |
+| Late records of a replaced sink | **None** |
+
+## What was tried for rows without one
+
+- **A new cluster's stall.** With 3,000 regions, processors 700 times slower stall a simulated cluster, and 500 times slower do not. But a cluster that has
+  completed its start stalls as well, so that is mere starvation, and the test was not kept.
+- **Thousands of connections,** and **a backup beside traffic.** Their cost is in HTTP/2, compression and the disk, which the simulator lacks. On processes they need saturated
+  cores and a threshold of latency, so such a test would mostly measure its machine. [The first](cold-clients.md#measurements) and [the second](../docs/performance.md#backups-and-repair) have benchmarks.
+
+Writing the tests also led to [one fix](bugs/stopped-feed-keeps-other-sizes.md), and corrected the lag [between distant zones](bugs/zone-loss-with-zone-delay.md#open) from 3.6 s to 3.1 s.
