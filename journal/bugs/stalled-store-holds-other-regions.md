@@ -14,6 +14,12 @@ region for the whole transfer.
 | Grant the time without a faster majority | Beside a voter that is down, the slow store would keep the region, although the third could lead it |
 | Grant it in a term that was won on probation | A hibernated leader does not remember that |
 
-**Cost.** None was measured.
+**Cost.** If all links are slow, a large commit can need more tries. The runs vary more than the two versions differ:
 
-**Test.** `large_entry_leaves_a_store_that_has_stalled_in_another_region`, whose lag was 10 s.
+| 2.1 MB in one region, on a busy machine | Before, s | After, s |
+| --- | --- | --- |
+| 20 Mbit/s for all stores | 13 | 13, 13 |
+| 10 Mbit/s | 9, 16, 28 | 15, 15, 34, 34 |
+| 4 Mbit/s | 17, 67, 67, over 100 | 17, 84, 86, 96 |
+
+**Test.** `large_entry_leaves_a_store_that_has_stalled_in_another_region`, whose lag was 10 s. The finder's script on processes now has 1.5 s.
