@@ -36,13 +36,16 @@ With twelve clients that run only such transactions, of 36 (4 seeds):
 
 **Cost.** Writers wait the whole 0.5 s for a dead client, instead of 0.4 to 0.5 s. A router's first slow reservation is still a sequence.
 
-## The second fix: renewals
+## Open above about 110 ms
 
 Above 125 ms no fixed 0.5 s can do. Take a key that always has a write in flight, with the client and the placement leader in other zones than its leader. The transaction must read the
 last write that it does not hold back. That write needs its timestamp (2 round trips) and a majority (1), and its value must reach the client and return in the commit (1). A body with one
 `get` for each key starved at 100 ms already.
 
-**Fix.** Progress decides. While a transaction waits for its reservations or for a later read, its router renews them ten times a second, by the same paths as any request. A reservation
+So the turn and the promise that other writers wait for at most 0.5 s exclude each other there. **Renewals were built in 62beed61, and reverted**, because they
+break that promise from 40 ms on. The rest of this section describes that commit.
+
+**Design.** Progress decides. While a transaction waits for its reservations or for a later read, its router renews them ten times a second, by the same paths as any request. A reservation
 ends 0.5 s after its latest renewal, and 2.5 s after its grant at the latest, which is before its waiters give up. A client that dies, or whose body computes, renews nothing.
 A leader grants renewals only if a voter is at least 40 ms away, and its first refusal ends them. A renewal is a reservation without keys, which 0.3.0 refuses as invalid, so no encoding changes.
 
@@ -68,4 +71,4 @@ it sends one to each, once it has waited for 100 ms. A gRPC caller's later reads
 | After a refusal, wait for the smallest key first, so that all share one queue | Built. The rate stayed within 10% |
 | Let a late commit overtake the writers that have been released | Not built: they need a new timestamp, so they lose up to 0.5 s plus 2 round trips |
 
-**Tests.** The simulator's `distant_reservations.rs`, and `tests/processes/distant_zones/transaction_never_gets_its_turn.py`.
+**Tests.** The simulator's `distant_reservations.rs`, and the expected failure `tests/processes/distant_zones/transaction_never_gets_its_turn.py`.

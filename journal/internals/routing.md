@@ -36,8 +36,7 @@ another also those that were only read. The router remembers about 1,000 such ke
 transactions reserve them at their first read. A transaction that only reads a key makes the router forget it.
 
 Regions are reserved one after another, and the last one reads the snapshot. After `Busy`, the runner releases the
-others and starts at that region. While a read waits, the router [renews](../../crates/torpor-routing/src/router/renewals.rs) the
-reservations, which a leader grants only between distant zones. A scanned range cannot be reserved, so its conflicts are retried with backoff.
+others and starts at that region. A scanned range cannot be reserved, so its conflicts are retried with backoff.
 
 ## Coordinator
 

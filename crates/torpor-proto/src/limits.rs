@@ -25,9 +25,6 @@ pub const MAX_LOCK_WAIT: Duration = Duration::from_secs(3);
 pub const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a transaction's reservation lasts, and how long a request may wait while it holds other keys.
 pub const RESERVATION_TIMEOUT: Duration = Duration::from_millis(500);
-/// Renewals keep a reservation for at most this long after its grant. It covers a dozen round trips of 200 ms,
-/// and ends before the `MAX_LOCK_WAIT` of the writers behind it.
-pub const MAX_RENEWED_LIFETIME: Duration = Duration::from_millis(2500);
 /// For a bulk command whose commits take longer to arrive. It covers 1 MiB at 1.6 Mbit/s.
 pub const MAX_RESERVATION_LIFETIME: Duration = Duration::from_secs(8);
 

@@ -37,9 +37,7 @@ pub enum ReadTarget {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReserveRequest {
     pub owner: TxnIdentity,
-    /// Strictly ascending. Without any, the request is a renewal: an existing reservation of `owner` lasts for
-    /// another `RESERVATION_TIMEOUT`. That gives `Response::Done`, or `Conflict` if the leader grants no renewals.
-    /// Release 0.3.0 gives `InvalidArgument`.
+    /// Strictly ascending.
     pub keys: SmallVec<[Key; 1]>,
     /// The owner has reservations in other regions, so the request joins no queue.
     pub holds_other_keys: bool,

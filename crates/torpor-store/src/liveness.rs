@@ -27,9 +27,6 @@ pub(crate) fn is_delay_shared(delays: impl Iterator<Item = Duration>, min_delay:
     long_count > 0 && 2 * long_count >= count
 }
 
-/// From this round trip on, the dozen that a transaction can need exceed a reservation without renewals.
-pub(crate) const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(40);
-
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct NeighborLiveness {
     /// `None` until a new neighbor has been heard.
@@ -44,8 +41,6 @@ pub(crate) struct NeighborLiveness {
     pub has_new_health: bool,
     /// A recent long round trip, in whole round intervals.
     pub round_trip_rounds: u32,
-    /// That round trip is at least [`MIN_DISTANT_ROUND_TRIP`].
-    pub is_distant: bool,
     pub load_delays: LoadDelays,
 }
 

@@ -4,8 +4,8 @@ the cluster works with round trips between zones of up to 200 ms.
 Trigger: no fault, and 150 ms between zones. A transaction reads and writes two keys whose leaders are in
 the other two zones, while one client adds to one of them, one request at a time. --control uses 10 ms.
 
-Cause: without renewals, a reservation lasts `RESERVATION_TIMEOUT` (500 ms) from its grant. Its read and the
-commit's arrival take four round trips.
+Cause: a reservation lasts `RESERVATION_TIMEOUT` (500 ms) from its grant. Its read and the commit's
+arrival take four round trips.
 """
 
 import collections

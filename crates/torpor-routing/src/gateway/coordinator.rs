@@ -39,8 +39,6 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(60);
 /// An attempt reuses a timestamp up to this age as its `begin_ts`, which saves a round trip.
 const MAX_BEGIN_TS_AGE: Duration = Duration::from_millis(200);
-/// Between distant zones, a store's timestamps arrive two round trips apart.
-const MAX_ROUND_TS_AGE: Duration = Duration::from_millis(500);
 /// A shorter lack of timestamps is probably a placement election, which no other store can avoid either.
 const MAX_FAILOVER_DURATION: Duration = Duration::from_secs(2);
 pub(crate) const MAX_PARALLEL_PARTS: usize = 256;
@@ -106,12 +104,9 @@ impl<H: Host> Gateway<H> {
     /// timestamp of the latest round.
     async fn get_recent_timestamp(&self, has_reads: bool) -> Result<Timestamp, Error> {
         let (host, recent_timestamp) = (self.get_host(), *self.shared.recent_timestamp.lock());
-        let recent_timestamp = recent_timestamp
-            .filter(|(_, receive_time)| host.now() - *receive_time <= MAX_BEGIN_TS_AGE);
-        let observed_timestamp = (host.find_observed_timestamp()).filter(|(_, receive_time)| {
-            has_reads && host.now() - *receive_time <= MAX_ROUND_TS_AGE
-        });
-        match recent_timestamp.or(observed_timestamp) {
+        let observed_timestamp = host.find_observed_timestamp().filter(|_| has_reads);
+        let mut candidates = recent_timestamp.into_iter().chain(observed_timestamp);
+        match candidates.find(|(_, receive_time)| host.now() - *receive_time <= MAX_BEGIN_TS_AGE) {
             Some((timestamp, _)) => Ok(timestamp),
             None => self.refresh_recent_timestamp().await,
         }

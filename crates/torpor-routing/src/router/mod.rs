@@ -23,7 +23,6 @@ mod pings;
 mod preference;
 mod problems;
 mod read;
-mod renewals;
 mod reserve;
 mod reserved_writer;
 mod retry;

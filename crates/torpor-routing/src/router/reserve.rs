@@ -119,9 +119,7 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<MultiGetResult, Error> {
         let guard = self.guard_reservation(owner.id, reserved_keys);
-        let read = self.reserve_and_read_keys(owner, reserved_keys, keys, timeout);
-        let start_time = self.get_network().now();
-        let result = self.run_with_renewals(owner, reserved_keys, start_time, read).await;
+        let result = self.reserve_and_read_keys(owner, reserved_keys, keys, timeout).await;
         guard.disarm();
         result
     }
@@ -187,7 +185,7 @@ impl<N: Network> Router<N> {
         }
     }
 
-    pub(super) async fn group_by_region(
+    async fn group_by_region(
         &self,
         keys: &BTreeSet<Key>,
         deadline: MonotonicTime,

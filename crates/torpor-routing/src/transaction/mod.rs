@@ -84,10 +84,7 @@ impl<N: Network> Transaction<N> {
         }
         let snapshot = match self.reserve_contended_keys(keys).await? {
             Some(snapshot) => snapshot,
-            None => {
-                let read = self.router.get_many(keys, self.get_read_options(), self.get_timeout());
-                self.run_read(read).await?
-            }
+            None => self.router.get_many(keys, self.get_read_options(), self.get_timeout()).await?,
         };
         self.read_ts = Some(snapshot.read_ts);
         self.read_spans.extend(keys.iter().map(|key| KeyRange::from_key(key)));
@@ -106,8 +103,8 @@ impl<N: Network> Transaction<N> {
             // Each buffered write in the range can hide one stored row.
             let row_limit = free_row_count.saturating_add(self.find_writes(&range).count() as u32);
             let page_scan = Scan { range: range.clone(), row_limit, is_reverse: scan.is_reverse };
-            let read = self.router.scan(page_scan, self.get_read_options(), self.get_timeout());
-            let page = self.run_read(read).await?;
+            let page =
+                self.router.scan(page_scan, self.get_read_options(), self.get_timeout()).await?;
             self.read_ts = Some(page.read_ts);
             remaining = page.remaining;
 

@@ -118,16 +118,6 @@ impl<N: Network> Transaction<N> {
         }
     }
 
-    /// Runs a later read of the transaction, which must not use up its reservation.
-    pub(super) async fn run_read<T>(&self, read: impl Future<Output = T>) -> T {
-        match &self.reservation {
-            Some(Reservation { keys, owner: Some((owner, grant_time)), .. }) => {
-                Box::pin(self.router.run_with_renewals(*owner, keys, *grant_time, read)).await
-            }
-            _ => read.await,
-        }
-    }
-
     async fn commit_reserved(&self) -> Result<Timestamp, Error> {
         let reservation = self.reservation.as_ref().expect("the runner has set it");
         let (now, contended_keys) =

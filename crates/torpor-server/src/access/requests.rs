@@ -109,9 +109,6 @@ impl Caller {
                 }
             },
             RegionOperation::Commit(txn) => self.check_txn(txn),
-            RegionOperation::Reserve(request) if request.keys.is_empty() => {
-                self.check_role(Role::ReadWrite)
-            }
             RegionOperation::Reserve(request) => {
                 request.keys.iter().try_for_each(|key| self.check_key(Role::ReadWrite, key))
             }

@@ -15,8 +15,7 @@ use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use super::saturation::SaturationDetector;
 use crate::liveness::{
-    Liveness, LoadDelays, MIN_DISTANT_ROUND_TRIP, NeighborLiveness, SATURATED_TIMEOUT_FACTOR,
-    is_delay_shared,
+    Liveness, LoadDelays, NeighborLiveness, SATURATED_TIMEOUT_FACTOR, is_delay_shared,
 };
 use crate::{StoreConfig, Tuning};
 
@@ -449,7 +448,6 @@ impl FailureDetector {
                     < neighbor.health_changed_at + self.tuning.leader_timeout,
                 round_trip_rounds: neighbor.round_trip.div_duration_f32(self.tuning.round_interval)
                     as u32,
-                is_distant: neighbor.round_trip >= MIN_DISTANT_ROUND_TRIP,
                 load_delays: self.get_load_delays(&neighbor.saturation),
                 ..neighbor.liveness.clone()
             });

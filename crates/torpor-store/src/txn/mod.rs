@@ -258,25 +258,6 @@ impl Replica {
         context.output.reply(token, Ok(Response::Done));
     }
 
-    /// Between close zones, a holder that is slow has another cause than the distance, and other writers do
-    /// not wait for that.
-    pub(crate) fn renew_reservation(&mut self, token: Token, owner: TxnId, context: &mut Context) {
-        let voters = self.state.descriptor.voters.iter();
-        let mut neighbors = voters.filter_map(|it| context.env.liveness.find_answering(it.store));
-        let reply = if !self.is_leader() {
-            let leader = self.find_leader().map(|leader| leader.store);
-            Err(Error::NotLeader { region: self.get_region_id(), leader })
-        } else if neighbors.any(|neighbor| neighbor.is_distant) {
-            if let Some(pipeline) = self.get_pipeline() {
-                pipeline.table.renew_reservation(owner, context.env.now);
-            }
-            Ok(Response::Done)
-        } else {
-            Err(Error::Conflict)
-        };
-        context.output.reply(token, reply);
-    }
-
     pub(crate) fn expire_reservations(&mut self, context: &mut Context) {
         self.with_proposer(context, |proposer| proposer.expire_waits());
     }

@@ -78,9 +78,6 @@ impl Worker {
             RegionOperation::RecordOutcome(request) => {
                 replica.submit(create_submission(Proposal::RecordOutcome(request)), context);
             }
-            RegionOperation::Reserve(request) if request.keys.is_empty() => {
-                replica.renew_reservation(token, request.owner.id, context)
-            }
             RegionOperation::Reserve(request) => {
                 replica.submit(create_submission(Proposal::Reserve(request)), context)
             }

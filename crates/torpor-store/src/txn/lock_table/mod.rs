@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use torpor_proto::limits::{MAX_RENEWED_LIFETIME, RESERVATION_TIMEOUT};
+use torpor_proto::limits::RESERVATION_TIMEOUT;
 use torpor_proto::request::{ClientId, GrantId};
 use torpor_proto::txn::{AttemptId, TxnIdentity};
 use torpor_proto::{Key, MonotonicTime, TxnId};
@@ -36,8 +36,8 @@ struct Entry<T> {
     hold: Hold,
     reserving_client: Option<ClientId>,
     lifetime: Duration,
-    /// Set at the grant of a reservation, and kept if that is repeated, which does not extend it.
-    lease: Option<Lease>,
+    /// When the reservation that this entry has taken over ends. Repeating it does not extend it.
+    inherited_expiry: Option<MonotonicTime>,
     state: State<T>,
     /// The entries that wait for this one.
     successors: SmallVec<[TxnId; 1]>,
@@ -45,15 +45,11 @@ struct Entry<T> {
     parked: Vec<Request<T>>,
 }
 
-#[derive(Clone, Copy)]
-struct Lease {
-    granted_at: MonotonicTime,
-    expiry: MonotonicTime,
-}
-
 enum State<T> {
     Waiting(Box<Wait<T>>),
-    Reserved,
+    Reserved {
+        expiry: MonotonicTime,
+    },
     /// The lock may be appended to the log.
     Granted,
     Logged,
@@ -80,10 +76,6 @@ impl<T> Entry<T> {
             State::Waiting(wait) => wait.oldest_owner,
             _ => self.owner,
         }
-    }
-
-    fn find_lease(&self) -> Option<Lease> {
-        self.lease.filter(|_| matches!(self.state, State::Reserved))
     }
 
     fn is_holder(&self) -> bool {
@@ -139,7 +131,8 @@ impl<T> LockTable<T> {
         let mut conflicts = self.list_conflicts(request.owner.id, &request.footprint);
         let contended_key = conflicts.first().map(|(_, key)| key.clone());
         let own_entry = self.entries.get(&request.owner.id);
-        let is_reserved = own_entry.is_some_and(|entry| matches!(entry.state, State::Reserved));
+        let is_reserved =
+            own_entry.is_some_and(|entry| matches!(entry.state, State::Reserved { .. }));
         if own_entry.is_some() && !is_reserved {
             self.wait_for_other_try(request);
             return None;
@@ -185,7 +178,7 @@ impl<T> LockTable<T> {
             hold,
             reserving_client: None,
             lifetime: Duration::ZERO,
-            lease: None,
+            inherited_expiry: None,
             state,
             successors,
             parked,
@@ -201,18 +194,10 @@ impl<T> LockTable<T> {
             .is_some_and(|it| it.hold == Hold::Lock(attempt) && matches!(it.state, State::Granted))
     }
 
-    /// The time of its grant identifies a reservation: repeating it keeps that, and a later one has another.
+    /// The expiry identifies a reservation: repeating it keeps that, and a later one has another.
     pub fn find_grant(&self, owner: TxnId) -> Option<GrantId> {
-        let entry = self.entries.get(&owner)?;
-        Some(GrantId(entry.find_lease()?.granted_at.0))
-    }
-
-    /// Never creates a reservation, so a delayed renewal is harmless.
-    pub fn renew_reservation(&mut self, owner: TxnId, now: MonotonicTime) {
-        if let Some(Entry { lease: Some(lease), .. }) = self.entries.get_mut(&owner) {
-            let expiry = (now + RESERVATION_TIMEOUT).min(lease.granted_at + MAX_RENEWED_LIFETIME);
-            lease.expiry = lease.expiry.max(expiry);
-        }
+        let State::Reserved { expiry } = self.entries.get(&owner)?.state else { return None };
+        Some(GrantId(expiry.0))
     }
 
     /// Returns whether a coordinator's attempt of `owner` has an entry.
@@ -272,7 +257,11 @@ impl<T> LockTable<T> {
     }
 
     pub fn find_first_expiry(&self) -> Option<MonotonicTime> {
-        self.entries.values().filter_map(Entry::find_lease).map(|lease| lease.expiry).min()
+        let expiries = self.entries.values().filter_map(|entry| match entry.state {
+            State::Reserved { expiry } => Some(expiry),
+            _ => None,
+        });
+        expiries.min()
     }
 
     /// Ends the waits and the reservations whose time has passed. Of a queue it examines the head.
@@ -294,7 +283,7 @@ impl<T> LockTable<T> {
         });
         let is_expired = |entry: &Entry<T>| match &entry.state {
             State::Waiting(wait) => wait.deadline <= now,
-            State::Reserved => entry.lease.is_some_and(|lease| lease.expiry <= now),
+            State::Reserved { expiry } => *expiry <= now,
             State::Granted | State::Logged => false,
         };
         let expired = self.entries.values().filter(|entry| is_expired(entry));
@@ -311,7 +300,7 @@ impl<T> LockTable<T> {
     /// then hold the keys for `RESERVATION_TIMEOUT`. A live client sends them again.
     fn restart_reservations_of_client(&mut self, expired_id: TxnId) {
         let entry = &self.entries[&expired_id];
-        let (State::Reserved, Some(client)) = (&entry.state, entry.reserving_client) else {
+        let (State::Reserved { .. }, Some(client)) = (&entry.state, entry.reserving_client) else {
             return;
         };
         for (key, _) in &entry.footprint.keys {
@@ -425,8 +414,10 @@ impl<T> LockTable<T> {
         } = request;
         let reservation = self.entries.remove(&owner.id);
         let was_reserved = reservation.is_some();
-        let lease =
-            reservation.as_ref().and_then(Entry::find_lease).filter(|_| reserving_client.is_some());
+        let inherited_expiry = match reservation.as_ref().map(|entry| &entry.state) {
+            Some(State::Reserved { expiry }) if reserving_client.is_some() => Some(*expiry),
+            _ => None,
+        };
         if hold == Hold::Nothing && predecessors.is_empty() && !was_reserved {
             return self.answers.push_back((payload, Ok(())));
         }
@@ -444,7 +435,7 @@ impl<T> LockTable<T> {
         }
         let (holds_keys, is_free) = (holds_other_keys || was_reserved, predecessors.is_empty());
         if holds_keys {
-            deadline = deadline.min(lease.map_or(now + RESERVATION_TIMEOUT, |it| it.expiry));
+            deadline = deadline.min(inherited_expiry.unwrap_or(now + RESERVATION_TIMEOUT));
         }
         let wait = Wait { predecessors, oldest_owner, was_reserved, holds_keys, deadline, payload };
         self.index.insert(owner.id, &footprint);
@@ -455,7 +446,7 @@ impl<T> LockTable<T> {
             hold,
             reserving_client,
             lifetime,
-            lease,
+            inherited_expiry,
             state,
             successors,
             parked,
@@ -471,8 +462,8 @@ impl<T> LockTable<T> {
         let entry = self.get_entry(id);
         let (hold, state) = match entry.hold {
             Hold::Reservation => {
-                entry.lease.get_or_insert(Lease { granted_at: now, expiry: now + entry.lifetime });
-                (entry.hold, State::Reserved)
+                let expiry = entry.inherited_expiry.unwrap_or(now + entry.lifetime);
+                (entry.hold, State::Reserved { expiry })
             }
             hold => (hold, State::Granted),
         };
