@@ -93,9 +93,28 @@ a light client's late read got `overloaded`. That error now also requires that t
 
 ## Still open
 
-The hot region's survivors still lose a third to a half of their rate, and the lag was 3.2 s in one of five runs, which was not traced. An event loop needs about 700 ms to
-serve each of 720 connections once. The clients take that for silence, and send about 20,000 requests a second through proxies.
-The script stays an expected failure. The simulator's seed 94008730 also still serves too little in one second of an overload.
+The hot region's survivors still lose a third to a half of their rate, and the lag was 3.2 s in one of five runs, which was not traced. The script stays an
+expected failure. The simulator's seed 94008730 also still serves too little in one second of an overload.
+
+The script counts what the stores serve, and hides how little reaches the callers: 300 transactions and 3,000 reads a second after 25 s, of 36,000 offered.
+A temporary count of the clients' tries, and the sockets' queues, showed why.
+
+1. **The excess waits in front of the admission.** Each store has a quarter of a core for 720 connections, and about one request in each packet. Its sockets held 3 to 13 MB
+   unread. So it refuses little at first, the clients shed nothing, and the replies take 1.3 s, and later 3.7 s.
+2. **The tries then time out, and are repeated** at the followers and through proxies, with 11,000 forwarded pings a second. The stores received 72,000 requests a second. A request's
+   timeout starts when it is read, so they also serve callers that have left.
+3. **The load generator saturates its four cores** with those repetitions, about 9 s after the pause.
+
+| Tried, one run each unless stated | Served by the stores, a second | Reads that reach the callers | Transactions |
+| --- | --- | --- | --- |
+| Nothing | 11,900 to 13,300 in three runs | 3,000 | 280 |
+| No proxies while the client's silence timeout exceeds 500 ms | 18,100 | 9,600 | 380 |
+| And that timeout halves after 12 s instead of 3 s | 23,400 | 11,300 | 480 |
+| No proxies for 8 s after a node's last reply, and a client refuses a share of its new requests while all replies take over 1 s | 14,900 to 16,600 in three runs | 4,600 and 6,700 | 410 and 710 |
+
+None was kept. Each would probably pass the script, while the writes still collapse. The silence timeout also exceeded 500 ms in a nearly idle client beside that load,
+so the rule for proxies would delay a real failover. The last option probably stops shedding once no reply arrives within the timeout. A fix must bound the queue
+in the sockets. For example, a store could tell its clients what share to send, as it tells them the interval of their packets.
 
 ## Cost
 

@@ -20,7 +20,7 @@ No encoding changed. A node of 0.3.0 refuses as before.
 would have told it. A voter with a later term, or a vote in that term, does not apply it. A disaster recovery also takes one index, but 2^32 terms.
 
 **Not built.** A replica that has missed several elections, or a write, still needs an ordinary campaign. For elections, the pre-vote would have to carry
-the number of empty entries, which is a new encoding.
+the number of empty entries, which is a new encoding. `replica_that_missed_two_elections_votes_without_waking` is the expected failure.
 
 **Cost.** If that former leader is the only voter that can win, its campaign starts up to two turns later.
 

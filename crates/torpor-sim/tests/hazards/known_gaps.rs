@@ -302,3 +302,20 @@ fn region_is_recovered_from_a_full_store_that_has_missed_a_collected_deletion() 
     [leader, follower].into_iter().for_each(|store| _ = script.cut_power(store));
     recover_regions(script, &[leader, follower]);
 }
+
+/// A listed pre-vote shows that an entry is empty only if the voter lacks no other.
+#[test]
+#[should_panic(expected = "the election has woken the region")]
+fn replica_that_missed_two_elections_votes_without_waking() {
+    let script = &mut Script::new(create_config(3, 1));
+    let cut = script.cut_links(script.followers[0], script.get_stores());
+    for _ in 0..2 {
+        script.restart_node(script.find_leader(REGION).unwrap());
+        script.advance(MAX_LAG);
+    }
+    let wakeup_count = script.get_count("wakeups");
+    script.cut_links(script.find_leader(REGION).unwrap(), script.get_stores());
+    script.repair(cut);
+    script.advance(MAX_LAG);
+    assert_eq!(script.get_count("wakeups"), wakeup_count, "the election has woken the region");
+}
