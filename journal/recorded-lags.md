@@ -70,7 +70,9 @@ Each is one run with the default rates, on seven cores that a compiler shared at
 | `degraded-nodes` | 81 | 2.5 | |
 | `many-regions` | 76 | **12.0** under rotating isolation, and otherwise 2.0 | Lag, [since fixed](bugs/missed-election-wakes-regions.md) |
 | `region-changes` | 85 | 1.8 | The audit's own: its setup sent its only read to a store without a replica |
-| `collection` | 87 | 2.3 | **One key expired after 2.04 s** instead of 2 s, during a drain with splits, merges and moves. Not traced |
+| `collection` | 87 | 2.3 | [A late expiry](bugs/late-expiry-during-drain.md) |
 | `overlapping-faults` | 88 | 2.2 | That of `region-changes` |
 | `old-disks` | 99 | 2.6 | |
 | `silence` | | 1.6 | |
+
+With the fixes of elections that followed, `many-regions` passed with 1.9 s on cores that were 96% busy. `collection` had 2.9 s under overlapping faults, and late expiries again.

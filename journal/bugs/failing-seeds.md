@@ -216,3 +216,13 @@ superseded. A real process would be given current endpoints, so that is a limit 
 
 With the fix for [late read queries](late-answer-to-read-query.md), 1 of 500 seeds from 96300000 failed. In 96300177 the lag was 3.4 s, with dense splits, after one store
 had been cut from the members and another's acceptances were held. Its limits were one campaign and one claim in each round, as in 94003658 and 94004737. It was not traced further.
+
+## Seeds from 96000000 and 97000000
+
+| Seeds | Cause |
+| --- | --- |
+| 96000579, 96002468 | [An abort overtook its queued lock](abort-overtakes-queued-lock.md). Fixed |
+| 96006329 | [Refused campaigns counted toward a limit of one](hopeless-campaigns-delay-elections.md#campaigns-that-the-only-voter-has-refused). Fixed |
+| 97100819 | A restored store was refused and its partner superseded, so three regions had no majority, and a replacement's join timed out. It resembles 31002899 and 54000651. Open |
+
+With those fixes, none of 1,900 seeds failed, and one of 600 further ones of the profile `restores`.

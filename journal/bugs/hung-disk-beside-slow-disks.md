@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | Before those fixes, four runs | 4.0 to 4.6 | 0 or 1 |
 | 84a368ae, three runs | 5.9 to 6.4 | 603 to 812 |
-| With the fixes below, eight runs, two or three at a time | 2.2 to 2.6 | 0 |
+| With the fixes below, 14 runs, two or three at a time | 2.2 to 2.6 | 0 |
 
 ## Causes and fixes
 

@@ -24,7 +24,7 @@ the number of empty entries, which is a new encoding. `replica_that_missed_two_e
 
 **Cost.** If that former leader is the only voter that can win, its campaign starts up to two turns later.
 
-**Result.** The audit with `--faults rotate_isolation --duration 40` gave 1.6 s, on seven cores that were 75% busy.
+**Result.** The audit with `--faults rotate_isolation --duration 40` gave 1.6 s, on seven cores that were 75% busy. The whole scenario gave 1.9 s, at 96%.
 
 **Tests.** `rotating_isolation_wakes_no_region_that_has_missed_one_election`. `replica_that_missed_a_write_and_an_election_does_not_skip_the_write`
 detects the mutation `pre_vote_skips_any_entries`.
