@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::checksum::ChecksumRequest;
+use torpor_proto::feed::SubscriptionId;
 use torpor_proto::message::RegionMessage;
 use torpor_proto::read::ReadTarget;
 use torpor_proto::request::{ClientId, Reply, Response};
@@ -211,9 +212,10 @@ impl Task {
         }
     }
 
-    /// Returns whether a feed's frame, and so its resolved timestamp, waits for the task.
-    pub fn is_feed_catch_up(&self) -> bool {
-        matches!(self.job, Job::CatchUp(_))
+    /// Returns the subscription whose frame waits for the task, unless its feed is live.
+    pub fn find_replay_subscription(&self) -> Option<SubscriptionId> {
+        let Job::CatchUp(job) = &self.job else { return None };
+        Some(job.subscription).filter(|_| !job.is_live)
     }
 
     /// Returns whether the task completes the frame of a feed that is not behind.

@@ -8,6 +8,7 @@ mod connection;
 mod continuity;
 mod delivered;
 mod event;
+mod frame_admission;
 mod frontier;
 mod gap_filter;
 mod history_checks;
@@ -54,6 +55,7 @@ use self::checkpoint::hash_feed_name;
 use self::connection::Connection;
 pub use self::delivered::{CheckpointTable, DeliveredSpan};
 pub use self::event::{FeedEvent, RegionTable};
+use self::frame_admission::FrameCharger;
 use self::frontier::{Frontier, TICK_INTERVAL};
 use self::gap_filter::GapFilter;
 use self::history_checks::{BOUND_INTERVAL, EndBound, Frames, HISTORY_CALL_TIMEOUT, HistoryCall};
@@ -131,6 +133,9 @@ pub struct Feed<N> {
     /// It starts when the consumer asks for more, so that one that has paused holds a single page.
     next_page_read: Option<BoxFuture<'static, Completion>>,
     read_limit: Arc<ReadLimit>,
+    frame_charger: Option<FrameCharger>,
+    /// Set while the feed waits for the memory of a frame.
+    refused_bytes: Option<usize>,
     events: Vec<FeedEvent>,
     error: Option<Error>,
 }
@@ -245,6 +250,8 @@ impl<N: Network> Feed<N> {
             deferred_completions: VecDeque::new(),
             next_page_read: None,
             read_limit: Arc::default(),
+            frame_charger: None,
+            refused_bytes: None,
             events: Vec::new(),
             error: None,
         };
@@ -267,6 +274,7 @@ impl<N: Network> Feed<N> {
         let mut pause = pin!(pause);
         poll_fn(|context| {
             while let Poll::Ready(Some(completion)) = self.calls.poll_next_unpin(context) {
+                let completion = self.admit_completion(completion);
                 self.deferred_completions.push_back(completion);
             }
             pause.as_mut().poll(context)
@@ -365,6 +373,9 @@ impl<N: Network> Feed<N> {
         if let Some(error) = &self.error {
             return Poll::Ready(Err(error.clone()));
         }
+        if self.refused_bytes.is_some() && self.events.is_empty() {
+            return Poll::Ready(Ok(Vec::new()));
+        }
         if !is_idle {
             context.waker().wake_by_ref();
         }
@@ -373,7 +384,8 @@ impl<N: Network> Feed<N> {
 
     fn poll_completion(&mut self, context: &mut Context) -> Poll<Option<Completion>> {
         match self.deferred_completions.pop_front() {
-            None => self.calls.poll_next_unpin(context),
+            None => (self.calls.poll_next_unpin(context))
+                .map(|completion| completion.map(|it| self.admit_completion(it))),
             completion => Poll::Ready(completion),
         }
     }
@@ -533,6 +545,7 @@ impl<N: Network> Feed<N> {
         self.gap_filter.get_rescan().is_some()
             || self.assembler.is_waiting()
             || self.is_withholding_events()
+            || self.refused_bytes.is_some()
     }
 
     /// The read waits until the earlier parts have been returned, which bounds the memory.

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_proto::feed::{FeedFilter, FeedFrame, SubscriptionOwner};
-use torpor_proto::request::Response;
+use torpor_proto::feed::{FeedFilter, SubscriptionOwner};
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Error, KeyRange, Timestamp};
 
 use super::options::Subscription;
-use super::{Completion, Feed, FeedEvent, RegionMemory};
+use super::{Feed, FeedEvent, RegionMemory};
 use crate::{Network, Router};
 
 const START_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,22 +26,6 @@ impl<N: Network> Feed<N> {
     pub fn create_txn_reader(&self) -> TxnReader<N> {
         let (router, ranges) = (self.router.clone(), self.ranges.clone());
         TxnReader { router, ranges, filter: self.filter.clone(), owner: self.owner }
-    }
-
-    /// Drops the frames above `max_bytes` that have arrived during a pause. They count as lost, so the
-    /// feed subscribes again where it was.
-    pub fn discard_large_frames(&mut self, max_bytes: usize) {
-        for completion in &mut self.deferred_completions {
-            if let Completion::Poll(store, Ok(Ok(response))) = completion
-                && let Response::Feed(frame) | Response::FeedAfterRecovery { frame, .. } = response
-                && super::count_frame_bytes(frame) > max_bytes
-                && let Some(connection) = self.connections.get_mut(store)
-                && connection.has_subscription()
-            {
-                connection.invalidate_poll();
-                **frame = FeedFrame::default();
-            }
-        }
     }
 }
 

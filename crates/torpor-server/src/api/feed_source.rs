@@ -16,6 +16,7 @@ use torpor_proto::limits::{MAX_READ_BYTES, MAX_RESOLVED_LAG_MS, MAX_VALUE_BYTES}
 use torpor_routing::{Feed, FeedEvent, Network};
 
 use super::feed_sessions::SessionCall;
+use super::frame_memory::FrameMemory;
 use super::isolation::run_unless_isolated;
 use super::unsent_txns::UnsentTxns;
 use crate::clock;
@@ -28,6 +29,8 @@ const READ_BYTES: usize = MAX_READ_BYTES + MAX_VALUE_BYTES;
 const MIN_READ_BYTES: usize = 32 << 10;
 /// After a minimal read, only the keys and the small values of a large transaction exceed this.
 pub const MAX_MINIMAL_EVENT_BYTES: usize = 256 << 10;
+/// The frames that a minimal read gets without a charge. Each worker of a store adds to a frame.
+const MINIMAL_FRAME_BYTES: usize = 16 * MIN_READ_BYTES;
 /// A read that takes longer has stalled.
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
 /// A client that takes no chunk in such an interval has paused.
@@ -35,7 +38,6 @@ const PAUSE_INTERVAL: Duration = Duration::from_millis(400);
 /// A longer pause drops the large frames also without scarcity. That can begin at any moment, and after
 /// 10 s it would end the call for holding them.
 const MAX_FRAME_AGE: Duration = Duration::from_secs(6);
-const MAX_KEPT_FRAME_BYTES: usize = 16 << 10;
 
 type EventResult = Result<Vec<FeedEvent>, Error>;
 
@@ -85,43 +87,73 @@ impl<N: Network> FeedSource<N> {
         mut self,
         mut requests: mpsc::UnboundedReceiver<oneshot::Sender<EventResult>>,
     ) {
-        let (mut unsent_bytes, mut lag_marker, mut admission) = (0, None, None);
+        let (mut unsent_bytes, mut lag_marker) = (0, None);
         let mut progress_time = Instant::now();
+        let frame_memory = FrameMemory::new(self.limits.clone(), self.memory.clone());
+        let charger = frame_memory.clone();
+        self.feed.charge_frames(move |frame_bytes| charger.try_charge_frame(frame_bytes));
         // What the call can release is no reason to end it, so that has its own account.
         let txn_memory = self.limits.feed_event_memory.open_account();
+        let mut txn_charge = None;
         loop {
-            // The frames that arrive during a pause are counted in the next iteration.
-            let charges = (
-                self.memory.create_charge(self.count_kept_bytes(unsent_bytes)),
-                txn_memory.create_charge(self.unsent_txns.count_held_bytes()),
-            );
+            let txn_bytes = self.unsent_txns.count_held_bytes();
+            txn_charge.replace(txn_memory.create_charge(txn_bytes));
+            frame_memory.update_charge(self.count_kept_bytes(unsent_bytes), txn_bytes);
             let is_scarce = txn_memory.watch_scarcity();
             let request = timeout(PAUSE_INTERVAL, requests.recv());
             let Ok(request) = self.feed.finish_calls_during(request).await else {
                 if self.unsent_txns.has_progress.swap(false, Relaxed) {
                     progress_time = Instant::now();
                 } else if is_scarce() {
-                    self.release_memory(unsent_bytes, &mut admission);
+                    self.unsent_txns.release_changes();
+                    self.feed.discard_large_frames();
                 } else if progress_time.elapsed() > MAX_FRAME_AGE {
-                    self.feed.discard_large_frames(MAX_KEPT_FRAME_BYTES);
+                    self.feed.discard_large_frames();
                 }
                 continue;
             };
             let Some(result_sender) = request else { return };
-            // A call that waits for memory holds none, so such calls cannot block each other.
-            drop((charges, admission));
+            txn_charge = None;
             self.unsent_txns.start_batch();
-            admission = self.wait_for_capacity(&mut lag_marker).await;
-            let lag_ms = (!self.feed.is_scanning()).then(|| self.measure_lag_ms());
-            let read = run_unless_isolated(lag_ms, self.feed.read_events());
-            let result = hold_until_stall(&mut admission, read).await;
-            // The permits bound the number of large events above the budget.
-            let is_large = |event: &FeedEvent| event.count_bytes() > MAX_MINIMAL_EVENT_BYTES;
-            admission = admission.filter(|it| {
-                matches!(it, Admission::MinimalRead { .. }) && result.iter().flatten().any(is_large)
-            });
+            let result = self.read_batch(&frame_memory, &mut lag_marker).await;
             unsent_bytes = result.iter().flatten().map(FeedEvent::count_bytes).sum();
             _ = result_sender.send(result);
+        }
+    }
+
+    /// Returns at least one event. An admission lasts only for one read, so a call that waits for one, also to
+    /// read a released transaction again, holds none.
+    async fn read_batch(
+        &mut self,
+        frame_memory: &FrameMemory,
+        lag_marker: &mut Option<Arc<()>>,
+    ) -> EventResult {
+        loop {
+            frame_memory.update_charge(self.feed.count_buffered_bytes(), 0);
+            let mut reserved_bytes = 0;
+            if let Some(frame_bytes) = self.feed.get_refused_bytes() {
+                let wait = frame_memory.wait_for_memory(frame_bytes);
+                reserved_bytes = self.feed.finish_calls_during(wait).await?;
+            }
+            let mut admission = self.wait_for_capacity(lag_marker).await;
+            frame_memory.allow_bytes(match admission {
+                None => usize::MAX,
+                Some(Admission::Reservation { .. }) => READ_BYTES + reserved_bytes,
+                Some(Admission::MinimalRead { .. }) => MINIMAL_FRAME_BYTES + reserved_bytes,
+            });
+            self.feed.resume_polls();
+            let lag_ms = (!self.feed.is_scanning()).then(|| self.measure_lag_ms());
+            let mut read = pin!(run_unless_isolated(lag_ms, self.feed.read_events()));
+            let events = loop {
+                match timeout(STEP_TIMEOUT, &mut read).await {
+                    Ok(result) => break result?,
+                    Err(_) => drop(admission.take()),
+                }
+                frame_memory.release_unneeded_permit(0);
+            };
+            if !events.is_empty() {
+                return Ok(events);
+            }
         }
     }
 
@@ -129,13 +161,6 @@ impl<N: Network> FeedSource<N> {
     fn count_kept_bytes(&self, unsent_bytes: usize) -> usize {
         unsent_bytes.saturating_sub(self.unsent_txns.get_registered_bytes())
             + self.feed.count_buffered_bytes()
-    }
-
-    fn release_memory(&mut self, unsent_bytes: usize, admission: &mut Option<Admission>) {
-        self.unsent_txns.release_changes();
-        self.feed.discard_large_frames(MAX_KEPT_FRAME_BYTES);
-        let held_bytes = self.count_kept_bytes(unsent_bytes) + self.unsent_txns.count_held_bytes();
-        admission.take_if(|_| held_bytes <= MAX_MINIMAL_EVENT_BYTES);
     }
 
     fn measure_lag_ms(&self) -> u64 {
@@ -150,7 +175,7 @@ impl<N: Network> FeedSource<N> {
         let mut read_bytes = None;
         if lag_ms > MAX_RESOLVED_LAG_MS || feed.is_scanning() {
             lag_marker.get_or_insert_with(|| limits.lagging_feeds.clone());
-            let wait = admit_read(limits, memory, feed.is_scanning());
+            let wait = admit_read(limits, memory, feed.is_scanning(), READ_BYTES);
             admission = Some(feed.finish_calls_during(wait).await);
             read_bytes = choose_read_bytes(limits, memory);
         }
@@ -193,9 +218,10 @@ pub async fn admit_read(
     limits: &SharedLimits,
     memory: &Arc<MemoryAccount>,
     is_scan: bool,
+    read_bytes: usize,
 ) -> Admission {
-    let has_capacity = || memory.check_capacity(READ_BYTES).is_ok();
-    let reserve_memory = || Admission::Reservation { _charge: memory.create_charge(READ_BYTES) };
+    let has_capacity = || memory.check_capacity(read_bytes).is_ok();
+    let reserve_memory = || Admission::Reservation { _charge: memory.create_charge(read_bytes) };
     let reservation = async {
         let _first_in_queue = limits.feed_memory_queue.lock().await;
         while !has_capacity() {

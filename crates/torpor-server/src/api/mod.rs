@@ -6,6 +6,7 @@ mod feed_chunk;
 mod feed_encoding;
 mod feed_sessions;
 mod feed_source;
+mod frame_memory;
 mod isolation;
 mod operations;
 mod streams;

@@ -38,7 +38,7 @@ pub struct UnsentTxns {
 
 enum UnsentChanges {
     Held { changes: VecDeque<Change>, admission: Option<Admission> },
-    Released(ChangeSummary),
+    Released { summary: ChangeSummary, read_bytes: usize },
 }
 
 #[derive(Clone, PartialEq)]
@@ -104,7 +104,7 @@ impl UnsentTxns {
     pub fn count_held_bytes(&self) -> usize {
         let count_bytes = |txn: &Arc<Mutex<_>>| match &*txn.lock() {
             UnsentChanges::Held { changes, .. } => count_held_bytes(changes),
-            UnsentChanges::Released(_) => 0,
+            UnsentChanges::Released { .. } => 0,
         };
         self.list_txns().iter().map(count_bytes).sum()
     }
@@ -115,7 +115,7 @@ impl UnsentTxns {
             if let UnsentChanges::Held { changes, .. } = &*txn
                 && let Some(summary) = summarize_changes(changes)
             {
-                *txn = UnsentChanges::Released(summary);
+                *txn = UnsentChanges::Released { summary, read_bytes: count_held_bytes(changes) };
             }
         }
     }
@@ -142,14 +142,15 @@ impl<N: Network> FeedEncoder<N> {
         commit_ts: Timestamp,
         txn: &Mutex<UnsentChanges>,
     ) -> Result<Option<Vec<Change>>, Error> {
-        let summary = match &mut *txn.lock() {
+        let (summary, read_bytes) = match &mut *txn.lock() {
             UnsentChanges::Held { changes, .. } if changes.is_empty() => return Ok(None),
             UnsentChanges::Held { changes, admission } => {
                 return Ok(Some(take_chunk(changes, admission)));
             }
-            UnsentChanges::Released(summary) => summary.clone(),
+            UnsentChanges::Released { summary, read_bytes } => (summary.clone(), *read_bytes),
         };
-        let (mut changes, mut admission) = self.read_changes(commit_ts, &summary).await?;
+        let (mut changes, mut admission) =
+            self.read_changes(commit_ts, &summary, read_bytes).await?;
         let chunk = take_chunk(&mut changes, &mut admission);
         self.unsent_txns.has_progress.store(true, Relaxed);
         *txn.lock() = UnsentChanges::Held { changes, admission };
@@ -160,9 +161,10 @@ impl<N: Network> FeedEncoder<N> {
         &self,
         commit_ts: Timestamp,
         summary: &ChangeSummary,
+        read_bytes: usize,
     ) -> Result<(VecDeque<Change>, Option<Admission>), Error> {
         let memory = self.limits.feed_event_memory.open_account();
-        let mut admission = Some(admit_read(&self.limits, &memory, false).await);
+        let mut admission = Some(admit_read(&self.limits, &memory, false, read_bytes).await);
         let region_memory = RegionMemory::new(self.limits.create_feed_region_charge(true));
         let read = Box::pin(self.txn_reader.read_txn(commit_ts, &summary.range, region_memory));
         let cause = match hold_until_stall(&mut admission, run_unless_isolated(None, read)).await {

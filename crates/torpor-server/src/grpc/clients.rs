@@ -29,6 +29,8 @@ const MAX_BULK_WRITE_BYTES: usize = 48 << 20;
 const BUDGET_BYTES_PER_OLD_VALUE_FEED: usize = 2 << 20;
 const BUDGET_BYTES_PER_CHUNK_LEASE: usize = 5 << 20;
 const MAX_MINIMAL_READS: usize = 4;
+/// A call with such a permit holds a few transactions of up to 8 MiB.
+const BUDGET_BYTES_PER_FRAME_PERMIT: usize = 40 << 20;
 /// The largest transaction fits.
 const WATCH_CHANGE_RESERVE_BYTES: usize = 16 << 20;
 /// The largest message fits beside some others.
@@ -64,6 +66,8 @@ pub struct SharedLimits {
     /// Each permit allows one minimal read while `feed_event_memory` is used up.
     pub minimal_scan_reads: Arc<Semaphore>,
     pub minimal_replay_reads: Arc<Semaphore>,
+    /// Each permit lets one `Feed` call keep large frames while `feed_event_memory` is used up.
+    pub large_frame_permits: Arc<Semaphore>,
     /// Each permit keeps up to 2 MiB of values in memory, for which a `Feed` call has placeholders.
     pub feed_chunk_leases: Arc<Semaphore>,
     window_memory: Arc<MemoryBudget>,
@@ -142,6 +146,8 @@ impl SharedLimits {
             feed_memory_queue: Mutex::default(),
             minimal_scan_reads: Semaphore::new(MAX_MINIMAL_READS).into(),
             minimal_replay_reads: Semaphore::new(MAX_MINIMAL_READS).into(),
+            large_frame_permits: Semaphore::new(memory_bytes / BUDGET_BYTES_PER_FRAME_PERMIT)
+                .into(),
             feed_chunk_leases: Semaphore::new(memory_bytes / BUDGET_BYTES_PER_CHUNK_LEASE).into(),
             window_memory: create_budget(memory_bytes / 2),
             call_turns: TurnQueue::new(thread_count),

@@ -1,11 +1,13 @@
 //! Runs a store: its workers, its control and its gateway.
 
 mod backups;
+mod catch_up_queue;
 mod checkpoint;
 mod control;
 mod disk;
 mod dispatch;
 mod engine_watchdog;
+mod frame_replies;
 mod host;
 mod monitoring;
 mod read_queue;

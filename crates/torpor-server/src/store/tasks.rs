@@ -14,6 +14,7 @@ use torpor_proto::Error;
 use torpor_store::{Task, TaskOutput, WorkerInput};
 
 use super::Store;
+use super::catch_up_queue::CatchUpQueue;
 use super::read_queue::ReadQueue;
 use super::worker::add_message;
 use crate::clock;
@@ -39,6 +40,8 @@ pub struct TaskPools {
     long_task_runtime: Runtime,
     /// The client reads other than cache misses, each with the index of its worker.
     scans: Mutex<ReadQueue<(usize, Task)>>,
+    /// The tasks of `catch_up_runtime`, in the same form.
+    catch_ups: Mutex<CatchUpQueue<(usize, Task)>>,
     /// While it is set, reads that need the disk are refused, so that other replicas serve them.
     pub are_reads_stalled: AtomicBool,
 }
@@ -59,6 +62,7 @@ impl TaskPools {
             import_runtime: create_pool("import", thread_count)?,
             long_task_runtime: create_pool("long-task", thread_count)?,
             scans: Mutex::default(),
+            catch_ups: Mutex::default(),
             are_reads_stalled: AtomicBool::new(false),
         })
     }
@@ -77,10 +81,13 @@ impl Store {
         self.spawn_scans(worker_index, other_reads);
         for task in long_tasks {
             let (store, pools) = (self.clone(), &self.task_pools);
+            if let Some(subscription) = task.find_replay_subscription() {
+                pools.catch_ups.lock().push_read(subscription, (worker_index, task));
+                pools.catch_up_runtime.spawn_blocking(move || store.run_catch_up());
+                continue;
+            }
             let runtime = if task.is_live_feed_read() {
                 &pools.live_feed_runtime
-            } else if task.is_feed_catch_up() {
-                &pools.catch_up_runtime
             } else if task.is_import() {
                 &pools.import_runtime
             } else {
@@ -138,6 +145,12 @@ impl Store {
             self.run_task(worker_index, task, &mut outbox);
         }
         outbox.send_output();
+    }
+
+    fn run_catch_up(&self) {
+        let next_read = self.task_pools.catch_ups.lock().pop_read();
+        let (worker_index, task) = next_read.expect("each job has queued a read");
+        self.run_tasks(worker_index, [task]);
     }
 
     fn run_tasks(&self, worker_index: usize, tasks: impl IntoIterator<Item = Task>) {

@@ -34,7 +34,7 @@ pub(super) struct Interval {
 
 #[derive(Debug)]
 pub(crate) struct CatchUp {
-    pub(super) subscription: SubscriptionId,
+    pub subscription: SubscriptionId,
     pub(super) token: Token,
     pub(super) selection: Arc<Selection>,
     pub(super) intervals: Vec<Interval>,

@@ -1,0 +1,35 @@
+# Frames with large transactions exceeded a small store's memory
+
+**Found by** a model, while it [fixed paused calls](paused-call-keeps-large-transaction.md). A model's test of the other routes then showed the same for Rust clients.
+
+**How it showed.** Forty feeds got three transactions with 4 MB of keys in two regions, at stores with `--memory 256MB`. Those have about 130 MiB after the commits.
+
+| Consumers | Highest peak before | After |
+| --- | --- | --- |
+| `Feed` calls that replay and pause | 444 MiB | 245 MiB |
+| Rust clients that follow the commits, and then replay them | 479 MiB | 302 MiB |
+
+**Cause.** A frame has at least one whole transaction, and nothing charged it in time.
+
+1. A `Feed` call reserved 3 MiB for a read, and its order buffer had no charge during the read.
+2. A frame for a Rust client or another store was never refused. Tonic's encoder copied it, and kept a buffer of that size for the stream's lifetime.
+3. Each worker queued its engine reads for all feeds at once, so the first worker's parts of all frames waited for the second's.
+
+**Fix.** None of it changes an encoding.
+
+1. A call charges each frame above its reservation on arrival. Without room, the values become placeholders. If that is not enough, the frame is dropped as if the network had lost
+   it, and the call waits for room or for one of a few permits, for up to 60 s. The permits need no budget, so waiting calls cannot block each other.
+2. A large frame that its client's budget or its link cannot take loses its writes, whose regions the consumer adds again, as for a frame above 32 MiB. A large reply is sent
+   without a copy.
+3. The engine reads of one frame run one after another.
+
+The first step alone gave 265 MiB at the called store, and 276 at those that answered its hedges. With all three the called store still had 271, until a large frame had to
+leave up to half of the budget free.
+
+**Rejected.** Announcing a large transaction needs cluster version 6 and a new client, and the store would still read it to learn its size. A limit on the polls in
+progress would have to assume 32 MiB for each, and would slow every ordinary replay. Truncating a batch after the worker has sent it is unsafe, since its region can then join a group.
+
+**Cost.** While memory is scarce, a large transaction is read several times, and a dropped frame makes a call subscribe again. 120 calls at once took 19 s for 12 MB each, on four
+shared cores. An unnamed feed of a Rust client gets a current transaction above 512 KiB 100 ms later for each refusal.
+
+**Tests.** `replays_of_large_keys_exceed_small_store.py` in `tests/processes/limits`.
