@@ -8,7 +8,7 @@ record with `partition_count` 4. After a seek and a restart, 20 changes follow a
 **Cause.** The sink could not tell the new topic from the old one. With as many partitions or more, it did not even exit.
 
 **Partial fix.** The first analysis rejected each check because it cannot stop every record, and so left the common case too. The offsets of a new topic start at zero, so the sink now keeps each
-partition's end offset. Before each round of resolved records it asks for that of one partition, and stops after three low answers. A batch that is acknowledged at or below its predecessor's offset stops
+partition's end offset. Before each round of resolved records it asks for that of one partition, and stops after three low answers that [cannot be from a deposed leader](sink-takes-deposed-leader-for-new-topic.md). A batch that is acknowledged at or below its predecessor's offset stops
 it at once. (Comparing it with the end offset stopped the sink at a mock that answers with each batch's end.) An unclean leader election can lower an offset too, but has then lost acknowledged records, so stopping is right.
 
 **Cost.** Two `ListOffsets` requests and one round trip for each round of resolved records. A broker without that request gets only the second check.

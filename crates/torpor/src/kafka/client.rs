@@ -1,23 +1,26 @@
 //! librdkafka's producer, restricted to batches that a broker appends completely or not at all.
 
 use std::os::fd::BorrowedFd;
-use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicI32, AtomicI64};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use procfs::process::{FDTarget, Process};
-use rdkafka::bindings::{rd_kafka_pause_partitions, rd_kafka_resume_partitions};
+use rdkafka::bindings::{
+    rd_kafka_message_broker_id, rd_kafka_pause_partitions, rd_kafka_resume_partitions,
+};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{Header, Message as _, OwnedHeaders};
 use rdkafka::producer::{
     BaseRecord, DeliveryResult, Producer as _, ProducerContext, PurgeConfig, ThreadedProducer,
 };
-use rdkafka::{ClientConfig, ClientContext, TopicPartitionList};
+use rdkafka::{ClientConfig, ClientContext, Statistics, TopicPartitionList};
 use tokio::sync::mpsc;
 
 use super::records::Record;
+use super::transmissions::Transmissions;
 use crate::output::print_notice;
 
 const NOTICE_INTERVAL: Duration = Duration::from_secs(10);
@@ -25,22 +28,36 @@ const NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 /// Each record of a batch holds a reference until its delivery report.
 struct BatchReporter {
     errors: mpsc::UnboundedSender<KafkaError>,
-    min_offset: Arc<AtomicI64>,
+    position: Arc<SharedPosition>,
+}
+
+struct SharedPosition {
+    min_offset: AtomicI64,
+    broker: AtomicI32,
+}
+
+/// An offset of a partition, and the ID of the broker that has reported it.
+#[derive(Clone, Copy)]
+pub struct BrokerOffset {
+    pub broker: i32,
+    pub offset: i64,
 }
 
 pub struct BatchOutcome {
     errors: mpsc::UnboundedReceiver<KafkaError>,
-    min_offset: Arc<AtomicI64>,
+    position: Arc<SharedPosition>,
 }
 
 impl BatchOutcome {
     /// Succeeds once Kafka has acknowledged every record of the batch. Returns the offset of the first one,
     /// which a broker can omit for a repeated batch.
-    pub async fn wait_for_result(mut self) -> Result<Option<i64>, KafkaError> {
-        match self.errors.recv().await {
-            Some(error) => Err(error),
-            None => Ok(Some(self.min_offset.load(SeqCst)).filter(|offset| *offset >= 0)),
+    pub async fn wait_for_result(mut self) -> Result<Option<BrokerOffset>, KafkaError> {
+        if let Some(error) = self.errors.recv().await {
+            return Err(error);
         }
+        let offset = self.position.min_offset.load(SeqCst);
+        Ok((offset >= 0)
+            .then(|| BrokerOffset { broker: self.position.broker.load(SeqCst), offset }))
     }
 }
 
@@ -56,9 +73,17 @@ pub enum MetadataError {
 struct Reports {
     /// The latest error of a connection, and when one was last printed.
     connection_error: Mutex<Option<(String, Instant)>>,
+    transmissions: Mutex<Transmissions>,
 }
 
 impl ClientContext for Reports {
+    fn stats(&self, statistics: Statistics) {
+        let partitions = statistics.topics.values().flat_map(|it| it.partitions.values());
+        // Partition -1 holds the records whose partition the client does not know yet.
+        let partitions = partitions.filter(|it| it.partition >= 0);
+        self.transmissions.lock().expect("no holder panics").add_report(partitions);
+    }
+
     fn error(&self, error: KafkaError, reason: &str) {
         // This summary follows the error that names the cause.
         if error.rdkafka_error_code() == Some(RDKafkaErrorCode::AllBrokersDown) {
@@ -78,7 +103,13 @@ impl ProducerContext for Reports {
 
     fn delivery(&self, result: &DeliveryResult<'_>, reporter: Arc<BatchReporter>) {
         match result {
-            Ok(message) => _ = reporter.min_offset.fetch_min(message.offset(), SeqCst),
+            Ok(message) => {
+                // SAFETY: the pointer is valid while `message` is borrowed.
+                #[expect(unsafe_code, reason = "the binding does not offer this call")]
+                let broker = unsafe { rd_kafka_message_broker_id(message.ptr()) };
+                reporter.position.broker.store(broker, SeqCst);
+                reporter.position.min_offset.fetch_min(message.offset(), SeqCst);
+            }
             Err((error, _)) => _ = reporter.errors.send(error.clone()),
         }
     }
@@ -128,6 +159,34 @@ impl TopicClient {
         Ok(self.producer.client().fetch_watermarks(&self.topic, partition as i32, timeout)?.1)
     }
 
+    /// Is [`Self::fetch_end_offset`] for a client whose metadata no other call changes meanwhile.
+    pub fn fetch_leader_offset(
+        &self,
+        partition: u32,
+        timeout: Duration,
+    ) -> Result<BrokerOffset, KafkaError> {
+        let metadata = self.producer.client().fetch_metadata(Some(&self.topic), timeout)?;
+        let leader = (metadata.topics().iter().flat_map(|it| it.partitions()))
+            .find(|it| it.id() == partition as i32)
+            .ok_or(KafkaError::MetadataFetch(RDKafkaErrorCode::UnknownPartition))?
+            .leader();
+        Ok(BrokerOffset { broker: leader, offset: self.fetch_end_offset(partition, timeout)? })
+    }
+
+    /// Stays empty unless the configuration enables the statistics.
+    pub fn lock_transmissions(&self) -> MutexGuard<'_, Transmissions> {
+        self.producer.context().transmissions.lock().expect("no holder panics")
+    }
+
+    /// Ends the repetitions of every batch. Returns the argument for [`Transmissions::is_idle_since`].
+    pub fn stop_sending(&self, partition_count: u32) -> u64 {
+        let mut partitions = TopicPartitionList::new();
+        partitions.add_partition_range(&self.topic, 0, partition_count as i32 - 1);
+        // It fails only for a partition that the client does not know, and so does not send to.
+        self.set_paused(&mut partitions, true);
+        self.lock_transmissions().get_report_count()
+    }
+
     /// Sends the records of each partition in one request, provided that they are within the batch limits,
     /// that the partition has no other batch in progress, and that this client has the topic's metadata.
     pub fn send_batches(&self, batches: &[(u32, Vec<&Record>)]) -> Vec<BatchOutcome> {
@@ -139,9 +198,9 @@ impl TopicClient {
         let is_paused = self.set_paused(&mut partitions, true);
         let outcomes = batches.iter().map(|(partition, records)| {
             let (sender, receiver) = mpsc::unbounded_channel();
-            let min_offset = Arc::new(AtomicI64::new(i64::MAX));
-            let reporter =
-                Arc::new(BatchReporter { errors: sender, min_offset: min_offset.clone() });
+            let position =
+                Arc::new(SharedPosition { min_offset: i64::MAX.into(), broker: (-1).into() });
+            let reporter = Arc::new(BatchReporter { errors: sender, position: position.clone() });
             let result = match is_paused {
                 true => {
                     records.iter().try_for_each(|it| self.queue_record(*partition, it, &reporter))
@@ -149,7 +208,7 @@ impl TopicClient {
                 false => Err(KafkaError::MessageProduction(RDKafkaErrorCode::UnknownPartition)),
             };
             _ = result.map_err(|error| reporter.errors.send(error));
-            BatchOutcome { errors: receiver, min_offset }
+            BatchOutcome { errors: receiver, position }
         });
         let outcomes = outcomes.collect();
         if partitions.count() > 0 {

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rdkafka::ClientConfig;
@@ -35,11 +36,13 @@ const REQUIRED_PROPERTIES: [(&str, &str); 5] = [
 ];
 
 /// The sink itself queues the records, forms the batches and stops at a refusal.
-const OVERRIDDEN_PROPERTIES: [(&str, &str); 4] = [
+const OVERRIDDEN_PROPERTIES: [(&str, &str); 5] = [
     ("queue.buffering.max.kbytes", "2147483647"),
     ("queue.buffering.max.messages", "2147483647"),
     ("linger.ms", "0"),
     ("enable.gapless.guarantee", "false"),
+    // Otherwise another producer's open transaction would lower the end offsets.
+    ("isolation.level", "read_uncommitted"),
 ];
 
 /// librdkafka applies two names of one property in an undefined order, so the first is replaced by the second.
@@ -61,6 +64,8 @@ pub struct ProducerConfig {
     pub max_batch_records: usize,
     pub max_queue_bytes: usize,
     pub max_queue_records: usize,
+    /// librdkafka abandons any request after this long.
+    pub request_timeout: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -118,6 +123,7 @@ pub fn build_producer_config(url: &TopicUrl, path: Option<&Path>) -> Result<Prod
         max_batch_records: get_limit("batch.num.messages")?,
         max_queue_bytes: (get_limit("queue.buffering.max.kbytes")? << 10).min(u32::MAX as usize),
         max_queue_records: get_limit("queue.buffering.max.messages")?,
+        request_timeout: Duration::from_millis(get_limit("socket.timeout.ms")? as u64),
     })
 }
 

@@ -11,6 +11,7 @@ mod config;
 mod producer;
 mod records;
 mod session;
+mod transmissions;
 
 use std::convert::Infallible;
 use std::time::Duration;

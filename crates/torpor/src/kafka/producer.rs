@@ -17,29 +17,23 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::sleep;
 use torpor_proto::error::abbreviate_key;
 
-use super::client::{MetadataError, TopicClient};
+use super::client::{BrokerOffset, MetadataError, TopicClient};
 use super::config::{BOOTSTRAP_PROPERTY, ProducerConfig};
 use super::records::Record;
 use super::session::Session;
+use super::transmissions::STATISTICS_PROPERTY;
 use crate::output::print_notice;
 
 /// The shortest time between two rounds of batches, in which the next ones fill.
 const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 const SESSION_POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// For how long the other batches can complete before a failed one replaces the client, which repeats them.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 /// A partition without an acknowledgement for this long gets a single record first. The client may lack the topic's
 /// metadata by then, and could divide a longer batch when that arrives.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
 /// librdkafka repeats a batch without a report while a broker refuses it with an error that may end.
 const STALL_NOTICE_INTERVAL: Duration = Duration::from_secs(10);
-/// librdkafka can keep sending a partition to its previous leader, so a batch without a report for this long gets
-/// a new client. The timeout doubles while that does not help, so that a slow batch still completes.
-const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(15);
-/// A client that has run for this many timeouts resets the timeout.
-const STALL_RESET_FACTOR: u32 = 4;
-const OFFSET_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_OFFSET_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// An old broker can report a low offset just after it has become the leader.
 const MAX_LOW_OFFSET_COUNT: u32 = 3;
 
@@ -83,7 +77,7 @@ struct Partition {
     /// Follows the offset of the last acknowledged record. Zero before the first.
     end_offset: i64,
     /// Of the last acknowledged batch.
-    batch_offset: Option<i64>,
+    batch_offset: Option<BrokerOffset>,
     /// When the batch in progress was first sent, by any client.
     batch_start_time: Option<Instant>,
 }
@@ -116,6 +110,8 @@ pub struct Producer {
     topic: String,
     /// A request for metadata blocks, and must not keep a client with records alive.
     metadata_client: Arc<TopicClient>,
+    /// Twice the duration of the latest query, whether that has succeeded or timed out.
+    offset_query_timeout: Mutex<Duration>,
     partitions: Mutex<Vec<Partition>>,
     free_queue_bytes: Semaphore,
     new_records: Notify,
@@ -124,11 +120,9 @@ pub struct Producer {
 impl Producer {
     /// Fails unless a broker describes `topic` within `timeout`.
     pub async fn connect(config: ProducerConfig, topic: String, timeout: Duration) -> Result<Self> {
-        // Otherwise another producer's open transaction would lower the end offsets.
-        let mut properties = config.properties.clone();
-        properties.set("isolation.level", "read_uncommitted");
         let producer = Self {
-            metadata_client: Arc::new(TopicClient::create(&properties, &topic)?),
+            metadata_client: Arc::new(TopicClient::create(&config.properties, &topic)?),
+            offset_query_timeout: MIN_OFFSET_QUERY_TIMEOUT.into(),
             partitions: Mutex::default(),
             free_queue_bytes: Semaphore::new(config.max_queue_bytes),
             new_records: Notify::new(),
@@ -141,7 +135,10 @@ impl Producer {
 
     /// Returns the count that a broker reports, which can be below [`Self::get_partition_count`].
     pub async fn refresh_partition_count(&self, timeout: Duration) -> Result<u32, MetadataError> {
-        let count = self.query_brokers(move |it| it.fetch_partition_count(timeout)).await?;
+        let count = query_brokers(self.metadata_client.clone(), move |it| {
+            it.fetch_partition_count(timeout)
+        })
+        .await?;
         // A topic never loses a partition, but a broker's metadata can be outdated.
         let max_count = count.max(self.get_partition_count());
         self.lock_partitions().resize_with(max_count as usize, Partition::default);
@@ -150,48 +147,67 @@ impl Producer {
 
     /// Waits until a broker confirms that the topic is still the one that has acknowledged the records. One
     /// partition shows that, since the offsets of a new topic start at zero.
-    pub async fn verify_end_offset(&self) -> Result<(), RecordsLost> {
+    ///
+    /// A deposed leader that is cut off from the other brokers reports a low offset too. But that offset
+    /// does not rise, and is not below one that this broker has acknowledged.
+    pub async fn verify_end_offset(&self) -> Result<()> {
         let first_partition = ((0..).zip(self.lock_partitions().iter()))
-            .find_map(|(index, it)| (it.end_offset > 0).then_some((index, it.end_offset)));
-        let Some((partition, expected_offset)) = first_partition else { return Ok(()) };
-        let (mut low_offset_count, mut notice_time) = (0, Instant::now());
+            .find_map(|(index, it)| Some((index, it.end_offset, it.batch_offset?.broker)));
+        let Some((partition, expected_offset, leader)) = first_partition else { return Ok(()) };
+        let (mut low_offset_count, mut max_offset, mut notice_time) = (0, -1, Instant::now());
         loop {
-            let query =
-                move |it: &TopicClient| it.fetch_end_offset(partition, OFFSET_QUERY_TIMEOUT);
-            match self.query_brokers(query).await {
-                Ok(offset) if offset >= expected_offset => return Ok(()),
-                Ok(offset) => {
-                    low_offset_count += 1;
-                    if low_offset_count == MAX_LOW_OFFSET_COUNT {
-                        return Err(RecordsLost { partition, offset, expected_offset });
+            let client = self.metadata_client.clone();
+            let result =
+                match self.query_offset(client, partition, TopicClient::fetch_end_offset).await {
+                    Ok(offset) if offset >= expected_offset => return Ok(()),
+                    // A new client asks any broker for the leader.
+                    Ok(_) => {
+                        let client = Arc::new(self.create_client()?);
+                        self.query_offset(client, partition, TopicClient::fetch_leader_offset).await
                     }
+                    Err(error) => Err(error),
+                };
+            let problem = match result {
+                Ok(BrokerOffset { offset, .. }) if offset >= expected_offset => return Ok(()),
+                Ok(BrokerOffset { broker, offset }) => {
+                    low_offset_count += u32::from(broker == leader || offset > max_offset);
+                    max_offset = max_offset.max(offset);
+                    let loss = RecordsLost { partition, offset, expected_offset };
+                    ensure!(low_offset_count < MAX_LOW_OFFSET_COUNT, loss);
+                    format!("{loss} at broker {broker}, which is outdated or has a new topic")
                 }
                 // With such a broker, only the offsets of the next batches show a loss.
                 Err(KafkaError::MetadataFetch(RDKafkaErrorCode::UnsupportedFeature)) => {
                     return Ok(());
                 }
-                Err(error) if notice_time.elapsed() >= STALL_NOTICE_INTERVAL => {
-                    notice_time = Instant::now();
-                    print_notice(format_args!(
-                        "kafka: partition {partition}: no end offset: {error}; retrying"
-                    ));
-                }
-                Err(_) => {}
+                Err(error) => format!("partition {partition}: no end offset: {error}"),
+            };
+            if notice_time.elapsed() >= STALL_NOTICE_INTERVAL {
+                notice_time = Instant::now();
+                print_notice(format_args!("kafka: {problem}; retrying"));
             }
             sleep(RESTART_DELAY).await;
             // The partition may have another leader.
-            _ = self.refresh_partition_count(OFFSET_QUERY_TIMEOUT).await;
+            _ = self.refresh_partition_count(self.get_offset_query_timeout()).await;
         }
     }
 
-    async fn query_brokers<T: Send + 'static>(
+    async fn query_offset<T: Send + 'static>(
         &self,
-        query: impl FnOnce(&TopicClient) -> T + Send + 'static,
+        client: Arc<TopicClient>,
+        partition: u32,
+        query: fn(&TopicClient, u32, Duration) -> T,
     ) -> T {
-        let (client, (sender, receiver)) = (self.metadata_client.clone(), oneshot::channel());
-        // The runtime would wait for a blocking task before the process exits.
-        std::thread::spawn(move || _ = sender.send(query(&client)));
-        receiver.await.expect("the thread sends a result")
+        let (timeout, start_time) = (self.get_offset_query_timeout(), Instant::now());
+        let result = query_brokers(client, move |it| query(it, partition, timeout)).await;
+        // A query has two requests.
+        let next_timeout = 2 * start_time.elapsed().min(self.config.request_timeout);
+        *self.offset_query_timeout.lock().expect("no holder panics") = next_timeout;
+        result
+    }
+
+    fn get_offset_query_timeout(&self) -> Duration {
+        MIN_OFFSET_QUERY_TIMEOUT.max(*self.offset_query_timeout.lock().expect("no holder panics"))
     }
 
     /// Returns whether `partition` or a later one has acknowledged a batch within `duration`.
@@ -254,6 +270,7 @@ impl Producer {
     /// The brokers of the URL may have failed since the start, so the client also gets the others.
     fn create_client(&self) -> Result<TopicClient> {
         let mut properties = self.config.properties.clone();
+        properties.set(STATISTICS_PROPERTY.0, STATISTICS_PROPERTY.1);
         let mut addresses = self.metadata_client.list_broker_addresses();
         addresses.extend(properties.get(BOOTSTRAP_PROPERTY).map(String::from));
         TopicClient::create(properties.set(BOOTSTRAP_PROPERTY, addresses.join(",")), &self.topic)
@@ -276,15 +293,8 @@ impl Producer {
     }
 
     async fn run_clients(&self, session: &Session) -> Result<Infallible> {
-        let mut stall_timeout = MIN_STALL_TIMEOUT;
         loop {
-            let start_time = Instant::now();
-            self.run_client(session, stall_timeout).await?;
-            stall_timeout = match start_time.elapsed() {
-                duration if duration < stall_timeout => stall_timeout,
-                duration if duration < STALL_RESET_FACTOR * stall_timeout => 2 * stall_timeout,
-                _ => MIN_STALL_TIMEOUT,
-            };
+            self.run_client(session).await?;
             for partition in self.lock_partitions().iter_mut() {
                 (partition.batch_record_count, partition.acknowledgement_time) = (0, None);
             }
@@ -293,26 +303,26 @@ impl Producer {
     }
 
     /// Returns `Ok` if a new client must repeat the batches that were in progress.
-    async fn run_client(&self, session: &Session, stall_timeout: Duration) -> Result<()> {
-        let (client, start_time) = (self.create_client()?, Instant::now());
-        let (mut results, mut failure_time) = (FuturesUnordered::new(), None::<Instant>);
+    ///
+    /// That client has another producer ID, so a broker would append a late request of this one after its
+    /// records. So a failure or a stall first stops the sending, and waits for the requests in flight.
+    async fn run_client(&self, session: &Session) -> Result<()> {
+        let client = self.create_client()?;
+        let (mut results, mut has_failed, mut stop_report_count) =
+            (FuturesUnordered::new(), false, None);
         loop {
             // After such an error, librdkafka can leave a batch without a report.
             if let Some((code, reason)) = client.get_fatal_error() {
                 ensure!(is_retryable(code), "the Kafka producer has failed: {reason}; {REMEDY}");
                 return Ok(());
             }
-            if start_time.elapsed() > stall_timeout
-                && self.find_oldest_batch().is_some_and(|(age, _)| age > stall_timeout)
-            {
-                failure_time.get_or_insert_with(Instant::now);
-            }
+            has_failed |= client.lock_transmissions().has_stalled_partition();
             if !session.is_confirmed() {
                 // The client would resend them, possibly after the records of this sink's successor.
                 if !results.is_empty() {
                     return Ok(());
                 }
-            } else if failure_time.is_none() {
+            } else if !has_failed {
                 let mut partitions = self.lock_partitions();
                 let batches = (0..).zip(partitions.iter_mut());
                 let batches = Vec::from_iter(
@@ -321,10 +331,12 @@ impl Producer {
                 for (&(index, _), outcome) in batches.iter().zip(client.send_batches(&batches)) {
                     results.push(outcome.wait_for_result().map(move |result| (index, result)));
                 }
-            } else if results.is_empty()
-                || failure_time.is_some_and(|it| it.elapsed() > DRAIN_TIMEOUT)
-            {
-                return Ok(());
+            } else {
+                let report_count = *stop_report_count
+                    .get_or_insert_with(|| client.stop_sending(self.get_partition_count()));
+                if results.is_empty() || client.lock_transmissions().is_idle_since(report_count) {
+                    return Ok(());
+                }
             }
             let interval = sleep(BATCH_INTERVAL);
             let mut next_result = tokio::select! {
@@ -341,19 +353,23 @@ impl Producer {
                     Err(_) if client.get_fatal_error().is_some() => {}
                     Err(error) => {
                         self.handle_failure(index, &error)?;
-                        failure_time.get_or_insert_with(Instant::now);
+                        has_failed = true;
                     }
                 }
             }
         }
     }
 
-    fn finish_batch(&self, index: u32, first_offset: Option<i64>) -> Result<(), RecordsLost> {
+    fn finish_batch(
+        &self,
+        index: u32,
+        first_offset: Option<BrokerOffset>,
+    ) -> Result<(), RecordsLost> {
         let partition = &mut self.lock_partitions()[index as usize];
-        if let Some(offset) = first_offset {
+        if let Some(position @ BrokerOffset { offset, .. }) = first_offset {
             // This needs only ascending offsets, and not that each is the batch's first.
             let expected_offset = partition.end_offset;
-            if partition.batch_offset.replace(offset).is_some_and(|previous| offset <= previous) {
+            if partition.batch_offset.replace(position).is_some_and(|it| offset <= it.offset) {
                 return Err(RecordsLost { partition: index, offset, expected_offset });
             }
             partition.end_offset =
@@ -387,6 +403,16 @@ impl Producer {
     fn lock_partitions(&self) -> MutexGuard<'_, Vec<Partition>> {
         self.partitions.lock().expect("no holder panics")
     }
+}
+
+async fn query_brokers<T: Send + 'static>(
+    client: Arc<TopicClient>,
+    query: impl FnOnce(&TopicClient) -> T + Send + 'static,
+) -> T {
+    let (sender, receiver) = oneshot::channel();
+    // The runtime would wait for a blocking task before the process exits.
+    std::thread::spawn(move || _ = sender.send(query(&client)));
+    receiver.await.expect("the thread sends a result")
 }
 
 /// librdkafka retries most errors itself. These remain: a broker that has just started can deny that the topic

@@ -1,0 +1,17 @@
+# A sink's replaced client appended an old value after a newer one
+
+**Found by** a model's independent test of [the replacement of stalled clients](sink-stays-at-wrong-leader.md), against mock brokers.
+
+**Symptom.** One request was appended 25 s late. The partition had `old, new, old`, so compaction would keep the old value.
+
+**Cause.** A batch without a report for 15 s replaced the client although its request was in flight. The new producer ID does not fence that request. After a failed batch, the requests of the other
+partitions were abandoned in the same way after 2 s.
+
+**Fix.** Both timeouts are gone. Only repetitions count as a stall, and every replacement first pauses the partitions and waits until librdkafka's statistics show no request in flight.
+
+**Cost.** A replacement waits for the slowest request, for up to `socket.timeout.ms`. The client produces and parses its statistics once a second.
+
+**What remains,** by the code. librdkafka gives a request up when its connection fails or times out. If a broker still appends it after a replacement for another cause, it follows newer records, like one of a killed sink.
+Only a transactional ID would fence it.
+
+**Test.** `kafka/replaced_client_appends_old_value_last`.

@@ -1,0 +1,62 @@
+"""A sink outlasts a deposed leader that is cut off from the other brokers, but not from its clients.
+
+Broker 0 keeps its old end offset, and reports itself as the leader to the sink's offset queries. Broker 1 has
+acknowledged a later record. In a second topic, that record is really lost, and the sink exits at its next change.
+"""
+
+from harness import Cluster, finish, wait_until
+from support import CLUSTER_OPTIONS, LIST_OFFSETS, METADATA, PRODUCE, Kafka, start_sink
+from torpor import Client
+
+LOW_ANSWER_COUNT = 20
+
+
+class CutKafka(Kafka):
+    old_partitions, is_metadata_outdated, low_answer_count = None, False, 0
+
+    def _handle_request(self, broker, api_key, version, request):
+        is_outdated = (api_key == METADATA and self.is_metadata_outdated) or (
+            api_key == LIST_OFFSETS and broker == 0 and self.old_partitions
+        )
+        if api_key == PRODUCE and broker == 1:
+            self.is_metadata_outdated = bool(self.old_partitions)
+        if not is_outdated:
+            return super()._handle_request(broker, api_key, version, request)
+        self.low_answer_count += api_key == LIST_OFFSETS
+        state = self.leaders, self.partitions
+        self.leaders, self.partitions = [0], self.old_partitions
+        try:
+            return super()._handle_request(broker, api_key, version, request)
+        finally:
+            self.leaders, self.partitions = state
+
+
+def run_cut(name, loses_records):
+    """Returns the exit status of the sink, or `None` if it has acknowledged a change after the cut."""
+    kafka = CutKafka()
+    client.create_feed(name)
+    with start_sink(cluster, name, kafka) as sink:
+        assert wait_until(lambda: len(kafka.list_values("resolved")) > 3, 60)
+        with kafka.lock:
+            kafka.old_partitions, kafka.leaders = [list(kafka.partitions[0])], [1]
+        assert wait_until(
+            lambda: sink.poll() is not None or kafka.low_answer_count > LOW_ANSWER_COUNT, 60
+        )
+        with kafka.lock:
+            if loses_records:
+                kafka.partitions, kafka.producer_states = [[]], {}
+            kafka.old_partitions, kafka.is_metadata_outdated = None, False
+        commit_ts = client.put("charge", "1")
+
+        def is_acknowledged():
+            feed = next(it for it in client.list_feeds() if it.name == name)
+            return feed.shards[0].acknowledged_ts >= commit_ts
+
+        assert wait_until(lambda: sink.poll() is not None or is_acknowledged(), 60)
+        return sink.poll()
+
+
+with Cluster(3, 1, CLUSTER_OPTIONS) as cluster:
+    client = Client(cluster.env["TORPOR_ENDPOINTS"], timeout=60)
+    statuses = [run_cut("complete", loses_records=False), run_cut("lost", loses_records=True)]
+finish(statuses == [None, 1], f"expected: exit statuses [None, 1]; actual: {statuses}")
