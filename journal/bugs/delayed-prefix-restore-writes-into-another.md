@@ -23,7 +23,7 @@
 | A deadline as a new condition | It needs version 6, and a transaction across regions gets its timestamp after its conditions are checked |
 | Wait before the first write instead | Two restores can wait at the same time, and then both write |
 
-**Cost.** A prefix restore takes 5 s longer, and needs a resolved lag below 5 s for a row without a condition. An application that deletes each row before the next batch arrives
+**Cost.** A prefix restore takes 5 s longer, and a row that misses its deadline [reads the whole prefix instead](prefix-restore-fails-on-slow-link.md). An application that deletes each row before the next batch arrives
 slows the restore to one row for each try. A store of 0.3.0 ignores the deadline. No encoding has changed.
 
 **Test.** `bulk/delayed_prefix_restore_writes_into_another`, which releases the transaction both after the second restore and within its 5 s. `unfenced_row_of_a_restore_expires_after_5_s` checks the store.

@@ -112,7 +112,7 @@ impl RunFence {
     }
 
     /// Commits `row`, which is one of those of `txn`, at most [`UNFENCED_ROW_WINDOW`] after a timestamp up to
-    /// which no other restore has written to the prefix.
+    /// which no other restore has written to the prefix. If that takes too long, reads the whole prefix instead.
     async fn commit_unfenced_row(
         &self,
         client: &Client,
@@ -131,14 +131,30 @@ impl RunFence {
         loop {
             row_txn.header.id = create_txn_id(self.id_prefix);
             row_txn.first_try_ms = history.wait_for_timestamp(min_ts).await?.physical_ms();
+            let start_time = Instant::now();
             match client.get_router().commit_txn(&row_txn, timeout).await {
-                Err(Error::Expired(_)) => min_ts = client.get_timestamp().await?,
+                Err(Error::Expired(_)) => {}
                 result => return result,
             }
-            if first_expiry_time.get_or_insert_with(Instant::now).elapsed() > timeout {
+            let is_timed_out =
+                first_expiry_time.get_or_insert_with(Instant::now).elapsed() > timeout;
+            if is_timed_out || start_time.elapsed() > UNFENCED_ROW_WINDOW {
+                // This needs no deadline, but any write to the prefix conflicts with it.
+                let mut prefix_txn = row_txn.clone();
+                prefix_txn.header.id = create_txn_id(self.id_prefix);
+                prefix_txn.read_set.spans = vec![history.range.clone()];
+                match commit_prepared_txn(client, &mut prefix_txn).await {
+                    // The prefix has too many regions.
+                    Err(Error::TooLarge(_)) => {}
+                    Ok(outcome) if !is_timed_out && !matches!(outcome, Outcome::Committed(_)) => {}
+                    result => return result,
+                }
+            }
+            min_ts = client.get_timestamp().await?;
+            if is_timed_out {
                 return Err(Error::Unavailable(format!(
                     "no row has committed within {UNFENCED_ROW_WINDOW:?} of the resolved timestamp \
-                     of the prefix; check the resolved lag"
+                     of the prefix; check the resolved lag, and the bandwidth to the cluster"
                 )));
             }
         }
