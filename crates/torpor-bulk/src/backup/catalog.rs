@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use torpor_client::{
     Client, ClusterSettings, Error, FeedDefinition, HistoryPosition, NamedFeed, Setting,
     TimelineId, Timestamp, Version,
@@ -20,6 +21,7 @@ use super::is_transient;
 
 /// A backup that keeps up reads its catalog at most this long after each timestamp of a segment.
 const MAX_CATALOG_DELAY: Duration = Duration::from_secs(5);
+const MAX_PARALLEL_SHARD_READS: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Catalog {
@@ -105,17 +107,19 @@ impl Catalog {
             result => (list_changed_settings(result?), false),
         };
         let restart_id = status?.restart_id;
-        let mut catalog =
-            Self { settings, lacks_settings, restart_id, read_ts: read_ts?, ..Self::default() };
-        for mut feed in feeds?.into_iter().filter(is_user_feed) {
+        let permits = &Semaphore::new(MAX_PARALLEL_SHARD_READS);
+        let read_feed = |mut feed: NamedFeed| async move {
             // A list omits the keys of initial scans.
             if feed.shards.iter().any(|shard| shard.acknowledged.scan_key.is_some()) {
+                let _permit = permits.acquire().await?;
                 feed = read_feed_state(client, &feed.name).await?.0;
             }
-            let totals = read_inherited_totals(client, &feed).await?;
-            catalog.feeds.push(SavedFeed { totals, ..feed.into() });
-        }
-        Ok(catalog)
+            let totals = read_inherited_totals(client, &feed, permits).await?;
+            anyhow::Ok(SavedFeed { totals, ..feed.into() })
+        };
+        let reads = Vec::from_iter(feeds?.into_iter().filter(is_user_feed).map(read_feed));
+        let (read_ts, feeds) = (read_ts?, try_join_all(reads).await?);
+        Ok(Self { feeds, settings, lacks_settings, restart_id, read_ts, ..Self::default() })
     }
 
     /// Returns the catalog at `to_ts`, which can be rewound as far as `from_ts`.
@@ -215,10 +219,11 @@ pub(super) async fn read_feed_state(
 async fn read_inherited_totals(
     client: &Client,
     feed: &NamedFeed,
+    permits: &Semaphore,
 ) -> Result<BTreeMap<u32, ChangeTotal>> {
     let shards = (0..).zip(&feed.shards).filter(|(_, it)| it.acknowledged.timestamp < it.seek_ts);
     let read_total = |shard_index| async move {
-        let name = feed.name.clone();
+        let (name, _permit) = (feed.name.clone(), permits.acquire().await?);
         let request = FeedRequest::GetShard { name, shard_index, readable_ranges: None };
         match call_feeds(client, request).await {
             Ok(FeedResponse::Shard((_, total))) => Ok(total.map(|total| (shard_index, total))),
