@@ -21,7 +21,7 @@ use crate::{Checkpoint, Network};
 const MAX_UNSTALLED_AGE_MS: u64 = 3000;
 /// How long a bounded scan with a stalled snapshot tries to get a fresh one.
 const FRESH_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
-/// How long it then waits for the snapshots of the other replicas.
+/// How long it then waits for the snapshots of the other replicas, and at least for the page at one of them.
 const LATER_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
 /// After both have failed, as in an outage of the placement service, scans do not wait for this long.
 const FRESH_PAGE_BACKOFF: Duration = Duration::from_secs(10);
@@ -131,12 +131,19 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<ScanPage, Error> {
         let (ranges, deadline) = ([scan.range.clone()], self.compute_deadline(timeout));
-        let read_page = |options, timeout: Duration| {
-            self.scan_ranges(scan.clone(), &ranges, Shard::ALL, options, timeout / 4, timeout)
+        let fill_page = |options, fill_duration, timeout| {
+            self.scan_ranges(scan.clone(), &ranges, Shard::ALL, options, fill_duration, timeout)
         };
+        let read_page = |options, timeout: Duration| fill_page(options, timeout / 4, timeout);
         let result = read_page(options, timeout).await.map(|(page, _)| page);
         let Some(fresh_options) = options.to_fresh_snapshot() else { return result };
         let network = self.get_network();
+        let page_duration = timeout.saturating_sub(deadline - network.now());
+        // A shorter page could end before a region that cannot serve its snapshot. So only a page that has
+        // itself run out of time is replaced by such a one.
+        let divisor = if page_duration < timeout / 4 { 1 } else { 4 };
+        let replace_page =
+            |options, timeout: Duration| fill_page(options, timeout / divisor, timeout);
         let timeout = deadline - network.now();
         match result {
             Err(Error::TooOld(_)) => Ok(Box::pin(read_page(fresh_options, timeout)).await?.0),
@@ -148,7 +155,8 @@ impl<N: Network> Router<N> {
                     && network.now().0 >= self.shared.fresh_page_time.load(Relaxed) =>
             {
                 let result =
-                    Box::pin(read_page(fresh_options, FRESH_PAGE_TIMEOUT.min(timeout / 4))).await;
+                    Box::pin(replace_page(fresh_options, FRESH_PAGE_TIMEOUT.min(timeout / 4)))
+                        .await;
                 if let Ok((page, _)) = result {
                     return Ok(page);
                 }
@@ -158,7 +166,10 @@ impl<N: Network> Router<N> {
                 let search = self.find_later_snapshot(&scan, options, min_ts, search_timeout);
                 if let Some(read_ts) = Box::pin(search).await {
                     let options = ReadOptions { freshness: Freshness::At(read_ts), ..options };
-                    let result = Box::pin(read_page(options, deadline - network.now())).await;
+                    // Another region of the page may be unable to serve that snapshot.
+                    let timeout =
+                        (search_timeout + 2 * page_duration).min(deadline - network.now());
+                    let result = Box::pin(replace_page(options, timeout)).await;
                     if let Ok((page, _)) = result {
                         return Ok(page);
                     }
