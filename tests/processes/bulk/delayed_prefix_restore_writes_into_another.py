@@ -47,13 +47,15 @@ async def run_proxy():
 
 def start_restore(source, target):
     arguments = (backup, "--prefix", source, "--into-prefix", target, "--timeout", "60s")
-    process = subprocess.Popen([BINARY, "restore", *arguments], env=cluster.env)
+    process = subprocess.Popen(
+        [BINARY, "restore", *arguments], env=cluster.env, stderr=subprocess.PIPE, text=True
+    )
     stack.callback(process.kill)
     return process
 
 
 def run_restores(target, is_released_early):
-    """Returns the exit status of the second restore, and the row count after both."""
+    """Returns the exit status of the second restore, the row count, and whether it names the other's row."""
     if "--control" not in sys.argv:
         cluster.run_command("split", f"{target}m", "--timeout", "60s")
     has_held_request.clear()
@@ -68,7 +70,9 @@ def run_restores(target, is_released_early):
         second.wait(120)
     is_released.set()
     first.wait(120)
-    return second.wait(120), len(list(client.scan(prefix=target)))
+    errors = second.communicate(timeout=120)[1]
+    names_row = f'another restore has written the key "{target}a-delayed"' in errors
+    return second.returncode, len(list(client.scan(prefix=target))), names_row
 
 
 enter_network_namespace()
@@ -84,6 +88,6 @@ with tempfile.NamedTemporaryFile("w", suffix=".toml") as config, contextlib.Exit
     cluster.run_command("settings", "--merging", "off")
     late, early = run_restores("target/", False), run_restores("early-target/", True)
 finish(
-    late == (0, 1) and (early[0] != 0 or early[1] == 1),
-    f"expected: a successful restore leaves only its row; actual (status, rows): {late}, {early}",
+    late == (0, 1, False) and early in ((0, 1, False), (1, 2, True)),
+    f"expected: only its own row, or a failure that names the other; actual: {late}, {early}",
 )
