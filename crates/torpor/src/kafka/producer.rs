@@ -4,7 +4,7 @@
 //! number from a producer that it does not know or has forgotten, and librdkafka then reports the earlier batches
 //! as delivered, even if they have failed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use rdkafka::ClientConfig;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::sleep;
@@ -120,7 +121,7 @@ pub struct Producer {
 impl Producer {
     /// Fails unless a broker describes `topic` within `timeout`.
     pub async fn connect(config: ProducerConfig, topic: String, timeout: Duration) -> Result<Self> {
-        let producer = Self {
+        let mut producer = Self {
             metadata_client: Arc::new(TopicClient::create(&config.properties, &topic)?),
             offset_query_timeout: MIN_OFFSET_QUERY_TIMEOUT.into(),
             partitions: Mutex::default(),
@@ -130,6 +131,10 @@ impl Producer {
             topic,
         };
         producer.refresh_partition_count(timeout).await?;
+        // Once all brokers have failed, librdkafka forgets all but those of its configuration.
+        producer.config.properties = producer.build_properties();
+        producer.metadata_client =
+            Arc::new(TopicClient::create(&producer.config.properties, &producer.topic)?);
         Ok(producer)
     }
 
@@ -267,13 +272,19 @@ impl Producer {
             .max()
     }
 
-    /// The brokers of the URL may have failed since the start, so the client also gets the others.
-    fn create_client(&self) -> Result<TopicClient> {
+    /// The brokers of the URL can fail, so a client also gets the others.
+    fn build_properties(&self) -> ClientConfig {
         let mut properties = self.config.properties.clone();
-        properties.set(STATISTICS_PROPERTY.0, STATISTICS_PROPERTY.1);
-        let mut addresses = self.metadata_client.list_broker_addresses();
-        addresses.extend(properties.get(BOOTSTRAP_PROPERTY).map(String::from));
-        TopicClient::create(properties.set(BOOTSTRAP_PROPERTY, addresses.join(",")), &self.topic)
+        let mut addresses = BTreeSet::from_iter(self.metadata_client.list_broker_addresses());
+        let configured_addresses = properties.get(BOOTSTRAP_PROPERTY).unwrap_or_default();
+        addresses.extend(configured_addresses.split(',').map(String::from));
+        properties.set(BOOTSTRAP_PROPERTY, Vec::from_iter(addresses).join(","));
+        properties
+    }
+
+    fn create_client(&self) -> Result<TopicClient> {
+        let (name, value) = STATISTICS_PROPERTY;
+        TopicClient::create(self.build_properties().set(name, value), &self.topic)
     }
 
     async fn report_stalls(&self, session: &Session) -> Infallible {
