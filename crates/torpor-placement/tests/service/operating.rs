@@ -101,6 +101,7 @@ fn unsafe_requests_are_refused_with_the_reason() {
     );
     assert_refused(&mut mock, OperatorRequest::Merge(make_key(1000)), "store 5 is down");
     mock.get_store(6).is_down = true;
+    mock.cut_store(4, &[5, 6]);
     mock.run_for_seconds(3);
     assert_refused(&mut mock, OperatorRequest::Split(key), "no majority");
 }
@@ -204,6 +205,7 @@ fn replaced_store_can_restart_until_no_region_names_it() {
 fn refusal_is_retryable_until_the_stores_could_have_reported() {
     let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
     [5, 6].into_iter().for_each(|store| mock.get_store(store).is_down = true);
+    mock.cut_store(4, &[5, 6]);
     mock.cluster.get_roles().into_iter().for_each(|member| mock.cluster.restart_member(member));
     mock.run_for_seconds(2);
     let request = OperatorRequest::Split(make_key(1500));
