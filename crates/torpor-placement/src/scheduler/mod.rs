@@ -51,7 +51,7 @@ pub(crate) use self::operations::CommandPath;
 use self::operations::Operations;
 use self::pass::Pass;
 use self::pass_timer::PassTimer;
-use self::request_order::RequestOrder;
+use self::request_order::{ChangeIdentity, RequestOrder};
 use self::view::View;
 use crate::clock::RunningTime;
 use crate::config::{MemberConfig, SchedulerTuning};
@@ -249,6 +249,10 @@ impl Scheduler {
                 return Ok(make_response(OperatorResponse::Expired));
             }
         }
+        let change = time.and_then(|time| ChangeIdentity::new(request, time.issued_ts, context));
+        if let Some(error) = change.as_ref().and_then(|it| self.request_order.find_refusal(it)) {
+            return Err(error);
+        }
         self.is_pass_needed |= self.conditions.refresh(context);
         let result = self.dispatch_request(request, time, context);
         if let (Ok(Step::Respond(_)), Some(record)) = (&result, missing_record) {
@@ -257,6 +261,12 @@ impl Scheduler {
         match result {
             Err(Error::InvalidArgument(reason)) if self.is_awaiting_reports(context) => {
                 Err(Error::Unavailable(format!("{reason}, but not every store has reported yet")))
+            }
+            Err(Error::InvalidArgument(reason)) => {
+                if let Some(change) = change {
+                    self.request_order.record_refusal(change, reason.clone());
+                }
+                Err(Error::InvalidArgument(reason))
             }
             result => result,
         }

@@ -2,6 +2,11 @@
 //!
 //! A leader refuses a request from before its term, unless an earlier leader has recorded it. A caller
 //! that still waits repeats it with a new timestamp. A superseded one gets no such chance.
+//!
+//! A refusal is final for the term, so a delayed copy of the request cannot act once its reason has ended.
+
+use std::collections::VecDeque;
+use std::mem::{Discriminant, discriminant};
 
 use torpor_proto::operator::{OperatorRequest, RequestTime};
 use torpor_proto::{Error, Key, Timestamp};
@@ -10,16 +15,52 @@ use super::Context;
 use super::operations::COMMAND_EXPIRY_DELAY;
 use crate::directory::{Goal, RequestRecord};
 
+const MAX_REFUSALS: usize = 4096;
+
+/// Equal for the copies of one request for a change.
+#[derive(PartialEq)]
+pub(super) struct ChangeIdentity {
+    issued_ts: Timestamp,
+    kind: Discriminant<OperatorRequest>,
+    goals: Vec<Goal>,
+}
+
+impl ChangeIdentity {
+    /// Returns `None` unless `request` has a goal or is a finalization.
+    pub fn new(request: &OperatorRequest, issued_ts: Timestamp, context: &Context) -> Option<Self> {
+        let goals = list_goals(request, context);
+        (!goals.is_empty() || matches!(request, OperatorRequest::FinalizeUpgrade)).then_some(Self {
+            issued_ts,
+            kind: discriminant(request),
+            goals,
+        })
+    }
+}
+
 #[derive(Default)]
 pub(super) struct RequestOrder {
     /// No earlier term has issued a higher timestamp. `None` until the term has begun.
     floor_ts: Option<Timestamp>,
+    /// With their reasons, the oldest first.
+    refusals: VecDeque<(ChangeIdentity, String)>,
 }
 
 impl RequestOrder {
     /// Only the first call counts. No earlier term has issued a timestamp above `last_issued_ts`.
     pub fn start_term(&mut self, last_issued_ts: Timestamp) {
         self.floor_ts.get_or_insert(last_issued_ts);
+    }
+
+    pub fn find_refusal(&self, change: &ChangeIdentity) -> Option<Error> {
+        let (_, reason) = self.refusals.iter().find(|(refused, _)| refused == change)?;
+        Some(Error::InvalidArgument(reason.clone()))
+    }
+
+    pub fn record_refusal(&mut self, change: ChangeIdentity, reason: String) {
+        if self.refusals.len() == MAX_REFUSALS {
+            self.refusals.pop_front();
+        }
+        self.refusals.push_back((change, reason));
     }
 
     /// Returns whether a store could still run a command of an earlier term.

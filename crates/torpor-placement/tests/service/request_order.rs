@@ -203,3 +203,21 @@ fn acknowledgements_wait_for_the_repetition_of_a_distant_caller() {
         assert_eq!(update_feed(mock, FeedUpdate::Drop { request_ts }), expected);
     }
 }
+
+#[test]
+fn copy_of_a_refused_request_stays_refused() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    let key = make_key(1000);
+    let to = mock.find_region(&key).descriptor.voters[1].store;
+    let request = OperatorRequest::TransferLeader { key, to };
+    mock.get_store(to.0).is_down = true;
+    mock.run_for_seconds(3);
+    let time = fetch_request_time(&mut mock, 60);
+    let refusal = send_request_at(&mut mock, &request, time).unwrap_err();
+    mock.get_store(to.0).is_down = false;
+    mock.run_for_seconds(3);
+    assert_eq!(send_request_at(&mut mock, &request, time).err(), Some(refusal));
+
+    let time = fetch_request_time(&mut mock, 60);
+    send_request_at(&mut mock, &request, time).unwrap();
+}

@@ -103,6 +103,21 @@ fn finalization_begins_only_once_every_node_has_reported_since_its_request() {
 }
 
 #[test]
+fn copy_of_a_refused_finalization_has_no_effect() {
+    let mut mock = start_upgraded_cluster();
+    mock.get_store(8).is_down = true;
+    mock.run_for_seconds(3);
+    let time = fetch_request_time(&mut mock, 60);
+    for _ in 0..2 {
+        let result = send_request_at(&mut mock, &OperatorRequest::FinalizeUpgrade, time);
+        assert!(matches!(result, Err(Error::InvalidArgument(_))), "{result:?}");
+        mock.get_store(8).is_down = false;
+        mock.run_for_seconds(3);
+    }
+    assert_eq!(get_version(&mut mock), INITIAL);
+}
+
+#[test]
 fn activation_waits_for_a_crashed_store_and_outlasts_every_member() {
     let mut mock = start_upgraded_cluster();
     mock.get_store(8).is_down = true;
