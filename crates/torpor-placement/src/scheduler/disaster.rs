@@ -244,7 +244,7 @@ fn check_down(store: NodeId, context: &Context) -> Result<(), Error> {
 
 /// Returns the parts of `gaps` in `ranges`. If those exceed `MAX_LISTED_GAP_BYTES`, each gap also gets the keys
 /// between its spans, which only widens what its reader treats as lost.
-pub(super) fn list_gaps(gaps: &[Gap], ranges: &[KeyRange]) -> Vec<Gap> {
+pub fn list_gaps(gaps: &[Gap], ranges: &[KeyRange]) -> Vec<Gap> {
     let gaps = Vec::from_iter(gaps.iter().filter_map(|gap| gap.narrow(ranges)));
     let spans = gaps.iter().flat_map(|gap| &gap.spans);
     let get_size =

@@ -14,6 +14,7 @@ use torpor_proto::version::Version;
 use torpor_proto::{ClusterId, Error, NodeId, Timestamp, codec};
 use torpor_tls::Credentials;
 
+use super::loss_file::limit_record_size;
 use super::majority::{MajorityLoss, find_majority_losses};
 use super::survey::{Survey, survey_cluster};
 use super::{PAGE_BYTES, RecoveryRequest, RecoveryResponse, Successor};
@@ -123,7 +124,7 @@ impl PlacementRecovery {
     }
 
     async fn record_losses(&self, record: &LossRecord) -> Result<(), Error> {
-        let request = RecoveryRequest::RecordLosses(record.clone());
+        let request = RecoveryRequest::RecordLosses(limit_record_size(record));
         self.query_stores(async |_, store| self.options.send_request(store, request.clone()).await)
             .await
             .map(drop)

@@ -1,6 +1,7 @@
 //! A store's durable copy of the gaps. It outlasts the loss of all members, and the store validates reads with it.
 
 use anyhow::{Result, bail};
+use torpor_placement::list_gaps;
 use torpor_proto::disaster::Gap;
 use torpor_proto::inventory::LossRecord;
 use torpor_proto::operator::{OperatorRequest, OperatorResponse};
@@ -17,7 +18,12 @@ pub(super) fn read_losses(directory: &DataDirectory) -> Result<Option<LossRecord
 }
 
 pub(super) fn write_losses(directory: &DataDirectory, record: &LossRecord) -> Result<()> {
-    directory.write_file(FILE_NAME, record)
+    directory.write_file(FILE_NAME, &limit_record_size(record))
+}
+
+/// Widens large gaps, which would exceed the limit of a request, and take gigabytes in the file.
+pub(super) fn limit_record_size(record: &LossRecord) -> LossRecord {
+    LossRecord { gaps: list_gaps(&record.gaps, &[KeyRange::default()]), ..*record }
 }
 
 /// A recovery writes its gap before its members start, so the result is complete once a member has answered.
