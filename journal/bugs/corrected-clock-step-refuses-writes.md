@@ -20,4 +20,7 @@ correction of clocks that were behind.
 **Since then,** the retry window [ends by the commit timestamp](../definite-commit-errors.md). That undid this fix: while the timestamps are over a window ahead, such a write gets
 `expired`, however short the step was once the timestamps had followed it. 8d90e6bf removed both tests of this entry.
 
+**No rule can admit that write and keep the window.** Compare two runs in which the timestamps are 2 hours ahead of a request's `first_try_ms`. In one, a correct clock has just dated it. In the other, its caller
+took the date from `GetTimestamp` just before the step, and has since read, at a timestamp beyond the window, that it never committed. The cluster gets the same request, and must refuse it in the second run.
+
 **Test.** `commit_that_a_correct_clock_dates_succeeds_after_a_corrected_clock_step` is expected to fail.
