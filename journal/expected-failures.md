@@ -42,8 +42,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A store fails beside saturated ones | `saturated_stores_keep_half_of_their_rate_during_a_failover` |
 | An export lacks the role for a hold | `bulk/export_without_role_holds_no_history` |
 | A filter's top-level index is damaged | `verification_finds_a_flipped_bit_in_the_top_level_index_of_a_filter`, in `torpor-rocksdb` |
-| Two stores reach no member | `region_splits_while_only_its_leader_reaches_the_members` |
-| `status` lists an uncertified join | `status_omits_a_store_whose_join_is_not_certified` |
+| Stores reach no member | `leadership_moves_to_a_store_that_reaches_no_member` |
 | Repeated stalls | `leadership_returns_soon_after_the_repair_of_repeated_stalls` |
 | A leader stalls under congestion | `stalled_leader_steps_down_promptly_while_the_stores_are_congested` |
 | The retention ends late | `shard_fails_at_once_after_an_outage_beyond_its_max_hold`, in `torpor-placement` |

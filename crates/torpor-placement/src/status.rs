@@ -5,7 +5,9 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use torpor_proto::check::Health;
 use torpor_proto::named_feed::{NamedFeed, is_hold_name};
-use torpor_proto::placement::{FeedSummary, GcSafePoint, RegionCounts, StoreReport};
+use torpor_proto::placement::{
+    FeedSummary, GcSafePoint, NodeInfo, NodeRole, RegionCounts, StoreReport,
+};
 use torpor_proto::recovery_hold::is_recovery_hold;
 use torpor_proto::version::NodeVersion;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
@@ -309,6 +311,15 @@ impl<'a> Liveness<'a> {
             }
             report => report,
         }
+    }
+
+    /// Returns `false` if an old disk could lose the join of `node`, whose ID would then be issued again. A store
+    /// learns its ID only once its join is safe, and a member's join is not applied before.
+    pub fn is_join_safe(self, node: &NodeInfo, safe_id: NodeId, directory: &Directory) -> bool {
+        node.id <= safe_id
+            || node.role == NodeRole::Placement
+            || self.reports.stores.contains_key(&node.id)
+            || directory.regions.totals.count_voters(node.id) > 0
     }
 
     /// Returns the latest report of a store or a member, however old it is.

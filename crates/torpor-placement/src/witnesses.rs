@@ -40,6 +40,11 @@ impl WitnessChange {
         unapplied_change.unwrap_or_else(|| state.witnesses.clone())
     }
 
+    /// No old disk can lose the join of a node up to the result.
+    pub fn get_safe_node_id(&self) -> NodeId {
+        self.previous.last_node
+    }
+
     /// A store gets replicas only once stores of two zones know of it. Otherwise an old disk could be
     /// registered by every store that it knows of, but not by the one that has seen its last stamp.
     pub fn allows_command(&self, command: &RegionCommand) -> bool {

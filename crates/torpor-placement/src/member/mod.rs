@@ -364,6 +364,7 @@ impl Member {
             links: &self.links,
             log_syncs: &self.log_syncs,
             directory: &self.state.directory,
+            safe_node_id: self.safe_points.get_safe_node_id(&self.state),
             witness_sets: &self.state.witnesses.sets,
             liveness: Liveness::new(
                 &self.clock,

@@ -147,6 +147,7 @@ impl Member {
             self.actions.push(Action::TopologyChanged);
         }
         self.state.apply_command(command);
+        self.safe_points.observe_nodes(self.raft.get_applied().index, &self.state);
         if is_membership_change {
             self.raft.set_configuration(self.state.directory.membership.to_configuration());
             self.adopt_membership();

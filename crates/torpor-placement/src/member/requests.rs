@@ -259,7 +259,10 @@ impl Member {
             &self.log,
             self.hand_over_at.is_some(),
         );
-        let nodes = directory.list_nodes(&self.config).map(|node| NodeStatus {
+        let safe_id = self.safe_points.get_safe_node_id(&self.state);
+        let nodes = directory.list_nodes(&self.config);
+        let nodes = nodes.filter(|node| liveness.is_join_safe(node, safe_id, directory));
+        let nodes = nodes.map(|node| NodeStatus {
             info: node.clone(),
             is_up: liveness.is_up(node.id),
             is_unknown: liveness.is_unknown(node.id),

@@ -1,9 +1,11 @@
-//! The GC safe points that a member may give to stores.
+//! The GC safe points that a member may give to stores, and the node IDs that it may show.
 //!
 //! A collection cannot be undone. If an old disk lost its entry, the service would promise history that is gone.
 
-use torpor_proto::LogIndex;
+use std::collections::VecDeque;
+
 use torpor_proto::placement::GcSafePoint;
+use torpor_proto::{LogIndex, NodeId};
 
 use crate::feeds::LazyRangeSafePoints;
 use crate::state::State;
@@ -24,6 +26,10 @@ pub(super) struct SafePoints {
     points: Points,
     /// Later points, with the index at which they were applied.
     unsafe_points: Option<(LogIndex, Points)>,
+    /// No old disk can lose the join of a node up to this one.
+    safe_node_id: NodeId,
+    /// The later IDs, with the indexes at which they were applied.
+    unsafe_node_ids: VecDeque<(LogIndex, NodeId)>,
 }
 
 impl SafePoints {
@@ -31,7 +37,26 @@ impl SafePoints {
         self.safe_index = self.safe_index.max(index);
     }
 
+    pub fn observe_nodes(&mut self, applied_index: LogIndex, state: &State) {
+        let last_id = state.directory.get_last_node_id();
+        if last_id > self.unsafe_node_ids.back().map_or(self.safe_node_id, |(_, id)| *id) {
+            self.unsafe_node_ids.push_back((applied_index, last_id));
+        }
+        while let Some((_, id)) = self.unsafe_node_ids.pop_front_if(|it| it.0 <= self.safe_index) {
+            self.safe_node_id = id;
+        }
+    }
+
+    /// The witness sets give a lower bound after a restart. Nothing certifies a join before the regions exist.
+    pub fn get_safe_node_id(&self, state: &State) -> NodeId {
+        match state.directory.count_regions() {
+            0 => state.directory.get_last_node_id(),
+            _ => self.safe_node_id.max(state.witnesses.get_safe_node_id()),
+        }
+    }
+
     pub fn advance_points(&mut self, applied_index: LogIndex, state: &State) {
+        self.observe_nodes(applied_index, state);
         let has_changed = state.store_gc_safe_point != self.points.gc_safe_point
             || !state.range_safe_points.is_clone_of(&self.points.range_safe_points);
         if self.unsafe_points.is_none() && has_changed {

@@ -92,6 +92,18 @@ impl StoreConditions {
         stores.into_iter().filter(|store| self.get(*store).is_up).count() >= 2
     }
 
+    /// Also trusts a running store that hears another one, which may reach no member. That is enough for a
+    /// split, which changes no voter. A full list of silent neighbors may be truncated.
+    pub fn has_majority_for_split(&self, stores: [NodeId; 3], context: &Context) -> bool {
+        let hears_other_store = |store: NodeId| {
+            let silent_stores = Vec::from_iter(context.liveness.list_silent_neighbors(store));
+            let report = context.liveness.get_latest_report(store).unwrap_or_default();
+            silent_stores.len() < report.silent_neighbors.len()
+                && stores.iter().any(|it| *it != store && !silent_stores.contains(it))
+        };
+        self.has_live_majority(stores) || self.list_working_stores(stores).any(hears_other_store)
+    }
+
     /// Takes O(stores), or O(copysets) while a link is broken. Returns whether a condition has changed.
     pub fn refresh(&mut self, context: &Context) -> bool {
         let Context { now, directory, liveness, .. } = *context;

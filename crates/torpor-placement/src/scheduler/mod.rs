@@ -89,6 +89,8 @@ pub(crate) struct Context<'a> {
     pub liveness: Liveness<'a>,
     pub links: &'a Links,
     pub log_syncs: &'a LogSyncs,
+    /// No old disk can lose the join of a node up to this one.
+    pub safe_node_id: NodeId,
     pub config: &'a MemberConfig,
     pub counters: &'a mut Counters,
 }

@@ -246,7 +246,9 @@ impl Scheduler {
         let unfinished = (directory.list_stores()).filter(|it| {
             it.state == StoreState::Removed && view.get_store(it.info.id).replica_count > 0
         });
-        let infos = directory.list_nodes(config).chain(unfinished.map(|store| &store.info));
+        let infos = (directory.list_nodes(config))
+            .filter(|it| context.liveness.is_join_safe(it, context.safe_node_id, directory))
+            .chain(unfinished.map(|store| &store.info));
         let mut nodes: FxHashMap<_, _> =
             infos.map(|info| (info.id, summarize_node(info, &view, context))).collect();
         for operation in self.operations.list_operations() {

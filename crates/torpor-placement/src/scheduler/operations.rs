@@ -284,7 +284,13 @@ impl Operations {
             self.handle_region_change(id, context);
             let Some(operation) = self.operations.get_mut(&id) else { continue };
             let record = &operation.region.record;
-            if !conditions.has_live_majority(record.get_stores())
+            let has_majority = match operation.action {
+                Some(RegionAction::Split { .. }) => {
+                    conditions.has_majority_for_split(record.get_stores(), context)
+                }
+                _ => conditions.has_live_majority(record.get_stores()),
+            };
+            if !has_majority
                 || (record.replica_move.is_none() && now >= operation.started_at + START_TIMEOUT)
             {
                 context.counters.add(Counter::OperationsExpired, 1);

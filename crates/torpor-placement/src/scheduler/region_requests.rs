@@ -102,7 +102,9 @@ impl Scheduler {
     pub(super) fn plan_split(&mut self, key: &Key, context: &mut Context) -> Result<Step, Error> {
         let region = find_region(key, context)?;
         if region.range.start != key {
-            self.check_majority(&region)?;
+            if !self.conditions.has_majority_for_split(region.record.get_stores(), context) {
+                self.check_majority(&region)?;
+            }
             self.start_split(&region, key, context);
             return self.report_progress(region, 1, context);
         }

@@ -85,32 +85,16 @@ fn feed_stays_fresh_if_a_zone_and_the_only_witness_of_another_fail_as_a_store_re
     assert!(script.measure_max_lag(3 * MAX_LAG) < MAX_LAG, "the feed has stalled");
 }
 
-/// Stores send their reports only to the members, so the leader takes both followers for down.
+/// Stores send their reports only to the members, so the placement leader takes both followers for down.
 #[test]
-#[should_panic(expected = "has no majority")]
-fn region_splits_while_only_its_leader_reaches_the_members() {
+#[should_panic(expected = "is down")]
+fn leadership_moves_to_a_store_that_reaches_no_member() {
     let script = &mut Script::new(create_config(3, 1));
+    let (_, [to, _]) = script.get_roles();
     script.cut_links(script.followers, script.get_members());
     script.advance(2 * MAX_LAG);
     script.put_value("new");
-    script.operate(OperatorRequest::Split(get_key(REGION, 5))).unwrap();
-}
-
-/// A member answers from its applied state, and two members apply a join before it is certified.
-#[test]
-#[should_panic(expected = "an old disk can lose the listed store")]
-fn status_omits_a_store_whose_join_is_not_certified() {
-    let script = &mut Script::new(create_config(3, 1));
-    let (store, followers) = script.get_roles();
-    let (members, leader) = (script.get_members(), script.get_placement_leader().unwrap());
-    script.cut_power((members - leader).to_vec()[0]);
-    script.advance(MAX_LAG);
-    script.cut_links(followers, members | store);
-    script.start_join(store, false);
-    script.advance(MAX_LAG);
-    let client = script.get_clients()[0];
-    let status = script.execute(client, async |it| it.get_router().get_status(MAX_LAG).await);
-    assert_eq!(status.unwrap().nodes.len(), 6, "an old disk can lose the listed store");
+    script.operate(OperatorRequest::TransferLeader { key: get_key(REGION, 5), to }).unwrap();
 }
 
 /// Both peers saw a stamp that reached no member, and are unreachable while the old disk registers.

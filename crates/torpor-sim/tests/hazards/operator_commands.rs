@@ -327,3 +327,44 @@ fn relayed_command_continues_under_the_next_placement_leader() {
         assert_eq!(region.unwrap().range.start, get_key(REGION, 5));
     });
 }
+
+/// Stores send their reports only to the members, so the placement leader takes both followers for down.
+#[test]
+fn region_splits_while_only_its_leader_reaches_the_members() {
+    let script = &mut Script::new(create_config(3, 1));
+    script.cut_links(script.followers, script.get_members());
+    script.advance(2 * MAX_LAG);
+    script.put_value("new");
+    assert!(is_change_complete(script, ClusterChange::Split(get_key(REGION, 5))));
+    script.put_value("after the split");
+
+    for follower in script.get_roles().1 {
+        script.cut_power(follower);
+    }
+    script.advance(2 * MAX_LAG);
+    let error = script.operate(OperatorRequest::Split(get_key(REGION, 7))).unwrap_err();
+    assert!(error.to_string().contains("has no majority"), "{error}");
+}
+
+/// Two members apply a join before it is certified.
+#[test]
+fn status_omits_a_store_whose_join_is_not_certified() {
+    let script = &mut Script::new(create_config(3, 1));
+    let (store, followers) = script.get_roles();
+    let (members, leader) = (script.get_members(), script.get_placement_leader().unwrap());
+    script.cut_power((members - leader).to_vec()[0]);
+    script.advance(MAX_LAG);
+    let cut = script.cut_links(followers, members | store);
+    script.start_join(store, false);
+    let count_nodes = |script: &mut Script| {
+        script.advance(MAX_LAG);
+        let client = script.get_clients()[0];
+        script.execute(client, async |it| {
+            let status = it.get_router().get_status(MAX_LAG).await.unwrap();
+            [status.nodes.len(), it.get_router().list_nodes(MAX_LAG).await.unwrap().nodes.len()]
+        })
+    };
+    assert_eq!(count_nodes(script), [6; 2], "an old disk can lose the listed store");
+    script.repair(cut);
+    assert_eq!(count_nodes(script), [7; 2]);
+}
