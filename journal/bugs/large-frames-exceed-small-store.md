@@ -6,8 +6,8 @@
 
 | Consumers | Highest peak before | After |
 | --- | --- | --- |
-| `Feed` calls that replay and pause | 444 MiB | 245 MiB |
-| Rust clients that follow the commits, and then replay them | 479 MiB | 302 MiB |
+| `Feed` calls that replay and pause | 444 MiB | about 220 MiB |
+| 60 Rust clients that replay | 476 MiB | about 210 MiB |
 
 **Cause.** A frame has at least one whole transaction, and nothing charged it in time.
 
@@ -22,9 +22,10 @@
 2. A large frame that its client's budget or its link cannot take loses its writes, whose regions the consumer adds again, as for a frame above 32 MiB. A large reply is sent
    without a copy.
 3. The engine reads of one frame run one after another.
+4. While it drops frames, a small store returns the allocator's unused pages every 50 ms.
 
-The first step alone gave 265 MiB at the called store, and 276 at those that answered its hedges. With all three the called store still had 271, until a large frame had to
-leave up to half of the budget free.
+The first step alone gave 265 MiB at the called store, and 276 at those that answered its hedges. With the first three the called store still had 271, until a large frame had to
+leave up to half of the budget free. The others then reached 245. A backlog of finished frames was the wrong guess for that: with `dirty_decay_ms:0` they had 148, hence the fourth step.
 
 **Rejected.** Announcing a large transaction needs cluster version 6 and a new client, and the store would still read it to learn its size. A limit on the polls in
 progress would have to assume 32 MiB for each, and would slow every ordinary replay. Truncating a batch after the worker has sent it is unsafe, since its region can then join a group.
@@ -32,4 +33,10 @@ progress would have to assume 32 MiB for each, and would slow every ordinary rep
 **Cost.** While memory is scarce, a large transaction is read several times, and a dropped frame makes a call subscribe again. 120 calls at once took 19 s for 12 MB each, on four
 shared cores. An unnamed feed of a Rust client gets a current transaction above 512 KiB 100 ms later for each refusal.
 
-**Tests.** `replays_of_large_keys_exceed_small_store.py` in `tests/processes/limits`.
+**Tests.** `replays_of_large_keys_exceed_small_store.py` and `rust_feeds_of_large_keys.py` in `tests/processes/limits`.
+
+## Open
+
+- Forty Rust clients that *follow* those commits took a store to between 229 and 302 MiB before the fourth step, instead of 432 (`live_rust_feeds_exceed_small_store.py`). The rest is not explained.
+- By the code, a current frame is never dropped if it is for a named feed, a backup or a `Feed` call. A call whose store lacks the replica gets a copy of its own. Dropping
+  those would let paused calls delay a live feed.

@@ -26,6 +26,4 @@ history, and ends the call with `too_old` if that is gone.
 - A call of several regions keeps the later transactions that are in its order buffer, and any call keeps its small events. If those alone leave the budget scarce, it is still
   ended (`unread_feed_call_of_many_regions_is_ended.py`). Dropping the buffer means moving the frontier back, and taking its receipts out of the digests that verify a checkpoint
   after a restart. A mistake there skips changes, so it was not tried.
-- A read reserves 3 MiB, but a frame has at least one whole transaction from each worker of each polled store, and the next poll is already sent. Forty calls on three
-  transactions of 4 MB in two regions took stores of 256 MB to 764, 300 and 296 MiB before this fix, and to 444, 240 and 266 after it
-  (`replays_of_large_keys_exceed_small_store.py`). A bound needs a store to announce a large transaction before it sends it, which changes the protocol.
+- Such calls also keep the [permits for large frames](large-frames-exceed-small-store.md), so other replays of large transactions wait until they are ended.

@@ -37,6 +37,7 @@ mod metrics;
 mod node;
 mod options;
 mod outbox;
+mod page_purge;
 mod placement;
 mod placement_gauges;
 mod process;
@@ -61,6 +62,7 @@ pub use bootstrap::disaster::{
 pub use bootstrap::init::{InitOptions, InitProgress, init_cluster};
 pub use log_output::start_log_output;
 pub use options::{Advertise, DiskLimit, NodeOptions, StoreOptions};
+pub use page_purge::enable_page_purges;
 pub use placement::run_placement;
 pub use store::{BackupService, StoreEndpoint, run_store};
 pub use torpor_placement::{InDoubtTxn, RebuildReport};

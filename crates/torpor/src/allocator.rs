@@ -7,6 +7,8 @@ use std::env;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
+use tikv_jemalloc_ctl::{Access, AsName};
+
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
@@ -16,6 +18,16 @@ pub fn start_background_purging() {
         .and_then(|()| tikv_jemalloc_ctl::background_thread::write(true));
     if let Err(error) = result {
         tracing::debug!(%error, "jemalloc has no background thread on this platform");
+    }
+}
+
+/// Returns the unused pages of the arenas of [`restart_with_small_footprint`] to the kernel at once.
+pub fn purge_unused_pages() {
+    for name in [&b"arena.0.dirty_decay_ms\0"[..], b"arena.1.dirty_decay_ms\0"] {
+        // Setting a decay time of 0 purges.
+        if let Ok(decay_ms @ 1..) = Access::<isize>::read(name.name()) {
+            _ = name.name().write(0_isize).and_then(|()| name.name().write(decay_ms));
+        }
     }
 }
 

@@ -14,6 +14,7 @@ use torpor_proto::Error;
 
 use super::feed_source::MAX_MINIMAL_EVENT_BYTES;
 use crate::grpc::{MEMORY_POLL_INTERVAL, SharedLimits};
+use crate::page_purge::request_page_purge;
 
 /// Several times the pause after which a call that holds scarce memory is ended.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -54,6 +55,7 @@ impl FrameMemory {
         if permit.is_none() && !self.has_capacity(frame_bytes) {
             *permit = self.limits.large_frame_permits.clone().try_acquire_owned().ok();
             if permit.is_none() {
+                request_page_purge();
                 return false;
             }
         }

@@ -13,13 +13,14 @@ use torpor_proto::request::{Reply, Response};
 
 use crate::node::Node;
 use crate::outbox::ReplyTarget;
+use crate::page_purge::request_page_purge;
 
 const MAX_SMALL_FRAME_BYTES: usize = 256 << 10;
 const MAX_SMALL_WRITE_BYTES: usize = 512 << 10;
 /// Clients' frames of this total size pass whatever the other calls hold.
 const GUARANTEED_BYTES: usize = 16 << 20;
 /// Further ones leave this much of the clients' budget to those calls.
-const KEPT_CLIENT_BYTES: usize = 32 << 20;
+const KEPT_CLIENT_BYTES: usize = 48 << 20;
 /// A link gets no further frame of history while this much waits behind its current write.
 const MAX_LINK_QUEUE_BYTES: usize = 8 << 20;
 /// The consumer polls again at once, and the store then reads the same writes.
@@ -67,6 +68,7 @@ impl FrameReplies {
             };
             if !has_space {
                 frame.drop_batches(|batch| !batch.writes.is_empty());
+                request_page_purge();
                 tokio::time::sleep(REFUSAL_DELAY).await;
             }
         }

@@ -27,6 +27,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         allocator::restart_with_huge_pages();
     } else {
         allocator::restart_with_small_footprint();
+        torpor_server::enable_page_purges(allocator::purge_unused_pages);
     }
     allocator::start_background_purging();
     match torpor_server::run_store(&options, create_backup_service)? {}
