@@ -2,7 +2,7 @@
 
 First, one connection pauses a few calls of each kind. Its own other calls must succeed too, and the paused calls must
 then deliver everything. Second, so many calls pause that they need more than the store's memory. The store must end
-some Batch streams with `unavailable`, and serve the other client again. A Feed call delivers everything, or ends likewise.
+some Batch streams with `unavailable`, and serve the other client again. Every Feed call delivers everything.
 """
 
 import os
@@ -196,7 +196,7 @@ with Cluster(memory="512MB") as cluster:
     errors = pause_above_the_budget(cluster, other, commit_ts)
     peak_mib = max(cluster.list_store_memory_mib())
     finish(
-        errors not in ([set(), {"unavailable"}], [{"unavailable"}] * 2) or peak_mib > MAX_STORE_MIB,
+        errors != [set(), {"unavailable"}] or peak_mib > MAX_STORE_MIB,
         f"some Batch streams end with unavailable, and no call otherwise, within {MAX_STORE_MIB} MiB",
         f"errors {errors}, {peak_mib} MiB",
     )
