@@ -24,7 +24,7 @@ This is the list of that time, and [another entry](expected-failures.md) has tod
 | A commit after its retry window executes nothing | After a clock step or a stop of every node it can execute, once | The records' collection point is the only limit, and [following the step refuses correct writes](bugs/corrected-clock-step-refuses-writes.md) | `retry_window_ends_on_time_after_a_clock_step` (x) |
 | Leaderships return after 5 s of health | After repeated stalls, up to 320 s | [Each return stalled the regions again](bugs/slow-nic-lag.md) | `leadership_returns_soon_after_the_repair_of_repeated_stalls` (x) |
 | A stalled leader steps down after 1,150 ms | Under congestion, 4.6 s | [Its campaigns never won](bugs/campaign-storm.md) | None measures that time |
-| Requests and responses share an eighth of `--memory` | Streams have further budgets | [A feed blocked its own acknowledgement](bugs/old-value-feed-blocks-its-acknowledgement.md) | `limits/largest_calls_of_every_kind.py` |
+| Requests and responses share an eighth of `--memory` | Streams have further budgets | [A feed blocked its own acknowledgement](bugs/old-value-feed-blocks-its-acknowledgement.md) | `limits/largest_calls_of_every_kind.py` (x) |
 
 The README already listed these, with their tests: two members that need stores of two zones, restarted stores and moved members that wait, the
 snapshot of a whole zone, the added store beside a full one, and the quota.

@@ -19,8 +19,8 @@ of that size killed the first.
    and the queues to other stores share, and which owns the charge. The hash is computed without a buffer, and a peer's frame is reserved once.
 2. A consumer with such ranges ends its subscriptions with a poll of `END_SEQUENCE`. Release 0.3.0 refuses that poll, and keeps its timeout. So does a store
    that misses it.
-3. A small store returns buffers above 20 MiB at once. A unary message above 22 MiB is received into one, and the codec's copy counts toward the total below. A response is reserved once.
-4. The budgets share a total. Unary calls and `Batch` operations may exceed it by 32 MiB, since the messages that wait for them must not block them.
+3. A small store returns buffers above 20 MiB at once. A unary message above 22 MiB is received into one. A response is reserved once.
+4. The budgets shared a total, which was [removed again](shared-total-refuses-writes.md). The table was measured with it.
 
 | Peak of the first store, on cores shared with builds | Before | After |
 | --- | --- | --- |
@@ -33,10 +33,13 @@ responses made no measurable difference.
 **Rejected.** Refusing calls by the measured size of the process: a store whose replicas fill its memory would refuse all large ones for ever. Scaling the
 limit on ranges with `--memory` would lower a documented limit.
 
-**Cost.** In a store below about 700 MB, a large request can wait or get `overloaded` because of another kind of call. A large `Feed` request that waits is not
+**Cost.** A large `Feed` request that waits is not
 read, so four of them delay their connection's other calls for up to 500 ms.
 
-**Not covered.** The 100 MiB of ranges that other stores and Rust clients may subscribe to, and the caches, come on top of the total. A store of 256 MB that has
-all three at their limits at once exceeds it.
+**Test.** `tests/processes/limits/largest_feeds_exceed_small_store.py`.
 
-**Tests.** `largest_feeds_exceed_small_store.py` and `largest_calls_of_every_kind.py` in `tests/processes/limits`.
+## Open
+
+Without the total, the second case takes 315 MiB, and the first 130. So `largest_calls_of_every_kind.py` is expected to fail. The 100 MiB of ranges that other stores and Rust
+clients may subscribe to, and the caches, are separate too: three such feeds and the largest `Batch` messages gave 246 MiB with empty caches.
+A store of 256 MB cannot hold all its documented limits at once, and a feed holds its ranges for ever. So any common bound refuses, without end, something that a limit allows.

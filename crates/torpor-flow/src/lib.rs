@@ -13,7 +13,7 @@ mod window_scale;
 pub use cost::{Cost, WorkClass, classify_operation, estimate_coordination_cost};
 pub use frame_rate::FrameRateLimit;
 pub use latency::{FAST_LATENCY, SLOW_DURATION, SLOW_LATENCY, SlownessDetector};
-pub use memory::{MemoryAccount, MemoryBudget, MemoryCharge, MemoryUsage, measure_response};
+pub use memory::{MemoryAccount, MemoryBudget, MemoryCharge, measure_response};
 pub use rate_limit::AdaptiveRateLimit;
 pub use response_cost::ResponseCostEstimator;
 pub use shedding::{InFlightGuard, RecentRefusals, RetryBudget, RetryBudgets, Shedder};

@@ -3,9 +3,6 @@
 //! A connection may hold at most as much as is still free. So one connection takes at most half of
 //! the limit, and N greedy ones leave 1/(N+1) of it to the others. A check and its charge are not
 //! atomic: each thread can exceed the limit by one charge.
-//!
-//! Each budget must hold its largest message, so those of a small node add up to more than its memory.
-//! They therefore share a *total*.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,19 +24,10 @@ pub fn measure_response(response: &ReadResponse) -> Option<usize> {
     Some(row_sizes.sum()).filter(|bytes| *bytes > MAX_SMALL_RESPONSE_BYTES)
 }
 
-/// One limit of a node.
+/// The limit of one node.
 pub struct MemoryBudget {
     limit_bytes: usize,
-    usage: MemoryUsage,
-    total: Arc<MemoryUsage>,
-    /// This budget grants nothing that would take `total` above this.
-    total_limit_bytes: usize,
-}
-
-/// Of one budget, or of several together.
-#[derive(Default)]
-pub struct MemoryUsage {
-    bytes: AtomicUsize,
+    used_bytes: AtomicUsize,
     /// Counts the refusals that only the holdings of other accounts have caused.
     starvation_count: AtomicUsize,
 }
@@ -61,25 +49,11 @@ pub struct MemoryCharge {
     bytes: AtomicUsize,
     /// The part of `bytes` that is reserved and not yet used.
     reserved_bytes: AtomicUsize,
-    /// These count only toward the total.
-    copy_bytes: AtomicUsize,
 }
 
 impl MemoryBudget {
     pub fn new(limit_bytes: usize) -> Arc<Self> {
-        Self::with_total(limit_bytes, Arc::default(), usize::MAX)
-    }
-
-    pub fn with_total(
-        limit_bytes: usize,
-        total: Arc<MemoryUsage>,
-        total_limit_bytes: usize,
-    ) -> Arc<Self> {
-        Arc::new(Self { limit_bytes, usage: MemoryUsage::default(), total, total_limit_bytes })
-    }
-
-    fn count_free_total_bytes(&self) -> usize {
-        self.total_limit_bytes.saturating_sub(self.total.bytes.load(Relaxed))
+        Arc::new(Self { limit_bytes, used_bytes: 0.into(), starvation_count: 0.into() })
     }
 
     pub fn get_limit_bytes(&self) -> usize {
@@ -113,16 +87,13 @@ impl MemoryAccount {
     }
 
     pub fn count_free_bytes(&self) -> usize {
-        let free_bytes =
-            self.budget.limit_bytes.saturating_sub(self.budget.usage.bytes.load(Relaxed));
-        free_bytes.min(self.budget.count_free_total_bytes())
+        self.budget.limit_bytes.saturating_sub(self.budget.used_bytes.load(Relaxed))
     }
 
     /// Charges `bytes` that already exist, also above the limit.
     pub fn create_charge(self: &Arc<Self>, bytes: usize) -> MemoryCharge {
-        let (reserved_bytes, copy_bytes) = Default::default();
         let charge =
-            MemoryCharge { account: self.clone(), bytes: 0.into(), reserved_bytes, copy_bytes };
+            MemoryCharge { account: self.clone(), bytes: 0.into(), reserved_bytes: 0.into() };
         charge.add_bytes(bytes);
         charge
     }
@@ -135,26 +106,19 @@ impl MemoryAccount {
     /// A call's own `held_bytes` count only once, so the calls that are nearest to their end survive.
     fn check_growth(&self, held_bytes: usize, bytes: usize) -> Result<(), Error> {
         let (own_bytes, limit_bytes) = (self.used_bytes.load(Relaxed), self.budget.limit_bytes);
-        let total_bytes = self.budget.usage.bytes.load(Relaxed);
+        let total_bytes = self.budget.used_bytes.load(Relaxed);
         let connection_bytes =
             self.parent.as_ref().map_or(own_bytes, |it| it.used_bytes.load(Relaxed));
         let weighted_bytes = own_bytes.midpoint(connection_bytes);
         let own_bytes = if self.is_independent { own_bytes } else { weighted_bytes };
-        if weighted_bytes + bytes <= GUARANTEED_BYTES {
+        if weighted_bytes + bytes <= GUARANTEED_BYTES
+            || own_bytes.saturating_sub(held_bytes) + total_bytes + bytes <= limit_bytes
+        {
             return Ok(());
         }
-        let other_call_bytes = own_bytes.saturating_sub(held_bytes);
-        let (usage, limit_bytes) = if other_call_bytes + total_bytes + bytes > limit_bytes {
-            (&self.budget.usage, limit_bytes)
-        } else if other_call_bytes + bytes > self.budget.count_free_total_bytes() {
-            (&*self.budget.total, self.budget.total_limit_bytes)
-        } else {
-            return Ok(());
-        };
-        if other_call_bytes <= GUARANTEED_BYTES {
-            usage.starvation_count.fetch_add(1, Relaxed);
+        if own_bytes.saturating_sub(held_bytes) <= GUARANTEED_BYTES {
+            self.budget.starvation_count.fetch_add(1, Relaxed);
         }
-        let total_bytes = usage.bytes.load(Relaxed);
         Err(Error::Overloaded(format!(
             "requests and responses hold {total_bytes} of the store's {limit_bytes} bytes for them, \
              {connection_bytes} on this connection; send fewer at once, or raise --memory"
@@ -172,8 +136,7 @@ impl MemoryAccount {
     /// Returns a predicate that holds if the budget is nearly used up, or if it has been too full for
     /// some connection's only large call since now.
     pub fn watch_scarcity(&self) -> impl Fn() -> bool {
-        let usages = [&self.budget.usage, &self.budget.total];
-        let get_count = move || usages.map(|usage| usage.starvation_count.load(Relaxed));
+        let get_count = || self.budget.starvation_count.load(Relaxed);
         let initial_count = get_count();
         move || self.is_budget_nearly_full() || get_count() != initial_count
     }
@@ -208,23 +171,6 @@ impl MemoryCharge {
         self.account.check_growth(self.bytes.load(Relaxed), bytes).map(|()| self.add_bytes(bytes))
     }
 
-    /// Charges a copy of `bytes` that this call holds. The budget has room for the largest message only
-    /// once, so the copy counts only toward the total.
-    pub fn try_add_copy(&self, bytes: usize) -> Result<(), Error> {
-        let budget = &self.account.budget;
-        if bytes > budget.count_free_total_bytes() {
-            budget.total.starvation_count.fetch_add(1, Relaxed);
-            return Err(Error::Overloaded(format!(
-                "the store has no memory to decode another message of {bytes} bytes; send fewer at \
-                 once, or raise --memory"
-            )));
-        }
-        for counter in [&self.copy_bytes, &budget.total.bytes] {
-            counter.fetch_add(bytes, Relaxed);
-        }
-        Ok(())
-    }
-
     /// Makes the charge at least `total_bytes`.
     pub fn try_raise_bytes(&self, total_bytes: usize) -> Result<(), Error> {
         let held_bytes = self.bytes.load(Relaxed);
@@ -234,8 +180,7 @@ impl MemoryCharge {
 
     /// Charges `bytes` that already exist, also above the limit.
     pub fn add_bytes(&self, bytes: usize) {
-        let MemoryAccount { used_bytes, budget, .. } = &*self.account;
-        for counter in [&self.bytes, used_bytes, &budget.usage.bytes, &budget.total.bytes] {
+        for counter in [&self.bytes, &self.account.used_bytes, &self.account.budget.used_bytes] {
             counter.fetch_add(bytes, Relaxed);
         }
         if let Some(parent) = &self.account.parent {
@@ -247,10 +192,8 @@ impl MemoryCharge {
 impl Drop for MemoryCharge {
     fn drop(&mut self) {
         let bytes = *self.bytes.get_mut();
-        let MemoryAccount { used_bytes, budget, .. } = &*self.account;
-        used_bytes.fetch_sub(bytes, Relaxed);
-        budget.usage.bytes.fetch_sub(bytes, Relaxed);
-        budget.total.bytes.fetch_sub(bytes + *self.copy_bytes.get_mut(), Relaxed);
+        self.account.used_bytes.fetch_sub(bytes, Relaxed);
+        self.account.budget.used_bytes.fetch_sub(bytes, Relaxed);
         self.account.has_released.store(true, Relaxed);
         if let Some(parent) = &self.account.parent {
             parent.used_bytes.fetch_sub(bytes, Relaxed);
@@ -276,26 +219,7 @@ mod tests {
         let charges = [(); 3].map(|()| fill_account(&budget.open_account()));
         assert_eq!(charges.each_ref().map(Vec::len), [32, 16, 8]);
         drop(charges);
-        assert_eq!(budget.usage.bytes.load(Relaxed), 0);
-    }
-
-    #[test]
-    fn budgets_share_their_total_and_a_refusal_makes_all_of_them_scarce() {
-        let total = Arc::<MemoryUsage>::default();
-        let [first, second, third] = [96, 96, 112].map(|total_mib| {
-            MemoryBudget::with_total(64 * MIB, total.clone(), total_mib * MIB).open_account()
-        });
-        let is_scarce = first.watch_scarcity();
-        let charge = first.create_charge(40 * MIB);
-        second.check_capacity(56 * MIB).unwrap();
-        third.check_capacity(64 * MIB).unwrap();
-        assert!(!is_scarce());
-        second.check_capacity(57 * MIB).unwrap_err();
-        assert!(is_scarce());
-        charge.try_add_copy(40 * MIB).unwrap();
-        charge.try_add_copy(17 * MIB).unwrap_err();
-        drop(charge);
-        second.check_capacity(64 * MIB).unwrap();
+        assert_eq!(budget.used_bytes.load(Relaxed), 0);
     }
 
     #[test]

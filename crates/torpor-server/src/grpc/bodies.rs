@@ -122,8 +122,6 @@ pub async fn receive_chunks(
         admission = length.and_then(|_| charge.try_add_bytes(size_of::<Bytes>() + chunk.len()));
     }
     if !tail.is_empty() {
-        // The codec's copy, and later the response that repeats the keys.
-        admission = admission.and_then(|()| charge.try_add_copy(byte_count));
         chunks.push(tail.into());
     }
     if let Err(error) = admission.and_then(|()| charge.try_add_bytes(CALL_BYTES)) {

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use torpor_api::MAX_MESSAGE_BYTES;
-use torpor_flow::{Cost, MemoryAccount, MemoryBudget, MemoryCharge, MemoryUsage, WorkClass};
+use torpor_flow::{Cost, MemoryAccount, MemoryBudget, MemoryCharge, WorkClass};
 use torpor_proto::Error;
 use torpor_proto::request::ClientId;
 use torpor_routing::AsyncWindow;
@@ -35,11 +35,6 @@ const BUDGET_BYTES_PER_FRAME_PERMIT: usize = 40 << 20;
 const WATCH_CHANGE_RESERVE_BYTES: usize = 16 << 20;
 /// The largest message fits beside some others.
 const MIN_INPUT_BYTES: usize = MAX_MESSAGE_BYTES / 4 * 5;
-/// Only unary calls and `Batch` operations may take the total this far above its limit. So the messages
-/// that wait for their operations cannot hold all the memory that those need.
-const OPERATION_RESERVE_BYTES: usize = 32 << 20;
-/// The largest message fits beside the watches or the events of one connection.
-const MIN_TOTAL_BYTES: usize = 112 << 20;
 
 pub struct SharedLimits {
     pub memory: Arc<MemoryBudget>,
@@ -127,17 +122,13 @@ impl SharedLimits {
         let thread_count = client_runtime.metrics().num_workers();
         let bulk_bytes = MAX_BULK_WRITE_BYTES.min(thread_count * BULK_WRITE_BYTES_PER_THREAD);
         let feed_region_memory = MemoryBudget::new(options.memory_bytes / 2);
-        let total = Arc::<MemoryUsage>::default();
-        let total_bytes = (options.memory_bytes / 2).max(MIN_TOTAL_BYTES);
-        let create_budget = |bytes| MemoryBudget::with_total(bytes, total.clone(), total_bytes);
-        let operation_total_bytes = total_bytes + OPERATION_RESERVE_BYTES;
         Arc::new(Self {
-            memory: MemoryBudget::with_total(memory_bytes, total.clone(), operation_total_bytes),
-            feed_event_memory: create_budget(memory_bytes.max(options.memory_bytes / 4)),
+            memory: MemoryBudget::new(memory_bytes),
+            feed_event_memory: MemoryBudget::new(memory_bytes.max(options.memory_bytes / 4)),
             watch_change_reserve: MemoryBudget::new(WATCH_CHANGE_RESERVE_BYTES),
-            feed_request_memory: create_budget(memory_bytes),
-            batch_input_memory: create_budget(input_bytes),
-            direct_memory: create_budget(input_bytes),
+            feed_request_memory: MemoryBudget::new(memory_bytes),
+            batch_input_memory: MemoryBudget::new(input_bytes),
+            direct_memory: MemoryBudget::new(input_bytes),
             open_call_memory: MemoryBudget::new(memory_bytes),
             unnamed_feed_region_memory: feed_region_memory.open_account(),
             feed_status_region_memory: feed_region_memory.open_account(),
@@ -149,7 +140,7 @@ impl SharedLimits {
             large_frame_permits: Semaphore::new(memory_bytes / BUDGET_BYTES_PER_FRAME_PERMIT)
                 .into(),
             feed_chunk_leases: Semaphore::new(memory_bytes / BUDGET_BYTES_PER_CHUNK_LEASE).into(),
-            window_memory: create_budget(memory_bytes / 2),
+            window_memory: MemoryBudget::new(memory_bytes / 2),
             call_turns: TurnQueue::new(thread_count),
             catch_up_turns: TurnQueue::new(thread_count),
             bulk_writes: AsyncWindow::new(Cost::of_bytes(bulk_bytes), WorkClass::BulkWrite),
