@@ -7,11 +7,13 @@ but each store's file `losses` had 198 MB, and a start then took 271 MB of memor
 
 **Cause.** It gave every store all gaps in one request, which exceeded the limit of 64 MiB.
 
-**Fix.** The stores' record widens large gaps by the same rule as a reply does: above 4 MiB of boundaries, each gap becomes one span.
+**Fix.** The stores' record widens large gaps by the same rule as a reply does: above 256 KiB of boundaries, each gap becomes one span.
+
+With the replies' limit of 4 MiB the file could still reach about 80 MB.
 
 We first sent the exact record in pages, and discarded that. The file is JSON with a line for each byte of a key, and a store reads it at every start.
 
-**Cost.** With such gaps, a transaction that had read between two spans before the recovery gets `conflict`, and after the loss of all members a feed rescans those keys. The file can still
-reach about 80 MB, and a larger one of release 0.3.0 shrinks only at the next recovery.
+**Cost.** With such gaps, a transaction that had read between two spans before the recovery gets `conflict`, and after the loss of all members a feed rescans those keys. A large file that
+release 0.3.0 has written shrinks only at the next recovery.
 
 **Test.** `tests/processes/operations/large_gap_blocks_placement_recovery.py`.

@@ -43,4 +43,4 @@ pub use rebuild::{
     plan_rollback,
 };
 pub use recovery::{Recovery, RecoveryError};
-pub use scheduler::list_gaps;
+pub use scheduler::limit_gaps;

@@ -1,4 +1,4 @@
-"""`recover --placement` completes although an earlier gap has more boundaries than fit into a request.
+"""`recover --placement` completes after a gap that exceeds a request, and leaves small files.
 
 A real gap of that size takes minutes, so one store's file `losses` gets one. `--control` uses short keys.
 """
@@ -8,7 +8,8 @@ import zlib
 
 from support import IS_CONTROL, Cluster, report_result
 
-SPAN_COUNT, KEY_LENGTH = 9000, 40 if IS_CONTROL else 4000
+KEY_LENGTH = 40 if IS_CONTROL else 4000
+MAX_FILE_BYTES = 8 << 20
 
 
 def build_span(index):
@@ -16,9 +17,9 @@ def build_span(index):
     return {"range": {"start": start, "end": end}, "from_ts": 1}
 
 
-with Cluster() as cluster:
-    cluster.run_command("put", "key", "value", check=True)
-    gap = {"spans": [build_span(index) for index in range(SPAN_COUNT)], "to_ts": 2}
+def recover_with_gap(cluster, span_count):
+    """Returns the problem, if any."""
+    gap = {"spans": [build_span(index) for index in range(span_count)], "to_ts": span_count}
     content = json.dumps({"gaps": [gap], "pending_from_ts": None}).encode()
     header = f"torpor 1 {zlib.crc32(content):08x}\n".encode()
     (cluster.directory / "a1" / "losses").write_bytes(header + content)
@@ -33,11 +34,19 @@ with Cluster() as cluster:
         "recover", "--placement", addresses, "--yes", "--timeout", "30s"
     )
     if result.returncode:
-        report_result(True, "a recovery", result.stderr)
+        return result.stderr
     cluster.run_command("put", "key", "later", "--timeout", "60s", check=True)
 
-    record = json.loads((cluster.directory / "b1" / "losses").read_text().partition("\n")[2])
-    ranges = [span["range"] for span in record["gaps"][0]["spans"]]
-    bounds = bytes(ranges[0]["start"])[:6], bytes(ranges[-1]["end"])[:6]
-    expected_bounds = b"00000a", b"08999b"
-    report_result(bounds != expected_bounds, f"a gap over {expected_bounds}", f"one over {bounds}")
+    text = (cluster.directory / "b1" / "losses").read_text()
+    if len(text) > MAX_FILE_BYTES:
+        return f"a file of {len(text)} bytes"
+    gaps = json.loads(text.partition("\n")[2])["gaps"]
+    spans = next(it["spans"] for it in gaps if it["to_ts"] == span_count)
+    bounds = bytes(spans[0]["range"]["start"])[:6], bytes(spans[-1]["range"]["end"])[:6]
+    return None if bounds == (b"00000a", b"%05db" % (span_count - 1)) else f"a gap over {bounds}"
+
+
+with Cluster() as cluster:
+    cluster.run_command("put", "key", "value", check=True)
+    problem = recover_with_gap(cluster, 400) or recover_with_gap(cluster, 9000)
+    report_result(bool(problem), "recoveries that keep each gap in a small file", problem or "that")

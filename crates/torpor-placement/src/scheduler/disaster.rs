@@ -242,14 +242,18 @@ fn check_down(store: NodeId, context: &Context) -> Result<(), Error> {
     Ok(())
 }
 
-/// Returns the parts of `gaps` in `ranges`. If those exceed `MAX_LISTED_GAP_BYTES`, each gap also gets the keys
+pub(super) fn list_gaps(gaps: &[Gap], ranges: &[KeyRange]) -> Vec<Gap> {
+    limit_gaps(gaps, ranges, MAX_LISTED_GAP_BYTES)
+}
+
+/// Returns the parts of `gaps` in `ranges`. If those exceed `max_bytes`, each gap also gets the keys
 /// between its spans, which only widens what its reader treats as lost.
-pub fn list_gaps(gaps: &[Gap], ranges: &[KeyRange]) -> Vec<Gap> {
+pub fn limit_gaps(gaps: &[Gap], ranges: &[KeyRange], max_bytes: usize) -> Vec<Gap> {
     let gaps = Vec::from_iter(gaps.iter().filter_map(|gap| gap.narrow(ranges)));
     let spans = gaps.iter().flat_map(|gap| &gap.spans);
     let get_size =
         |it: &GapSpan| it.range.start.len() + it.range.end.len() + size_of::<Timestamp>();
-    if spans.map(get_size).sum::<usize>() <= MAX_LISTED_GAP_BYTES {
+    if spans.map(get_size).sum::<usize>() <= max_bytes {
         return gaps;
     }
     let widen_gap = |gap: Gap| {

@@ -42,7 +42,7 @@ use torpor_proto::{Error, Key, NodeId, RegionId, Timestamp};
 use self::audits::Audits;
 use self::balance::Imbalances;
 use self::conditions::StoreConditions;
-pub use self::disaster::list_gaps;
+pub use self::disaster::limit_gaps;
 use self::homes::Homes;
 use self::hot_regions::HotRegions;
 use self::majority::RemovalRequest;

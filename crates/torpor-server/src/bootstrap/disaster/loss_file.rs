@@ -1,7 +1,7 @@
 //! A store's durable copy of the gaps. It outlasts the loss of all members, and the store validates reads with it.
 
 use anyhow::{Result, bail};
-use torpor_placement::list_gaps;
+use torpor_placement::limit_gaps;
 use torpor_proto::disaster::Gap;
 use torpor_proto::inventory::LossRecord;
 use torpor_proto::operator::{OperatorRequest, OperatorResponse};
@@ -12,6 +12,8 @@ use crate::bootstrap::client::{Endpoints, create_unexpected_error, retry_attempt
 use crate::data_directory::DataDirectory;
 
 const FILE_NAME: &str = "losses";
+/// The file is about 20 times as large, and every start parses it.
+const MAX_GAP_BYTES: usize = 256 << 10;
 
 pub(super) fn read_losses(directory: &DataDirectory) -> Result<Option<LossRecord>> {
     directory.read_file(FILE_NAME)
@@ -23,7 +25,7 @@ pub(super) fn write_losses(directory: &DataDirectory, record: &LossRecord) -> Re
 
 /// Widens large gaps, which would exceed the limit of a request, and take gigabytes in the file.
 pub(super) fn limit_record_size(record: &LossRecord) -> LossRecord {
-    LossRecord { gaps: list_gaps(&record.gaps, &[KeyRange::default()]), ..*record }
+    LossRecord { gaps: limit_gaps(&record.gaps, &[KeyRange::default()], MAX_GAP_BYTES), ..*record }
 }
 
 /// A recovery writes its gap before its members start, so the result is complete once a member has answered.
