@@ -156,3 +156,11 @@ outage did not justify a second kind of registration. The expected failure is `s
 the new term, the old leader wins again and [commits that write below the get](uncertified-terms.md#a-terms-first-entry). It must commit it, because its own log looks the same after an
 acknowledged write. Only the placement log could tell the two apart, if each winner asked it which of its entries were ever certified. That would add a placement call to every
 election. The gain would last for 10 s, after which a get needs every voter anyway. The expected failure is `get_succeeds_without_placement_after_its_leader_has_failed`.
+
+**What each fix needs first.** No present model can check either. `store_starts` has no regions, so it cannot express a store that serves only some of them. `uncertified_stamps` has no reads,
+so it does not cover [the rule](uncertified-terms.md#a-terms-first-entry) that the second fix would replace.
+
+| Wait | Model | Product |
+| --- | --- | --- |
+| The start | Regions with changing voters in `store_starts`, and the property that a provisional store completes no majority that lacks a certified write | The provisional state, its refusal of snapshots for other regions, and a way to leave it by a registration |
+| The get | Fresh reads in `uncertified_stamps`, and the property that no entry commits below one | A request from each winner for its certified entries, in a new cluster version, and the truncation of the others |
