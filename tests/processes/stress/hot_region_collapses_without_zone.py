@@ -3,10 +3,11 @@
 Trigger: 720 clients send a skewed Remora mix to ten hot regions on twelve stores, at a rate that
 three zones serve. One zone is then paused. `--control` pauses nothing.
 
-The survivors show their capacity in the first seconds after the elections. The served rate must
-stay above half of it.
+The survivors' counters show their capacity in the first seconds after the elections. Later, the
+clients must still get half of those transactions, and half of those reads.
 """
 
+import re
 import signal
 import time
 
@@ -30,10 +31,25 @@ reads = { skew = 1.2 }
 LOAD_OPTIONS = ["--rate", 36_000, "--threads", 4, "--clients", 720, "--timeout", "20s"]
 
 
-def measure_served_rate(timeline, duration_s):
-    previous_count = timeline.totals["commits"] + timeline.totals["reads"]
+def measure_store_rates(timeline, duration_s):
+    """Returns the transactions and the reads that the stores serve in a second."""
+    previous_totals = dict(timeline.totals)
     time.sleep(duration_s)
-    return (timeline.totals["commits"] + timeline.totals["reads"] - previous_count) / duration_s
+    return [(timeline.totals[it] - previous_totals[it]) / duration_s for it in ("commits", "reads")]
+
+
+def measure_client_rates(load, duration_s):
+    """Returns the transactions and the reads that succeed at the clients in a second."""
+    line_count = len(load.progress)
+    time.sleep(duration_s)
+    output = "\n".join(load.progress[line_count:])
+    print(output, flush=True)
+    samples = [re.findall(rf"(\d+) {unit}/s", output) for unit in ("txn", "reads")]
+    return [sum(map(int, rates)) / max(len(rates), duration_s) for rates in samples]
+
+
+def format_rates(rates):
+    return f"{rates[0]:.0f} transactions and {rates[1]:.0f} reads"
 
 
 layout = CoreLayout()
@@ -41,7 +57,7 @@ with Cluster(12, 20_000, ["--workers", "1", "--memory", "512MB"]) as cluster:
     layout.pin_cluster(cluster)
     with (
         LagMonitor(cluster, layout.feed_cores) as monitor,
-        run_load(cluster, layout.load_cores, *LOAD_OPTIONS, workload=WORKLOAD),
+        run_load(cluster, layout.load_cores, *LOAD_OPTIONS, workload=WORKLOAD) as load,
         Timeline(cluster, monitor) as timeline,
     ):
         time.sleep(3)
@@ -49,12 +65,13 @@ with Cluster(12, 20_000, ["--workers", "1", "--memory", "512MB"]) as cluster:
             timeline.print_event("zone-a is paused")
             signal_nodes(list_zone_nodes(cluster, "zone-a"), signal.SIGSTOP)
         time.sleep(2)
-        capacity = measure_served_rate(timeline, 3)
+        capacities = measure_store_rates(timeline, 3)
         time.sleep(14)
-        served_rate = measure_served_rate(timeline, 5)
+        client_rates = measure_client_rates(load, 5)
         lag_s = monitor.get_max_lag_s()
+        pairs = zip(client_rates, capacities, strict=True)
         finish(
-            served_rate >= capacity / 2 and lag_s <= MAX_LAG_S,
-            f"expected: at least half of {capacity:.0f} operations a second, and a lag of at most"
-            f" {MAX_LAG_S} s; actual: {served_rate:.0f}, and {lag_s:.1f} s",
+            all(rate >= capacity / 2 for rate, capacity in pairs) and lag_s <= MAX_LAG_S,
+            f"expected: at least half of {format_rates(capacities)} a second, and a lag of at most"
+            f" {MAX_LAG_S} s; actual: {format_rates(client_rates)}, and {lag_s:.1f} s",
         )
