@@ -91,12 +91,12 @@ fastest majority, and a store reports its log's backlog only beside saturated di
 Then `service_continues_while_each_node_is_paused` failed once in CI on a busy machine: other programs made the stores look saturated, and
 a light client's late read got `overloaded`. That error now also requires that the worker has just refused a request.
 
-## Still open
+## The hot region's collapse
 
-The hot region's survivors still lose a third to a half of their rate, and the lag was 3.2 s in one of five runs, which was not traced. The script stays an
-expected failure. The simulator's seed 94008730 also still serves too little in one second of an overload.
+After that fix, the hot region's survivors still lost a third to a half of their rate, and the lag was 3.2 s in one of five runs, which was not traced.
+The simulator's seed 94008730 also served too little in one second of an overload, which is open.
 
-The script counts what the stores serve, and hides how little reaches the callers: 300 transactions and 3,000 reads a second after 25 s, of 36,000 offered.
+The script then counted what the stores served, and hid how little reaches the callers: 300 transactions and 3,000 reads a second after 25 s, of 36,000 offered.
 A temporary count of the clients' tries, and the sockets' queues, showed why.
 
 1. **The excess waits in front of the admission.** Each store has a quarter of a core for 720 connections, and about one request in each packet. Its sockets held 3 to 13 MB
@@ -113,15 +113,32 @@ A temporary count of the clients' tries, and the sockets' queues, showed why.
 | No proxies for 8 s after a node's last reply, and a client refuses a share of its new requests while all replies take over 1 s | 14,900 to 16,600 in three runs | 4,600 and 6,700 | 410 and 710 |
 
 None was kept. Each would probably pass the script, while the writes still collapse. The silence timeout also exceeded 500 ms in a nearly idle client beside that load,
-so the rule for proxies would delay a real failover. The last option probably stops shedding once no reply arrives within the timeout. A fix must bound the queue
-in the sockets. For example, a store could tell its clients what share to send, as it tells them the interval of their packets.
+so the rule for proxies would delay a real failover. The last option probably stops shedding once no reply arrives within the timeout.
+
+**Fix.** An event loop measures how long a connection's input waits for its turn. From 300 ms on, and until that has stayed below 50 ms for a second, its replies
+report a backlog. A client then [refuses](../../crates/torpor-client/src/network/read_backlog.rs) new requests to that store while an earlier one has been unread for 100 ms,
+which a reply to it or to a later one ends. So each connection sends only as fast as it is read. The client also sends nothing through that store as a proxy, and allows
+it 1 s of silence. The three rules were not measured separately. A share or a rate in the replies was not built: a share refuses light clients too, and both need a controller.
+
+The script now counts the transactions and the reads that succeed at the clients. Its capacity is still that of the stores in the same run, which now includes the refusals.
+
+| One run in each row, beside other load on the machine | Transactions a second | Reads a second | p99 of transactions, s | Worst lag, s |
+| --- | --- | --- | --- | --- |
+| Before | 277 | 3,325 | 20 | 2.5 |
+| After | 2,453 | 12,183 | 2.4 | 1.4 |
+| After | 2,322 | 11,368 | 2.8 | 1.3 |
+| After | 2,357 | 12,270 | 3.2 | 1.4 |
+
+The stores serve about 15,000 operations a second throughout. Before, they served 22,000 for the first seconds, while their sockets filled.
 
 ## Cost
 
+- A store that fails during a backlog of its sockets is left after 1 s of silence instead of 250 ms, and its clients can get `overloaded` for 2 s.
+- `Envelope` has the new field `has_read_backlog`. Clients of release 0.3.0 ignore it, so hundreds of them can still cause the collapse.
 - Far more workers than cores serve up to a quarter less beyond saturation, as in the table above.
 - While survivors are saturated, they serve about a tenth of their rate until their elections have ended, for about a second.
 - A stalled leader among saturated stores is replaced after 2.3 s instead of 1.15 s, and a hung disk [after up to that long](hung-disk-beside-slow-disks.md).
 - A transfer of leadership to a saturated store waits until its load falls.
 
 **Tests.** `crates/torpor-sim/tests/hazards/saturated_stores.rs`, the last two of `crates/torpor-routing/tests/routing/retries.rs`, and the
-unit tests of `window_scale.rs`, `timers.rs`, `speed_meter.rs` and `failure_detector.rs`. `make stress-test` runs the five scripts.
+unit tests of `read_backlog.rs`, `window_scale.rs`, `timers.rs`, `speed_meter.rs` and `failure_detector.rs`. `make stress-test` runs the five scripts.
