@@ -226,3 +226,8 @@ had been cut from the members and another's acceptances were held. Its limits we
 | 97100819 | A restored store was refused and its partner superseded, so three regions had no majority, and a replacement's join timed out. It resembles 31002899 and 54000651. Open |
 
 With those fixes, none of 1,900 seeds failed, and one of 600 further ones of the profile `restores`.
+
+## Seeds from 98000000
+
+None of 1,500 seeds failed at f1ce9f57. With the first changes for [late expiries](late-expiry-during-drain.md), 1 of 500 from 98100000 failed. In 98100228, a feed ended with
+`too_old` after two restarts within 2 s. It resembles [94012141](second-restart-ends-feed.md), and was not traced.

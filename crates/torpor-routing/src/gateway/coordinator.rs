@@ -9,6 +9,8 @@
 //! up no other key and no other transaction.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join;
@@ -90,6 +92,7 @@ impl<H: Host> Gateway<H> {
                     wait_deadline: deadline,
                     contended_region,
                     may_have_committed,
+                    has_unanswered_lock: AtomicBool::new(false),
                 }
                 .run_attempts()
                 .await;
@@ -180,6 +183,8 @@ struct Coordinator<'a, H> {
     stalled_region: Option<RegionId>,
     /// Whether an attempt expired after a request to commit it that had no answer.
     may_have_committed: bool,
+    /// Whether a try of the current attempt's requests for locks has ended without a definite answer.
+    has_unanswered_lock: AtomicBool,
 }
 
 impl<'a, H: Host> Coordinator<'a, H> {
@@ -246,6 +251,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
             }
         };
         let attempt = AttemptId { begin_ts, nonce: host.get_random() };
+        *self.has_unanswered_lock.get_mut() = false;
         let needs_lease = parts.len() > MAX_PARALLEL_PARTS;
         let locking = self.lock_parts(attempt, &mut parts);
         let locking = match needs_lease {
@@ -414,7 +420,8 @@ impl<'a, H: Host> Coordinator<'a, H> {
             }
         }
         drop(results);
-        if answer_count < parts.len() {
+        let has_failed = attempt_result.is_some() || !refusals.is_empty();
+        if answer_count < parts.len() || has_failed && self.has_unanswered_lock.load(Relaxed) {
             // A request for a lock that is still in flight can arrive after its release. With an abort
             // decision, the leader removes that lock at its first query instead of at the lock timeout.
             self.gateway.send_intent(attempt, DecisionIntent::Abort);
@@ -468,7 +475,10 @@ impl<'a, H: Host> Coordinator<'a, H> {
         retry.stall_deadline =
             holds_other_keys.then(|| self.gateway.compute_stall_deadline(part.route.region));
         let (router, key) = (self.gateway.get_router(), &part.range.start);
-        match router.call_region(key, part.route, Target::Leader, &mut retry, build_request).await {
+        let reply =
+            router.call_region(key, part.route, Target::Leader, &mut retry, build_request).await;
+        self.has_unanswered_lock.fetch_or(retry.may_have_effect, Relaxed);
+        match reply {
             // An unanswered copy of the request can still take the lock, so the part needs a release.
             Err(error @ (Error::Busy(_) | Error::Contended(_))) if retry.may_have_effect => {
                 Err(Error::Unavailable(error.to_string()))

@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use torpor_proto::Key;
 use torpor_proto::expiry::Expiry;
+use torpor_proto::message::{NodeMessage, RegionBody};
+use torpor_proto::operator::OperatorRequest;
+use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::txn::{Condition, Expected, Mutation};
 use torpor_routing::Freshness::Fresh;
-use torpor_sim::{Fault, Links, NodeSet, TxnDraft, get_key};
+use torpor_sim::{Fault, Links, MessageFilter, NodeSet, Session, TxnDraft, filters, get_key};
 
 use crate::distant_zones::get_zone;
 use crate::fixture::*;
@@ -164,5 +167,54 @@ fn key_expires_although_transactions_of_distant_zones_keep_checking_it() {
         }
         script.advance(4200 * MILLISECOND);
         assert_eq!(script.get_count("expiries"), 1);
+    });
+}
+
+#[test]
+fn deletions_resume_as_soon_as_a_transfer_has_failed() {
+    const TTL_STEP: Duration = Duration::from_millis(50);
+    const CAMPAIGN_REQUESTS: MessageFilter = MessageFilter {
+        name: "CAMPAIGN_REQUESTS",
+        matches: |message| {
+            matches!(message, NodeMessage::Region(it) if matches!(&it.body,
+                RegionBody::Raft(RaftMessage { body: RaftBody::TimeoutNow, .. })))
+        },
+    };
+    run_script(|script| {
+        let (start_time, leader) = (script.get_time(), script.leader);
+        for index in 1..100 {
+            let ttl = start_time + SECOND + TTL_STEP * index - script.get_time();
+            put_with_ttl(script, &[get_key(REGION, index as usize)], ttl);
+        }
+        script.advance(1500 * MILLISECOND);
+        script.hold_all_messages(CAMPAIGN_REQUESTS);
+        let (key, to) = (script.key.clone(), script.followers[0]);
+        script.start_operation(OperatorRequest::TransferLeader { key, to }, SECOND);
+        script.wait_for_count("transfers", 2 * SECOND);
+        script.advance(650 * MILLISECOND);
+
+        assert_eq!(script.find_leader(REGION), Some(leader));
+        let overdue_duration = script.get_time() - (start_time + SECOND + 300 * MILLISECOND);
+        let expected_count = (overdue_duration.as_millis() / TTL_STEP.as_millis()) as u64;
+        let count = script.get_count("expiries");
+        assert!(count >= expected_count, "{count} expiries instead of {expected_count}");
+    });
+}
+
+#[test]
+fn lock_that_arrives_after_its_timeout_and_its_release_delays_no_expiry() {
+    run_script(|script| {
+        let keys = [get_key(REGION, 1), get_key(NEXT_REGION, 1)];
+        put_with_ttl(script, &keys, 500 * MILLISECOND);
+        let locks = script.hold_all_messages(filters::LOCK_REQUESTS);
+        let (client, draft) = (script.consumer, create_draft(&keys, "late"));
+        let commit =
+            async |session: Session<_>| session.with_timeout(SECOND / 10).commit(draft).await;
+        script.execute(client, commit).unwrap_err();
+        script.advance(380 * MILLISECOND);
+        let lock_count = script.get_count("locks");
+        script.repair(locks);
+        script.wait_until(SECOND, |it| it.get_count("expiries") == 2);
+        assert!(script.get_count("locks") > lock_count);
     });
 }

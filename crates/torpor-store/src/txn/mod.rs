@@ -372,6 +372,7 @@ impl Replica {
     /// Their timestamps, and the routes that they came by, belong to the epoch that is ending.
     pub(crate) fn fail_unappended_requests(&mut self, cause: &str, context: &mut Context) {
         if let Some(waiters) = self.get_pipeline().map(Pipeline::take_unappended_waiters) {
+            context.expiries.cancel_proposals(self.get_region_id());
             self.fail_waiters(waiters, cause, context);
         }
     }

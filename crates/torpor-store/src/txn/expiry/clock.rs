@@ -13,6 +13,9 @@ use torpor_proto::{MonotonicTime, Timestamp};
 const MAX_ERROR_MS: i64 = 500;
 /// Only outages, stalls and clock steps start a period.
 const MAX_PERIOD_COUNT: usize = 4096;
+/// Every late round exceeds this, so a busy machine keeps such periods for only some minutes.
+const MAX_PRECISE_ERROR_MS: i64 = 200;
+const MAX_PRECISE_PERIOD_COUNT: usize = 512;
 /// Until the placement service's record arrives, any key can turn out to be due.
 const INHERITANCE_WAIT_MS: u64 = 250;
 
@@ -27,9 +30,53 @@ struct SteadyPeriod {
     min_offset_ms: i64,
 }
 
+/// The latest `CAPACITY` periods, each of which underestimates an age by at most `ERROR_MS`.
+#[derive(Clone, Default)]
+struct Periods<const ERROR_MS: i64, const CAPACITY: usize>(VecDeque<SteadyPeriod>);
+
+impl<const ERROR_MS: i64, const CAPACITY: usize> Periods<ERROR_MS, CAPACITY> {
+    fn record_round(&mut self, cluster_ms: i64, monotonic_ms: i64) {
+        let offset_ms = monotonic_ms - cluster_ms;
+        if let Some(period) = self.0.back_mut() {
+            let max_offset_ms = period.max_offset_ms.max(monotonic_ms - period.last_cluster_ms);
+            let min_offset_ms = period.min_offset_ms.min(offset_ms);
+            if max_offset_ms - min_offset_ms <= ERROR_MS {
+                *period = SteadyPeriod {
+                    last_cluster_ms: cluster_ms,
+                    max_offset_ms,
+                    min_offset_ms,
+                    ..*period
+                };
+                return;
+            }
+        }
+        if self.0.len() == CAPACITY {
+            self.0.pop_front();
+        }
+        self.0.push_back(SteadyPeriod {
+            first_cluster_ms: cluster_ms,
+            first_monotonic_ms: monotonic_ms,
+            last_cluster_ms: cluster_ms,
+            max_offset_ms: offset_ms,
+            min_offset_ms: offset_ms,
+        });
+    }
+
+    /// Returns a monotonic time by which `cluster_ms` had been observed.
+    fn find_observation_ms(&self, cluster_ms: i64) -> Option<i64> {
+        let period = self.0.get(self.0.partition_point(|it| it.last_cluster_ms < cluster_ms))?;
+        Some(match cluster_ms <= period.first_cluster_ms {
+            true => period.first_monotonic_ms,
+            false => cluster_ms + period.max_offset_ms,
+        })
+    }
+}
+
 #[derive(Clone, Default)]
 pub(super) struct ExpiryClock {
-    periods: VecDeque<SteadyPeriod>,
+    periods: Periods<MAX_ERROR_MS, MAX_PERIOD_COUNT>,
+    /// In `periods`, one late round delays every later key by as much.
+    precise_periods: Periods<MAX_PRECISE_ERROR_MS, MAX_PRECISE_PERIOD_COUNT>,
     /// The placement service's first and latest record, each with its arrival. They cover the time before
     /// this process, its stalls, and the periods that have been dropped.
     inherited: [Option<(Arc<ElapsedTime>, i64)>; 2],
@@ -59,35 +106,13 @@ impl ExpiryClock {
         if cluster_ms <= self.get_current_ms() as i64 {
             return;
         }
-        let offset_ms = monotonic_ms - cluster_ms;
-        if let Some(period) = self.periods.back_mut() {
-            let max_offset_ms = period.max_offset_ms.max(monotonic_ms - period.last_cluster_ms);
-            let min_offset_ms = period.min_offset_ms.min(offset_ms);
-            if max_offset_ms - min_offset_ms <= MAX_ERROR_MS {
-                *period = SteadyPeriod {
-                    last_cluster_ms: cluster_ms,
-                    max_offset_ms,
-                    min_offset_ms,
-                    ..*period
-                };
-                return;
-            }
-        }
-        if self.periods.len() == MAX_PERIOD_COUNT {
-            self.periods.pop_front();
-        }
-        self.periods.push_back(SteadyPeriod {
-            first_cluster_ms: cluster_ms,
-            first_monotonic_ms: monotonic_ms,
-            last_cluster_ms: cluster_ms,
-            max_offset_ms: offset_ms,
-            min_offset_ms: offset_ms,
-        });
+        self.periods.record_round(cluster_ms, monotonic_ms);
+        self.precise_periods.record_round(cluster_ms, monotonic_ms);
     }
 
     /// Returns the cluster's time as of the latest round.
     pub fn get_current_ms(&self) -> u64 {
-        self.periods.back().map_or(0, |period| period.last_cluster_ms as u64)
+        self.periods.0.back().map_or(0, |period| period.last_cluster_ms as u64)
     }
 
     /// Returns the cluster time at which to examine the key. It is due if that has been reached.
@@ -113,13 +138,12 @@ impl ExpiryClock {
     }
 
     fn get_observed_age_ms(&self, cluster_ms: i64) -> u64 {
-        let index = self.periods.partition_point(|period| period.last_cluster_ms < cluster_ms);
-        let observed_ms = match self.periods.get(index) {
-            None => return 0,
-            Some(period) if cluster_ms <= period.first_cluster_ms => period.first_monotonic_ms,
-            Some(period) => cluster_ms + period.max_offset_ms,
-        };
-        (self.monotonic_ms - observed_ms).max(0) as u64
+        let times = [
+            self.periods.find_observation_ms(cluster_ms),
+            self.precise_periods.find_observation_ms(cluster_ms),
+        ];
+        let observed_ms = times.into_iter().flatten().min();
+        observed_ms.map_or(0, |observed_ms| (self.monotonic_ms - observed_ms).max(0) as u64)
     }
 
     /// The search ends at `max_age_ms`.
@@ -181,6 +205,19 @@ mod tests {
             clock.observe_round(Timestamp::from_physical_ms(cluster_ms), now, Some(&elapsed_time));
         }
         assert_eq!(clock.estimate_due_ms(expiry) - clock.get_current_ms(), 90_001);
+    }
+
+    #[test]
+    fn late_round_delays_no_later_key() {
+        let (expiry, mut clock) =
+            (Expiry { ttl_ms: 1000, deadline_ms: START_MS + 6000 }, ExpiryClock::default());
+        let is_due = |time_ms: &u64| {
+            let now = MonotonicTime::default() + Duration::from_millis(*time_ms);
+            clock.observe_round(Timestamp::from_physical_ms(START_MS + time_ms), now, None);
+            clock.estimate_due_ms(expiry) <= clock.get_current_ms()
+        };
+        let mut times = (0..).step_by(100).filter(|time_ms| !(1100..1500).contains(time_ms));
+        assert_eq!(times.find(is_due), Some(6200));
     }
 
     #[test]

@@ -173,6 +173,13 @@ impl Expiries {
         Some(&mut self.schedules.get_mut(&leadership.region).filter(|it| it.0 == leadership)?.1)
     }
 
+    /// The leader has dropped its unappended deletions. Its next round proposes them again.
+    pub(super) fn cancel_proposals(&mut self, region: RegionId) {
+        if let Some((_, schedule)) = self.schedules.get_mut(&region) {
+            schedule.cancel_proposals(self.clock.get_current_ms());
+        }
+    }
+
     /// Takes every write that a leader appends.
     pub(super) fn record_write(&mut self, state: &RegionState, term: Term, write: &CommittedWrite) {
         if self.schedules.contains_key(&state.descriptor.id)
@@ -203,11 +210,11 @@ impl Replica {
     fn propose_due_deletions(&mut self, key_budget: &mut usize, context: &mut Context) {
         let (region, term, is_awake) =
             (self.get_region_id(), self.get_term(), self.get_awake().is_some());
-        let pending_count = match self.get_pipeline() {
-            Some(pipeline) => pipeline.queue.len() + pipeline.unapplied.len(),
-            None if is_awake => return,
-            None => 0,
-        };
+        // The next round visits it again, whereas a refused deletion would wait for its repetition.
+        if is_awake && !self.can_propose() {
+            return;
+        }
+        let pending_count = self.get_pipeline().map_or(0, |it| it.queue.len() + it.unapplied.len());
         let Context { expiries, random, env, .. } = context;
         let (current_ms, max_bytes) =
             (expiries.clock.get_current_ms(), expiries.get_max_schedule_bytes(region));
@@ -333,7 +340,8 @@ impl Proposer<'_> {
             vec![Mutation::Expire { key: key.clone() }],
         ));
         expiries.record_write(state, term, &write);
-        let next_ms = expiries.get_schedule(state, term).get_next_expiry_ms();
+        let current_ms = expiries.clock.get_current_ms();
+        let next_ms = expiries.get_schedule(state, term).get_inherited_expiry_ms(current_ms);
         let next_expiry_ms = (next_ms != NEVER_MS).then_some(next_ms);
         self.context.output.counters.increment(Counter::Expiries);
         let index = self.append(&Command::Expire { write: Arc::clone(&write), next_expiry_ms });

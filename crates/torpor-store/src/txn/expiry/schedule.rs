@@ -101,6 +101,11 @@ impl Schedule {
         self.get_first_listed_ms().min(self.get_unlisted_ms())
     }
 
+    /// Is [`Self::get_next_expiry_ms`] for a later term or epoch, which inherits no deletion in progress.
+    pub(super) fn get_inherited_expiry_ms(&self, current_ms: u64) -> u64 {
+        self.get_next_expiry_ms().min(if self.proposed_count > 0 { current_ms } else { NEVER_MS })
+    }
+
     /// Returns when a key must be examined, or a scan be started.
     pub(super) fn get_next_step_ms(&self) -> u64 {
         self.get_first_listed_ms().min(self.get_next_scan_ms())
@@ -184,6 +189,17 @@ impl Schedule {
             usize::MAX,
         );
         Some(is_due.then_some(key))
+    }
+
+    /// Makes the keys whose deletion was in progress due again.
+    pub(super) fn cancel_proposals(&mut self, current_ms: u64) {
+        let keys = self.order.iter().map(|(_, key)| key);
+        let proposed_keys = keys.filter(|key| self.deadlines[*key].is_proposed);
+        for key in Vec::from_iter(proposed_keys.take(self.proposed_count).cloned()) {
+            let deadline = self.remove_key(&key).expect("the key is listed");
+            let deadline = Deadline { due_ms: current_ms, is_proposed: false, ..deadline };
+            self.insert_key(key, deadline, usize::MAX);
+        }
     }
 
     /// Returns whether a scan is needed. The caller then records the unapplied writes again.
