@@ -18,4 +18,7 @@ A probe through that proxy measured the round trip in the 8 s after the pause:
 
 The supported round trip is 200 ms. The script now has the processes, and ten runs, two at a time, gave 1.3 to 2.0 s.
 
-**Test.** `many_consumers.rs` in the placement crate, and `tests/processes/stress/placement_failover_delays_many_feeds.py`.
+With that proxy, release 0.3.0 passes the script in 5 of 6 runs, although it has the bug. So the script checks the bound, and is no regression test.
+
+**Test.** `history_checks_of_1024_feeds_take_one_round_trip_after_a_failover`, on the placement crate's simulated cluster. With the checks back in the shared
+queue, it fails because they expire. `tests/processes/stress/placement_failover_delays_many_feeds.py` runs the trigger on processes.
