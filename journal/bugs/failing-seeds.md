@@ -231,3 +231,5 @@ With those fixes, none of 1,900 seeds failed, and one of 600 further ones of the
 
 None of 1,500 seeds failed at f1ce9f57. With the first changes for [late expiries](late-expiry-during-drain.md), 1 of 500 from 98100000 failed. In 98100228, a feed ended with
 `too_old` after two restarts within 2 s. It resembles [94012141](second-restart-ends-feed.md), and was not traced.
+
+With all of those changes, 1 of 500 from 98200000 failed. In 98200091, the leader of an idle region sent commit notices without a budget, just as a follower's store returned. It was not traced further.
