@@ -43,7 +43,8 @@ last write that it does not hold back. That write needs its timestamp (2 round t
 `get` for each key starved at 100 ms already.
 
 So the turn and the promise that other writers wait for at most 0.5 s exclude each other there. **Renewals were built in 62beed61, and reverted**, because they
-break that promise from 40 ms on. The rest of this section describes that commit.
+break that promise from 40 ms on. At a round trip of 50 ms, a model's independent test measured puts that waited for 2.54 s with the renewals, against 0.60 s without them.
+The rest of this section describes that commit.
 
 **Design.** Progress decides. While a transaction waits for its reservations or for a later read, its router renews them ten times a second, by the same paths as any request. A reservation
 ends 0.5 s after its latest renewal, and 2.5 s after its grant at the latest, which is before its waiters give up. A client that dies, or whose body computes, renews nothing.
