@@ -17,7 +17,7 @@ has kept still returns its first outcome. The time is in seconds, in bits of the
 | A field of `RegionState`, which had four bytes of padding | Chosen |
 
 **Cost.** Every transaction that spans a recovery conflicts in its regions, also if its keys lost nothing. A merge at first counted the source's newest commit as the gap's end, which
-[caused false conflicts](delete-prefix-loops-after-recovery.md). A replica on release 0.3.0 forgets the time.
+[caused false conflicts](delete-prefix-loops-after-recovery.md). A replica on release 0.3.0 forgets the time [until its upgrade](#the-same-after-an-upgrade-from-030).
 
 **Test.** `transaction_that_has_read_a_lost_write_conflicts`.
 
@@ -41,7 +41,30 @@ the gaps below the retained history, since a read of a present key can be older.
 | The placement service sends the newest gap with its timestamps | Rejected: it would protect only finalized clusters |
 | Every read from before a store's join conflicts there | Rejected: it would fail imports after a move, in each cluster that was ever recovered |
 
-**Cost.** A store keeps the gaps in memory, and does not start if `losses` is damaged. A store of release 0.3.0, or one that joined a recovered cluster under
-that release, makes no such check. A read from before a rollback of every node remains a plain timestamp of the abandoned history, which the assumptions exclude.
+**Cost.** A store keeps the gaps in memory, and does not start if `losses` is damaged. A store of release 0.3.0
+makes no such check. A read from before a rollback of every node remains a plain timestamp of the abandoned history, which the assumptions exclude.
 
 **Tests.** `operations/restored_write_fails_its_reader`, which also moves the region to a later store, and `gap_changes_the_reads_of_its_spans_within_its_interval`.
+
+## The same after an upgrade from 0.3.0
+
+**Found by** a model's independent test of the fixes above, in 2 of 2 runs. The second case came from this file's own list of costs.
+
+**Symptom.** `recover --lost` rebuilds replicas on stores of 0.3.0. After their upgrade, the reader of a lost write got `conflict` at the survivor, and committed at the other leaders.
+
+**Cause.** Release 0.3.0 drops the end of the gap from a region's state, and nothing restored it. Likewise, a store that had joined under 0.3.0 after a recovery of the placement service never got its file `losses`.
+
+**Fix.** A recovery raises the region's newest commit to the end of the gap, also in 0.3.0. So a decoded state with the epoch of a recovery and without an end takes its newest commit as the end, as a merge
+already did. That covers records, the log and snapshots. This version encodes at least 1 in such an epoch, so the bound is taken once.
+
+A store of a recovered cluster that lacks `losses` tries for 2 s to download the gaps when it starts. If that fails, it assumes one gap of all keys up to its start, in memory only, and tries again at its next start.
+
+| Option | Result |
+| --- | --- |
+| Take a region's exact end from the placement service | Not built: a start would need the members, and a snapshot from 0.3.0 can arrive at any later time |
+| Wait for the download of `losses` without a timeout | Not built: the members may need this store as a witness, and their recovery needs its replicas |
+
+**Cost.** In a region that was ever recovered, a read set from before its last commit under 0.3.0 conflicts, although nothing was lost. An ordinary transaction tries again, but an import or a restore that spans
+the upgrade of such a store can fail with `conflict`. A leader that still runs 0.3.0 makes no check.
+
+**Tests.** `state_that_release_0_3_0_has_encoded_keeps_a_bound_of_its_gap_end`, and `operations/restored_write_fails_its_reader`, which deletes a store's file.

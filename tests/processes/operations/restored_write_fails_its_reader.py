@@ -1,6 +1,7 @@
 """A transaction that has read a write which `recover --restored` loses gets `conflict`.
 
-So it does at a leader whose store joins after the recovery. `--control` reads after the recovery.
+So it does at a leader whose store joins after the recovery, also if that store then lacks its file of the gaps, as
+after a join under release 0.3.0. `--control` reads after the recovery.
 """
 
 import time
@@ -59,4 +60,21 @@ with Cluster() as cluster:
         wait_until(lambda it=arguments: cluster.run_command(*it).returncode == 0, 60, command)
     outcomes += [commit_copy(cluster, read_ts), commit_copy(cluster, read_key(cluster))]
     expected = 2 * ["committed" if IS_CONTROL else "ABORTED"] + ["committed"]
+
+    # Without the members, the download fails, and the store assumes a gap up to its start.
+    for stopped_members in ([], ["pa", "pb", "pc"]):
+        store.stop_process()
+        (store.data_directory / "losses").unlink(missing_ok=True)
+        for name in stopped_members:
+            cluster[name].stop_process()
+        store.start_process()
+        if stopped_members:
+            time.sleep(3)
+        for name in stopped_members:
+            cluster[name].start_process()
+        store.wait_until_ready()
+        arguments = ("transfer-leader", "key", "--to", store.id)
+        wait_until(lambda it=arguments: cluster.run_command(*it).returncode == 0, 60, "a transfer")
+        outcomes += [commit_copy(cluster, read_ts), commit_copy(cluster, read_key(cluster))]
+        expected += ["committed" if IS_CONTROL and not stopped_members else "ABORTED", "committed"]
     report_result(outcomes != expected, expected, outcomes)

@@ -29,8 +29,8 @@ use super::worker::{WorkerDriver, WorkerHandle};
 use super::{BackupService, Store, StoreEndpoint};
 use crate::bootstrap::client::{Endpoints, create_unexpected_error, retry_attempt};
 use crate::bootstrap::disaster::{
-    download_gaps, load_vote_floors, read_gaps, save_excerpts, save_timelines, save_timestamps,
-    trust_engine,
+    download_gaps, download_missing_gaps, load_gaps, load_vote_floors, save_excerpts,
+    save_timelines, save_timestamps, trust_engine,
 };
 use crate::bootstrap::{join, membership};
 use crate::clock;
@@ -91,8 +91,11 @@ async fn start_store(
     process.enter_phase(StartupPhase::Recovering);
     let topology = process.data_directory.read_topology()?;
     let topology = topology.context("the data directory has no topology file")?;
-    if is_first_start && topology.get_generation() > 0 {
+    let generation = topology.get_generation();
+    if generation > 0 && is_first_start {
         download_gaps(&process.data_directory, &endpoints, membership.cluster).await?;
+    } else if generation > 0 {
+        download_missing_gaps(process, &endpoints, membership.cluster).await?;
     }
     let mut recovery = Recovery::new(engine.clone())?;
     let log = RecoveredLog::open(process, |_| Ok(()))?;
@@ -126,7 +129,7 @@ async fn start_store(
         membership::start_confirmed_node(process, endpoints, log, config, peer_listener).await?;
     let mut recovery = recovery_state.replayed_store.lock().take().expect("it was set above");
     recovery.set_vote_floors(load_vote_floors(&process.data_directory, &recovery)?);
-    recovery.set_recovery_gaps(read_gaps(&process.data_directory)?);
+    recovery.set_recovery_gaps(load_gaps(process, generation)?);
 
     let config = StoreConfig {
         store: membership.node,

@@ -111,9 +111,7 @@ impl RegionState {
     }
 
     pub fn get_source_summary(&self) -> SourceSummary {
-        // A region that release 0.3.0 has recovered has no `gap_end_secs`, and 0 would mean that it was dropped.
-        let min_secs = self.descriptor.epoch.may_follow_recovery().into();
-        SourceSummary { data: self.summary, gap_end_secs: self.gap_end_secs.max(min_secs) }
+        SourceSummary { data: self.summary, gap_end_secs: self.get_encoded_gap_end_secs() }
     }
 
     /// Returns whether the region had its current range in `epoch`.
@@ -177,15 +175,11 @@ impl RegionState {
     }
 
     fn absorb(&mut self, source: MergeSource, source_summary: SourceSummary) {
-        let SourceSummary { data: summary, gap_end_secs } = source_summary;
+        let summary = source_summary.data;
         self.descriptor.epoch = Epoch(self.descriptor.epoch.max(source.epoch).0 + 1);
         self.range_epoch = self.descriptor.epoch;
         self.descriptor.range.end = source.end_key;
-        self.gap_end_secs = self.gap_end_secs.max(gap_end_secs);
-        // A node of release 0.3.0 has dropped the end of the source's gap, but its newest commit is no earlier.
-        if gap_end_secs == 0 && source.epoch.may_follow_recovery() {
-            self.raise_gap_end(summary.newest_commit_ts);
-        }
+        self.inherit_gap_end(&source_summary, source.epoch);
         let own = &mut self.summary;
         own.newest_commit_ts = own.newest_commit_ts.max(summary.newest_commit_ts);
         own.newest_delete_ts = own.newest_delete_ts.max(summary.newest_delete_ts);
@@ -221,6 +215,32 @@ mod tests {
             voters: SmallVec::new(),
             replica_move: None,
         })
+    }
+
+    #[test]
+    fn state_that_release_0_3_0_has_encoded_keeps_a_bound_of_its_gap_end() {
+        for (epoch, gap_end_secs, is_encoded_by_0_3_0, expected_secs) in [
+            (1, 0, false, 0),
+            (1, 0, true, 0),
+            (RECOVERY_EPOCH_STEP, 5, false, 5),
+            (RECOVERY_EPOCH_STEP, 0, false, 1),
+            (RECOVERY_EPOCH_STEP, 5, true, 9),
+        ] {
+            let mut state = RegionState { gap_end_secs, ..create_state(epoch) };
+            state.summary.newest_commit_ts = Timestamp::from_physical_ms(9000);
+            let RegionState { descriptor, range_epoch, summary, merge, locks, .. } = &state;
+            let encoded = match is_encoded_by_0_3_0 {
+                true => codec::encode(&(descriptor, range_epoch, summary, merge, locks)),
+                false => codec::encode(&state),
+            };
+            let mut decoded: RegionState = codec::decode(&encoded).unwrap();
+            assert_eq!(decoded.gap_end_secs, expected_secs);
+
+            // A later commit and a further restart do not move the bound.
+            decoded.summary.newest_commit_ts = Timestamp::from_physical_ms(20_000);
+            let decoded: RegionState = codec::decode(&codec::encode(&decoded)).unwrap();
+            assert_eq!(decoded.gap_end_secs, expected_secs);
+        }
     }
 
     #[test]
