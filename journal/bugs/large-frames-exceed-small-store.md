@@ -37,6 +37,8 @@ shared cores. An unnamed feed of a Rust client gets a current transaction above 
 
 ## Open
 
-- Forty Rust clients that *follow* those commits took a store to between 229 and 302 MiB before the fourth step, instead of 432 (`live_rust_feeds_exceed_small_store.py`). The rest is not explained.
+- A frame has no charge between the engine and its socket. With three clusters on four cores, one of ten runs of the first test reached 251 MiB, and the second test reached 233.
+  So both may still fail at 244 MiB, and must stay below 305. The next step would be to let the engine's threads wait while finished frames do.
+- Forty Rust clients that *follow* those commits took a store to between 229 and 302 MiB before the fourth step and to 250 with it, instead of 432 (`live_rust_feeds_exceed_small_store.py`). The rest is not explained.
 - By the code, a current frame is never dropped if it is for a named feed, a backup or a `Feed` call. A call whose store lacks the replica gets a copy of its own. Dropping
   those would let paused calls delay a live feed.

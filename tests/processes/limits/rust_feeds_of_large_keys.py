@@ -31,9 +31,7 @@ with ThreadPoolExecutor(CONSUMER_COUNT) as pool, Cluster() as cluster:
         cluster.children.append(subprocess.Popen(command, env=cluster.env, stdout=subprocess.PIPE))
     change_counts = set(pool.map(count_changes, cluster.children, timeout=120))
     peaks_mib = cluster.list_store_memory_mib()
-    is_within_limit = all(0 < peak_mib <= MAX_STORE_MIB for peak_mib in peaks_mib)
-    finish(
-        not is_within_limit or change_counts != {CHANGE_COUNT},
-        f"at most {MAX_STORE_MIB} MiB and {CHANGE_COUNT} changes",
-        f"{peaks_mib} MiB and {change_counts} changes",
-    )
+    assert change_counts == {CHANGE_COUNT}, f"change_counts is {change_counts}"
+    # Without a charge for each frame, the peak is above 400 MiB.
+    assert all(0 < it <= MAX_STORE_MIB * 5 // 4 for it in peaks_mib), f"peaks_mib is {peaks_mib}"
+    finish(max(peaks_mib) > MAX_STORE_MIB, f"at most {MAX_STORE_MIB} MiB", f"{peaks_mib} MiB")
