@@ -16,7 +16,8 @@ of that size killed the first.
 **Fix.**
 
 1. A `Feed` request above 128 KiB is charged by its prefix, and waits for up to 500 ms. It is received into one buffer, which the feed, its local subscription
-   and the queues to other stores share, and which owns the charge. The hash is computed without a buffer, and a peer's frame is reserved once.
+   and the queues to other stores share, and which owns the charge. The hash is computed without a buffer, and a peer's frame is reserved once a 64th
+   of it has arrived. The first version reserved it at its header, so eight bytes could allocate 256 MiB. The seeded fuzz test found that.
 2. A consumer with such ranges ends its subscriptions with a poll of `END_SEQUENCE`. Release 0.3.0 refuses that poll, and keeps its timeout. So does a store
    that misses it.
 3. A small store returns buffers above 20 MiB at once. A unary message above 22 MiB is received into one. A response is reserved once.

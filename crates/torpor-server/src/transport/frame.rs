@@ -12,6 +12,8 @@ use torpor_witness::Stamp;
 use super::stream::READ_BUFFER_BYTES;
 
 const HEADER_BYTES: usize = 8;
+/// The buffer grows to at most this multiple of the received bytes, whatever length a header declares.
+const MAX_GROWTH_FACTOR: usize = 64;
 /// Well above the largest request or reply, which is below 64 MiB.
 pub const MAX_PAYLOAD_BYTES: usize = 256 << 20;
 /// Estimates the length of a list of messages, whose growth would copy them all.
@@ -88,7 +90,10 @@ pub fn take_payload(buffer: &mut BytesMut, limit: usize) -> Result<Option<BytesM
     }
     let Some(payload) = buffer.get(HEADER_BYTES..HEADER_BYTES + length) else {
         // Growing by doubling would leave as many bytes again in freed buffers.
-        buffer.reserve(HEADER_BYTES + length + READ_BUFFER_BYTES - buffer.len());
+        let capacity = HEADER_BYTES + length + READ_BUFFER_BYTES;
+        if capacity <= MAX_GROWTH_FACTOR * buffer.len() {
+            buffer.reserve(capacity - buffer.len());
+        }
         return Ok(None);
     };
     if crc32fast::hash(payload) != checksum {
