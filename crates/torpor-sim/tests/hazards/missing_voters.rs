@@ -373,9 +373,19 @@ fn child_that_needs_a_full_store_does_not_wait_for_the_deletion_of_its_range() {
     }
 }
 
-/// A slow checkpoint delays the replacement, so the restart finds the parent's rows in the child's range.
+#[test]
+fn log_only_child_gets_all_rows_after_a_power_loss_before_the_replacement_of_its_rows() {
+    check_power_loss_of_log_only_child(false);
+}
+
 #[test]
 fn log_only_child_gets_all_rows_after_a_power_loss_before_the_deletion_of_its_range() {
+    check_power_loss_of_log_only_child(true);
+}
+
+/// A slow checkpoint delays the replacement, or the deletion on a full disk. So the restart finds the parent's
+/// rows in the child's range.
+fn check_power_loss_of_log_only_child(is_disk_full: bool) {
     for crash_delay in [Duration::ZERO, 20 * MILLISECOND, SECOND] {
         let config = ClusterConfig { region_count: 1, ..create_collection_config() };
         run_script_with_config(config, |script| {
@@ -394,18 +404,29 @@ fn log_only_child_gets_all_rows_after_a_power_loss_before_the_deletion_of_its_ra
             script.delete_key(deleted_key.clone());
             script.collect_deletion();
 
+            let full_disk = is_disk_full.then(|| script.inject(Fault::FillDisk(missing)));
             script.start_skewed_checkpoint(missing, 0, 2 * MAX_LAG);
             script.cut_power(other);
-            script.repair(isolation);
             let commit = script.start_commit(std::slice::from_ref(logged_key), "logged");
+            if let Some(full_disk) = full_disk {
+                // The leader admits the commit before it learns of the full disk.
+                script.advance(50 * MILLISECOND);
+                script.repair(isolation);
+                script.wait_for_count("ranges_released", MAX_LAG);
+                script.repair(full_disk);
+            } else {
+                script.repair(isolation);
+            }
             script.wait_until(MAX_LAG, |it| it.inspect_replica(CHILD, missing).is_some());
             script.advance(crash_delay);
             assert!(script.get_count("log_only_starts") > 0);
             assert_eq!(script.get_count("snapshot_chunks"), 0, "the checkpoint has ended");
+            assert_eq!(script.get_count("ranges_deleted"), 0, "the checkpoint has ended");
             script.restart_node(missing);
 
             script.wait_for_commit(commit);
             script.advance(MAX_LAG);
+            assert!(!is_disk_full || script.get_count("ranges_deleted") > 0);
             let values = keys.each_ref().map(|key| script.get(key, missing).unwrap());
             let expected = [Some("parent"), Some("child"), None, Some("logged")];
             assert_eq!(values, expected.map(|value| value.map(Value::from)));

@@ -125,7 +125,7 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
 /// The target's replica keeps its prepared merge, because it cannot reach its leader.
 #[test]
 fn target_that_missed_the_rollback_vacates_the_range_of_its_source() {
-    for is_restarted in [false, true] {
+    for restart_step in [None, Some("replacing_pulls"), Some("ranges_released")] {
         run_script_with_config(create_collection_config(), |script| {
             let (source_leader, missing) = script.get_next_region_roles();
             let (target_leader, keys) = (script.leader, [0, 1].map(|it| get_key(NEXT_REGION, it)));
@@ -140,12 +140,16 @@ fn target_that_missed_the_rollback_vacates_the_range_of_its_source() {
             // A replica that has missed a collected deletion must be rebuilt.
             script.delete_key(keys[1].clone());
             script.advance(15 * SECOND);
+            // Only a full disk releases the range before the pull.
+            let full_disk = (restart_step == Some("ranges_released"))
+                .then(|| script.inject(Fault::FillDisk(missing)));
             script.repair(source_cut);
             script.wait_for_count("replicas_discarded", MAX_LAG);
-            if is_restarted {
-                script.wait_for_count("replacing_pulls", MAX_LAG);
+            if let Some(step) = restart_step {
+                script.wait_for_count(step, MAX_LAG);
                 script.restart_node(missing);
             }
+            full_disk.into_iter().for_each(|fault| script.repair(fault));
 
             script.advance(MAX_LAG);
             assert!(script.inspect_replica(NEXT_REGION, missing).is_some(), "the offer is blocked");
