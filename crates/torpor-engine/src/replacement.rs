@@ -3,25 +3,28 @@
 //! Versions arrive by key, and then newest first. So a chunk also names the versions that the source
 //! lacks since the previous chunk, and those are removed: rows whose deletion is collected, and commits
 //! that a recovery has dropped. The range ends as a pull into an empty one would leave it, and has every
-//! other row at each moment.
+//! other row at each moment. An unchanged row is not written again, so it takes no further space.
 //!
 //! A removal is durable at once, and has no log item. So the pull may start only once the range is flushed,
 //! and no log can write to it again.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use torpor_proto::keys::get_successor;
 use torpor_proto::message::DataChunk;
-use torpor_proto::txn::{RetryKey, RetryRecord};
+use torpor_proto::txn::{CommittedWrite, Mutation, RetryKey, RetryRecord};
 use torpor_proto::{Key, KeyRange, Timestamp};
 
-use crate::{Engine, StaleItems};
+use crate::{Engine, StaleItems, Version};
 
 const LOCAL_CHUNK_BYTES: usize = 1 << 20;
+/// What a row counts in a batch besides its key.
+const ROW_OVERHEAD_BYTES: usize = 64;
 
 /// Sorts in the order of a pull.
 type Position<K> = (K, Reverse<Timestamp>);
@@ -34,36 +37,49 @@ struct ReplacementState {
     range: KeyRange,
     /// The last version that has been written.
     position: Option<Position<Key>>,
-    /// The parts that can have dropped commits, until their retry records are in `unmatched_records`.
+    /// One removal covers about this many bytes of local keys.
+    batch_bytes: usize,
+    /// The parts that can have dropped commits.
     diverged_ranges: Vec<KeyRange>,
+    has_loaded_records: bool,
     /// The local retry records that the source has not sent yet.
     unmatched_records: BTreeMap<RetryKey, RetryRecord>,
 }
 
-/// What the next chunk changes besides its own items.
+/// The progress that the write of a prepared chunk makes.
 pub struct ReplacementStep {
-    /// The caller removes them before it writes the chunk.
-    pub stale_items: StaleItems,
+    /// The versions that were taken out of the chunk, since the engine has them.
+    pub skipped_count: usize,
     position: Option<Position<Key>>,
     matched_keys: Vec<RetryKey>,
 }
 
 impl Replacement {
     /// Outside `diverged_ranges`, every local retry record is also the source's.
-    pub fn new(range: KeyRange, diverged_ranges: Vec<KeyRange>) -> Self {
-        let (position, unmatched_records) = Default::default();
-        let state = ReplacementState { range, position, diverged_ranges, unmatched_records };
+    pub fn new(range: KeyRange, diverged_ranges: Vec<KeyRange>, batch_bytes: usize) -> Self {
+        let state = ReplacementState {
+            range,
+            position: None,
+            batch_bytes,
+            diverged_ranges,
+            has_loaded_records: false,
+            unmatched_records: BTreeMap::new(),
+        };
         Self(Arc::new(Mutex::new(state)))
     }
 
+    /// Passes the stale items up to the end of `chunk` to `remove_items`, in batches of whole rows, and takes the
+    /// unchanged rows out of `chunk`. Returns `None` once `remove_items` returns `false`.
+    ///
     /// `get_point` returns the GC safe point or the range safe point by which the source has filtered a key.
-    pub fn plan_step(
+    pub fn prepare_chunk(
         &self,
-        chunk: &DataChunk,
+        chunk: &mut DataChunk,
         is_last: bool,
         get_point: impl Fn(&[u8]) -> Timestamp,
         engine: &dyn Engine,
-    ) -> ReplacementStep {
+        mut remove_items: impl FnMut(&StaleItems) -> bool,
+    ) -> Option<ReplacementStep> {
         let mut state = self.0.lock();
         state.load_retry_records(engine);
         let (mut retry_keys, mut matched_keys) = (BTreeSet::new(), Vec::new());
@@ -78,7 +94,8 @@ impl Replacement {
             };
             matched_keys.push(record.key.clone());
         }
-        let retry_keys = retry_keys.into_iter().cloned().collect();
+        let mut retry_keys = Vec::from_iter(retry_keys.into_iter().cloned());
+        let (missing_writes, skipped_count) = state.list_missing_writes(chunk, &get_point, engine);
 
         let received = chunk.writes.iter().flat_map(|write| {
             write.mutations.iter().map(|it| (&it.key()[..], Reverse(write.commit_ts)))
@@ -87,12 +104,23 @@ impl Replacement {
         // The key is copied, since it shares the chunk's memory.
         let last = received.last().map(|(key, commit_ts)| (Key::copy_from_slice(key), *commit_ts));
         let position = last.max(state.position.clone());
-        let versions = match &position {
-            _ if is_last => state.list_stale_versions(&received, None, get_point, engine),
-            Some(end) => state.list_stale_versions(&received, Some(end), get_point, engine),
-            None => Vec::new(),
-        };
-        ReplacementStep { stale_items: StaleItems { versions, retry_keys }, position, matched_keys }
+        let end = position.as_ref().filter(|_| !is_last);
+        let mut unvisited_range = (is_last || end.is_some()).then(|| {
+            KeyRange::new(
+                state.position.as_ref().map_or(&state.range.start, |(key, _)| key).clone(),
+                end.map_or(state.range.end.clone(), |(key, _)| get_successor(key)),
+            )
+        });
+        while unvisited_range.is_some() || !retry_keys.is_empty() {
+            let rows = state.take_rows(&mut unvisited_range, engine);
+            let versions = state.list_stale_versions(rows, &received, end, &get_point, engine);
+            let items = StaleItems { versions, retry_keys: mem::take(&mut retry_keys) };
+            if !items.is_empty() && !remove_items(&items) {
+                return None;
+            }
+        }
+        chunk.writes = missing_writes;
+        Some(ReplacementStep { skipped_count, position, matched_keys })
     }
 
     /// For a chunk that has been written. Any other is requested again.
@@ -105,11 +133,14 @@ impl Replacement {
 
 impl ReplacementState {
     fn load_retry_records(&mut self, engine: &dyn Engine) {
-        for range in std::mem::take(&mut self.diverged_ranges) {
+        if mem::replace(&mut self.has_loaded_records, true) {
+            return;
+        }
+        for range in &self.diverged_ranges {
             let (mut next_cursor, since, until) =
                 (Some(Bytes::new()), Timestamp::ZERO, Timestamp::MAX);
             while let Some(cursor) = next_cursor {
-                let chunk = engine.export_chunk(&range, since, until, &cursor, LOCAL_CHUNK_BYTES);
+                let chunk = engine.export_chunk(range, since, until, &cursor, LOCAL_CHUNK_BYTES);
                 let chunk = chunk.expect("the engine has returned the cursor");
                 let records = chunk.retry_records.into_iter().map(|it| (it.key.clone(), it));
                 self.unmatched_records.extend(records);
@@ -118,24 +149,63 @@ impl ReplacementState {
         }
     }
 
-    /// Lists the local versions after `self.position` and before `end` that are not in `received`. A received
+    /// Returns the writes of `chunk` without the unchanged rows, and the number of those. They are durable,
+    /// since the range was flushed before the pull.
+    fn list_missing_writes(
+        &self,
+        chunk: &DataChunk,
+        get_point: impl Fn(&[u8]) -> Timestamp,
+        engine: &dyn Engine,
+    ) -> (Vec<CommittedWrite>, usize) {
+        let is_unchanged = |mutation: &Mutation, commit_ts: Timestamp| {
+            let key = mutation.key();
+            // The replay of a chunk needs the deletions that hide its older versions.
+            !mutation.is_deletion()
+                // A crash can have left a version without its change, which is needed above the point.
+                && commit_ts <= get_point(key)
+                // A running compaction can drop a version that a dropped commit had hidden.
+                && !self.diverged_ranges.iter().any(|range| range.contains(key))
+                && engine.get(key, Timestamp::MAX) == Some(Version::from_mutation(mutation, commit_ts))
+        };
+        let (mut writes, mut skipped_count) = (chunk.writes.clone(), 0);
+        writes.retain_mut(|CommittedWrite { commit_ts, mutations, .. }| {
+            skipped_count += mutations.extract_if(.., |it| is_unchanged(it, *commit_ts)).count();
+            !mutations.is_empty()
+        });
+        (writes, skipped_count)
+    }
+
+    /// Takes one batch of rows from the start of `unvisited_range`, each with its newest timestamp.
+    fn take_rows(
+        &self,
+        unvisited_range: &mut Option<KeyRange>,
+        engine: &dyn Engine,
+    ) -> Vec<(Key, Timestamp)> {
+        let (mut rows, mut byte_count) = (Vec::new(), 0);
+        let Some(range) = unvisited_range.take() else { return rows };
+        engine.scan(&range, Timestamp::MAX, false, &mut |key, version| {
+            if byte_count > self.batch_bytes {
+                *unvisited_range = Some(KeyRange::new(key, range.end.clone()));
+                return false;
+            }
+            byte_count += key.len() + ROW_OVERHEAD_BYTES;
+            rows.push((key, version.commit_ts));
+            true
+        });
+        rows
+    }
+
+    /// Lists the versions of `rows` after `self.position` and before `end` that are not in `received`. A received
     /// version at or below its key's point hides the older ones, which stay until they are collected.
     fn list_stale_versions(
         &self,
+        rows: Vec<(Key, Timestamp)>,
         received: &BTreeSet<Position<&[u8]>>,
         end: Option<&Position<Key>>,
         get_point: impl Fn(&[u8]) -> Timestamp,
         engine: &dyn Engine,
     ) -> Vec<(Key, Timestamp)> {
-        let range = KeyRange::new(
-            self.position.as_ref().map_or(&self.range.start, |(key, _)| key).clone(),
-            end.map_or(self.range.end.clone(), |(key, _)| get_successor(key)),
-        );
-        let (mut rows, mut versions) = (Vec::new(), Vec::new());
-        engine.scan(&range, Timestamp::MAX, false, &mut |key, version| {
-            rows.push((key, version.commit_ts));
-            true
-        });
+        let mut versions = Vec::new();
         for (key, newest_ts) in rows {
             let find_older = |ts: Timestamp| engine.get(&key, ts.previous()).map(|it| it.commit_ts);
             let find_bound = |bound: Option<&Position<Key>>| {
@@ -158,5 +228,69 @@ impl ReplacementState {
             }
         }
         versions
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MemoryEngine, WriteBatch};
+
+    const POINT_TS: Timestamp = Timestamp(5);
+
+    fn create_write(key: &str, commit_ts: u64, value: Option<&'static str>) -> CommittedWrite {
+        let key = Key::copy_from_slice(key.as_bytes());
+        let mutation = match value {
+            Some(value) => Mutation::Put { key, value: value.into() },
+            None => Mutation::Delete { key },
+        };
+        CommittedWrite::new(Timestamp(commit_ts), Default::default(), vec![mutation])
+    }
+
+    fn create_engine(writes: Vec<CommittedWrite>) -> MemoryEngine {
+        let engine = MemoryEngine::new();
+        engine.write(WriteBatch::from_chunk(DataChunk { writes, ..Default::default() }));
+        engine
+    }
+
+    #[test]
+    fn only_an_equal_put_at_the_point_outside_the_diverged_ranges_is_skipped() {
+        let mut writes = vec![
+            create_write("a", 5, Some("unchanged")),
+            create_write("b", 2, None),
+            create_write("c", 6, Some("above the point")),
+            create_write("d", 3, Some("diverged")),
+        ];
+        let local_writes =
+            [create_write("e", 1, Some("equal")), create_write("f", 4, Some("local"))];
+        let engine = create_engine([&writes[..], &local_writes].concat());
+        writes.extend([create_write("e", 2, Some("equal")), create_write("f", 4, Some("other"))]);
+        let mut chunk = DataChunk { writes: writes.clone(), ..Default::default() };
+        let replacement = Replacement::new(KeyRange::default(), vec![KeyRange::from_key(b"d")], 0);
+        let step = replacement.prepare_chunk(&mut chunk, true, |_| POINT_TS, &engine, |_| false);
+        assert_eq!((step.unwrap().skipped_count, &chunk.writes[..]), (1, &writes[1..]));
+    }
+
+    #[test]
+    fn stale_rows_are_removed_in_bounded_batches_of_whole_rows() {
+        let keys = (0..100).map(|index| format!("{index:02}"));
+        let writes = keys
+            .flat_map(|key| [create_write(&key, 1, Some("stale")), create_write(&key, 2, None)]);
+        let (engine, mut batch_sizes) = (create_engine(writes.collect()), Vec::new());
+        let replacement =
+            Replacement::new(KeyRange::default(), Vec::new(), 10 * ROW_OVERHEAD_BYTES);
+        let remove_items = |items: &StaleItems| {
+            batch_sizes.push(items.versions.len());
+            engine.remove_items(items)
+        };
+        replacement.prepare_chunk(
+            &mut DataChunk::default(),
+            true,
+            |_| POINT_TS,
+            &engine,
+            remove_items,
+        );
+        assert_eq!(batch_sizes, [20; 10]);
+        assert!(!engine.has_data(&KeyRange::default()));
     }
 }

@@ -11,7 +11,8 @@ use walkdir::WalkDir;
 
 pub const SIMULATOR_PACKAGE: &str = "torpor-sim";
 /// The packages whose own tests also run for the mutations of their code.
-pub const TESTED_PACKAGES: [&str; 7] = [
+pub const TESTED_PACKAGES: [&str; 8] = [
+    "torpor-engine",
     "torpor-log",
     "torpor-node",
     "torpor-placement",

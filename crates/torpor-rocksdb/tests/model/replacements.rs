@@ -49,15 +49,19 @@ fn copy_chunk(
     byte_limit: usize,
 ) -> (Option<Bytes>, usize) {
     let chunk = source.export_chunk(range, Timestamp::ZERO, Timestamp::MAX, cursor, byte_limit);
-    let (chunk, point) = (chunk.unwrap(), source.get_gc_safe_point());
+    let (mut chunk, point) = (chunk.unwrap(), source.get_gc_safe_point());
     let points = source.get_range_safe_points_above(Timestamp::ZERO).unwrap_or_default();
     target.raise_gc_safe_point(point);
     target.raise_range_safe_points(&points);
     let get_point = |key: &[u8]| point.history_ts.max(points.get_key_ts(key));
     let next_cursor = chunk.next_cursor.clone();
-    let step = replacement.plan_step(&chunk, next_cursor.is_none(), get_point, target);
-    let removed_count = step.stale_items.versions.len() + step.stale_items.retry_keys.len();
-    assert!(step.stale_items.is_empty() || target.remove_items(&step.stale_items));
+    let mut removed_count = 0;
+    let step =
+        replacement.prepare_chunk(&mut chunk, next_cursor.is_none(), get_point, target, |items| {
+            removed_count += items.versions.len() + items.retry_keys.len();
+            target.remove_items(items)
+        });
+    let step = step.unwrap();
     target.write(WriteBatch::from_chunk(chunk));
     replacement.finish_step(step);
     (next_cursor, removed_count)
@@ -99,7 +103,8 @@ fn run_seed(seed: u64) -> usize {
     for chunk_limit in [generator.rng.random_range(0..20), usize::MAX] {
         target.flush();
         let diverged_ranges = Vec::from_iter((!dropped.is_empty()).then(|| range.clone()));
-        let replacement = Replacement::new(range.clone(), diverged_ranges);
+        let batch_bytes = [0, 300, usize::MAX][seed as usize / 2 % 3];
+        let replacement = Replacement::new(range.clone(), diverged_ranges, batch_bytes);
         let mut next_cursor = Some(Bytes::new());
         for _ in 0..chunk_limit {
             let Some(cursor) = next_cursor else { break };

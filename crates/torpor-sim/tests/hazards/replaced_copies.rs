@@ -267,3 +267,45 @@ fn copy_is_deleted_if_the_disk_fills_during_its_replacement() {
     script.advance(MAX_LAG);
     assert_rows_are_current(script, store);
 }
+
+#[test]
+fn full_disk_gives_up_its_copies_in_batches_until_it_has_space() {
+    const REGION_COUNT: u64 = 12;
+    for (full_duration, expected_count) in
+        [(SECOND, 1), (4 * SECOND, 3), (12 * SECOND, REGION_COUNT)]
+    {
+        let config = ClusterConfig {
+            worker_counts: vec![1; 3],
+            region_count: REGION_COUNT as _,
+            ..create_collection_config()
+        };
+        run_script_with_config(config, |script| {
+            let store = script.followers[0];
+            let regions = Vec::from_iter((REGION.0..).map(RegionId).take(REGION_COUNT as usize));
+            let list_keys = |index| Vec::from_iter(regions.iter().map(|it| get_key(*it, index)));
+            let (deleted_keys, kept_keys) = (list_keys(1), list_keys(2));
+            deleted_keys
+                .iter()
+                .chain(&kept_keys)
+                .for_each(|key| _ = script.put(key, "put").unwrap());
+            script.advance(SECOND);
+            let isolation = script.cut_links(store, script.get_stores());
+            script.advance(MAX_LAG);
+            deleted_keys.iter().for_each(|key| script.delete_key(key.clone()));
+            script.advance(COLLECTION_DURATION);
+            let full_disk = script.inject(Fault::FillDisk(store));
+            script.advance(SECOND);
+            script.repair(isolation);
+            script.wait_for_count("ranges_released", 3 * MAX_LAG);
+            script.advance(full_duration);
+            script.repair(full_disk);
+
+            script.advance(2 * MAX_LAG);
+            assert_eq!(script.get_count("ranges_released"), expected_count, "{full_duration:?}");
+            for (deleted_key, kept_key) in deleted_keys.iter().zip(&kept_keys) {
+                assert_eq!(script.get(deleted_key, store), Ok(None));
+                assert_eq!(script.get(kept_key, store), Ok(Some("put".into())));
+            }
+        });
+    }
+}

@@ -9,6 +9,7 @@ use torpor_proto::{Epoch, KeyRange, MonotonicTime, RegionId, Timestamp};
 
 use super::Offer;
 use super::export::{get_collected_ts, get_range_points};
+use super::release_limit::ReleaseLimit;
 use crate::Counter;
 use crate::ownership::{CopyRequirement, CopyStatus};
 use crate::region::{HeldData, LogItem, RegionRecord};
@@ -49,6 +50,7 @@ pub(crate) struct BlockedOffers {
     offers: BTreeMap<RegionId, BlockedOffer>,
     /// The regions whose offer holds its range while a task looks for data in it.
     inspected_regions: BTreeSet<RegionId>,
+    release_limit: ReleaseLimit,
 }
 
 impl BlockedOffers {
@@ -109,9 +111,7 @@ impl Worker {
                 let (since, now) = (complete_ts.min(newest_ts), self.context.env.now);
                 return self.context.pulls.start_pull_over_copies(blocked.offer, since, now);
             }
-            CopyStatus::InUse if needs_space => {
-                self.range_release_request.add_offer(requirement, range.clone())
-            }
+            CopyStatus::InUse if needs_space => self.request_copy_release(offer, requirement),
             CopyStatus::InUse => {}
             CopyStatus::Unusable if needs_space => self.request_vacant_range(offer),
             CopyStatus::Unusable => {
@@ -135,7 +135,17 @@ impl Worker {
     /// A full disk has no space for all versions beside the retained ones.
     pub(super) fn request_vacant_range(&mut self, offer: &Offer) {
         let requirement = CopyRequirement::for_vacant_range(offer.state.descriptor.epoch);
-        self.range_release_request.add_offer(requirement, offer.get_range().clone());
+        self.request_copy_release(offer, requirement);
+    }
+
+    /// The offer is repeated while the disk stays full, so a later batch takes one that is over the limit.
+    fn request_copy_release(&mut self, offer: &Offer, requirement: CopyRequirement) {
+        let env = &self.context.env;
+        if offer.is_needed_for_majority(&env.liveness)
+            || self.blocked_offers.release_limit.admit_region(offer.get_region_id(), env.now)
+        {
+            self.range_release_request.add_offer(requirement, offer.get_range().clone());
+        }
     }
 
     fn admit_creation(&mut self, offer: &Offer) -> bool {

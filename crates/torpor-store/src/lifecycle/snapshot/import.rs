@@ -13,7 +13,7 @@ use torpor_proto::{RegionId, Timestamp, codec};
 use super::PendingTable;
 use super::transfer_check::TransferCheck;
 use crate::region::LogItem;
-use torpor_engine::{Engine, ItemCounts, Replacement, WriteBatch};
+use torpor_engine::{Engine, ItemCounts, Replacement, StaleItems, WriteBatch};
 
 /// Lets the tasks of one pull write to the engine, until that pull is abandoned.
 #[derive(Clone, Default)]
@@ -98,14 +98,24 @@ impl Import {
 
     /// Returns what the engine has taken and the log items, unless it has refused the chunk.
     fn write_chunk(self, is_last: bool, engine: &dyn Engine) -> Option<(ItemCounts, Vec<Vec<u8>>)> {
-        let Self { region, chunk, gc_safe_point, range_safe_points, complete_ts, permit, .. } =
-            self;
+        let Self {
+            region, mut chunk, gc_safe_point, range_safe_points, complete_ts, permit, ..
+        } = self;
         let get_point = |key: &[u8]| {
             let key_points = range_safe_points.iter().map(|points| points.get_key_ts(key));
             key_points.fold(gc_safe_point.history_ts, Timestamp::max)
         };
-        let step =
-            self.replacement.as_ref().map(|it| it.plan_step(&chunk, is_last, get_point, engine));
+        let remove_items = |items: &StaleItems| {
+            let is_revoked = permit.is_revoked.lock();
+            !*is_revoked && engine.remove_items(items)
+        };
+        // The removal is first, since the collection of a stale version would take the chunk's older ones with it.
+        let step = match &self.replacement {
+            Some(it) => {
+                Some(it.prepare_chunk(&mut chunk, is_last, get_point, engine, remove_items)?)
+            }
+            None => None,
+        };
         let item = LogItem::Import { region, chunk, gc_safe_point };
         let log_item = codec::encode(&item);
         let LogItem::Import { chunk, .. } = item else { unreachable!("the item was just built") };
@@ -114,12 +124,10 @@ impl Import {
             log_items.push(codec::encode(&LogItem::RangeSafePoints(points)));
         }
         log_items.push(log_item);
-        let counts = ItemCounts::from_chunk(&chunk);
+        let mut counts = ItemCounts::from_chunk(&chunk);
+        counts.version_count += step.as_ref().map_or(0, |it| it.skipped_count);
         let is_revoked = permit.is_revoked.lock();
-        let stale_items = step.as_ref().map(|it| &it.stale_items).filter(|it| !it.is_empty());
         let is_written = !*is_revoked
-            // The collection of a stale version would take the chunk's older ones with it.
-            && stale_items.is_none_or(|items| engine.remove_items(items))
             // A higher point may have collected a deletion whose older version is in the chunk.
             && engine.write_unless_collected(
                 WriteBatch::from_chunk(*chunk),

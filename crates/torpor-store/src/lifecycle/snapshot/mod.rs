@@ -22,6 +22,7 @@ mod offer;
 mod pull;
 mod pulls;
 mod rate_limit;
+mod release_limit;
 mod table;
 mod transfer_check;
 

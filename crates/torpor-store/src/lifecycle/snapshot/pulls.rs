@@ -20,6 +20,8 @@ const MAX_CHUNKS_IN_FLIGHT: usize = 16;
 const PROBE_INTERVAL_ROUNDS: u32 = 2;
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// The local keys that a replacement removes at once. A batch takes several times that in memory, and one flush.
+const REMOVAL_BATCH_BYTES: usize = 1 << 20;
 
 pub(crate) struct Pulls {
     pulls: BTreeMap<RegionId, Pull>,
@@ -114,7 +116,8 @@ impl Pulls {
         fence: u64,
         now: MonotonicTime,
     ) {
-        let replacement = Some(Replacement::new(offer.get_range().clone(), diverged_ranges));
+        let range = offer.get_range().clone();
+        let replacement = Some(Replacement::new(range, diverged_ranges, REMOVAL_BATCH_BYTES));
         let pull = Pull { replacement, fence: Some(fence), ..Pull::new(offer, None, now) };
         self.pulls.insert(pull.offer.get_region_id(), pull);
     }
