@@ -1,6 +1,6 @@
 # A store that caught up deleted its old rows first
 
-Fixed in two steps. **Open on a full disk.**
+Fixed in three steps. **Open on a full disk.**
 
 **Found by** a model's independent test of the disaster recovery, on real processes in 3 of 3 runs, and in 3 of 5 random rounds with two lost stores.
 
@@ -82,7 +82,38 @@ a pull during a removal waits for that flush.
 A crash between the removal of a dropped commit and the write of its chunk can leave the copy without the version that this commit had overwritten, if that was collected
 locally. The next pull brings it. Only a second recovery from that copy would lack it, and would otherwise have had the dropped commit.
 
+## Third fix: bound the space and the memory
+
+A model's independent test of the second fix found no wrong data in 80 random rounds with 513 replacing pulls. Catching up about 1,000 small regions took 12 and 27 s,
+against 4 and 5 s before that fix, on a loaded machine. It found two regressions:
+
+| Case | Cause | Before | After |
+| --- | --- | --- | --- |
+| 668 MB on a disk of 1,000 MB, and one missed deletion in each region | All 24 pulls rewrote every row, and the full disk then gave up all copies | 1,097 MB, `disk_full` for 2 to 4 s, 24 copies released | 684 MB, no refusal, none released (one run) |
+| A missed deletion of 1,000,000 rows, with `--memory 256MB` | The source's only chunk covered the whole region, so one step loaded every key | 391 and 425 MB | 135 and 148 MB. It caught up in 51 and 20 s, against 15 s, at uneven loads |
+
+**A pull skips a put that is the newest local version of its key, with the same value and expiry.** The fence has made it durable. The transfer check counts it,
+and reads back its sample as before. Three kinds of version are still written, each for a reason found by reading:
+
+| Version | Why |
+| --- | --- |
+| A deletion | The replay of a chunk needs it to hide the older versions |
+| One above the GC safe point | A crash can have left it without its change. A store that has missed a collected deletion has few of these |
+| One in a range from before a recovery, or without a copy | A compaction that began before the removal of a dropped commit can still drop what that commit hid |
+
+**Stale versions are removed in batches** of whole rows, with 1 MiB of keys. Each takes the permit and one flush. An abandoned pull can now stop between a removal and
+its chunk, with the same result as the crash above.
+
+**A full disk gives up its copies [in batches](../../crates/torpor-store/src/lifecycle/snapshot/release_limit.rs):** one region for each worker, and twice as many every 3 s while it
+stays full. A voter that its majority needs does not wait. By that rule, a disk that needs the space of 1,000 copies for each worker stays full for about 30 s longer.
+One copy at a time would take a checkpoint for each. Admitting pulls by their size was not tried, since the size says little about what a pull now writes.
+
+Three random runs of the tester's script then had 112 replacing pulls and no violation. A fourth lost a paused store to a SIGHUP, probably from its shell's end.
+That script showed `disk_full` for 90 s in two runs. Its power loss had brought back the file with which it fills a disk, whose deletion it had not synced.
+
 ## What remains
+
+A replacement after a recovery still writes every row, and loads all local retry records of its range. One row's stale versions form one batch, however many they are.
 
 A full disk still deletes the old rows first, unless the majority needs the voter and the later versions suffice. It has no space for both copies, and
 [no deletion would reach rows that it keeps](full-store-keeps-rows-of-missed-split.md). Untried: a pull that only removes, repeated while the disk is full. It would transfer
@@ -96,6 +127,8 @@ the whole region each time. The expected failure is `region_is_recovered_from_a_
 | `operations/catch_up_after_collected_deletion` | The same |
 | `replaced_copies.rs`: the loss of two stores after each chunk, a crash after each step, a dropped commit | The same. Without the removal or the checkpoint, a deleted key returns |
 | `replaced_range_matches_its_source_and_keeps_the_unchanged_rows_meanwhile`, on RocksDB | |
+| The two tests in `replacement.rs`, for the third fix | No version is skipped, and the removal is not split |
+| `full_disk_gives_up_its_copies_in_batches_until_it_has_space` | 12 copies are released instead of 1 |
 
 A run on processes against a model, with a retention of 2 s and outages of up to 16 s, had 91 replacements and no violation.
 Five scripts expected the deletion. Two now fill the disk to reach it, and three wait for the replacement instead.
