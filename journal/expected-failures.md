@@ -38,7 +38,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A distant import meets a hot key | `distant_deletion_delays_no_writer_beyond_an_ordinary_reservation`, `long_reservation_ends_with_its_deletion` |
 | A transaction in over 256 regions | `lock_of_a_live_large_attempt_ends_within_2_s` |
 | A replica waits for a flush | `blocked_snapshot_does_not_wait_for_a_late_worker`, `idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds` |
-| A busy region moves slowly | `region_with_cross_region_transactions_moves_promptly_between_distant_zones` |
+| A busy region moves or splits slowly | `region_with_cross_region_transactions_moves_promptly_between_distant_zones`, `region_with_many_cross_region_transactions_splits_promptly_between_distant_zones` |
 | An idle region sends messages | `query_of_a_follower_that_arrives_long_after_the_repair_of_its_link_gets_no_answer`, `leadership_does_not_return_to_a_store_whose_syncs_take_60_ms`, `target_stays_silent_when_its_source_learns_of_a_rollback_late` |
 | A store fails beside saturated ones | `saturated_stores_keep_half_of_their_rate_during_a_failover` |
 | An export lacks the role for a hold | `bulk/export_without_role_holds_no_history` |

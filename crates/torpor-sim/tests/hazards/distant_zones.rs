@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use torpor_proto::{NodeId, RegionId};
+use torpor_routing::ClusterChange;
 use torpor_sim::{ClusterConfig, ConsumerOptions, Fault, Links, NodeSet, filters, get_key};
 
 use crate::fixture::*;
@@ -179,5 +181,35 @@ fn region_with_cross_region_transactions_moves_promptly_between_distant_zones() 
         let has_ended =
             script.inspect_replica(REGION, to).is_some_and(|it| it.0.replica_move.is_none());
         assert!(has_ended, "the move has not ended within 6 s with seed {seed}");
+    }
+}
+
+/// An open bug: a split waits for the same moment, which overlapping locks can leave out for a minute.
+#[test]
+#[should_panic(expected = "the split has not ended")]
+fn region_with_many_cross_region_transactions_splits_promptly_between_distant_zones() {
+    for seed in 0..60 {
+        let config = ClusterConfig { seed, ..create_config(3, 6) };
+        let script = &mut start_busy_script(config, 200 * MILLISECOND, [RegionId(5), RegionId(6)]);
+        for (index, client) in script.get_clients().into_iter().cycle().take(120).enumerate() {
+            script.start_loop(client, async move |session, iteration| {
+                let get_region = |offset| RegionId(3 + ((index + iteration + offset) % 4) as u64);
+                let mut keys = Vec::from_iter((0..3).map(|it| get_key(get_region(it), 20 + index)));
+                keys.push(get_key(NEXT_REGION, index));
+                keys.sort();
+                session.commit(create_draft(&keys, iteration.to_string())).await.is_ok()
+            });
+            script.advance(37 * MILLISECOND);
+        }
+        script.advance(9 * SECOND);
+        let (client, change) = (script.consumer, ClusterChange::Split(get_key(RegionId(3), 30)));
+        let _split = script.spawn(client, async move |session| {
+            session.get_router().follow_change(change, 10 * SECOND).try_collect::<Vec<_>>().await
+        });
+        script.advance(10 * SECOND);
+        assert!(
+            script.get_count("splits") > 0,
+            "the split has not ended within 10 s with seed {seed}"
+        );
     }
 }
