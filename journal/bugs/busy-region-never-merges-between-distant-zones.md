@@ -43,7 +43,7 @@ would end that, but every move of the balancer would then stop a busy region's t
 
 In a model's independent test, one of 38 splits of a busy region that had just merged timed out after 30 s, at round trips of 195 to 200 ms.
 
-In the simulator the merge seemed not to matter: all 218 splits of a just-merged region ended within 3 s. But at 200 ms, with 120 clients whose transactions span four regions, 7 of 40 splits of another
+In the simulator the merge seemed not to matter: all 218 splits of a just-merged region ended within 3 s. But at 200 ms, with 120 clients whose transactions span four regions, 8 of 40 splits of another
 of those regions took over 10 s, and 3 had not ended after 60 s. With 60 clients, 1 of 50 took over 10 s.
 
 The cause there is that of the moves. Without the condition on the resolved timestamp in `can_begin_change`, all 60 seeds of the test below split within 10 s. That is no fix, since the condition bounds the feed's lag.
