@@ -91,7 +91,7 @@ fastest majority, and a store reports its log's backlog only beside saturated di
 Then `service_continues_while_each_node_is_paused` failed once in CI on a busy machine: other programs made the stores look saturated, and
 a light client's late read got `overloaded`. That error now also requires that the worker has just refused a request.
 
-## The hot region's collapse
+## Still open
 
 After that fix, the hot region's survivors still lost a third to a half of their rate, and the lag was 3.2 s in one of five runs, which was not traced.
 The simulator's seed 94008730 also served too little in one second of an overload, which is open.
@@ -115,12 +115,12 @@ A temporary count of the clients' tries, and the sockets' queues, showed why.
 None was kept. Each would probably pass the script, while the writes still collapse. The silence timeout also exceeded 500 ms in a nearly idle client beside that load,
 so the rule for proxies would delay a real failover. The last option probably stops shedding once no reply arrives within the timeout.
 
-**Fix.** An event loop measures how long a connection's input waits for its turn. From 300 ms on, and until that has stayed below 50 ms for a second, its replies
+**A fix that was reverted (f708b7c4).** An event loop measures how long a connection's input waits for its turn. From 300 ms on, and until that has stayed below 50 ms for a second, its replies
 report a backlog. A client then [refuses](../../crates/torpor-client/src/network/read_backlog.rs) new requests to that store while an earlier one has been unread for 100 ms,
 which a reply to it or to a later one ends. So each connection sends only as fast as it is read. The client also sends nothing through that store as a proxy, and allows
 it 1 s of silence. The three rules were not measured separately. A share or a rate in the replies was not built: a share refuses light clients too, and both need a controller.
 
-The script now counts the transactions and the reads that succeed at the clients. Its capacity is still that of the stores in the same run, which now includes the refusals.
+The script now counts the transactions and the reads that succeed at the clients. Its capacity is still that of the stores in the same run, which the refusals lowered.
 
 | One run in each row, beside other load on the machine | Transactions a second | Reads a second | p99 of transactions, s | Worst lag, s |
 | --- | --- | --- | --- | --- |
@@ -131,14 +131,23 @@ The script now counts the transactions and the reads that succeed at the clients
 
 The stores serve about 15,000 operations a second throughout. Before, they served 22,000 for the first seconds, while their sockets filled.
 
+A model's independent test then showed that it refuses requests at stores **below** their capacity, which is the more common case. Each cell is one run, with three stores of one core and 1,000 clients.
+
+| Load | Errors of the benchmark, before and after | Errors of a light client, before and after |
+| --- | --- | --- |
+| 18,000 a second, and single stores pause for 0.35 to 0.8 s | 404, 4,962 | 0 of 2,149, 251 of 2,130 |
+| 30,000 a second, and all stores pause once for 0.35 s | 981, 30,507, which continued 8 s later | 0 of 2,111, 491 of 2,087 |
+| 90,000 a second, with 1,500 clients | | 7%, 69% |
+
+By reading, a pause of the process counts as a backlog, which 50 ms then renews. An ordinary commit of over 100 ms counts as unread, and the client's own refusal makes it shed four more tries.
+Untried: wait as at a full send queue, without the shedder, and fail only after 500 ms.
+
 ## Cost
 
-- A store that fails during a backlog of its sockets is left after 1 s of silence instead of 250 ms, and its clients can get `overloaded` for 2 s.
-- `Envelope` has the new field `has_read_backlog`. Clients of release 0.3.0 ignore it, so hundreds of them can still cause the collapse.
 - Far more workers than cores serve up to a quarter less beyond saturation, as in the table above.
 - While survivors are saturated, they serve about a tenth of their rate until their elections have ended, for about a second.
 - A stalled leader among saturated stores is replaced after 2.3 s instead of 1.15 s, and a hung disk [after up to that long](hung-disk-beside-slow-disks.md).
 - A transfer of leadership to a saturated store waits until its load falls.
 
 **Tests.** `crates/torpor-sim/tests/hazards/saturated_stores.rs`, the last two of `crates/torpor-routing/tests/routing/retries.rs`, and the
-unit tests of `read_backlog.rs`, `window_scale.rs`, `timers.rs`, `speed_meter.rs` and `failure_detector.rs`. `make stress-test` runs the five scripts.
+unit tests of `window_scale.rs`, `timers.rs`, `speed_meter.rs` and `failure_detector.rs`. `make stress-test` runs the five scripts.

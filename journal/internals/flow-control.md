@@ -66,7 +66,6 @@ in up to a quarter of that budget.
 | A read times out at [saturated](elections.md#saturated-stores) stores, and its worker has refused a request within 1 s | It gets `overloaded` instead of `unavailable`. Before that, a leader repeats its request to the followers at doubling intervals |
 | A try fails within 2 s of a refusal by one of the region's stores | It counts as refused. A write whose outcome is unknown continues, with a backoff of up to 1 s. Each such repetition fails four new writes to that store |
 | A store has just refused | For 100 ms the client itself refuses four more tries of that class for each refusal. For 2 s, its bulk requests in flight grow by only 16 MB a second |
-| A store's connections have waited 300 ms to be read | Its replies report a [backlog](../../crates/torpor-client/src/network/read_backlog.rs). A client then refuses new requests while one has been unread for 100 ms, uses the store as no proxy, and allows it 1 s of silence |
 | A Rust client has 32 MiB unsent for a store | It refuses further requests itself |
 | Every replica is unavailable, and the budget is spent | A write backs off for up to 128 ms, and a read for up to 1 s |
 

@@ -18,8 +18,6 @@ pub enum CallError {
     NotSent,
     /// Like `NotSent`, but the node answers: this process has too many unsent bytes for it.
     SendQueueFull,
-    /// Like `NotSent`, but the node is overloaded, and has not read this process's earlier requests.
-    ReadBacklog,
     /// The deadline passed or the connection was lost. The request may still take effect.
     NoReply,
 }

@@ -24,7 +24,6 @@ use torpor_tls::Credentials;
 use super::counters;
 use super::dial::{DialError, Target, open_stream};
 use super::outbox::Outbox;
-use super::read_backlog::ReadBacklog;
 use super::silence::Silence;
 use super::stream::{EnvelopeStream, StreamClosed};
 use super::transfer::TransferProgress;
@@ -66,7 +65,6 @@ struct State {
     /// `None` while no call is pending.
     check_time: Option<Instant>,
     silence: Silence,
-    read_backlog: ReadBacklog,
     has_unsent_ping: bool,
     driver_waker: Option<Waker>,
     is_retired: bool,
@@ -147,7 +145,6 @@ impl Connection {
         if state.outbox.count_closed_bytes() >= MAX_OUTBOX_BYTES && !is_ping {
             return Err(CallError::SendQueueFull);
         }
-        state.read_backlog.admit_request(request, now)?;
         if is_ping
             || matches!(request, Request::Forward { request, .. } if **request == Request::Ping)
         {
@@ -155,7 +152,6 @@ impl Connection {
         }
         let id = state.next_id;
         state.next_id += 1;
-        state.read_backlog.record_request(id, now);
         state.pending_calls.insert(id, PendingCall { limits, reply_sender });
         let old_flush_time = state.outbox.get_flush_time();
         state.outbox.push_request(id, request, pending_count, now);
@@ -212,9 +208,11 @@ impl State {
         if self.silence.get_deadline().is_none_or(|deadline| deadline > now) {
             return;
         }
-        let timeout = self.read_backlog.extend_timeout(target.get_silence_timeout(), now);
-        let defers_ping = target.should_defer_ping() || self.read_backlog.is_active(now);
-        if self.silence.handle_timeout(now, timeout, defers_ping) {
+        if self.silence.handle_timeout(
+            now,
+            target.get_silence_timeout(),
+            target.should_defer_ping(),
+        ) {
             // The node answers an empty batch at once.
             self.outbox.prepend_batch(Bytes::new());
             counters::record_ping();
@@ -268,7 +266,7 @@ impl Driver {
         loop {
             self.send_due_batch(context, now)?;
             self.stream.poll_socket(context);
-            self.deliver_replies(now)?;
+            self.deliver_replies()?;
             let transfer_time = self.shared.progress.get_time();
             let has_contact =
                 std::mem::replace(&mut self.observed_transfer_time, transfer_time) != transfer_time;
@@ -307,7 +305,7 @@ impl Driver {
         self.stream.send_payload(batch)
     }
 
-    fn deliver_replies(&mut self, read_time: Instant) -> Result<(), StreamClosed> {
+    fn deliver_replies(&mut self) -> Result<(), StreamClosed> {
         while let Some(envelope) = self.stream.take_envelope()? {
             self.shared.progress.record_complete_message();
             if let Some(cluster_ms) = envelope.cluster_time_ms {
@@ -319,8 +317,6 @@ impl Driver {
             let mut state = self.shared.state.lock();
             state.outbox.requested_interval =
                 Duration::from_micros(envelope.send_interval_us.into());
-            let last_id = self.replies.iter().map(|(id, _)| *id).max();
-            state.read_backlog.record_replies(last_id, envelope.has_read_backlog, read_time);
             let calls = self.replies.iter().map(|(id, _)| state.pending_calls.remove(id));
             self.reply_senders.extend(calls.map(|call| Some(call?.reply_sender)));
             drop(state);

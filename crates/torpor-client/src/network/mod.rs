@@ -13,7 +13,6 @@ mod dial;
 mod discovery;
 mod link;
 mod outbox;
-mod read_backlog;
 mod redial;
 mod rediscovery;
 mod silence;

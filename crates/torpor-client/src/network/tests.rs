@@ -82,7 +82,6 @@ impl MockNode {
             payload: replies.into(),
             cluster_time_ms: Some(CLUSTER_TIME_MS),
             send_interval_us: 0,
-            has_read_backlog: false,
         }
     }
 }

@@ -197,7 +197,7 @@ impl<N: Network> Router<N> {
     }
 }
 
-pub(super) fn build_overload_error(store: NodeId) -> Error {
+fn build_overload_error(store: NodeId) -> Error {
     Error::Overloaded(format!("store {store} is overloaded; lower the request rate"))
 }
 

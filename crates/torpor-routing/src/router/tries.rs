@@ -11,7 +11,6 @@ use futures::future::{Either, pending, select};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
-use super::call::build_overload_error;
 use super::health::{PING_DELAY, Path, SILENCE_TIMEOUT};
 use super::keep_alive::find_large_txn;
 use super::pings::is_watched_request;
@@ -191,12 +190,6 @@ impl<N: Network> Router<N> {
                 retry.record_error(Some(path.node), Error::Overloaded(message.into()));
                 retry.deadline = self.extend_deadline(retry.deadline);
                 return TryResult::SendQueueFull;
-            }
-            CallError::ReadBacklog => {
-                let error = build_overload_error(path.node);
-                retry.exclude_node(path.node);
-                retry.record_error(Some(path.node), error.clone());
-                return TryResult::Refused(error);
             }
         };
         retry.may_have_effect |= call_error == CallError::NoReply;

@@ -14,7 +14,6 @@ use torpor_api::direct::direct_server::Direct;
 use torpor_api::direct::{self, Envelope, Handshake};
 use torpor_proto::codec::{self, DecodeError};
 
-use super::pacing::has_read_backlog;
 use super::reply_queue::MAX_COPIED_BYTES;
 use super::{
     ClientConnection, EncodedMessages, ReplyQueue, encode_message, encode_prefix,
@@ -135,15 +134,11 @@ impl Stream for ExchangeStream {
                     payload,
                     cluster_time_ms,
                     send_interval_us: self.replies.get_send_interval().as_micros() as u32,
-                    has_read_backlog: has_read_backlog(),
                 })));
             }
             match ready!(self.requests.poll_next_unpin(context)?) {
                 None => return Poll::Ready(None),
-                Some(ping) if ping.payload.is_empty() => {
-                    let reply = Envelope { has_read_backlog: has_read_backlog(), ..ping };
-                    return Poll::Ready(Some(Ok(reply)));
-                }
+                Some(ping) if ping.payload.is_empty() => return Poll::Ready(Some(Ok(ping))),
                 Some(envelope) => self.dispatch_requests(&envelope.payload)?,
             }
         }

@@ -3,12 +3,10 @@
 //! Refusing a unary call costs nearly as much as serving it, so only not reading it saves anything.
 //! The signal is the run queue, and not the number of calls, since one that waits for a key is free.
 
-use std::cell::Cell;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -34,14 +32,8 @@ const MIN_SMALL_CALL_COUNT: usize = 4;
 const MAX_QUEUED_READS: usize = 32;
 /// The run queue of a loop with fewer tasks is short anyway.
 const MAX_UNPACED_TASK_COUNT: usize = 256;
-/// A backlog begins when input has waited this long for its turn.
-const BACKLOG_START_DELAY: Duration = Duration::from_millis(300);
-/// It lasts while input waits this long, since the clients' refusals shorten the wait.
-const BACKLOG_RENEWAL_DELAY: Duration = Duration::from_millis(50);
-const BACKLOG_DURATION: Duration = Duration::from_secs(1);
 
 thread_local! {
-    static BACKLOG_END_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
     /// With thousands of connections in the run queue, Raft messages would wait for so long that the
     /// leaders count as stalled, and their elections would keep the stores overloaded.
     static LOOP_READS: Arc<Semaphore> = Arc::new(Semaphore::new(MAX_QUEUED_READS));
@@ -154,17 +146,6 @@ impl ReadPacer {
     }
 }
 
-/// Returns whether the current thread's connections wait for their turns, in front of the admission.
-pub fn has_read_backlog() -> bool {
-    BACKLOG_END_TIME.get().is_some_and(|end_time| Instant::now() < end_time)
-}
-
-fn record_read_delay(delay: Duration) {
-    if delay >= if has_read_backlog() { BACKLOG_RENEWAL_DELAY } else { BACKLOG_START_DELAY } {
-        BACKLOG_END_TIME.set(Some(Instant::now() + BACKLOG_DURATION));
-    }
-}
-
 /// Counts a read in the current thread's run queue. If that is full, returns a task that waits outside
 /// it, in FIFO order, and then yields `quota_bytes`.
 fn queue_read(quota_bytes: u64) -> Option<JoinHandle<u64>> {
@@ -176,11 +157,9 @@ fn queue_read(quota_bytes: u64) -> Option<JoinHandle<u64>> {
         tokio::spawn(async move { drop(permit) });
         return None;
     }
-    let start_time = Instant::now();
     Some(tokio::spawn(async move {
         let _permit = reads.acquire_owned().await;
         tokio::task::yield_now().await;
-        record_read_delay(start_time.elapsed());
         quota_bytes
     }))
 }
