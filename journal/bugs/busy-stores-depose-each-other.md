@@ -116,7 +116,7 @@ None was kept. Each would probably pass the script, while the writes still colla
 so the rule for proxies would delay a real failover. The last option probably stops shedding once no reply arrives within the timeout.
 
 **A fix that was reverted (f708b7c4).** An event loop measures how long a connection's input waits for its turn. From 300 ms on, and until that has stayed below 50 ms for a second, its replies
-report a backlog. A client then [refuses](../../crates/torpor-client/src/network/read_backlog.rs) new requests to that store while an earlier one has been unread for 100 ms,
+report a backlog. A client then refuses new requests to that store while an earlier one has been unread for 100 ms,
 which a reply to it or to a later one ends. So each connection sends only as fast as it is read. The client also sends nothing through that store as a proxy, and allows
 it 1 s of silence. The three rules were not measured separately. A share or a rate in the replies was not built: a share refuses light clients too, and both need a controller.
 
