@@ -14,3 +14,5 @@ Answering with `Expired` was rejected: a caller whose reply was lost would not l
 **Cost.** A gRPC caller needs a new `request_ts` to try a refused change again.
 
 **Tests.** `copy_of_a_refused_finalization_has_no_effect` and `copy_of_a_refused_request_stays_refused`.
+
+That first fix [missed `recover`](refused-recovery-removes-stores.md), and a hash of the request has since replaced the goal.

@@ -245,14 +245,15 @@ impl Scheduler {
         time: Option<RequestTime>,
         context: &mut Context,
     ) -> Result<Step, Error> {
+        let change = time.map(|time| ChangeIdentity::new(request, time.issued_ts));
         let mut missing_record = None;
         if let Some(time) = time {
-            missing_record = request_order::check_request(request, time.issued_ts, context)?;
+            missing_record = request_order::check_request(request, time.issued_ts, context)
+                .inspect_err(|error| self.request_order.record_refusal(change, error))?;
             if self.request_order.is_expired(request, time, context) {
                 return Ok(make_response(OperatorResponse::Expired));
             }
         }
-        let change = time.and_then(|time| ChangeIdentity::new(request, time.issued_ts, context));
         if let Some(error) = change.as_ref().and_then(|it| self.request_order.find_refusal(it)) {
             return Err(error);
         }
@@ -265,13 +266,7 @@ impl Scheduler {
             Err(Error::InvalidArgument(reason)) if self.is_awaiting_reports(context) => {
                 Err(Error::Unavailable(format!("{reason}, but not every store has reported yet")))
             }
-            Err(Error::InvalidArgument(reason)) => {
-                if let Some(change) = change {
-                    self.request_order.record_refusal(change, reason.clone());
-                }
-                Err(Error::InvalidArgument(reason))
-            }
-            result => result,
+            result => result.inspect_err(|error| self.request_order.record_refusal(change, error)),
         }
     }
 

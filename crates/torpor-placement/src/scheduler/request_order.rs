@@ -6,10 +6,10 @@
 //! A refusal is final for the term, so a delayed copy of the request cannot act once its reason has ended.
 
 use std::collections::VecDeque;
-use std::mem::{Discriminant, discriminant};
+use std::hash::{DefaultHasher, Hasher};
 
 use torpor_proto::operator::{OperatorRequest, RequestTime};
-use torpor_proto::{Error, Key, Timestamp};
+use torpor_proto::{Error, Key, Timestamp, codec};
 
 use super::Context;
 use super::operations::COMMAND_EXPIRY_DELAY;
@@ -17,23 +17,19 @@ use crate::directory::{Goal, RequestRecord};
 
 const MAX_REFUSALS: usize = 4096;
 
-/// Equal for the copies of one request for a change.
-#[derive(PartialEq)]
+/// Equal for the copies of one request, whatever the directory holds when each arrives.
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct ChangeIdentity {
     issued_ts: Timestamp,
-    kind: Discriminant<OperatorRequest>,
-    goals: Vec<Goal>,
+    /// The request itself can have megabytes.
+    request_hash: u64,
 }
 
 impl ChangeIdentity {
-    /// Returns `None` unless `request` has a goal or is a finalization.
-    pub fn new(request: &OperatorRequest, issued_ts: Timestamp, context: &Context) -> Option<Self> {
-        let goals = list_goals(request, context);
-        (!goals.is_empty() || matches!(request, OperatorRequest::FinalizeUpgrade)).then_some(Self {
-            issued_ts,
-            kind: discriminant(request),
-            goals,
-        })
+    pub fn new(request: &OperatorRequest, issued_ts: Timestamp) -> Self {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(&codec::encode(request));
+        Self { issued_ts, request_hash: hasher.finish() }
     }
 }
 
@@ -56,11 +52,13 @@ impl RequestOrder {
         Some(Error::InvalidArgument(reason.clone()))
     }
 
-    pub fn record_refusal(&mut self, change: ChangeIdentity, reason: String) {
+    /// Only `InvalidArgument` is a refusal. After another `error`, the caller repeats its request.
+    pub fn record_refusal(&mut self, change: Option<ChangeIdentity>, error: &Error) {
+        let (Some(change), Error::InvalidArgument(reason)) = (change, error) else { return };
         if self.refusals.len() == MAX_REFUSALS {
             self.refusals.pop_front();
         }
-        self.refusals.push_back((change, reason));
+        self.refusals.push_back((change, reason.clone()));
     }
 
     /// Returns whether a store could still run a command of an earlier term.

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use torpor_placement::{Input, Tuning};
+use torpor_proto::check::Health;
+use torpor_proto::disaster::RecoveryStep;
 use torpor_proto::feed::Shard;
 use torpor_proto::named_feed::{ConsumerId, FeedRequest, FeedResponse, FeedUpdate};
 use torpor_proto::operator::{OperatorRequest, OperatorResponse, RequestTime, Setting};
@@ -220,4 +222,55 @@ fn copy_of_a_refused_request_stays_refused() {
 
     let time = fetch_request_time(&mut mock, 60);
     send_request_at(&mut mock, &request, time).unwrap();
+}
+
+#[test]
+fn copy_of_a_refused_recovery_removes_no_store() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 2, 10);
+    [4, 5, 7].into_iter().for_each(|store| mock.get_store(store).is_down = true);
+    mock.run_for_seconds(16);
+    let (lost, step) = (vec![NodeId(4), NodeId(5)], RecoveryStep::RemoveStores);
+    let request = OperatorRequest::Recover { lost, step };
+    let time = fetch_request_time(&mut mock, 60);
+    let refusal = send_request_at(&mut mock, &request, time).unwrap_err();
+    assert_eq!(refusal.get_code(), ErrorCode::InvalidArgument);
+    mock.get_store(7).is_down = false;
+    mock.run_for_seconds(3);
+    assert_eq!(send_request_at(&mut mock, &request, time).err(), Some(refusal));
+
+    // A step that waits keeps its timestamp.
+    mock.get_store(7).report.health = Health::NoTimestamps;
+    mock.run_for_seconds(2);
+    let time = fetch_request_time(&mut mock, 60);
+    let result = send_request_at(&mut mock, &request, time);
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    mock.get_store(7).report.health = Health::Healthy;
+    mock.run_for_seconds(3);
+    let response = send_request_at(&mut mock, &request, time).unwrap();
+    assert!(matches!(response, PlacementResponse::Operator(OperatorResponse::Progress(_))));
+}
+
+#[test]
+fn copy_of_a_refused_transfer_stays_refused_after_a_split() {
+    for is_superseded in [false, true] {
+        let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+        let key = make_key(1001);
+        let voters = mock.find_region(&key).descriptor.voters.clone();
+        let [later, request] = [0, 1].map(|index| OperatorRequest::TransferLeader {
+            key: key.clone(),
+            to: voters[index].store,
+        });
+        mock.get_store(voters[1].store.0).is_down = !is_superseded;
+        mock.run_for_seconds(3);
+        let time = fetch_request_time(&mut mock, 60);
+        if is_superseded {
+            let later_time = fetch_request_time(&mut mock, 60);
+            send_request_at(&mut mock, &later, later_time).unwrap();
+        }
+        let refusal = send_request_at(&mut mock, &request, time).unwrap_err();
+        mock.get_store(voters[1].store.0).is_down = false;
+        mock.run_for_seconds(3);
+        mock.complete_request(OperatorRequest::Split(key));
+        assert_eq!(send_request_at(&mut mock, &request, time).err(), Some(refusal));
+    }
 }
