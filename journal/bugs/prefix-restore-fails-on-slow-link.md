@@ -7,6 +7,7 @@
 **Cause.** The upload counts toward the deadline of 5 s.
 
 **Fix.** If a try has outlasted the deadline, or the tries have outlasted the timeout, the row commits with a read of the whole prefix. That conflicts with every other restore, so it needs no deadline.
+A later test found that this read [began too early](prefix-fallback-keeps-old-read-ts.md).
 
 **Options.** A longer deadline for a large row is unsafe, since the other restore does not know how long to wait. A small placeholder would show a value that the backup does not have.
 

@@ -15,7 +15,7 @@ use torpor_proto::feed::TxnIdPrefix;
 use torpor_proto::keys::subtract_ranges;
 use torpor_proto::txn::{ReadSet, Txn, UNFENCED_ROW_WINDOW};
 
-use super::prefix_history::PrefixHistory;
+use super::prefix_history::{PrefixHistory, is_key_unchanged};
 use super::restore::read_marker_condition;
 use super::run::{commit_prepared_txn, create_txn_id};
 
@@ -143,6 +143,12 @@ impl RunFence {
                 let mut prefix_txn = row_txn.clone();
                 prefix_txn.header.id = create_txn_id(self.id_prefix);
                 prefix_txn.read_set.spans = vec![history.range.clone()];
+                // Up to `checked_ts`, only a write to the row's own key has to conflict.
+                let checked_ts = history.wait_for_timestamp(min_ts).await?;
+                let interval = (txn.read_set.read_ts, checked_ts);
+                if matches!(is_key_unchanged(client, row.key(), interval).await, Ok(true)) {
+                    prefix_txn.read_set.read_ts = checked_ts;
+                }
                 match commit_prepared_txn(client, &mut prefix_txn).await {
                     // The prefix has too many regions.
                     Err(Error::TooLarge(_)) => {}

@@ -9,6 +9,7 @@ use tokio_util::task::AbortOnDropHandle;
 use torpor_client::{Client, Error, Feed, FeedEvent, FeedOptions, FeedStart, KeyRange, Timestamp};
 use torpor_proto::feed::TxnIdPrefix;
 
+use super::read_feed_events;
 use super::run::{RESTORE_ORIGIN, is_from_same_restore};
 
 /// No other restore has written to the prefix up to this timestamp. An error is final.
@@ -58,6 +59,30 @@ impl PrefixHistory {
                 let message = format!("the change feed did not advance for {timeout:.1?}");
                 return Err(Error::Unavailable(message));
             };
+        }
+    }
+}
+
+/// Returns `true` only if no transaction has written `key` in `(from_ts, to_ts]`.
+pub(super) async fn is_key_unchanged(
+    client: &Client,
+    key: &[u8],
+    (from_ts, to_ts): (Timestamp, Timestamp),
+) -> Result<bool, Error> {
+    let options = FeedOptions {
+        ranges: vec![KeyRange::from_key(key)],
+        start: FeedStart::After(from_ts),
+        uses_reserved_capacity: true,
+        ..FeedOptions::default()
+    };
+    let mut feed = client.subscribe(options).await?;
+    loop {
+        for event in read_feed_events(client, &mut feed).await? {
+            match event {
+                FeedEvent::Txn(_) => return Ok(false),
+                FeedEvent::Resolved(resolved_ts) if resolved_ts >= to_ts => return Ok(true),
+                _ => {}
+            }
         }
     }
 }
