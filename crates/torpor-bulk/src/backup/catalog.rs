@@ -112,13 +112,24 @@ impl Catalog {
             // A list omits the keys of initial scans.
             if feed.shards.iter().any(|shard| shard.acknowledged.scan_key.is_some()) {
                 let _permit = permits.acquire().await?;
-                feed = read_feed_state(client, &feed.name).await?.0;
+                feed = match read_feed_state(client, &feed.name).await {
+                    Ok((feed, _)) => feed,
+                    Err(error) if error.downcast_ref().is_some_and(is_transient) => {
+                        return Err(error);
+                    }
+                    Err(error) => {
+                        let feeds = client.list_feeds().await?;
+                        let is_dropped = feeds.iter().all(|other| other.name != feed.name);
+                        return if is_dropped { Ok(None) } else { Err(error) };
+                    }
+                };
             }
             let totals = read_inherited_totals(client, &feed, permits).await?;
-            anyhow::Ok(SavedFeed { totals, ..feed.into() })
+            anyhow::Ok(Some(SavedFeed { totals, ..feed.into() }))
         };
         let reads = Vec::from_iter(feeds?.into_iter().filter(is_user_feed).map(read_feed));
-        let (read_ts, feeds) = (read_ts?, try_join_all(reads).await?);
+        let (read_ts, feeds) =
+            (read_ts?, try_join_all(reads).await?.into_iter().flatten().collect());
         Ok(Self { feeds, settings, lacks_settings, restart_id, read_ts, ..Self::default() })
     }
 
