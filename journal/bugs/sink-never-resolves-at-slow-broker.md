@@ -9,6 +9,6 @@
 **Fix.** The timeout is twice the duration of the previous query, at least 5 s, and at most twice `socket.timeout.ms`, which bounds every request of librdkafka. Always using the maximum would be simpler, but a query
 waits for a dead leader until its timeout.
 
-**Cost.** After a long outage, one query can wait for a dead leader for up to that maximum.
+**Cost.** After a long outage, one query waited for a dead leader for up to that maximum, which [a later fix](sink-waits-for-dead-leader-after-outage.md) ends.
 
 **Test.** `kafka/sink_never_resolves_at_slow_broker`.

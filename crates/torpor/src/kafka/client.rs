@@ -76,8 +76,20 @@ struct Reports {
     transmissions: Mutex<Transmissions>,
 }
 
+/// librdkafka does not escape `client.id` in the first two fields, so this replaces them.
+fn parse_statistics(json: &[u8]) -> serde_json::Result<Statistics> {
+    let json = String::from_utf8_lossy(json);
+    match json.rfind(r#""type": "producer""#) {
+        Some(index) => {
+            serde_json::from_str(&[r#"{"name": "", "client_id": "", "#, &json[index..]].concat())
+        }
+        None => serde_json::from_str(&json),
+    }
+}
+
 impl ClientContext for Reports {
-    fn stats(&self, statistics: Statistics) {
+    fn stats_raw(&self, json: &[u8]) {
+        let Ok(statistics) = parse_statistics(json) else { return };
         let partitions = statistics.topics.values().flat_map(|it| it.partitions.values());
         // Partition -1 holds the records whose partition the client does not know yet.
         let partitions = partitions.filter(|it| it.partition >= 0);
@@ -165,12 +177,18 @@ impl TopicClient {
         partition: u32,
         timeout: Duration,
     ) -> Result<BrokerOffset, KafkaError> {
+        let broker = self.fetch_leader(partition, timeout)?;
+        Ok(BrokerOffset { broker, offset: self.fetch_end_offset(partition, timeout)? })
+    }
+
+    /// Returns the ID of the broker that leads `partition`. Blocks for up to `timeout`.
+    pub fn fetch_leader(&self, partition: u32, timeout: Duration) -> Result<i32, KafkaError> {
         let metadata = self.producer.client().fetch_metadata(Some(&self.topic), timeout)?;
         let leader = (metadata.topics().iter().flat_map(|it| it.partitions()))
             .find(|it| it.id() == partition as i32)
             .ok_or(KafkaError::MetadataFetch(RDKafkaErrorCode::UnknownPartition))?
             .leader();
-        Ok(BrokerOffset { broker: leader, offset: self.fetch_end_offset(partition, timeout)? })
+        Ok(leader)
     }
 
     /// Stays empty unless the configuration enables the statistics.

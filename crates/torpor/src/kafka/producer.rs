@@ -201,14 +201,35 @@ impl Producer {
         &self,
         client: Arc<TopicClient>,
         partition: u32,
-        query: fn(&TopicClient, u32, Duration) -> T,
-    ) -> T {
+        query: fn(&TopicClient, u32, Duration) -> Result<T, KafkaError>,
+    ) -> Result<T, KafkaError> {
         let (timeout, start_time) = (self.get_offset_query_timeout(), Instant::now());
-        let result = query_brokers(client, move |it| query(it, partition, timeout)).await;
+        let result = tokio::select! {
+            result = query_brokers(client, move |it| query(it, partition, timeout)) => result,
+            // librdkafka keeps the query at a failed leader until `timeout`.
+            () = self.wait_for_leader_change(partition), if timeout > MIN_OFFSET_QUERY_TIMEOUT => {
+                Err(KafkaError::MetadataFetch(RDKafkaErrorCode::NotLeaderForPartition))
+            }
+            never = report_pending_query(partition) => match never {},
+        };
         // A query has two requests.
         let next_timeout = 2 * start_time.elapsed().min(self.config.request_timeout);
         *self.offset_query_timeout.lock().expect("no holder panics") = next_timeout;
         result
+    }
+
+    async fn wait_for_leader_change(&self, partition: u32) {
+        let mut first_leader = None;
+        loop {
+            let query =
+                move |it: &TopicClient| it.fetch_leader(partition, MIN_OFFSET_QUERY_TIMEOUT);
+            if let Ok(leader) = query_brokers(self.metadata_client.clone(), query).await
+                && *first_leader.get_or_insert(leader) != leader
+            {
+                return;
+            }
+            sleep(MIN_OFFSET_QUERY_TIMEOUT).await;
+        }
     }
 
     fn get_offset_query_timeout(&self) -> Duration {
@@ -413,6 +434,13 @@ impl Producer {
 
     fn lock_partitions(&self) -> MutexGuard<'_, Vec<Partition>> {
         self.partitions.lock().expect("no holder panics")
+    }
+}
+
+async fn report_pending_query(partition: u32) -> Infallible {
+    loop {
+        sleep(STALL_NOTICE_INTERVAL).await;
+        print_notice(format_args!("kafka: partition {partition}: no end offset yet; waiting"));
     }
 }
 
