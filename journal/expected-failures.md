@@ -55,7 +55,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | Hundreds of feeds over awake regions | **None** |
 | A successor feed of 0.3.0 | `feeds/successor_of_old_release_refuses_checkpoint` |
 | A recovery revives a stopped log | `change_log/unfinalized_recovery_revives_stopped_log` |
-| Late records of a replaced sink | **None** |
+| Late records of a replaced sink | `kafka/unconfirmed_sink_appends_old_value_last`, for an unavailable placement service only |
 
 ## What was tried for rows without one
 
