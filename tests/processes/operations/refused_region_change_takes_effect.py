@@ -11,7 +11,7 @@ from operations.support import IS_CONTROL, Cluster, report_result
 
 def list_store_ids():
     replicas = cluster.run_json_command("region", "a")[0]["replicas"]
-    return [it.get("store", it.get("store_id")) for it in replicas]
+    return [it["store_id"] for it in replicas]
 
 
 with Cluster() as cluster:
