@@ -35,3 +35,6 @@ The trace and the code showed three smaller delays, of up to 500 ms each.
 
 - In the trace on four saturated cores, one scan of deadlines took 0.9 s. Each new term or epoch starts one.
 - Another tester once saw expiries 6 to 8 s late under rotating kills on saturated cores. That was not reproduced.
+
+**A second test.** A model's independent test timed 49,083 expiries beside clock steps, pauses, kills and region changes, and none was early. Without pauses or kills, the latest
+took 0.89 s. Under partitions single ones took 2.5 to 4.7 s, as before the fix, which was not traced. No outcome of 427,000 requests was wrong, a quarter of them with timeouts of 1 to 15 ms.
