@@ -34,6 +34,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | Deletes and failed conditions on a full store | `failed_condition_returns_a_large_value_on_a_full_disk`, for the condition only |
 | Slow links between stores | `limits/large_transaction_on_slow_peer_link` |
 | A store has missed a recovery | **None** |
+| A full store has missed many deletions | **None** |
 | An unread `Feed` call is ended | `limits/unread_feed_call_of_many_regions_is_ended` |
 | A suspended import | `bulk/import_suspended_beyond_retention` |
 | A distant import meets a hot key | `distant_deletion_delays_no_writer_beyond_an_ordinary_reservation`, `long_reservation_ends_with_its_deletion` |

@@ -113,6 +113,9 @@ That script showed `disk_full` for 90 s in two runs. Its power loss had brought 
 
 ## What remains
 
+A model's independent test measured the gradual release on a full disk with 1,500 regions: puts failed for 24, 34 and 48 s, against under 2 s before, and with 20,000 regions for 35 and 70 s, against 9 s. The first batches can take regions
+whose rows are live, whose pulls fill the disk again, and one interval without a refusal resets the batch size. Untried: keep that size for a minute.
+
 A replacement after a recovery still writes every row, and loads all local retry records of its range. One row's stale versions form one batch, however many they are.
 
 A full disk still deletes the old rows first, unless the majority needs the voter and the later versions suffice. It has no space for both copies, and
@@ -137,3 +140,8 @@ Five scripts expected the deletion. Two now fill the disk to reach it, and three
 
 RocksDB exports retry records before versions, so a recovered copy can have the record of a commit without its rows. By reading, that commit is above the copy's
 `complete_ts`, and so within the reported gap, and a resend gets its true first outcome. The other order would let a resend apply a commit twice.
+
+## The test of the bounds
+
+A model's independent test ran 32 random rounds with 222 replacing pulls, and 14 kills at the engine's syncs during batched removals. It found no wrong data. By its reading, no test covers a put
+that differs only in its expiry, or the majority's exemption from the gradual release, and the RocksDB model test does not assert that a put was skipped.

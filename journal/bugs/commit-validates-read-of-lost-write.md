@@ -58,6 +58,8 @@ makes no such check. A read from before a rollback of every node remains a plain
 already did. That covers records, the log and snapshots. This version encodes at least 1 in such an epoch, so the bound is taken once.
 
 A store of a recovered cluster that lacks `losses` tries for 2 s to download the gaps when it starts. If that fails, it assumes one gap of all keys up to its start, in memory only, and tries again at its next start.
+That gap first ended at the later of the saved timestamp and the clock. A model's independent test showed that a clock that was an hour ahead then made all 20 of 20 transactions conflict, so the clock now
+counts only if the file `timestamp` is missing or damaged. That test needs a binary of 0.3.0, and is not among the project's tests.
 
 | Option | Result |
 | --- | --- |

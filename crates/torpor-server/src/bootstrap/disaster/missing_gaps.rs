@@ -7,7 +7,7 @@ use torpor_proto::disaster::{Gap, GapSpan};
 use torpor_proto::{ClusterId, KeyRange, Timestamp};
 
 use super::loss_file::{download_gaps, read_gaps, read_losses};
-use super::timestamp_file::read_timestamps;
+use super::timestamp_file::{SavedTimestamps, read_timestamps};
 use crate::bootstrap::client::Endpoints;
 use crate::clock;
 use crate::process::Process;
@@ -38,7 +38,11 @@ pub fn load_gaps(process: &Process, generation: u32) -> Result<Vec<Gap>> {
         return read_gaps(&process.data_directory);
     }
     // The store has joined after the recoveries, so each timestamp that it has received follows them.
-    let now_ts = Timestamp::from_physical_ms(clock::get_unix_ms());
+    // Its clock can be wrong, and counts only if it has saved none.
+    let to_ts = match read_timestamps(process) {
+        saved if saved != SavedTimestamps::default() => saved.get_bound(),
+        _ => Timestamp::from_physical_ms(clock::get_unix_ms()),
+    };
     let span = GapSpan { range: KeyRange::default(), from_ts: Timestamp::ZERO };
-    Ok(vec![Gap { spans: vec![span], to_ts: read_timestamps(process).get_bound().max(now_ts) }])
+    Ok(vec![Gap { spans: vec![span], to_ts }])
 }
