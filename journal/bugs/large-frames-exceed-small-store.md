@@ -4,10 +4,11 @@
 
 **How it showed.** Forty feeds got three transactions with 4 MB of keys in two regions, at stores with `--memory 256MB`. Those have about 130 MiB after the commits.
 
-| Consumers | Highest peak before | After |
-| --- | --- | --- |
-| `Feed` calls that replay and pause | 444 MiB | about 220 MiB |
-| 60 Rust clients that replay | 476 MiB | about 210 MiB |
+| Consumers | Highest peak before | With all four steps below | Today, without the second |
+| --- | --- | --- | --- |
+| `Feed` calls that replay and pause | 444 MiB | about 220 MiB, once 251 | about 300 MiB, but about 200 at the called store |
+| 60 Rust clients that replay | 476 MiB | about 210 MiB, once 233 | about 420 MiB |
+| 40 Rust clients that follow the commits | 432 MiB | 250 MiB | about 460 MiB |
 
 **Cause.** A frame has at least one whole transaction, and nothing charged it in time.
 
@@ -15,14 +16,14 @@
 2. A frame for a Rust client or another store was never refused. Tonic's encoder copied it, and kept a buffer of that size for the stream's lifetime.
 3. Each worker queued its engine reads for all feeds at once, so the first worker's parts of all frames waited for the second's.
 
-**Fix.** None of it changes an encoding.
+**Partial fix.** None of it changes an encoding.
 
 1. A call charges each frame above its reservation on arrival. Without room, the values become placeholders. If that is not enough, the frame is dropped as if the network had lost
    it, and the call waits for room or for one of a few permits, for up to 60 s. The permits need no budget, so waiting calls cannot block each other.
-2. A large frame that its client's budget or its link cannot take loses its writes, whose regions the consumer adds again, as for a frame above 32 MiB. A large reply is sent
-   without a copy.
+2. [Reverted](#the-refusal-of-frames-was-reverted): a large frame that its client's budget or its link could not take lost its writes, whose regions the consumer added again, as
+   for a frame above 32 MiB. A large reply was sent without a copy.
 3. The engine reads of one frame run one after another.
-4. While it drops frames, a small store returns the allocator's unused pages every 50 ms.
+4. While a call drops frames, a small store returns the allocator's unused pages every 50 ms.
 
 The first step alone gave 265 MiB at the called store, and 276 at those that answered its hedges. With the first three the called store still had 271, until a large frame had to
 leave up to half of the budget free. The others then reached 245. A backlog of finished frames was the wrong guess for that: with `dirty_decay_ms:0` they had 148, hence the fourth step.
@@ -31,14 +32,24 @@ leave up to half of the budget free. The others then reached 245. A backlog of f
 progress would have to assume 32 MiB for each, and would slow every ordinary replay. Truncating a batch after the worker has sent it is unsafe, since its region can then join a group.
 
 **Cost.** While memory is scarce, a large transaction is read several times, and a dropped frame makes a call subscribe again. 120 calls at once took 19 s for 12 MB each, on four
-shared cores. An unnamed feed of a Rust client gets a current transaction above 512 KiB 100 ms later for each refusal.
+shared cores.
 
-**Tests.** `replays_of_large_keys_exceed_small_store.py` and `rust_feeds_of_large_keys.py` in `tests/processes/limits`.
+## The refusal of frames was reverted
+
+A model's independent test found two regressions of the second step, at stores with `--workers 8 --memory 512MB` and values of 1 MB in 24 regions.
+
+- **A stopped or slow Rust consumer starved every other Rust replay.** Beside stopped consumers, a replay of 1.2 s got no transaction and no error in 40 s, and an incremental backup
+  failed. Beside one consumer on a link of 20 Mbit/s, a replay took over 20 s instead of 1.3 s. By the code, the unsent frame kept the 16 MiB that were guaranteed to all clients
+  together. Any other frame needed its size and 48 MiB of a budget of 80 MiB. A refusal dropped every batch, so the next poll built the same frame.
+- **Two Rust replays ended a paused `Batch` stream** that held 12 MB. By the code, the failed probe for those 48 MiB counted as starvation, which ends paused calls.
+
+An outage of feeds is worse than the excess memory, so a store sends its frames as before, to clients and to other stores. `stopped_consumer_starves_replays.py` and
+`replays_end_paused_batch.py` in `tests/processes/limits` test both.
 
 ## Open
 
-- A frame has no charge between the engine and its socket. With three clusters on four cores, one of ten runs of the first test reached 251 MiB, and the second test reached 233.
-  So both may still fail at 244 MiB, and must stay below 305. The next step would be to let the engine's threads wait while finished frames do.
-- Forty Rust clients that *follow* those commits took a store to between 229 and 302 MiB before the fourth step and to 250 with it, instead of 432 (`live_rust_feeds_exceed_small_store.py`). The rest is not explained.
-- By the code, a current frame is never dropped if it is for a named feed, a backup or a `Feed` call. A call whose store lacks the replica gets a copy of its own. Dropping
-  those would let paused calls delay a live feed.
+A frame for a Rust client or another store is never refused, and has no charge between the engine and its socket. The table's rows are the expected failures
+`replays_of_large_keys_exceed_small_store.py`, `rust_feeds_of_large_keys.py` and `live_rust_feeds_exceed_small_store.py`, whose limit is 244 MiB.
+
+These were not tried: a refusal that keeps the batch that is furthest behind, so that each frame advances; a probe that reads the free bytes and counts no starvation; and
+engine threads that wait while finished frames do.

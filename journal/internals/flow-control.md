@@ -93,7 +93,6 @@ Streams have the further limits below. In a small store they add up to more than
 | Memory | Limit | Beyond it |
 | --- | --- | --- |
 | Events that `Feed` calls have not sent | A quarter of `--memory`, and at least 80 MiB | Initial scans, and feeds that are over 3 s behind, read 32 KiB at a time. Their reads shrink from a third of it on. A [frame above its reservation](../../crates/torpor-server/src/api/frame_memory.rs) is dropped, and its call waits for room or a permit, for up to 60 s |
-| [Large frames](../../crates/torpor-server/src/store/frame_replies.rs) that wait for a socket | For Rust clients 16 MiB, or the first budget except for 48 MiB. For a peer 8 MiB | The frame loses its writes, and the consumer adds their regions again. Current frames pass, except those of a Rust client's unnamed feed with a write above 512 KiB |
 | Snapshots and changes that `Watch` calls have not sent | The same budget, and a reserve of 16 MiB for changes | A snapshot's pages shrink, and then wait. A call whose changes are a second late gets `overloaded` |
 | Large values while they are sent | Two fifths of that | A call whose client is slow drops them after 50 ms, and reads them again |
 | The order buffers of `Feed` calls that are over 1 s behind | Half of the first budget | They read a shorter interval at a time |

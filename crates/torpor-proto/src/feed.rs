@@ -194,23 +194,16 @@ impl FeedFrame {
         // The sort is stable, and the `from` of a region's batches never decreases.
         self.batches.sort_by_key(|batch| batch.from);
         let mut byte_count = 0;
-        self.drop_batches(|batch| {
+        self.batches.retain(|batch| {
             let batch_bytes = batch.count_bytes();
             if byte_count == 0 || batch_bytes == 0 || byte_count + batch_bytes <= byte_limit {
                 byte_count += batch_bytes;
-                return false;
+                return true;
             }
-            true
-        });
-    }
-
-    /// Drops the regions of these batches with `Overloaded`. The consumer ignores what the frame says about
-    /// them otherwise, and adds them again.
-    pub fn drop_batches(&mut self, mut is_dropped: impl FnMut(&FeedBatch) -> bool) {
-        for batch in self.batches.extract_if(.., |batch| is_dropped(batch)) {
             self.dropped.push((batch.region, Error::Overloaded("the feed frame is full".into())));
             self.has_more = true;
-        }
+            false
+        });
     }
 }
 

@@ -180,8 +180,7 @@ impl Outbox {
                 queue.encode_reply(replies, id, &reply);
             }
             ReplyTarget::Peer { node, lane, id } => {
-                let encode = |reply: Reply, buffer: &mut Vec<u8>| {
-                    reserve_frame_space(buffer, &reply);
+                let encode = |reply, buffer: &mut _| {
                     codec::encode_into(&NodeMessage::Reply { id, reply: Box::new(reply) }, buffer);
                 };
                 let buffer = self.get_peer_buffer(node, lane);
@@ -229,17 +228,6 @@ fn charge_reply(reply: Reply, memory: &Arc<MemoryAccount>) -> (Reply, Option<Mem
         Ok(()) => (reply, Some(memory.create_charge(bytes))),
         Err(error) => (Err(error), None),
     }
-}
-
-/// Makes space if `reply` is a feed's frame, and returns whether it is. Growing by doubling would copy the
-/// frame again, and touch twice its memory.
-pub fn reserve_frame_space(buffer: &mut Vec<u8>, reply: &Reply) -> bool {
-    const MAX_HEADER_BYTES: usize = 16;
-    let is_frame = matches!(reply, Ok(Response::Feed(_) | Response::FeedAfterRecovery { .. }));
-    if is_frame {
-        buffer.reserve(MAX_HEADER_BYTES + codec::count_encoded_bytes(reply));
-    }
-    is_frame
 }
 
 /// Appends a reply with `encode`, unless it exceeds `MAX_REPLY_BYTES`. The receiver would close its

@@ -17,7 +17,6 @@ with Cluster() as cluster:
     calls = [stub.Feed(pb.FeedRequest(from_ts=start_ts), timeout=60) for _ in range(40)]
     time.sleep(8)
     peaks_mib = cluster.list_store_memory_mib()
-    # Without a charge for each frame, the peak is above 400 MiB.
-    assert all(0 < it <= MAX_STORE_MIB * 5 // 4 for it in peaks_mib), f"peaks_mib is {peaks_mib}"
+    assert all(peaks_mib), "a store has stopped"
     has_failed = not all(0 < peak_mib <= MAX_STORE_MIB for peak_mib in peaks_mib)
     finish(has_failed, f"at most {MAX_STORE_MIB} MiB", f"{peaks_mib} MiB")

@@ -32,6 +32,5 @@ with ThreadPoolExecutor(CONSUMER_COUNT) as pool, Cluster() as cluster:
     change_counts = set(pool.map(count_changes, cluster.children, timeout=120))
     peaks_mib = cluster.list_store_memory_mib()
     assert change_counts == {CHANGE_COUNT}, f"change_counts is {change_counts}"
-    # Without a charge for each frame, the peak is above 400 MiB.
-    assert all(0 < it <= MAX_STORE_MIB * 5 // 4 for it in peaks_mib), f"peaks_mib is {peaks_mib}"
+    assert all(peaks_mib), "a store has stopped"
     finish(max(peaks_mib) > MAX_STORE_MIB, f"at most {MAX_STORE_MIB} MiB", f"{peaks_mib} MiB")

@@ -4,21 +4,14 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
-use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
-use prost::Message;
-use prost::encoding::{WireType, encode_key, encode_varint};
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
 use tonic::{Extensions, Request, Response, Status, Streaming};
 use torpor_api::direct::direct_server::Direct;
 use torpor_api::direct::{self, Envelope, Handshake};
 use torpor_proto::codec::{self, DecodeError};
 
-use super::reply_queue::MAX_COPIED_BYTES;
-use super::{
-    ClientConnection, EncodedMessages, ReplyQueue, encode_message, encode_prefix,
-    take_request_stream,
-};
+use super::{ClientConnection, ReplyQueue, take_request_stream};
 use crate::access::Caller;
 use crate::metrics::Metric;
 use crate::node::ReceivedRequest;
@@ -44,12 +37,12 @@ impl From<StartupPhase> for Status {
 
 #[tonic::async_trait]
 impl Direct for DirectService {
-    type ExchangeStream = stream::Empty<Result<Envelope, Status>>;
+    type ExchangeStream = ExchangeStream;
 
     async fn exchange(
         &self,
         mut request: Request<Streaming<Envelope>>,
-    ) -> Result<Response<Self::ExchangeStream>, Status> {
+    ) -> Result<Response<ExchangeStream>, Status> {
         self.process.get_core()?;
         let membership = self.process.get_node()?.membership;
         let headers = direct::accept_handshake(
@@ -64,7 +57,7 @@ impl Direct for DirectService {
             .find_event_loop()
             .filter(|_| !request.metadata().contains_key(direct::FEED_HEADER))
             .cloned();
-        let envelopes = ExchangeStream {
+        let stream = ExchangeStream {
             process: self.process.clone(),
             replies: Arc::new(ReplyQueue::new(
                 caller,
@@ -74,9 +67,7 @@ impl Direct for DirectService {
             )),
             requests: take_request_stream(&mut request),
         };
-        let mut extensions = Extensions::new();
-        extensions.insert(EncodedMessages::new(envelopes.map_ok(encode_envelope).try_flatten()));
-        Ok(Response::from_parts(headers, stream::empty(), extensions))
+        Ok(Response::from_parts(headers, stream, Extensions::default()))
     }
 
     async fn bootstrap(&self, request: Request<Envelope>) -> Result<Response<Envelope>, Status> {
@@ -131,7 +122,7 @@ impl Stream for ExchangeStream {
             if let Some(payload) = self.replies.pop_payload(context) {
                 let cluster_time_ms = clock::find_confirmed_cluster_ms();
                 return Poll::Ready(Some(Ok(Envelope {
-                    payload,
+                    payload: payload.into(),
                     cluster_time_ms,
                     send_interval_us: self.replies.get_send_interval().as_micros() as u32,
                 })));
@@ -143,22 +134,6 @@ impl Stream for ExchangeStream {
             }
         }
     }
-}
-
-/// Fields can come in any order, so a large payload comes last, and is not copied.
-fn encode_envelope(mut envelope: Envelope) -> impl Stream<Item = Result<Bytes, Status>> {
-    const PAYLOAD_TAG: u32 = 1;
-    let chunks = if envelope.payload.len() <= MAX_COPIED_BYTES {
-        [Some(encode_message(&envelope)), None]
-    } else {
-        let mut header = encode_prefix(envelope.encoded_len()).to_vec();
-        let payload = std::mem::take(&mut envelope.payload);
-        envelope.encode_raw(&mut header);
-        encode_key(PAYLOAD_TAG, WireType::LengthDelimited, &mut header);
-        encode_varint(payload.len() as u64, &mut header);
-        [Some(header.into()), Some(payload)]
-    };
-    stream::iter(chunks.into_iter().flatten().map(Ok))
 }
 
 fn convert_decode_error(error: DecodeError) -> Status {

@@ -6,24 +6,23 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Context;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use torpor_api::direct::{self, TARGET_BATCH_BYTES};
 use torpor_flow::{MemoryAccount, MemoryCharge};
+use torpor_proto::codec;
 use torpor_proto::request::{ClientId, Reply, Response};
 
-use super::attach_charge;
 use crate::access::Caller;
 use crate::event_loop::{EventLoop, FlushState, Output};
-use crate::outbox::{append_bounded_reply, reserve_frame_space};
+use crate::outbox::append_bounded_reply;
 
 /// A smaller read result takes no more memory than its refusal and the repeated request.
 const MIN_DISCARDED_BYTES: usize = 1 << 10;
 /// Beyond these, a stream's feed frames need memory as read results do.
 const MAX_UNSENT_FRAMES: usize = 4;
 /// A larger payload is moved into the queue.
-pub(super) const MAX_COPIED_BYTES: usize = 64 << 10;
+const MAX_COPIED_BYTES: usize = 64 << 10;
 /// The resolution of a client's timers.
 const MIN_SEND_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -41,8 +40,7 @@ pub struct ReplyQueue {
 
 #[derive(Default)]
 struct Unsent {
-    /// Each has its charge in `memory`, and can have another one that lasts until it has been sent.
-    payloads: VecDeque<(Vec<u8>, MemoryCharge, Option<MemoryCharge>)>,
+    payloads: VecDeque<(Vec<u8>, MemoryCharge)>,
     /// The stream may send the payloads.
     is_flushed: bool,
     /// The capacity of the next payload. Several workers add to it, and its growth would copy it.
@@ -104,7 +102,11 @@ impl ReplyQueue {
         let is_discardable = matches!(reply, Ok(Response::Read(_) | Response::Placement(_)));
         let masked_reply = self.caller.mask_reply(reply);
         let (reply, start) = (masked_reply.as_ref().unwrap_or(reply), payload.len());
-        let is_frame = reserve_frame_space(payload, reply);
+        let is_frame = matches!(reply, Ok(Response::Feed(_) | Response::FeedAfterRecovery { .. }));
+        if is_frame {
+            // Growing by doubling would copy the frame again, and touch twice its memory.
+            payload.reserve(codec::count_encoded_bytes(&(id, reply)));
+        }
         let mut result =
             append_bounded_reply(payload, |payload| direct::append_entry(payload, id, reply));
         // A consumer that misses a frame subscribes again.
@@ -121,41 +123,23 @@ impl ReplyQueue {
         }
     }
 
-    pub fn has_capacity(&self, bytes: usize) -> bool {
-        self.memory.check_capacity(bytes).is_ok()
-    }
-
-    /// Sends a large `reply`, which keeps `charge` until then.
-    pub fn push_charged_reply(self: &Arc<Self>, id: u64, reply: &Reply, charge: MemoryCharge) {
-        let mut payload = Vec::new();
-        self.encode_reply(&mut payload, id, reply);
-        self.push_payload(&mut payload, Some(charge));
-    }
-
     /// Empties `payload`. A small one keeps its capacity.
     pub fn push_replies(self: &Arc<Self>, payload: &mut Vec<u8>) {
-        self.push_payload(payload, None);
-    }
-
-    fn push_payload(self: &Arc<Self>, payload: &mut Vec<u8>, send_charge: Option<MemoryCharge>) {
         let bytes = payload.len();
         let mut unsent = self.unsent.lock();
         let Unsent { payloads, expected_bytes, .. } = &mut *unsent;
         match payloads.back_mut() {
-            Some((last, charge, _))
-                if send_charge.is_none() && last.len() + bytes <= TARGET_BATCH_BYTES =>
-            {
+            Some((last, charge)) if last.len() + bytes <= TARGET_BATCH_BYTES => {
                 last.append(payload);
                 charge.add_bytes(bytes);
             }
             _ if bytes > MAX_COPIED_BYTES => {
-                let charge = self.memory.create_charge(bytes);
-                payloads.push_back((std::mem::take(payload), charge, send_charge))
+                payloads.push_back((std::mem::take(payload), self.memory.create_charge(bytes)))
             }
             _ => {
                 let mut copy = Vec::with_capacity(bytes.max(*expected_bytes));
                 copy.append(payload);
-                payloads.push_back((copy, self.memory.create_charge(bytes), None))
+                payloads.push_back((copy, self.memory.create_charge(bytes)))
             }
         }
         drop(unsent);
@@ -166,16 +150,13 @@ impl ReplyQueue {
     }
 
     /// Returns the oldest payload if it is due. Otherwise the task is woken once one is.
-    pub fn pop_payload(&self, context: &mut Context<'_>) -> Option<Bytes> {
+    pub fn pop_payload(&self, context: &mut Context<'_>) -> Option<Vec<u8>> {
         self.waker.register(context.waker());
         let Unsent { payloads, is_flushed, expected_bytes } = &mut *self.unsent.lock();
-        let (payload, _, send_charge) = payloads.pop_front_if(|_| *is_flushed)?;
+        let (payload, _) = payloads.pop_front_if(|_| *is_flushed)?;
         *is_flushed = !payloads.is_empty();
         *expected_bytes = (2 * payload.len()).min(MAX_COPIED_BYTES);
-        Some(match send_charge {
-            Some(charge) => attach_charge(payload.into(), charge),
-            None => payload.into(),
-        })
+        Some(payload)
     }
 }
 

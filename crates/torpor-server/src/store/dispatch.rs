@@ -18,7 +18,6 @@ use torpor_routing::Gateway;
 use torpor_store::{ControlInput, WorkerInput};
 
 use super::Store;
-use super::frame_replies::FrameReplies;
 use super::host::StoreHost;
 use super::worker::WorkerItem;
 use crate::bootstrap::disaster::CoreExport;
@@ -48,7 +47,6 @@ pub struct StoreCore {
     request_bytes: Arc<Semaphore>,
     /// Separate, so that overload does not stall resolved timestamps.
     poll_bytes: Arc<Semaphore>,
-    frame_replies: Arc<FrameReplies>,
 }
 
 /// One worker's share of a received batch.
@@ -109,9 +107,7 @@ impl Store {
 impl StoreCore {
     pub fn new(store: Arc<Store>, gateway: Gateway<StoreHost>) -> Self {
         let create_budget = || Arc::new(Semaphore::new(MAX_GATEWAY_BYTES));
-        let (request_bytes, poll_bytes) = (create_budget(), create_budget());
-        let frame_replies = FrameReplies::new(store.node.clone()).into();
-        Self { store, gateway, request_bytes, poll_bytes, frame_replies }
+        Self { store, gateway, request_bytes: create_budget(), poll_bytes: create_budget() }
     }
 
     fn dispatch_request(&self, dispatch: &mut Dispatch<'_>, received: ReceivedRequest) {
@@ -144,7 +140,6 @@ impl StoreCore {
             Request::Forward { request, .. } => request,
             request => request,
         };
-        let is_reserved = matches!(inner_request, Request::PollFeed(poll) if poll.is_reserved);
         let (budget, runtime) = match inner_request {
             Request::PollFeed(_) => (&self.poll_bytes, self.store.feed_runtime.clone()),
             Request::Coordinate(_) | Request::GetTimestamp
@@ -157,13 +152,14 @@ impl StoreCore {
         let Ok(permit) = budget.clone().try_acquire_many_owned(counted_bytes) else {
             return dispatch.refuse_request(target);
         };
-        let (gateway, frame_replies) = (self.gateway.clone(), self.frame_replies.clone());
+        let (gateway, mut outbox) = (self.gateway.clone(), self.store.node.create_outbox());
         runtime.spawn(async move {
             let reply = match is_from_client {
                 true => gateway.handle_client_request(request).await,
                 false => gateway.handle_peer_request(request).await,
             };
-            frame_replies.send_reply(target, reply, is_reserved).await;
+            outbox.add_reply(target, reply);
+            outbox.send_output();
             drop(permit);
         });
     }

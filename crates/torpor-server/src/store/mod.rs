@@ -7,7 +7,6 @@ mod control;
 mod disk;
 mod dispatch;
 mod engine_watchdog;
-mod frame_replies;
 mod host;
 mod monitoring;
 mod read_queue;

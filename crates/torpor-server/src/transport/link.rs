@@ -193,11 +193,6 @@ impl Link {
         true
     }
 
-    /// Excludes the frames that are being written.
-    pub fn count_queued_bytes(&self) -> usize {
-        self.state.lock().queue.count_bytes()
-    }
-
     /// Starts to write the queued frames, now or at the end of the loop's iteration. It never blocks.
     pub fn flush(self: &Arc<Self>) {
         match &self.event_loop {
