@@ -6,9 +6,9 @@
 
 | Consumers | Highest peak before | With all four steps below | Today, without the second |
 | --- | --- | --- | --- |
-| `Feed` calls that replay and pause | 444 MiB | about 220 MiB, once 251 | about 300 MiB, but about 200 at the called store |
-| 60 Rust clients that replay | 476 MiB | about 210 MiB, once 233 | about 420 MiB |
-| 40 Rust clients that follow the commits | 432 MiB | 250 MiB | about 460 MiB |
+| `Feed` calls that replay and pause | 444 MiB | about 220 MiB, once 251 | 269 to 324 MiB, and at most 238 at the called store |
+| 60 Rust clients that replay | 476 MiB | about 210 MiB, once 233 | 418 to 510 MiB |
+| 40 Rust clients that follow the commits | 432 MiB | 250 MiB | 288 to 472 MiB |
 
 **Cause.** A frame has at least one whole transaction, and nothing charged it in time.
 
@@ -50,6 +50,7 @@ An outage of feeds is worse than the excess memory, so a store sends its frames 
 
 A frame for a Rust client or another store is never refused, and has no charge between the engine and its socket. The table's rows are the expected failures
 `replays_of_large_keys_exceed_small_store.py`, `rust_feeds_of_large_keys.py` and `live_rust_feeds_exceed_small_store.py`, whose limit is 244 MiB.
+While the unsent frames fill the clients' budget, a commit can get `overloaded`, as it did before these changes. The third script retries it.
 
 These were not tried: a refusal that keeps the batch that is furthest behind, so that each frame advances; a probe that reads the free bytes and counts no starvation; and
 engine threads that wait while finished frames do.
