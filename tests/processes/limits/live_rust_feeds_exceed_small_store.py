@@ -3,10 +3,23 @@
 import subprocess
 import time
 
-from harness import BINARY
+import grpc
+from harness import BINARY, wait_until
 from support import MIB, Cluster, build_put, finish, pb
 
 MAX_STORE_MIB = 256_000_000 // MIB
+
+
+def try_commit(stub, puts):
+    """A store refuses requests while its unsent frames fill the clients' budget."""
+    try:
+        return bool(stub.Commit(pb.CommitRequest(mutations=puts), timeout=30))
+    except grpc.RpcError as error:
+        if error.code() != grpc.StatusCode.RESOURCE_EXHAUSTED:
+            raise
+        print(error.details())
+        return False
+
 
 with Cluster() as cluster:
     stub = cluster.create_stub()
@@ -17,7 +30,7 @@ with Cluster() as cluster:
     time.sleep(2)
     for prefix in (b"a", b"a", b"b"):
         puts = [build_put((prefix + b"%d" % index).ljust(4000), b"") for index in range(1000)]
-        stub.Commit(pb.CommitRequest(mutations=puts), timeout=30)
+        assert wait_until(lambda puts=puts: try_commit(stub, puts), 30), "the commit was refused"
     time.sleep(5)
     peaks_mib = cluster.list_store_memory_mib()
     assert all(peaks_mib), "a store has stopped"
