@@ -14,6 +14,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A snapshot of a store's last moments | `region_keeps_a_majority_if_both_peers_saw_a_lost_stamp` |
 | A member waits for its witnesses | `operations/member_restart_beside_failed_zone_and_store` |
 | A reservation ends before its commit | `transaction_passes_the_writers_of_its_keys_at_a_round_trip_of_200_ms`, `distant_zones/transaction_never_gets_its_turn` |
+| A member retires during a recovery | **None** |
 | A store fails under 256 shards | **None** |
 | A store fails without a placement majority | `get_succeeds_without_placement_after_its_leader_has_failed` |
 | A pending write without a placement majority | `get_succeeds_without_placement_if_a_write_is_pending_and_a_voter_is_down` |

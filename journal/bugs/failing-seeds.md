@@ -233,3 +233,12 @@ None of 1,500 seeds failed at f1ce9f57. With the first changes for [late expirie
 `too_old` after two restarts within 2 s. It resembles [94012141](second-restart-ends-feed.md), and was not traced.
 
 With all of those changes, 1 of 500 from 98200000 failed. In 98200091, the leader of an idle region sent commit notices without a budget, just as a follower's store returned. It was not traced further.
+
+## Seeds from 99000000
+
+A run at c9348769 was stopped after 88 CPU-minutes, so its count of seeds is unknown. Two had failed, and neither is traced.
+
+| Seed | Failure |
+| --- | --- |
+| 99000651 | A new store cannot join, because two regions have no majority without two unavailable stores |
+| 99001756 | A put across regions takes 321 ms after an overload, where the limit is 295 ms. Seed 302 fails likewise at 9230c215 |
