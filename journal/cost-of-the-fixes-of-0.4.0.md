@@ -44,3 +44,21 @@ The same commands ran with 0.3.0 and bb0696f0, alternately, on such a machine. N
 
 An operation costs about 1% more CPU time at 100,000/s, in each run. The median at saturation is 1% lower, and inside the range of 0.3.0. Both builds had
 requests that the load generator did not send, which is a likely cause of the 328 failures above.
+
+## After the fixes for catch-ups and large feeds
+
+The same commands ran with 0.3.0 and be159fce, alternately. The host was not quiet: the virtual CPUs waited for 61, 33 and 23 s in the runs of 0.3.0, and for 36, 5 and 16 s in the others. No run had a violation.
+
+| | 0.3.0 | be159fce |
+| --- | --- | --- |
+| At 100,000/s: server CPU per operation, µs | 173, 184, 186 | 192, 195, 195 |
+| Read p50, ms | 3.7, 2.0, 1.8 | 1.8, 1.6, 1.6 |
+| Transaction p50, ms | 13.1, 7.0, 6.3 | 5.9, 5.0, 5.1 |
+| Transaction p99, ms | 104, 37, 37 | 52, 43, 46 |
+| Requests that got `overloaded` | 184, 0, 0 | 0, 0, 0 |
+| At 550,000/s: served, 1,000/s | 333, 360, 368 | 321, 340, 332 |
+| Server CPU per operation, µs | 64, 57, 61 | 62, 62, 61 |
+| Worst resolved lag, s | 1.4, 1.3, 1.1 | 1.3, 1.1, 1.1 |
+
+The median at saturation is 8% lower, and below the range of 0.3.0. An operation costs 6% more CPU time at 100,000/s. There 0.3.0 is cheaper than in both earlier tables, and be159fce is not dearer than its
+predecessors, so waiting CPUs may have given 0.3.0 larger batches. The difference at saturation was not examined.
