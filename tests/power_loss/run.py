@@ -22,6 +22,7 @@ from pathlib import Path
 from testbed import BINARY, EXT4_IOC_SHUTDOWN, HERE, NO_LOG_FLUSH, Testbed, enter_namespaces
 
 KEY_COUNT = int(os.environ.get("KEY_COUNT", 2000))
+RECOVERY_TIMEOUT_S = 40
 
 
 def format_key(index):
@@ -321,7 +322,9 @@ def run_clients(options, addresses, store_ids, stop_writes, stop_all, output_pat
     for thread in threads[: options.writers]:
         thread.join()
     stop_all.set()
-    for _ in range(20):
+    # The last fault can have just restarted the store.
+    deadline = time.time() + RECOVERY_TIMEOUT_S
+    while time.time() < deadline:
         try:
             rows, token = {}, b""
             while True:
@@ -335,6 +338,7 @@ def run_clients(options, addresses, store_ids, stop_writes, stop_all, output_pat
             break
         except grpc.RpcError:
             history["errors"]["final scan"] += 1
+            time.sleep(0.1)
     Path(output_path).write_bytes(
         pickle.dumps(
             {
@@ -817,7 +821,9 @@ def main():
         log_event("faults ended")
         stop_writes.set()
         ended = time.time()
-        while (result := verify_replicas("3s"))[0] != 0 and time.time() < ended + 40:
+        while (result := verify_replicas("3s"))[
+            0
+        ] != 0 and time.time() < ended + RECOVERY_TIMEOUT_S:
             for node in testbed.nodes:
                 restart_exited(node)
             time.sleep(1)
