@@ -39,8 +39,8 @@ adds variants that the ordinary binary lacks: `NodeMessage::NextVersionCheck`, `
 `LogItem::NextVersion`. It rebuilds the workspace, so it is not part of `make test`. That runs the finalization against mock
 stores (`torpor-placement/tests/service/upgrades.rs`), and the refusals with real processes.
 
-The test restarts all 9 nodes three times (up, back, up). It kills a store just before `finalize`, and the placement leader
-between the two steps. The previous release's binary runs the Remora mix throughout.
+The test restarts all 9 nodes three times (up, back, up). It kills a store while a FIFO blocks its write of the prepared version, and the
+placement leader between the two steps. (It first killed the store just before `finalize`, which is [now refused](bugs/finalize-ignores-stopped-node.md).) The previous release's binary runs the Remora mix throughout.
 
 Two runs on different commits, with 6 stores, 300 regions and 1,100 operations/s for 240 and 180 s, on two cores of a busy machine at optimization level 1:
 

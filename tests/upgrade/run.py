@@ -13,6 +13,7 @@ import subprocess
 import sys
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import torpor
@@ -149,16 +150,24 @@ def upgrade_and_go_back(cluster):
 
 
 def finalize_with_crashes(cluster):
-    """A store that is killed just before the request keeps the finalization between its steps."""
+    """A store that is killed before it prepares keeps the finalization between its steps."""
     version = wait_for_phase(cluster, "ready")["active_version"]
     members, stores = cluster.list_nodes("placement"), cluster.list_nodes("store")
     leader_id = next(row["id"] for row in cluster.run_command("node", "list") if row.get("leader"))
     leader = next(member for member in members if member["id"] == leader_id)
     store = next(store for store in stores if store["zone"] == leader["zone"])
     wait_until_ok_to_stop(cluster, [leader, store])
-    os.kill(store["pid"], signal.SIGKILL)
+    # The finalization needs a report of the store. Its write of the version then blocks at the FIFO.
+    fifo_path = Path(store["data_dir"], "identity.tmp")
+    os.mkfifo(fifo_path)
     command = [NEXT_BINARY, "upgrade", "finalize", "--timeout", "4s"]
-    assert_refused(command, f"waiting for node {store['id']} to prepare", cluster.env)
+    expected_message = f"waiting for node {store['id']} to prepare"
+    with ThreadPoolExecutor() as executor:
+        refusal_check = executor.submit(assert_refused, command, expected_message, cluster.env)
+        wait_for_phase(cluster, "finalizing")
+        os.kill(store["pid"], signal.SIGKILL)
+        refusal_check.result()
+    fifo_path.unlink()
     os.kill(leader["pid"], signal.SIGKILL)
     log_step(f"killed {store['name']} and {leader['name']} during the finalization")
     status = wait_for_phase(cluster, "finalizing")
