@@ -1,12 +1,31 @@
-# Open: after a restore, a topic keeps changes that the cluster has lost
+# After a restore, a topic kept changes that the cluster had lost
 
 **Found by** a model's independent test of the Kafka sink.
 
-**Symptom.** A sink delivered `300` after the backup. The restored cluster has `1200`, and its sink continued that topic without a notice.
+**Symptom.** A sink delivered `300` after the backup. The restored cluster had `1200`, and its sink continued that topic without a notice.
 
 **Cause.** A sink starts from the stored position, which is that of the backup. Only the topic knows how far the old sink had come.
 
-**Not fixed.** The sink now warns, and names the restored timestamp. Reading the topic would need a consumer and the right to read. Retracting the changes would also need their keys, since the cluster
-has no record of them, or a gap with a rescan of the whole feed.
+**Fix.** While the stored position is at or below the end of the replay, the sink reads each partition backward (`kafka/lost_changes.rs`). It exits at a change of the feed's
+keys, or a gap of the feed, above `restored_ts`, and at any error that could hide a record. Resolved records above it are no loss, so a topic continues if the applications had stopped before the backup.
 
-**Test.** `kafka/restored_sink_keeps_lost_changes` is expected to fail.
+- The old cluster can outlive the restore, so timestamps cannot tell its records from those of a sink that was killed before its first acknowledgement. Each record of a restored feed
+  therefore has the header `torpor-restored-feed`. Such a record also ends the search, so that a restart during an initial scan does not read that scan.
+- Otherwise the search ends at a record whose own timestamp and Kafka's are both 10 s below `restored_ts`. The first alone fails after a repetition or a seek, the second with a slow clock.
+- The search precedes the subscription, since a refused start fences nobody. Only a certificate with prefixes in cluster version 5 cannot read the position before that.
+
+**Options that lost.** A warning came first, and fixed nothing. A refusal of every restored feed without a flag would break the restarts that are right. Offsets by time need no right to
+read, but count resolved records as changes. A retraction needs a gap with a rescan of the whole feed, and billing has acted on the change anyway.
+
+**Cost.** The right to read the topic, and a compression that this build has (not gzip or zstd). One header for each record of a restored feed. At least 1,024 records are read from each partition, one partition at a time.
+
+**Not detected,** by the code:
+
+- Records that the topic no longer has, or that an old sink writes after the search.
+- A delete by a sink of 0.3.0 in the Debezium format, once compaction has left only its tombstone, which has no timestamp.
+- The losses of a first restore, if no sink had continued before that cluster was backed up and restored in turn.
+
+If a sink of 0.3.0 has begun the replay, its records lack the header, so the next sink refuses that topic although it may be right.
+
+**Tests.** `kafka/restored_sink_keeps_lost_changes`, `kafka/restored_sink_checks_its_topic` (14 topics), and `restored_sink_reads_compressed_records_and_refuses_only_a_topic_with_a_lost_change`
+against librdkafka's mock cluster.

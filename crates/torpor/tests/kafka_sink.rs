@@ -279,6 +279,41 @@ async fn refused_record_stops_the_sink_and_both_formats_deliver_it_later() {
     check_refused_starts(&cluster, &kafka).await;
 }
 
+#[tokio::test]
+async fn restored_sink_reads_compressed_records_and_refuses_only_a_topic_with_a_lost_change() {
+    let _guard = TEST_LOCK.lock().await;
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let (early_topic, late_topic) = (Kafka::start(), Kafka::start());
+    let run_sink = async |cluster: &TestCluster, name, kafka: &Kafka, until_ts| {
+        cluster.run(&format!("feed sink {name} {} --until {until_ts}", kafka.url)).await
+    };
+    for name in ["early", "late"] {
+        source.run(&format!("feed create {name}")).await.assert_success();
+    }
+    let kept_ts = source.put("charge", &"1".repeat(1000)).await;
+    let backup = source.directory.path().join("backup");
+    source.run(&format!("backup {}", backup.display())).await.assert_success();
+    let lost_ts = source.put("charge", &"2".repeat(1000)).await;
+    run_sink(&source, "early", &early_topic, kept_ts).await.assert_success();
+    run_sink(&source, "late", &late_topic, lost_ts).await.assert_success();
+    target.run(&format!("restore {}", backup.display())).await.assert_success();
+    let until_ts = target.put("other", "1").await;
+
+    let errors = [RDKafkaRespErr::RD_KAFKA_RESP_ERR_GROUP_AUTHORIZATION_FAILED; 100];
+    early_topic.brokers.request_errors(RDKafkaApiKey::FindCoordinator, &errors);
+    early_topic
+        .brokers
+        .request_errors(RDKafkaApiKey::Fetch, &[RDKafkaRespErr::RD_KAFKA_RESP_ERR__TRANSPORT]);
+    run_sink(&target, "early", &early_topic, until_ts).await.assert_success();
+
+    let client = target.connect().await;
+    let fetch_shards = async || client.get_feed_status("late").await.unwrap().feed.shards;
+    let expected_session = fetch_shards().await[0].session;
+    let output = run_sink(&target, "late", &late_topic, until_ts).await;
+    output.assert_error(&[&format!("key \"charge\" at {lost_ts}"), "--initial-scan"]);
+    assert_eq!(fetch_shards().await[0].session, expected_session, "the refusal has fenced");
+}
+
 async fn check_refused_starts(cluster: &TestCluster, kafka: &Kafka) {
     let url = &kafka.url;
     cluster.run("feed create whole --shards 2 --shard-by transaction").await.assert_success();

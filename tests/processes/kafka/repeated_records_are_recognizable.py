@@ -21,6 +21,7 @@ actual = [record.value["source"].get("original_commit_ts") for record in (put, d
 expected_headers = {
     b"torpor-commit-ts": delete.value["source"]["commit_ts"].encode(),
     b"torpor-original-commit-ts": expected[1].encode(),
+    b"torpor-restored-feed": last.headers[b"torpor-restored-feed"],
 }
 finish(
     actual == expected and tombstone.headers == expected_headers,

@@ -25,7 +25,7 @@ with (
     status, errors = run_sink(target, "billing", kafka, "--until", client.put("other", "1"))
     expected = client.get("charge/1").decode()
 actual = [it["value"] for it in kafka.list_values("change") if it["key"] == "charge/1"][-1]
-assert "the feed was restored at timestamp" in errors, errors
+assert status == 0 or "has changes that this cluster lacks" in errors, errors
 finish(
     actual == expected or status != 0,
     f"expected the value {expected} in the topic, or a refusal; actual {actual}, status {status}",

@@ -157,6 +157,28 @@ fn check_continuity(
 }
 
 impl<N: Network> Router<N> {
+    /// Returns `None` if the caller may not see the state of the feed `name`. Fences nobody.
+    pub async fn fetch_feed_state(
+        &self,
+        name: &str,
+        readable_ranges: Option<Vec<KeyRange>>,
+        timeout: Duration,
+    ) -> Result<Option<NamedFeed>, Error> {
+        let (name, deadline) = (name.into(), self.compute_deadline(timeout));
+        // Version 5 shows a feed only to a caller that may read every key.
+        let request = match self.get_status(timeout).await?.version.active >= Version::V6 {
+            true => FeedRequest::Describe { name, readable_ranges },
+            false if readable_ranges.is_none() => FeedRequest::GetStatus { name },
+            false => return Ok(None),
+        };
+        match self.call_feeds(request, deadline).await {
+            Ok(FeedResponse::Feed(feed) | FeedResponse::Status { feed, .. }) => Ok(Some(feed)),
+            Ok(_) => Err(Error::Unavailable("a node's response is not the expected Feed".into())),
+            Err(Error::PermissionDenied(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     /// It precedes the attachment, so a refusal fences nobody. `timeout` limits each step.
     pub(super) async fn check_named_start(
         &self,
@@ -167,24 +189,10 @@ impl<N: Network> Router<N> {
         readable_ranges: Option<Vec<KeyRange>>,
         timeout: Duration,
     ) -> Result<(), Error> {
-        let (name, deadline) = (named.name.clone(), self.compute_deadline(timeout));
-        // Version 5 shows a feed only to a caller that may read every key.
-        let request = match self.get_status(timeout).await?.version.active >= Version::V6 {
-            true => FeedRequest::Describe { name, readable_ranges: readable_ranges.clone() },
-            false if readable_ranges.is_none() => FeedRequest::GetStatus { name },
-            false => return Ok(()),
-        };
-        let feed = match self.call_feeds(request, deadline).await {
-            Ok(FeedResponse::Feed(feed) | FeedResponse::Status { feed, .. }) => feed,
-            Ok(_) => {
-                return Err(Error::Unavailable(
-                    "a node's response is not the expected Feed".into(),
-                ));
-            }
-            // The attachment checks the rights of a consumer.
-            Err(Error::PermissionDenied(_)) => return Ok(()),
-            Err(error) => return Err(error),
-        };
+        let deadline = self.compute_deadline(timeout);
+        let feed = self.fetch_feed_state(&named.name, readable_ranges.clone(), timeout).await?;
+        // The attachment checks the rights of a consumer.
+        let Some(feed) = feed else { return Ok(()) };
         let check_checkpoint =
             |it: &Checkpoint| check_continuity(&feed, named.shard_index, it, start_ts, filter);
         let index = named.shard_index.unwrap_or(0);

@@ -12,9 +12,9 @@ use torpor_proto::named_feed::FeedPurpose;
 
 use crate::client_args::ClientArgs;
 use crate::kafka::{
-    Producer, RecordEncoder, RecordFormat, Session, Sink, TopicUrl, build_producer_config,
+    LostChangeSearch, Producer, RecordEncoder, RecordFormat, RestoredFeedId, Session, Sink,
+    TopicUrl, build_producer_config,
 };
-use crate::output::print_notice;
 use crate::parse::{create_bytes_parser, parse_duration, parse_timestamp};
 use crate::signals::wait_for_termination;
 
@@ -73,6 +73,25 @@ async fn deliver_feed(args: Args) -> Result<()> {
     let definition = client.get_router().fetch_feed_definition(&args.name, timeout).await?;
     check_shard_mode(&args.name, definition.get_shard(0))?;
     let producer = Producer::connect(config, args.url.topic, timeout).await?;
+    let restored = match &definition.purpose {
+        Some(FeedPurpose::Restored(restored)) => Some(restored),
+        _ => None,
+    };
+    let feed_id =
+        RestoredFeedId { cluster: client.get_topology().cluster, name: args.name.clone() };
+    let mut search = restored.map(|restored| LostChangeSearch {
+        feed_id: feed_id.clone(),
+        ranges: definition.ranges.clone(),
+        restored_ts: restored.restored_ts,
+    });
+    let replay_end_ts = restored.map_or(Timestamp::ZERO, |restored| restored.end_ts);
+    if restored.is_some()
+        && let Some(feed) = client.get_router().fetch_feed_state(&args.name, None, timeout).await?
+        && let Some(state) = feed.shards.get(args.shard.unwrap_or(0) as usize)
+        && let Some(search) = search.take_if(|_| state.acknowledged.timestamp <= replay_end_ts)
+    {
+        producer.check_lost_changes(search).await?;
+    }
     let now_ts = client.get_timestamp().await?;
     let gap_ends = args.accepted_gaps.iter().copied().filter(|to_ts| *to_ts <= now_ts.0);
     let min_resolved_ts = gap_ends.max().unwrap_or_default();
@@ -93,6 +112,10 @@ async fn deliver_feed(args: Args) -> Result<()> {
     let shard = start.consumer.expect("the feed is named").shard;
     // The feed may have been created again meanwhile.
     check_shard_mode(&args.name, shard)?;
+    // A seek has followed the read of the position, or the certificate cannot read that in version 5.
+    if let Some(search) = search.filter(|_| start_ts <= replay_end_ts) {
+        producer.check_lost_changes(search).await?;
+    }
     let session = Session::new(client, args.name.clone(), start, subscription_time);
     let checkpoints = feed.get_checkpoint_table();
     let source =
@@ -101,25 +124,13 @@ async fn deliver_feed(args: Args) -> Result<()> {
         delivery: v1::Delivery::Ordered,
         until_ts: args.until.unwrap_or(Timestamp::MAX),
     };
-    let replay_end_ts = match &definition.purpose {
-        Some(FeedPurpose::Restored(restored)) => {
-            if start_ts <= restored.end_ts {
-                print_notice(format_args!(
-                    "warning: the feed was restored at timestamp {}; if the topic has later changes of \
-                     the old cluster, nothing retracts them",
-                    restored.restored_ts
-                ));
-            }
-            restored.end_ts
-        }
-        _ => Timestamp::ZERO,
-    };
     let encoder = RecordEncoder {
         format: args.format,
         feed_name: args.name,
         shard,
         has_old_values,
         replay_end_ts,
+        restored_feed_id: restored.map(|_| feed_id),
     };
     let sink = Sink {
         session,

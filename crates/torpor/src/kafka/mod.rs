@@ -8,6 +8,8 @@
 
 mod client;
 mod config;
+mod decoding;
+mod lost_changes;
 mod producer;
 mod records;
 mod session;
@@ -25,9 +27,10 @@ use torpor_client::Error;
 
 use self::client::MetadataError;
 pub use self::config::{TopicUrl, build_producer_config};
+pub use self::lost_changes::LostChangeSearch;
 pub use self::producer::Producer;
 use self::producer::{GroupCompletion, RecordsLost, create_group};
-pub use self::records::{RecordEncoder, RecordFormat};
+pub use self::records::{RecordEncoder, RecordFormat, RestoredFeedId};
 pub use self::session::Session;
 use crate::commands::feed::format_gap;
 use crate::format::JsonObject;

@@ -20,6 +20,7 @@ use torpor_proto::error::abbreviate_key;
 
 use super::client::{BrokerOffset, MetadataError, TopicClient};
 use super::config::{BOOTSTRAP_PROPERTY, ProducerConfig};
+use super::lost_changes::LostChangeSearch;
 use super::records::Record;
 use super::session::Session;
 use super::transmissions::STATISTICS_PROPERTY;
@@ -148,6 +149,14 @@ impl Producer {
         let max_count = count.max(self.get_partition_count());
         self.lock_partitions().resize_with(max_count as usize, Partition::default);
         Ok(count)
+    }
+
+    /// Fails unless `search` shows that the topic has no change that a restore has lost.
+    pub async fn check_lost_changes(&self, search: LostChangeSearch) -> Result<()> {
+        let (properties, partition_count) = (self.build_properties(), self.get_partition_count());
+        let (topic, timeout) = (self.topic.clone(), self.config.request_timeout);
+        run_on_thread(move || search.check_topic(properties, &topic, partition_count, timeout))
+            .await
     }
 
     /// Waits until a broker confirms that the topic is still the one that has acknowledged the records. One
@@ -448,9 +457,13 @@ async fn query_brokers<T: Send + 'static>(
     client: Arc<TopicClient>,
     query: impl FnOnce(&TopicClient) -> T + Send + 'static,
 ) -> T {
+    run_on_thread(move || query(&client)).await
+}
+
+async fn run_on_thread<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
     let (sender, receiver) = oneshot::channel();
     // The runtime would wait for a blocking task before the process exits.
-    std::thread::spawn(move || _ = sender.send(query(&client)));
+    std::thread::spawn(move || _ = sender.send(function()));
     receiver.await.expect("the thread sends a result")
 }
 

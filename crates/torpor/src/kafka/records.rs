@@ -5,18 +5,37 @@ use std::time::SystemTime;
 use serde_json::Value;
 use torpor_api::v1;
 use torpor_client::Timestamp;
-use torpor_proto::TxnId;
 use torpor_proto::feed::Shard;
 use torpor_proto::named_feed::get_original_ts;
+use torpor_proto::{ClusterId, TxnId};
 
 use crate::format::JsonObject;
 
 /// The header of a record that is no change. It holds the same JSON in both formats.
-const CONTROL_HEADER: &str = "torpor-control";
+pub const CONTROL_HEADER: &str = "torpor-control";
 /// The header of the tombstone after a delete, which has no value to hold its commit timestamp.
-const COMMIT_TS_HEADER: &str = "torpor-commit-ts";
+pub const COMMIT_TS_HEADER: &str = "torpor-commit-ts";
 /// Its `original_commit_ts`, if a restored feed repeats the delete.
-const ORIGINAL_TS_HEADER: &str = "torpor-original-commit-ts";
+pub const ORIGINAL_TS_HEADER: &str = "torpor-original-commit-ts";
+/// The last header of each record of a restored feed. Timestamps cannot tell those from the old cluster's records.
+pub const RESTORED_FEED_HEADER: &str = "torpor-restored-feed";
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct RestoredFeedId {
+    pub cluster: ClusterId,
+    pub name: String,
+}
+
+impl RestoredFeedId {
+    fn encode_header(&self) -> Vec<u8> {
+        format!("{}/{}", self.cluster, self.name).into()
+    }
+
+    pub fn decode_header(header: &str) -> Option<Self> {
+        let (cluster, name) = header.split_once('/')?;
+        Some(Self { cluster: ClusterId(cluster.parse().ok()?), name: name.into() })
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum RecordFormat {
@@ -36,8 +55,8 @@ pub struct Record {
 impl Record {
     /// Returns an upper bound of the record's size in an uncompressed batch.
     pub fn estimate_max_bytes(&self) -> usize {
-        /// Kafka's fields take at most 36 bytes, and those of each of the two headers 10.
-        const MAX_OVERHEAD_BYTES: usize = 64;
+        /// Kafka's fields take at most 36 bytes, and those of each of the three headers 10.
+        const MAX_OVERHEAD_BYTES: usize = 66;
         let header_bytes: usize = self.headers.iter().map(|(key, it)| key.len() + it.len()).sum();
         MAX_OVERHEAD_BYTES + self.key.len() + self.value.as_ref().map_or(0, Vec::len) + header_bytes
     }
@@ -50,6 +69,7 @@ pub struct RecordEncoder {
     pub has_old_values: bool,
     /// The transactions up to this timestamp repeat those of the cluster from which the feed was restored.
     pub replay_end_ts: Timestamp,
+    pub restored_feed_id: Option<RestoredFeedId>,
 }
 
 impl RecordEncoder {
@@ -78,8 +98,10 @@ impl RecordEncoder {
         let tombstone = needs_tombstone.then(|| {
             let original = self.find_original_ts(txn).map(|it| (ORIGINAL_TS_HEADER, it.0));
             let timestamps = [(COMMIT_TS_HEADER, txn.commit_ts)].into_iter().chain(original);
-            let headers = timestamps.map(|(name, it)| (name, it.to_string().into())).collect();
-            Record { headers, ..self.build_record(&change.key, None) }
+            let headers = timestamps.map(|(name, it)| (name, it.to_string().into()));
+            let mut record = self.build_record(&change.key, None);
+            record.headers.splice(..0, headers);
+            record
         });
         [self.build_record(&change.key, Some(value))].into_iter().chain(tombstone)
     }
@@ -107,9 +129,10 @@ impl RecordEncoder {
     pub fn encode_control(&self, kind: &str, object: JsonObject) -> Record {
         let object = object.add("shard", self.shard.index).add("shard_count", self.shard.count);
         let key = format!("__torpor/{kind}/{}/{}", self.feed_name, self.shard.index);
-        let key = self.build_record(key.as_bytes(), None).key;
-        let value = (self.format == RecordFormat::Json).then(|| object.encode());
-        Record { key, value, headers: vec![(CONTROL_HEADER, object.encode())] }
+        let mut record = self.build_record(key.as_bytes(), None);
+        record.value = (self.format == RecordFormat::Json).then(|| object.encode());
+        record.headers.insert(0, (CONTROL_HEADER, object.encode()));
+        record
     }
 
     fn find_original_ts(&self, txn: &v1::FeedTxn) -> Option<Timestamp> {
@@ -128,7 +151,9 @@ impl RecordEncoder {
             RecordFormat::Json => key.into(),
             RecordFormat::Debezium => JsonObject::default().add_bytes("key", Some(key)).encode(),
         };
-        Record { key, value: value.map(|value| value.encode()), headers: Vec::new() }
+        let header =
+            self.restored_feed_id.as_ref().map(|it| (RESTORED_FEED_HEADER, it.encode_header()));
+        Record { key, value: value.map(|value| value.encode()), headers: Vec::from_iter(header) }
     }
 
     fn build_source(&self, commit_ts: u64, is_snapshot: bool) -> JsonObject {

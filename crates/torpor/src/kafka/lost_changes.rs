@@ -1,0 +1,206 @@
+//! Searches a topic for changes that a restore has lost. Only the topic knows how far the old cluster's sink had come.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
+use torpor_client::{KeyRange, Timestamp};
+use torpor_proto::error::abbreviate_key;
+
+use super::client::describe_error;
+use super::decoding::{DecodedRecord, RecordKind, decode_record};
+use super::records::RestoredFeedId;
+use crate::output::print_notice;
+
+const CONSUMER_PROPERTIES: [(&str, &str); 7] = [
+    // An assignment needs a group ID, but the consumer never joins that group.
+    ("group.id", "torpor-restore-check"),
+    ("enable.auto.commit", "false"),
+    ("enable.partition.eof", "true"),
+    ("auto.offset.reset", "earliest"),
+    ("fetch.wait.max.ms", "10"),
+    ("fetch.queue.backoff.ms", "10"),
+    ("queued.min.messages", "10000"),
+];
+/// Each partition is read from its end, in ranges of offsets that double in length.
+const FIRST_RANGE_LENGTH: i64 = 1024;
+/// The search ends this far before `restored_ts`, since the clocks and the lags of several sinks differ.
+const SEARCH_MARGIN: Duration = Duration::from_secs(10);
+const POLL_TIMEOUT: Duration = Duration::from_millis(200);
+const NOTICE_INTERVAL: Duration = Duration::from_secs(10);
+
+const REMEDY: &str = "deliver a new feed with --initial-scan to a new topic";
+
+pub struct LostChangeSearch {
+    pub feed_id: RestoredFeedId,
+    /// No range means every key.
+    pub ranges: Vec<KeyRange>,
+    pub restored_ts: Timestamp,
+}
+
+impl LostChangeSearch {
+    /// Fails if `topic` has a lost change or is unreadable. Blocks, also through an outage of the brokers.
+    pub(super) fn check_topic(
+        &self,
+        mut properties: ClientConfig,
+        topic: &str,
+        partition_count: u32,
+        query_timeout: Duration,
+    ) -> Result<()> {
+        for (name, value) in CONSUMER_PROPERTIES {
+            properties.set(name, value);
+        }
+        let consumer = properties.create().map_err(describe_error)?;
+        let mut reader =
+            TopicReader { consumer, topic, query_timeout, notice_time: Instant::now() };
+        let restored_ts = self.restored_ts;
+        for partition in 0..partition_count as i32 {
+            let loss = self.search_partition(&mut reader, partition).with_context(|| {
+                format!(
+                    "cannot check partition {partition} of the topic for changes above the restored \
+                     timestamp {restored_ts}; allow the sink to read the topic, or {REMEDY}"
+                )
+            })?;
+            if let Some(loss) = loss {
+                bail!(
+                    "partition {partition} of the topic has {loss}, above the restored timestamp \
+                     {restored_ts}, so it has changes that this cluster lacks; {REMEDY}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the description of a lost record.
+    fn search_partition(
+        &self,
+        reader: &mut TopicReader<'_>,
+        partition: i32,
+    ) -> Result<Option<String>, KafkaError> {
+        let (mut unread, mut length) = (reader.fetch_offsets(partition)?, FIRST_RANGE_LENGTH);
+        let (mut loss, mut is_complete) = (None, false);
+        while !unread.is_empty() && !is_complete && loss.is_none() {
+            let offsets = unread.start.max(unread.end - length)..unread.end;
+            (unread.end, length) = (offsets.start, 2 * length);
+            reader.read_records(partition, offsets, |record| {
+                is_complete |= self.excludes_earlier_loss(&record);
+                loss = self.describe_loss(&record);
+                loss.is_none()
+            })?;
+        }
+        Ok(loss)
+    }
+
+    /// A record of this feed follows a successful search. Otherwise both times are needed, since a sink repeats
+    /// old changes after a restart or a seek, and its clock can be behind.
+    fn excludes_earlier_loss(&self, record: &DecodedRecord) -> bool {
+        let bound_ts = self.restored_ts.saturating_sub(SEARCH_MARGIN);
+        record.feed_id.as_ref() == Some(&self.feed_id)
+            || (record.timestamp < bound_ts
+                && record.write_time_ms.is_some_and(|it| it < bound_ts.physical_ms()))
+    }
+
+    fn describe_loss(&self, record: &DecodedRecord) -> Option<String> {
+        let DecodedRecord { kind, timestamp, feed_id, .. } = record;
+        if *timestamp <= self.restored_ts
+            || feed_id.as_ref().is_some_and(|it| it.cluster == self.feed_id.cluster)
+        {
+            return None;
+        }
+        match kind {
+            RecordKind::Change { key }
+                if self.ranges.is_empty() || self.ranges.iter().any(|it| it.contains(key)) =>
+            {
+                Some(format!("a change of key \"{}\" at {timestamp}", abbreviate_key(key)))
+            }
+            RecordKind::Gap { feed_name } if *feed_name == self.feed_id.name => {
+                Some(format!("a gap up to {timestamp}"))
+            }
+            _ => None,
+        }
+    }
+}
+
+struct TopicReader<'a> {
+    consumer: BaseConsumer,
+    topic: &'a str,
+    query_timeout: Duration,
+    notice_time: Instant,
+}
+
+impl TopicReader<'_> {
+    fn fetch_offsets(&mut self, partition: i32) -> Result<Range<i64>, KafkaError> {
+        let mut timeout = NOTICE_INTERVAL;
+        loop {
+            match self.consumer.fetch_watermarks(self.topic, partition, timeout) {
+                Ok((start, end)) => return Ok(start..end),
+                Err(error) if !is_transient(&error) => return Err(error),
+                Err(_) => std::thread::sleep(POLL_TIMEOUT),
+            }
+            timeout = (2 * timeout).min(self.query_timeout).max(NOTICE_INTERVAL);
+            self.report_progress(partition);
+        }
+    }
+
+    /// Passes each record of a sink in `offsets` to `visit_record`, until that returns `false`.
+    fn read_records(
+        &mut self,
+        partition: i32,
+        offsets: Range<i64>,
+        mut visit_record: impl FnMut(DecodedRecord) -> bool,
+    ) -> Result<(), KafkaError> {
+        let mut assignment = TopicPartitionList::new();
+        assignment.add_partition_offset(self.topic, partition, Offset::Offset(offsets.start))?;
+        self.consumer.assign(&assignment)?;
+        loop {
+            match self.consumer.poll(POLL_TIMEOUT) {
+                Some(Ok(message)) if message.partition() == partition => {
+                    let is_stopped = decode_record(&message).is_some_and(|it| !visit_record(it));
+                    if is_stopped || message.offset() + 1 >= offsets.end {
+                        return Ok(());
+                    }
+                }
+                Some(Err(KafkaError::PartitionEOF(index))) if index == partition => return Ok(()),
+                // librdkafka skips a batch that it cannot decode, so an unknown error must end the search.
+                Some(Err(error)) if !is_transient(&error) => return Err(error),
+                _ => {}
+            }
+            self.report_progress(partition);
+        }
+    }
+
+    fn report_progress(&mut self, partition: i32) {
+        if self.notice_time.elapsed() >= NOTICE_INTERVAL {
+            self.notice_time = Instant::now();
+            print_notice(format_args!(
+                "kafka: partition {partition}: still checking for changes above the restored timestamp"
+            ));
+        }
+    }
+}
+
+/// Returns whether `error` is from an outage, or from the consumer's unused group.
+fn is_transient(error: &KafkaError) -> bool {
+    use RDKafkaErrorCode as Code;
+    matches!(
+        error.rdkafka_error_code(),
+        Some(
+            Code::AllBrokersDown
+                | Code::BrokerTransportFailure
+                | Code::Resolve
+                | Code::OperationTimedOut
+                | Code::RequestTimedOut
+                | Code::LeaderNotAvailable
+                | Code::NotLeaderForPartition
+                | Code::OffsetNotAvailable
+                | Code::UnknownPartition
+                | Code::UnknownTopicOrPartition
+                | Code::GroupAuthorizationFailed
+                | Code::CoordinatorNotAvailable
+                | Code::CoordinatorLoadInProgress
+        )
+    )
+}
