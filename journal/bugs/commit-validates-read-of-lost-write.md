@@ -59,7 +59,10 @@ already did. That covers records, the log and snapshots. This version encodes at
 
 A store of a recovered cluster that lacks `losses` tries for 2 s to download the gaps when it starts. If that fails, it assumes one gap of all keys up to its start, in memory only, and tries again at its next start.
 That gap first ended at the later of the saved timestamp and the clock. A model's independent test showed that a clock that was an hour ahead then made all 20 of 20 transactions conflict, so the clock now
-counts only if the file `timestamp` is missing or damaged. That test needs a binary of 0.3.0, and is not among the project's tests.
+counts only if the file `timestamp` is missing or damaged. `operations/assumed_gap_follows_store_clock` shows it by deleting the file.
+
+That download at first replaced the file without the lock that a recovery's write takes. By reading, this needed a restart of the store between the recovery's inventory and its first write, and lost
+only that write: a copy of the other stores' records, which the recovery writes again after its fence. A fenced store downloads nothing. The download now merges under the lock. No test forces that race.
 
 | Option | Result |
 | --- | --- |

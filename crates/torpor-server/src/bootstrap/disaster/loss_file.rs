@@ -10,6 +10,7 @@ use torpor_proto::{ClusterId, KeyRange};
 
 use crate::bootstrap::client::{Endpoints, create_unexpected_error, retry_attempt};
 use crate::data_directory::DataDirectory;
+use crate::process::Process;
 
 const FILE_NAME: &str = "losses";
 /// The file is about 20 times as large, and every start parses it.
@@ -19,8 +20,16 @@ pub(super) fn read_losses(directory: &DataDirectory) -> Result<Option<LossRecord
     directory.read_file(FILE_NAME)
 }
 
-pub(super) fn write_losses(directory: &DataDirectory, record: &LossRecord) -> Result<()> {
+fn write_losses(directory: &DataDirectory, record: &LossRecord) -> Result<()> {
     directory.write_file(FILE_NAME, &limit_record_size(record))
+}
+
+/// A recovery can write the file at any time after the store's first start.
+pub(super) fn update_losses(process: &Process, update: impl FnOnce(&mut LossRecord)) -> Result<()> {
+    let _guard = process.recovery_state.loss_file_lock.lock();
+    let mut record = read_losses(&process.data_directory)?.unwrap_or_default();
+    update(&mut record);
+    write_losses(&process.data_directory, &record)
 }
 
 /// Widens large gaps, which would exceed the limit of a request, and take gigabytes in the file.
@@ -39,6 +48,10 @@ pub async fn download_gaps(
     endpoints: &Endpoints,
     cluster: ClusterId,
 ) -> Result<()> {
+    write_losses(directory, &fetch_losses(endpoints, cluster).await?)
+}
+
+pub(super) async fn fetch_losses(endpoints: &Endpoints, cluster: ClusterId) -> Result<LossRecord> {
     let request = PlacementRequest::Operate(OperatorRequest::ListGaps(vec![KeyRange::default()]));
     let attempt = async || endpoints.call_placement(cluster, request.clone()).await;
     let PlacementResponse::Operator(OperatorResponse::Gaps(gaps)) =
@@ -46,5 +59,5 @@ pub async fn download_gaps(
     else {
         bail!(create_unexpected_error());
     };
-    write_losses(directory, &LossRecord { gaps, pending_from_ts: None })
+    Ok(LossRecord { gaps, pending_from_ts: None })
 }

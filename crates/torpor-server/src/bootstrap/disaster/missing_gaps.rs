@@ -6,7 +6,7 @@ use anyhow::Result;
 use torpor_proto::disaster::{Gap, GapSpan};
 use torpor_proto::{ClusterId, KeyRange, Timestamp};
 
-use super::loss_file::{download_gaps, read_gaps, read_losses};
+use super::loss_file::{fetch_losses, read_gaps, read_losses, update_losses};
 use super::timestamp_file::{SavedTimestamps, read_timestamps};
 use crate::bootstrap::client::Endpoints;
 use crate::clock;
@@ -21,9 +21,12 @@ pub async fn download_missing_gaps(
     endpoints: &Endpoints,
     cluster: ClusterId,
 ) -> Result<()> {
-    // The recovery that has fenced the store writes the file, which a download must not replace.
+    // The recovery that has fenced the store writes the file.
     if process.get_identity().fence.is_none() && read_losses(&process.data_directory)?.is_none() {
-        let download = download_gaps(&process.data_directory, endpoints, cluster);
+        let download = async {
+            let downloaded = fetch_losses(endpoints, cluster).await?;
+            update_losses(process, |record| record.merge(downloaded))
+        };
         let result = tokio::time::timeout(DOWNLOAD_TIMEOUT, download).await;
         if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
             tracing::warn!(%error, "cannot download the gaps, so every earlier read set conflicts");

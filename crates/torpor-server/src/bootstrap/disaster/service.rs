@@ -16,7 +16,7 @@ use torpor_proto::{Error, NodeId, Timestamp, codec};
 use torpor_witness::StaleReason;
 
 use super::excerpt_file::{SavedExcerpt, read_excerpt};
-use super::loss_file::{read_losses, write_losses};
+use super::loss_file::{read_losses, update_losses};
 use super::timeline_file::read_timelines;
 use super::timestamp_file::read_timestamps;
 use super::{Fence, NodeReport, PAGE_BYTES, RecoveryRequest, RecoveryResponse, Successor};
@@ -38,7 +38,7 @@ pub struct RecoveryState {
     /// Each reader's latest export, and its checksum.
     exports: Mutex<BTreeMap<Option<NodeId>, (Bytes, u32)>>,
     staged_bytes: Mutex<Vec<u8>>,
-    loss_file_lock: Mutex<()>,
+    pub(super) loss_file_lock: Mutex<()>,
 }
 
 /// A node that has replayed its log, and does not start because its disk is old.
@@ -96,11 +96,10 @@ pub async fn handle_request(
 }
 
 fn record_losses(process: &Process, update: LossRecord) -> anyhow::Result<()> {
-    let _guard = process.recovery_state.loss_file_lock.lock();
-    let fenced_ts = process.get_identity().fence.map(|fence| fence.newest_ts).unwrap_or_default();
-    let mut record = read_losses(&process.data_directory)?.unwrap_or_default();
-    record.apply_update(update, fenced_ts);
-    write_losses(&process.data_directory, &record)
+    update_losses(process, |record| {
+        let fenced_ts = process.get_identity().fence.map(|fence| fence.newest_ts);
+        record.apply_update(update, fenced_ts.unwrap_or_default());
+    })
 }
 
 fn convert_file_error(error: anyhow::Error) -> Error {
