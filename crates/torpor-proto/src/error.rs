@@ -127,6 +127,16 @@ impl Error {
         }
     }
 
+    /// A refusal says that nothing changes. This replaces it once an operator's change may have begun.
+    pub fn convert_late_refusal(self) -> Self {
+        match self {
+            Self::InvalidArgument(reason) => Self::OutcomeUnknown(format!(
+                "the change may have begun, and can still take effect, but: {reason}"
+            )),
+            error => error,
+        }
+    }
+
     /// Returns the `OutcomeUnknown` that replaces this error of a commit, if the error says nothing
     /// about an earlier try. Such a try can still be in transit, so no store can rule it out.
     pub fn find_unknown_outcome(&self, try_kind: TryKind) -> Option<Self> {

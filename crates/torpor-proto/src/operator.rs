@@ -12,7 +12,7 @@ use crate::{Key, KeyRange, NodeId, Timestamp};
 
 /// Every request is idempotent and answered at once by the leader. A client follows a change by
 /// repeating its request until the [`Progress`] is complete, which also resumes it after a failover.
-/// An unsafe request gives `InvalidArgument` with the reason.
+/// An unsafe request gives `InvalidArgument` with the reason, or `OutcomeUnknown` if its change may have begun.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OperatorRequest {
     /// Gives `Nodes`.
@@ -50,6 +50,16 @@ pub enum OperatorRequest {
     ChooseMergeBoundary(Key),
     /// Activates the highest version that every node supports. Gives `Progress`.
     FinalizeUpgrade,
+}
+
+impl OperatorRequest {
+    /// Such a request can start an operation whenever it is accepted, which then outlasts its caller.
+    pub fn is_region_change(&self) -> bool {
+        matches!(
+            self,
+            Self::Split(_) | Self::Merge(_) | Self::Move { .. } | Self::TransferLeader { .. }
+        )
+    }
 }
 
 /// A command that a client carries out with ordinary reads and commits. It tells a node first, for the

@@ -67,7 +67,7 @@ fn get_remedy(code: ErrorCode) -> &'static str {
     match code {
         ErrorCode::Conflict => "the refused request wrote nothing; run the command again",
         ErrorCode::OutcomeUnknown => {
-            "the write may have committed; read its keys before you repeat it"
+            "the request may have taken effect; read its keys, or check the cluster, before you repeat it"
         }
         ErrorCode::Unavailable => {
             "check --endpoints and `torpor status`, or start a local cluster with `torpor cluster up`"

@@ -1,4 +1,4 @@
-"""A refused `transfer-leader` takes effect once its paused target resumes.
+"""A `transfer-leader` that takes effect once its paused target resumes has reported no refusal.
 
 --control pauses the target 4 s before the command, instead of just before it.
 """

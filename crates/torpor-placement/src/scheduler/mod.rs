@@ -255,10 +255,15 @@ impl Scheduler {
             }
         }
         if let Some(error) = change.as_ref().and_then(|it| self.request_order.find_refusal(it)) {
-            return Err(error);
+            return Err(self.request_order.convert_late_refusal(change, error));
         }
         self.is_pass_needed |= self.conditions.refresh(context);
         let result = self.dispatch_request(request, time, context);
+        if let (Ok(step), Some(change)) = (&result, change)
+            && (request.is_region_change() || matches!(step, Step::Propose(_)))
+        {
+            self.request_order.record_start(change);
+        }
         if let (Ok(Step::Respond(_)), Some(record)) = (&result, missing_record) {
             return Ok(Step::Propose(DirectoryCommand::RecordRequest(record)));
         }
@@ -266,7 +271,10 @@ impl Scheduler {
             Err(Error::InvalidArgument(reason)) if self.is_awaiting_reports(context) => {
                 Err(Error::Unavailable(format!("{reason}, but not every store has reported yet")))
             }
-            result => result.inspect_err(|error| self.request_order.record_refusal(change, error)),
+            result => result.map_err(|error| {
+                self.request_order.record_refusal(change, &error);
+                self.request_order.convert_late_refusal(change, error)
+            }),
         }
     }
 

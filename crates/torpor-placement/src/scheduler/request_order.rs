@@ -4,6 +4,7 @@
 //! that still waits repeats it with a new timestamp. A superseded one gets no such chance.
 //!
 //! A refusal is final for the term, so a delayed copy of the request cannot act once its reason has ended.
+//! A request that may have begun its change gets `OutcomeUnknown` instead, unless it is superseded.
 
 use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hasher};
@@ -13,9 +14,10 @@ use torpor_proto::{Error, Key, Timestamp, codec};
 
 use super::Context;
 use super::operations::COMMAND_EXPIRY_DELAY;
-use crate::directory::{Goal, RequestRecord};
+use crate::directory::{Goal, RequestRecord, StoreState};
 
 const MAX_REFUSALS: usize = 4096;
+const MAX_STARTED_CHANGES: usize = 4096;
 
 /// Equal for the copies of one request, whatever the directory holds when each arrives.
 #[derive(Clone, Copy, PartialEq)]
@@ -39,6 +41,8 @@ pub(super) struct RequestOrder {
     floor_ts: Option<Timestamp>,
     /// With their reasons, the oldest first.
     refusals: VecDeque<(ChangeIdentity, String)>,
+    /// The changes that this term has begun, the oldest first.
+    started_changes: VecDeque<ChangeIdentity>,
 }
 
 impl RequestOrder {
@@ -61,6 +65,23 @@ impl RequestOrder {
         self.refusals.push_back((change, reason.clone()));
     }
 
+    pub fn record_start(&mut self, change: ChangeIdentity) {
+        if !self.started_changes.contains(&change) {
+            if self.started_changes.len() == MAX_STARTED_CHANGES {
+                self.started_changes.pop_front();
+            }
+            self.started_changes.push_back(change);
+        }
+    }
+
+    /// `change` has not expired. So if it precedes this term, an earlier leader has accepted it.
+    pub fn convert_late_refusal(&self, change: Option<ChangeIdentity>, error: Error) -> Error {
+        let may_have_begun = |change: ChangeIdentity| {
+            Some(change.issued_ts) <= self.floor_ts || self.started_changes.contains(&change)
+        };
+        if change.is_some_and(may_have_begun) { error.convert_late_refusal() } else { error }
+    }
+
     /// Returns whether a store could still run a command of an earlier term.
     pub fn may_have_earlier_commands(&self, context: &Context) -> bool {
         self.floor_ts.is_none_or(|it| context.current_ts < it.saturating_add(COMMAND_EXPIRY_DELAY))
@@ -76,10 +97,21 @@ impl RequestOrder {
             return true;
         };
         let latest_record = find_goal(request, context).and_then(|goal| log.find_latest(&goal));
-        let is_recorded = latest_record.is_some_and(|record| record.issued_ts == time.issued_ts);
+        let is_recorded = latest_record.is_some_and(|record| record.issued_ts == time.issued_ts)
+            && !is_evacuation_pending(request, context);
         !(time.issued_ts..=time.deadline_ts).contains(&context.current_ts.max(floor_ts))
             || (!is_recorded
                 && (time.issued_ts <= floor_ts || log.is_truncated_after(time.issued_ts)))
+    }
+}
+
+/// A drain or a removal is recorded while it waits to begin, so an earlier leader may have refused it since.
+fn is_evacuation_pending(request: &OperatorRequest, context: &Context) -> bool {
+    let find_state = |store| context.directory.find_node(store).map(|node| node.state);
+    match *request {
+        OperatorRequest::Drain(store) => find_state(store) == Some(StoreState::Active),
+        OperatorRequest::Remove(store) => find_state(store).is_some_and(|it| !it.is_removed()),
+        _ => false,
     }
 }
 

@@ -274,3 +274,59 @@ fn copy_of_a_refused_transfer_stays_refused_after_a_split() {
         assert_eq!(send_request_at(&mut mock, &request, time).err(), Some(refusal));
     }
 }
+
+fn restart_leader(mock: &mut MockCluster) {
+    mock.cluster.restart_member(mock.cluster.get_roles()[0]);
+    mock.run_for_seconds(5);
+}
+
+#[test]
+fn region_change_that_has_begun_is_never_refused() {
+    for (request_index, has_failover) in (0..4).flat_map(|it| [(it, false), (it, true)]) {
+        let mut mock = MockCluster::start(1, Tuning::default(), 2, 10);
+        let key = make_key(1000);
+        let voters = mock.find_region(&key).descriptor.voters.clone();
+        let (leader, follower) = (voters[0].store, voters[1].store);
+        let spare = NodeId(if leader.0 < 7 { leader.0 + 3 } else { leader.0 - 3 });
+        let request = &[
+            OperatorRequest::Split(make_key(1001)),
+            OperatorRequest::Merge(key.clone()),
+            OperatorRequest::Move { key: key.clone(), to: spare },
+            OperatorRequest::TransferLeader { key, to: follower },
+        ][request_index];
+        let time = fetch_request_time(&mut mock, 60);
+        voters.iter().for_each(|voter| mock.get_store(voter.store.0).is_down = true);
+        send_request_at(&mut mock, request, time).unwrap();
+        mock.run_for_seconds(5);
+        if has_failover {
+            restart_leader(&mut mock);
+        }
+        // The second answer comes from the record of the first.
+        for _ in 0..2 {
+            let result = send_request_at(&mut mock, request, time);
+            assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{request:?}: {result:?}");
+        }
+        let time = fetch_request_time(&mut mock, 60);
+        let result = send_request_at(&mut mock, request, time);
+        assert!(matches!(result, Err(Error::InvalidArgument(_))), "{request:?}: {result:?}");
+    }
+}
+
+#[test]
+fn evacuation_that_is_refused_after_its_wait_does_not_begin_under_a_later_leader() {
+    for request in [OperatorRequest::Drain, OperatorRequest::Remove].map(|it| it(NodeId(4))) {
+        let mut mock = MockCluster::start(1, Tuning::default(), 2, 10);
+        let time = fetch_request_time(&mut mock, 60);
+        (5..10).for_each(|store| mock.get_store(store).is_down = true);
+        let response = send_request_at(&mut mock, &request, time).unwrap();
+        assert!(format!("{response:?}").contains("has not begun"), "{response:?}");
+        mock.run_for_seconds(5);
+        let result = send_request_at(&mut mock, &request, time);
+        assert!(matches!(result, Err(Error::InvalidArgument(_))), "{request:?}: {result:?}");
+
+        (5..10).for_each(|store| mock.get_store(store).is_down = false);
+        restart_leader(&mut mock);
+        let expired = Ok(PlacementResponse::Operator(OperatorResponse::Expired));
+        assert_eq!(send_request_at(&mut mock, &request, time), expired);
+    }
+}

@@ -90,7 +90,8 @@ impl<N: Network> Router<N> {
     }
 
     /// Starts `change`, and yields its progress until that is complete. `timeout` applies to each
-    /// item. A refusal is `InvalidArgument`, with the reason.
+    /// item. A refusal is `InvalidArgument`, with the reason. A change that has begun and cannot continue
+    /// gives `OutcomeUnknown`.
     pub fn follow_change(
         &self,
         change: ClusterChange,

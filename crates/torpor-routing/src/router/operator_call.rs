@@ -17,11 +17,13 @@ pub(super) struct OperatorCall<N: Network> {
     pub timeout: Duration,
     /// The command's timestamp, and when it arrived.
     issued: Option<(Timestamp, MonotonicTime)>,
+    /// A leader may have started the change of a region. Its successor cannot always tell.
+    may_have_begun: bool,
 }
 
 impl<N: Network> OperatorCall<N> {
     pub fn new(router: &Router<N>, timeout: Duration) -> Self {
-        Self { router: router.clone(), timeout, issued: None }
+        Self { router: router.clone(), timeout, issued: None, may_have_begun: false }
     }
 
     /// Waits before a repetition. It fails if the process was paused for longer than the timeout, since
@@ -53,12 +55,17 @@ impl<N: Network> OperatorCall<N> {
                 }
             };
             let deadline_ts = issued_ts.saturating_add(retry.deadline - issued_at);
-            let request = PlacementRequest::OperateAt(
+            let timed_request = PlacementRequest::OperateAt(
                 request.clone(),
                 RequestTime { issued_ts, deadline_ts },
             );
-            let response = router.call_member(&request, &mut retry).await?;
-            match expect_response!(response, PlacementResponse::Operator)? {
+            let response = match router.call_member(&timed_request, &mut retry).await {
+                Err(error) if self.may_have_begun => return Err(error.convert_late_refusal()),
+                result => expect_response!(result?, PlacementResponse::Operator)?,
+            };
+            self.may_have_begun |= request.is_region_change()
+                && (response != OperatorResponse::Expired || retry.may_have_effect);
+            match response {
                 OperatorResponse::Expired if router.caller.command_ts.is_some() => {
                     return Err(Error::Superseded(format!(
                         "request_ts {issued_ts} has expired, so the call makes no further change; \

@@ -148,6 +148,27 @@ fn leadership_transfer_is_complete_only_when_the_target_leads() {
     });
 }
 
+/// The leader of the placement service refuses a superseded request, whatever it has begun.
+#[test]
+fn superseded_move_that_has_begun_has_an_unknown_outcome() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (from, to) = (script.leader, script.find_spare_store(script.leader));
+        let hold = script.hold_all_messages(filters::SNAPSHOT_OFFERS);
+        let (client, key) = (script.consumer, script.key.clone());
+        let [earlier, later] =
+            [to, from].map(|to| ClusterChange::Move { key: key.clone(), from: None, to });
+        let task = script.spawn(client, async move |session| {
+            session.get_router().follow_change(earlier, MAX_LAG).try_collect::<Vec<_>>().await
+        });
+        script.advance(SECOND);
+        follow_change(script, later);
+        let error = script.wait_for_task(task).unwrap().unwrap_err();
+        assert_eq!(error.get_code(), ErrorCode::OutcomeUnknown, "{error}");
+        assert!(error.to_string().contains("superseded"), "{error}");
+        script.repair(hold);
+    });
+}
+
 #[test]
 fn move_to_an_unreachable_store_always_has_a_blocker() {
     for is_drain in [false, true] {

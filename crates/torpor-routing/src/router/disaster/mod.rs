@@ -74,13 +74,25 @@ impl<N: Network> Router<N> {
         lost: &[NodeId],
         timeout: Duration,
     ) -> Result<RecoveryReport, Error> {
+        let mut has_begun = false;
+        let result = self.run_recovery_steps(lost, timeout, &mut has_begun).await;
+        result.map_err(|error| if has_begun { error.convert_late_refusal() } else { error })
+    }
+
+    /// Sets `has_begun` once a store is removed.
+    async fn run_recovery_steps(
+        &self,
+        lost: &[NodeId],
+        timeout: Duration,
+        has_begun: &mut bool,
+    ) -> Result<RecoveryReport, Error> {
         let mut gaps = self.list_earlier_gaps(lost, timeout).await?;
         let mut previous_survivors = Vec::new();
         loop {
             let regions = self.plan_recovery(lost, timeout).await?;
             let (spans, survivors) = select_survivors(&regions);
             if regions.is_empty() {
-                self.remove_remaining_stores(lost, timeout).await?;
+                self.remove_remaining_stores(lost, timeout, has_begun).await?;
             }
             if survivors.is_empty() {
                 return Ok(RecoveryReport { gaps, refused_regions: regions });
@@ -91,6 +103,7 @@ impl<N: Network> Router<N> {
                 return Err(Error::Unavailable(message.into()));
             }
             self.call_step(lost, RecoveryStep::RemoveStores, timeout).await?;
+            *has_begun = true;
             let gap = Gap { spans, to_ts: self.get_timestamp(timeout).await? };
             self.call_step(lost, RecoveryStep::RecordGap(gap.clone()), timeout).await?;
             let phases =
@@ -140,10 +153,12 @@ impl<N: Network> Router<N> {
         &self,
         lost: &[NodeId],
         timeout: Duration,
+        has_begun: &mut bool,
     ) -> Result<(), Error> {
         for node in self.list_nodes(timeout).await?.nodes {
             if lost.contains(&node.info.id) && node.state != NodeState::Removed {
                 self.remove_store(node.info.id, timeout).await?;
+                *has_begun = true;
             }
         }
         Ok(())
