@@ -1,6 +1,4 @@
-# A recovery fails if a member retires while it runs
-
-**Open.**
+# A recovery failed if a member retired while it ran
 
 **Found by** the process tests `restored_reports_no_gap` and `restored_gap_starts_too_late`, beside the fault suite on one disk. Under that load, 10 of 36 runs of the first failed, with 70d16637 too. Without it, 40 of 40 passed.
 
@@ -10,7 +8,21 @@ The cluster serves nothing until the command is repeated, which then succeeded i
 **Cause.** The members' snapshots are from different moments, so the other two find that one is an old copy. About 3 s after its start it sets its files aside, and becomes blank. The survey has listed it as a survivor before that,
 and `fetch_images` repeats its request for that member's state until the timeout.
 
-**No fix was tried.** `fetch_images` could skip a survivor that has become blank, since it retires only if another member has a later log. The adoption must then accept its new token.
+The second message came from the adoption: the member's restart had dropped the staged log.
 
-**No expected failure.** A script copied one member before a change of the settings, began the recovery at its line "is an old copy", and paused a store until its line "the old files are in".
-It showed the symptom in only 3 of 10 runs, and its control did not complete, so it was not kept.
+**Fix.**
+
+- The survey keeps each survivor's token and image. If the token has changed, that image still counts, beside the image of a successor that has one. The newest of all is used, so a retirement never lowers the result.
+- The survey starts again if a member gives no image, instead of repeating that request. It lists the address of a member and its joining successor once.
+- The command stages the log again if a member refuses the adoption, up to twice. A member that is retiring answers `unavailable`.
+
+| Option | Result |
+| --- | --- |
+| Skip a survivor that has become blank | Rejected: it is safe only if the member has retired by itself, and its report does not say so |
+| Use only the survey's images | Rejected: the members of a restored cluster can commit until the stores are fenced |
+| Keep members from retiring during a recovery | Rejected: an interrupted command would have to undo that |
+
+**Cost.** The command keeps a second copy of each survivor's image in memory.
+
+**Test.** `operations/member_retires_during_recovery` blocks the command with a full pipe as its output. Without the fix it shows the first message, and its control the second.
+A first script waited for the member's log lines and paused a store, and showed the symptom in only 3 of 10 runs.

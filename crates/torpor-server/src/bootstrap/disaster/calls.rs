@@ -1,7 +1,5 @@
 //! The requests of a recovery to single nodes.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use torpor_proto::{Error, NodeId, codec};
@@ -10,16 +8,12 @@ use super::{PlacementRecoveryOptions, RecoveryRequest, RecoveryResponse};
 use crate::bootstrap::client::{Endpoint, create_unexpected_error, retry_attempt};
 
 impl PlacementRecoveryOptions {
-    /// Returns the image of each member in `addresses`.
-    pub(super) async fn fetch_images(
-        &self,
-        addresses: &BTreeSet<String>,
-    ) -> Result<Vec<Vec<Bytes>>, Error> {
-        let mut images = Vec::new();
-        for address in addresses {
-            images.push(self.fetch_export(&self.connect(address)?).await?);
-        }
-        Ok(images)
+    /// Repeats no request, since a member that has retired has no image any more.
+    pub(super) async fn try_fetch_image(&self, member: &Endpoint) -> Result<Vec<Bytes>, Error> {
+        fetch_export(member, None, async |request| {
+            member.call_recovery(request, self.timeout).await
+        })
+        .await
     }
 
     pub(super) async fn fetch_export<T: DeserializeOwned>(

@@ -16,13 +16,15 @@ use torpor_tls::Credentials;
 
 use super::loss_file::limit_record_size;
 use super::majority::{MajorityLoss, find_majority_losses};
-use super::survey::{Survey, survey_cluster};
+use super::survey::{Survey, Survivor, survey_cluster};
 use super::{PAGE_BYTES, RecoveryRequest, RecoveryResponse, Successor};
 use crate::bootstrap::client::{Endpoint, Endpoints, create_unexpected_error, retry_attempt};
 use crate::clock;
 use crate::data_directory::Membership;
 
 const MAX_CONCURRENT_STORES: usize = 32;
+/// A member with an old disk restarts up to twice by itself: when it learns that, and when it retires.
+const MAX_MEMBER_RESTARTS: usize = 2;
 
 #[derive(Clone, Debug)]
 pub struct PlacementRecoveryOptions {
@@ -96,13 +98,29 @@ impl PlacementRecovery {
         self,
         publish_report: impl FnOnce(RebuildReport) -> Result<(), E>,
     ) -> Result<[NodeInfo; 3], E> {
-        let (topology, awaits_rollback) = (self.survey.topology.clone(), self.options.is_restored);
         let Inventory { loss_record, is_record_current, .. } = self.fetch_inventory().await?;
-        let mut losses = loss_record.unwrap_or_else(|| LossRecord {
+        let losses = loss_record.unwrap_or_else(|| LossRecord {
             gaps: Vec::new(),
             // No node knows what an earlier recovery has lost.
             pending_from_ts: self.survey.may_lack_earlier_gaps.then_some(Timestamp::ZERO),
         });
+        self.stop_stores(losses).await.map_err(Error::convert_late_refusal)?;
+        let (records, report) =
+            self.rebuild_state(is_record_current).await.map_err(Error::convert_late_refusal)?;
+        let gaps = report.earlier_gaps.iter().chain(&report.gap).cloned().collect();
+        publish_report(report)?;
+        let start_members = async {
+            self.record_losses(&LossRecord { gaps, pending_from_ts: None }).await?;
+            self.install_log(codec::encode(&records).into()).await?;
+            self.wait_for_leader().await
+        };
+        start_members.await.map_err(Error::convert_late_refusal)?;
+        Ok(self.survey.nodes.members.map(|(_, info)| info))
+    }
+
+    /// Fences the stores, and rolls them back if the cluster was restored.
+    async fn stop_stores(&self, mut losses: LossRecord) -> Result<(), Error> {
+        let (topology, awaits_rollback) = (self.survey.topology.clone(), self.options.is_restored);
         self.record_losses(&losses).await?;
         let fence = RecoveryRequest::Fence { topology, awaits_rollback };
         self.query_stores(async |_, store| self.restart_store(store, fence.clone()).await).await?;
@@ -114,13 +132,7 @@ impl PlacementRecovery {
             self.record_losses(&losses).await?;
             self.roll_back_stores(plan).await?;
         }
-        let (records, report) = self.rebuild_state(is_record_current).await?;
-        let gaps = report.earlier_gaps.iter().chain(&report.gap).cloned().collect();
-        publish_report(report)?;
-        self.record_losses(&LossRecord { gaps, pending_from_ts: None }).await?;
-        self.install_log(codec::encode(&records).into()).await?;
-        self.wait_for_leader().await?;
-        Ok(self.survey.nodes.members.map(|(_, info)| info))
+        Ok(())
     }
 
     async fn record_losses(&self, record: &LossRecord) -> Result<(), Error> {
@@ -195,13 +207,13 @@ impl PlacementRecovery {
 
     /// A survivor adopts first, since the other two would end its process as soon as they serve.
     async fn install_log(&self, log: Bytes) -> Result<(), Error> {
-        let Survey { nodes, topology, survivor_addresses, .. } = &self.survey;
+        let Survey { nodes, topology, survivors, .. } = &self.survey;
         let founders = std::array::from_fn(|index| NodeInfo {
             id: MEMBER_IDS[index],
             ..nodes.members[index].1.clone()
         });
         let mut members = nodes.members.each_ref();
-        members.sort_by_key(|(_, info)| !survivor_addresses.contains(&info.addresses.client));
+        members.sort_by_key(|(_, info)| !survivors.contains_key(&info.addresses.client));
         for (_, info) in members {
             self.stage_bytes(&self.options.connect(&info.addresses.client)?, log.clone()).await?;
         }
@@ -215,11 +227,25 @@ impl PlacementRecovery {
                 version: self.survey.version,
             });
             let member = self.options.connect(&info.addresses.client)?;
-            self.options
-                .send_request(&member, RecoveryRequest::Adopt { successor, checksum })
-                .await?;
+            self.adopt_log(&member, RecoveryRequest::Adopt { successor, checksum }, &log).await?;
         }
         Ok(())
+    }
+
+    /// Stages `log` again if `member` refuses `request`, since a restart drops the staged bytes.
+    async fn adopt_log(
+        &self,
+        member: &Endpoint,
+        request: RecoveryRequest,
+        log: &Bytes,
+    ) -> Result<(), Error> {
+        for _ in 0..MAX_MEMBER_RESTARTS {
+            match self.options.send_request(member, request.clone()).await {
+                Err(Error::InvalidArgument(_)) => self.stage_bytes(member, log.clone()).await?,
+                result => return result.map(drop),
+            };
+        }
+        self.options.send_request(member, request).await.map(drop)
     }
 
     async fn wait_for_leader(&self) -> Result<(), Error> {
@@ -266,7 +292,29 @@ impl PlacementRecovery {
     }
 
     async fn fetch_images(&self) -> Result<Vec<Vec<Bytes>>, Error> {
-        self.options.fetch_images(&self.survey.survivor_addresses).await
+        let mut images = Vec::new();
+        for (address, survivor) in &self.survey.survivors {
+            let member = self.options.connect(address)?;
+            let attempt = async || self.fetch_survivor_images(&member, survivor).await;
+            images.extend(retry_attempt(Some(self.options.timeout), attempt).await?);
+        }
+        Ok(images)
+    }
+
+    /// A survivor that has retired since the survey has a new token. Its image from the survey still counts,
+    /// and so does that of its successor, once that has one.
+    async fn fetch_survivor_images(
+        &self,
+        member: &Endpoint,
+        survivor: &Survivor,
+    ) -> Result<Vec<Vec<Bytes>>, Error> {
+        let image = self.options.try_fetch_image(member).await;
+        let report = member.describe_for_recovery().await?;
+        Ok(match image {
+            _ if report.token == survivor.token => vec![image?],
+            Err(_) if report.topology.is_none() => vec![survivor.image.clone()],
+            _ => vec![survivor.image.clone(), image?],
+        })
     }
 
     async fn query_stores<T>(

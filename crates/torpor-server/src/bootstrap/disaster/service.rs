@@ -265,6 +265,9 @@ fn adopt_successor(process: &Process, successor: Successor, checksum: u32) -> Re
         if identity.token == successor.token || identity.successor.as_ref() == Some(&successor) {
             return Ok(());
         }
+        if identity.set_aside_name.is_some() && identity.successor.is_none() {
+            return Err(Error::Unavailable("the node is retiring its data directory".into()));
+        }
         let new = successor.membership;
         let is_replaceable =
             identity.membership.is_none_or(|old| old.cluster == new.cluster && old.node < new.node);

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use futures::future::join_all;
 use torpor_placement::{RecoveredNodes, list_removed_stores};
 use torpor_proto::disaster::GENERATION_NODE_IDS;
@@ -15,12 +16,18 @@ use crate::bootstrap::client::Endpoint;
 /// The answer of each address that was tried.
 type Reports = BTreeMap<String, Result<NodeReport, Error>>;
 
+/// A member with a state, as the survey has found it.
+pub struct Survivor {
+    pub token: u64,
+    pub image: Vec<Bytes>,
+}
+
 pub struct Survey {
     pub nodes: RecoveredNodes,
     /// Lists the stores and the new members.
     pub topology: Topology,
-    /// The client addresses of the members that serve, of any generation.
-    pub survivor_addresses: BTreeSet<String>,
+    /// The members that serve, of any generation, by their client addresses.
+    pub survivors: BTreeMap<String, Survivor>,
     /// There has been a recovery, and no member of its generation survives.
     pub may_lack_earlier_gaps: bool,
     /// How far the median of the nodes' clocks is ahead of this process's clock.
@@ -51,26 +58,45 @@ pub async fn survey_cluster(options: &PlacementRecoveryOptions) -> Result<Survey
         false => check_majority_is_lost(&reports, &known, &options.lost_stores)?,
     }
 
-    let survivor_addresses = survivors.iter().map(|it| it.addresses.client.clone()).collect();
-    let removed_stores = list_removed_stores(&options.fetch_images(&survivor_addresses).await?)?;
-    let (stores, lost_stores) = divide_stores(&reports, &known, &removed_stores, options)?;
     let generations = survivors.iter().filter_map(|it| Some(it.membership?.node.get_generation()));
     let may_lack_earlier_gaps = generations.max().unwrap_or(0) < known.get_generation();
+    let survivors = fetch_survivors(&survivors, options).await?;
+    let images = Vec::from_iter(survivors.values().map(|it| it.image.clone()));
+    let removed_stores = list_removed_stores(&images)?;
+    let (stores, lost_stores) = divide_stores(&reports, &known, &removed_stores, options)?;
     let mut addresses = options.members.clone();
     if addresses.is_empty() {
-        addresses
-            .extend(known.list_nodes(NodeRole::Placement).map(|it| it.addresses.client.clone()));
+        // A member that has retired is listed beside its successor, until that has replaced it.
+        for NodeInfo { addresses: member, .. } in known.list_nodes(NodeRole::Placement) {
+            if !addresses.contains(&member.client) {
+                addresses.push(member.client.clone());
+            }
+        }
     }
     let members = plan_members(&reports, &addresses, known.get_generation() + 1)?;
     let infos = stores.iter().chain(&members).map(|(_, info)| info.clone()).collect();
     Ok(Survey {
         topology: Topology { nodes: infos, ..known },
         nodes: RecoveredNodes { members, stores, lost_stores },
-        survivor_addresses,
+        survivors,
         may_lack_earlier_gaps,
         clock_offset_ms,
         version,
     })
+}
+
+async fn fetch_survivors(
+    reports: &[&NodeReport],
+    options: &PlacementRecoveryOptions,
+) -> Result<BTreeMap<String, Survivor>, Error> {
+    let mut survivors = BTreeMap::new();
+    for NodeReport { addresses, token, .. } in reports {
+        if !survivors.contains_key(&addresses.client) {
+            let image = options.try_fetch_image(&options.connect(&addresses.client)?).await?;
+            survivors.insert(addresses.client.clone(), Survivor { token: *token, image });
+        }
+    }
+    Ok(survivors)
 }
 
 /// This process decodes the nodes' states and encodes the new one, so it needs the version too.
