@@ -27,7 +27,7 @@ a window follows the slowest step on the path of the fastest majority.
 - Waiting clients share a window evenly, by cost. A client whose queue would take half the limit to drain gets its
   next requests refused at once. A short scan waits only 500 ms.
 - Requests of 100 KB, and those of a Rust client with 512 unanswered, reach the windows through a separate queue.
-- A request that waits for a key or a leader leaves its window. Resolutions and releases need no admission. A queued lock that its release has passed is refused.
+- A request that waits for a key or a leader leaves its window. Resolutions and releases need no admission. A lock that its abort has overtaken is refused.
 - Validations that read much stored data, or fail on a large value, get [a fifth of a worker's time](../../crates/torpor-store/src/txn/validation_budget.rs).
   Beyond it, their transactions get `overloaded`, for at most 2 s after the last costly one. A validation reads each key once.
   The budgets of all workers return at common times, so that a transaction across regions finds them available together.

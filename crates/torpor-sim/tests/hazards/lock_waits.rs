@@ -4,8 +4,9 @@ use torpor_proto::RegionId;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::region::RegionAction;
 use torpor_proto::request::{RegionOperation, Request};
+use torpor_proto::txn::{Condition, Expected};
 use torpor_routing::Freshness;
-use torpor_sim::{ClusterConfig, FaultId, MessageFilter, Pending, filters, get_key};
+use torpor_sim::{ClusterConfig, Fault, FaultId, MessageFilter, Pending, filters, get_key};
 
 use crate::fixture::*;
 
@@ -277,5 +278,35 @@ fn lock_whose_abort_overtakes_it_in_the_admission_queue_is_not_appended() {
         // One for each part, and at most that of `second` in the aborted attempt.
         let lock_count = script.get_count("locks");
         assert!(lock_count <= 6, "{lock_count} locks");
+    });
+}
+
+#[test]
+fn lock_whose_abort_overtakes_it_during_its_prefetch_is_not_appended() {
+    let config = ClusterConfig { cache_miss_percent: 100, ..create_config(3, 4) };
+    run_script_with_config(config, |script| {
+        let [first, second] = [1, 2].map(|key_index| get_key(NEXT_REGION, key_index));
+        let [shared, uncached] = [3, 4].map(|id| get_key(RegionId(id), 1));
+        assert_eq!(script.find_leader(RegionId(4)), Some(script.leader));
+        let decisions = script.hold_all_messages(filters::COMMIT_DECISION_REQUESTS);
+        let older = script.start_commit(&[first, shared.clone()], "older");
+        script.advance(50 * MILLISECOND);
+
+        let fault = Fault::HangDisk(script.leader);
+        let hang = script.inject(fault);
+        let mut draft = create_draft(&[second, shared, uncached.clone()], "younger");
+        draft.conditions.push(Condition { key: uncached, expected: Expected::Absent });
+        let client = script.get_clients()[0];
+        let younger = script.spawn(client, async |session| session.commit(draft).await);
+        script.advance(50 * MILLISECOND);
+        assert_eq!(script.get_count("lock_restarts"), 1);
+        script.repair(hang);
+        script.advance(20 * MILLISECOND);
+        // Those of `older`, and that of `second`.
+        assert_eq!(script.get_count("locks"), 3);
+
+        script.repair(decisions);
+        script.wait_for_commit(older);
+        script.wait_for_commit(younger);
     });
 }

@@ -5,6 +5,7 @@
 //! its entry is applied. That holds for a refusal too, since it can rest on entries that are not
 //! committed yet, and since committing an entry confirms the leader's term.
 
+mod aborted_attempts;
 mod add;
 mod admission;
 mod contention;
@@ -30,6 +31,7 @@ use torpor_proto::txn::{
 };
 use torpor_proto::{Epoch, Error, MonotonicTime, Timestamp, TxnId};
 
+pub(crate) use self::aborted_attempts::AbortedAttempts;
 pub(crate) use self::add::{CounterRead, CounterValue};
 pub(crate) use self::contention::ContentionCounts;
 use self::deferred_resolutions::Resolution;
@@ -193,6 +195,9 @@ impl Replica {
         match proposal {
             Proposal::Commit(txn) => txn.validate()?,
             Proposal::Reserve(request) => ReadTarget::Keys(request.keys.clone()).validate()?,
+            Proposal::Lock(request) if context.aborted_attempts.contains(request.attempt) => {
+                return Err(Error::Busy(self.get_region_id()));
+            }
             Proposal::Lock(_)
             | Proposal::RecordOutcome(_)
             | Proposal::Expire(_)

@@ -9,9 +9,8 @@ use torpor_flow::{
     WorkClass, classify_operation, measure_response,
 };
 use torpor_proto::check::Congestion;
-use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Reply, Response};
-use torpor_proto::txn::AttemptId;
-use torpor_proto::{Error, MonotonicTime, RegionId};
+use torpor_proto::request::{ClientId, RegionRequest, Reply, Response};
+use torpor_proto::{Error, MonotonicTime};
 
 use super::{Context, Worker};
 use crate::io::Token;
@@ -72,20 +71,10 @@ pub(super) struct PendingRequest {
     pub leader_deadline: MonotonicTime,
 }
 
-impl PendingRequest {
-    fn find_lock_id(&self) -> Option<(RegionId, AttemptId)> {
-        let RegionOperation::Lock(lock) = &self.request.operation else { return None };
-        Some((self.request.region, lock.attempt))
-    }
-}
-
 pub(crate) struct AdmissionControl {
     windows: [Window<PendingRequest>; WorkClass::ALL.len()],
     /// The commits that have met a lock. One release can start all of them, so they need a bound too.
     lock_waits: Window<()>,
-    /// The requests for locks that wait for a window, and whether their attempt has been aborted since. An abort
-    /// needs no admission, and a lock that followed it would hold its keys until its first query.
-    queued_locks: FxHashMap<(RegionId, AttemptId), bool>,
     /// For each class, the time up to which its throttled requests have used the rate.
     throttle_times: [MonotonicTime; WorkClass::ALL.len()],
     admitted: FxHashMap<Token, AdmittedWork>,
@@ -122,7 +111,6 @@ impl AdmissionControl {
         Self {
             windows: WorkClass::ALL.map(create_window),
             lock_waits: Window::new(Cost(4 * tuning.admission_window.0), Cost(0), Duration::ZERO),
-            queued_locks: FxHashMap::default(),
             throttle_times: Default::default(),
             admitted: FxHashMap::default(),
             estimators: Default::default(),
@@ -169,17 +157,6 @@ impl AdmissionControl {
         self.batch_permits.extend(work.map(|work| work.permit));
     }
 
-    pub(super) fn abort_queued_lock(&mut self, region: RegionId, attempt: AttemptId) {
-        if let Some(is_aborted) = self.queued_locks.get_mut(&(region, attempt)) {
-            *is_aborted = true;
-        }
-    }
-
-    /// Returns whether `pending` requests a lock for an attempt that was aborted during its wait.
-    fn remove_queued_lock(&mut self, pending: &PendingRequest) -> bool {
-        pending.find_lock_id().and_then(|id| self.queued_locks.remove(&id)) == Some(true)
-    }
-
     pub fn poll_timeout(&self, now: MonotonicTime) -> Option<MonotonicTime> {
         self.windows.iter().any(Window::has_waiters).then_some(now + POLL_INTERVAL)
     }
@@ -208,10 +185,10 @@ impl Worker {
         {
             return self.start_admitted_request(pending, class, state, permit);
         }
-        let lock_id = pending.find_lock_id();
-        match window.enqueue_with_response(pending, client, cost, response_cost, deadline, now) {
-            Ok(()) => self.context.output.admission.queued_locks.extend(lock_id.zip(Some(false))),
-            Err(pending) => self.refuse_request(pending),
+        if let Err(pending) =
+            window.enqueue_with_response(pending, client, cost, response_cost, deadline, now)
+        {
+            self.refuse_request(pending);
         }
     }
 
@@ -227,11 +204,6 @@ impl Worker {
                 }
                 let Context { output, env, .. } = &mut self.context;
                 match output.admission.windows[class as usize].poll_waiter(env.now) {
-                    Some(Admission::Granted(pending, _))
-                        if output.admission.remove_queued_lock(&pending) =>
-                    {
-                        output.reply(pending.token, Err(Error::Busy(pending.request.region)))
-                    }
                     Some(Admission::Granted(pending, permit)) => {
                         self.start_admitted_request(pending, class, state, permit)
                     }
@@ -366,7 +338,6 @@ impl Worker {
     }
 
     fn refuse_request(&mut self, pending: PendingRequest) {
-        self.context.output.admission.remove_queued_lock(&pending);
         self.context.output.counters.increment(Counter::Overloads);
         self.context.output.admission.window_scale.record_refusal();
         self.context.output.admission.refusal_end = self.context.env.now + REFUSAL_DURATION;

@@ -17,7 +17,7 @@ use crate::liveness::Liveness;
 use crate::ownership::{RangeOwnership, SharedRangeTable};
 use crate::read::{Reader, Reads};
 use crate::stored_log::StoredLogs;
-use crate::txn::{ContentionCounts, Expiries, ValidationBudget};
+use crate::txn::{AbortedAttempts, ContentionCounts, Expiries, ValidationBudget};
 
 /// The replicas that need the worker's attention, so that no step visits all of them.
 #[derive(Default)]
@@ -44,6 +44,7 @@ pub(crate) struct Context {
     pub random: SmallRng,
 
     pub contention: ContentionCounts,
+    pub aborted_attempts: AbortedAttempts,
     /// When a reservation of each of these regions expires, unless it ends earlier.
     pub reservation_timers: BTreeSet<(MonotonicTime, RegionId)>,
     pub expiries: Expiries,
@@ -75,6 +76,7 @@ impl Context {
             random: SmallRng::seed_from_u64(env.config.seed.wrapping_add(worker_index as u64)),
             env,
             contention: ContentionCounts::default(),
+            aborted_attempts: AbortedAttempts::default(),
             reservation_timers: BTreeSet::new(),
             expiries: Expiries::default(),
             validation_budget: ValidationBudget::default(),

@@ -88,7 +88,7 @@ impl Worker {
             RegionOperation::Release(owner) => replica.release_reservation(token, owner, context),
             RegionOperation::Resolve { txn, attempt, epoch, commit_ts } => {
                 if commit_ts.is_none() {
-                    context.output.admission.abort_queued_lock(request.region, attempt);
+                    context.aborted_attempts.record_abort(attempt);
                 }
                 replica.resolve_lock(token, txn, attempt, epoch, commit_ts, context);
             }
