@@ -201,20 +201,32 @@ fn deletions_resume_as_soon_as_a_transfer_has_failed() {
     });
 }
 
+/// Returns how many of the late locks are appended.
+fn check_expiry_beside_late_locks(script: &mut Script, are_releases_held: bool) -> u64 {
+    let keys = [get_key(REGION, 1), get_key(NEXT_REGION, 1)];
+    put_with_ttl(script, &keys, 500 * MILLISECOND);
+    let locks = script.hold_all_messages(filters::LOCK_REQUESTS);
+    if are_releases_held {
+        script.hold_all_messages(filters::RESOLVE_REQUESTS);
+    }
+    let (client, draft) = (script.consumer, create_draft(&keys, "late"));
+    let commit = async |session: Session<_>| session.with_timeout(SECOND / 10).commit(draft).await;
+    script.execute(client, commit).unwrap_err();
+    script.advance(380 * MILLISECOND);
+    let lock_count = script.get_count("locks");
+    script.repair(locks);
+    script.wait_until(SECOND, |it| it.get_count("expiries") == 2);
+    script.get_count("locks") - lock_count
+}
+
 #[test]
 fn lock_that_arrives_after_its_timeout_and_its_release_delays_no_expiry() {
+    run_script(|script| assert_eq!(check_expiry_beside_late_locks(script, false), 0));
+}
+
+#[test]
+fn lock_that_arrives_after_its_timeout_and_gets_no_release_delays_no_expiry() {
     run_script(|script| {
-        let keys = [get_key(REGION, 1), get_key(NEXT_REGION, 1)];
-        put_with_ttl(script, &keys, 500 * MILLISECOND);
-        let locks = script.hold_all_messages(filters::LOCK_REQUESTS);
-        let (client, draft) = (script.consumer, create_draft(&keys, "late"));
-        let commit =
-            async |session: Session<_>| session.with_timeout(SECOND / 10).commit(draft).await;
-        script.execute(client, commit).unwrap_err();
-        script.advance(380 * MILLISECOND);
-        let lock_count = script.get_count("locks");
-        script.repair(locks);
-        script.wait_until(SECOND, |it| it.get_count("expiries") == 2);
-        assert!(script.get_count("locks") > lock_count);
+        assert!(check_expiry_beside_late_locks(script, true) > 0);
     });
 }
