@@ -5,7 +5,10 @@ use torpor_proto::NodeId;
 use torpor_proto::election::ElectionStep;
 use torpor_proto::message::NodeMessage;
 use torpor_routing::{ClusterChange, Freshness};
-use torpor_sim::{ClusterConfig, Fault, FaultId, Links, MessageFilter, NodeSet, filters};
+use torpor_sim::{
+    ClusterConfig, ConsumerOptions, Fault, FaultId, FeedProgress, Links, MessageFilter, NodeSet,
+    filters,
+};
 
 use crate::fixture::*;
 
@@ -306,5 +309,26 @@ fn slow_disk_delays_a_requested_transfer_by_5_s_at_most() {
             session.get_router().follow_change(change, MAX_LAG).try_collect::<Vec<_>>().await
         });
         script.wait_until(7 * SECOND, |script| script.find_leader(REGION) == Some(node));
+    });
+}
+
+#[test]
+fn leadership_returns_to_a_follower_that_is_awake_for_the_backlog_of_a_feed() {
+    let mut config = create_config(3, 1);
+    config.store_tuning.feed_frame_bytes = 1;
+    run_script_with_config(config, |script| {
+        let preferred = script.leader;
+        make_preferred_leader_idle(script);
+        script.advance(SECOND);
+        let progress = FeedProgress::starting_after(script.put_value("first"));
+        (0..8).for_each(|_| _ = script.put_value("next"));
+        let consumer = script.find_client(preferred);
+        let options =
+            ConsumerOptions { progress, processing_duration: SECOND, ..Default::default() };
+        script.start_consumer(consumer, options);
+
+        script.wait_for_count("transfers", MAX_LAG);
+        assert!(!script.is_hibernated(REGION), "no replica is awake at the hand-over");
+        script.wait_until(SECOND / 2, |script| script.find_leader(REGION) == Some(preferred));
     });
 }

@@ -109,6 +109,12 @@ impl Worker {
                         return;
                     }
                 }
+                // A follower can stay awake for a feed's backlog, long after its leader has hibernated.
+                if list.step == ElectionStep::HandOver
+                    && let Some(follower) = replica.as_mut().filter(|it| !it.is_leader())
+                {
+                    follower.try_hibernate(context);
+                }
                 let answer =
                     replica.and_then(|it| it.handle_election_item(from, list.step, item, context));
                 if let Some(step) = answer.or(is_vote_request.then_some(ElectionStep::RefuseVote)) {

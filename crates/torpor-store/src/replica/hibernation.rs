@@ -141,7 +141,7 @@ impl Replica {
         context.regions.dirty.insert(self.get_region_id());
     }
 
-    /// Runs last in a round, so a leader's standing claim is the one that hibernation implies.
+    /// A leader runs it last in a round, so its standing claim is the one that hibernation implies.
     pub fn try_hibernate(&mut self, context: &mut Context) {
         if self.is_past_hibernation_delay(context) && self.is_quiescent(context) {
             context.output.counters.increment(Counter::Hibernations);
