@@ -303,3 +303,18 @@ fn replica_that_missed_two_elections_votes_without_waking() {
     script.advance(MAX_LAG);
     assert_eq!(script.get_count("wakeups"), wakeup_count, "the election has woken the region");
 }
+
+/// The merge's last entry needs every voter or two members, and its commit notices follow their return.
+#[test]
+#[should_panic(expected = "P5 silence")]
+fn region_stays_silent_when_the_members_release_a_change_that_has_waited_for_seconds() {
+    run_script(|script| {
+        script.start_merge();
+        script.expect_message(filters::MERGE_REPORTS);
+        script.cut_power(script.followers[1]);
+        let outages = stop_nodes(script, script.get_members());
+        script.advance(3 * MAX_LAG);
+        outages.into_iter().for_each(|outage| script.repair(outage));
+        script.advance(MAX_LAG);
+    });
+}
