@@ -1,21 +1,19 @@
 """A sink that is cut from Kafka ends at its fence although its queue is full, and none of its records
 arrives when the link returns, not even those that it has passed to the kernel."""
 
-import subprocess
 import time
 
 from harness import Cluster, finish, wait_until
-from support import CLUSTER_OPTIONS, Kafka, run_sink, start_sink
+from support import (
+    CLUSTER_OPTIONS,
+    Kafka,
+    cut_connections,
+    list_connections,
+    restore_connections,
+    run_sink,
+    start_sink,
+)
 from torpor import Client
-
-
-def list_connections(kafka):
-    """Yields the local port and the unacknowledged bytes of each connection to a broker."""
-    with open("/proc/net/tcp") as table:
-        for _, local_address, peer_address, _, queues, *_ in map(str.split, list(table)[1:]):
-            if int(peer_address[-4:], 16) in kafka.ports:
-                yield int(local_address[-4:], 16), int(queues[:8], 16)
-
 
 with Cluster(3, 1, CLUSTER_OPTIONS) as cluster:
     client, kafka = Client(cluster.env["TORPOR_ENDPOINTS"], timeout=60), Kafka()
@@ -24,12 +22,7 @@ with Cluster(3, 1, CLUSTER_OPTIONS) as cluster:
     with start_sink(cluster, "billing", kafka, *options, properties=properties) as sink:
         assert wait_until(lambda: kafka.list_values("resolved"), 60), "the sink has not started"
         time.sleep(0.5)
-        ports = ", ".join({str(port) for port, _ in list_connections(kafka)})
-        rules = f"""table inet partition {{ chain input {{ type filter hook input priority 0;
-            tcp sport {{ {ports} }} drop
-        }}
-        }}"""
-        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+        cut_connections(kafka)
         client.commit({f"charge/{index}": "old" for index in range(100)})
         until_ts = client.put("charge/0", "newest")
         time.sleep(1)
@@ -39,7 +32,7 @@ with Cluster(3, 1, CLUSTER_OPTIONS) as cluster:
         record_count = len(kafka.partitions[0])
         # A socket that lingers would send its data at its next retransmission.
         unsent_bytes = sum(byte_count for _, byte_count in list_connections(kafka))
-        subprocess.run(["nft", "delete", "table", "inet", "partition"], check=True)
+        restore_connections()
         time.sleep(1)
     later_count = len(kafka.partitions[0]) - record_count
 finish(

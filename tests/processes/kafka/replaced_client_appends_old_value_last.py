@@ -4,26 +4,12 @@ Trigger: one Produce request reaches the partition 25 s late, while other connec
 """
 
 import sys
-import time
 
 from harness import Cluster, finish, wait_until
-from support import CLUSTER_OPTIONS, PRODUCE, Kafka, start_sink
+from support import CLUSTER_OPTIONS, DelayingKafka, start_sink
 from torpor import Client
 
 DELAY_S = 5 if "--control" in sys.argv else 25
-
-
-class DelayingKafka(Kafka):
-    has_delayed_request = has_released_request = False
-
-    def _handle_request(self, broker, api_key, version, request):
-        if api_key == PRODUCE and b'"old"' in request.getvalue() and not self.has_delayed_request:
-            self.has_delayed_request = True
-            self.lock.release()
-            time.sleep(DELAY_S)
-            self.lock.acquire()
-            self.has_released_request = True
-        return super()._handle_request(broker, api_key, version, request)
 
 
 def list_changes():
@@ -32,7 +18,7 @@ def list_changes():
 
 
 with Cluster(3, 1, CLUSTER_OPTIONS) as cluster:
-    client, kafka = Client(cluster.env["TORPOR_ENDPOINTS"], timeout=60), DelayingKafka()
+    client, kafka = Client(cluster.env["TORPOR_ENDPOINTS"], timeout=60), DelayingKafka(DELAY_S)
     client.create_feed("billing")
     with start_sink(cluster, "billing", kafka):
         assert wait_until(lambda: kafka.list_values("resolved"), 60)

@@ -1,5 +1,6 @@
 //! librdkafka's producer, restricted to batches that a broker appends completely or not at all.
 
+use std::net::Shutdown;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI32, AtomicI64};
@@ -17,6 +18,7 @@ use rdkafka::producer::{
     BaseRecord, DeliveryResult, Producer as _, ProducerContext, PurgeConfig, ThreadedProducer,
 };
 use rdkafka::{ClientConfig, ClientContext, Statistics, TopicPartitionList};
+use socket2::Socket;
 use tokio::sync::mpsc;
 
 use super::records::Record;
@@ -198,11 +200,29 @@ impl TopicClient {
 
     /// Ends the repetitions of every batch. Returns the argument for [`Transmissions::is_idle_since`].
     pub fn stop_sending(&self, partition_count: u32) -> u64 {
+        // It fails only for a partition that the client does not know, and so does not send to.
+        self.set_paused(&mut self.list_partitions(partition_count), true);
+        self.lock_transmissions().get_report_count()
+    }
+
+    /// Sends nothing more until [`Self::resume_sending`], not even what the kernel has buffered. The batches keep
+    /// their sequence numbers, so a broker ignores a late copy. Returns `false` if the client must be dropped instead.
+    pub fn suspend_sending(&self, partition_count: u32, broker_ports: &[u16]) -> bool {
+        self.set_paused(&mut self.list_partitions(partition_count), true)
+            && reset_connections(broker_ports).is_ok()
+    }
+
+    /// Returns `false` if a partition stays paused.
+    pub fn resume_sending(&self, partition_count: u32) -> bool {
+        let is_resumed = self.set_paused(&mut self.list_partitions(partition_count), false);
+        _ = self.producer.flush(Duration::ZERO);
+        is_resumed
+    }
+
+    fn list_partitions(&self, partition_count: u32) -> TopicPartitionList {
         let mut partitions = TopicPartitionList::new();
         partitions.add_partition_range(&self.topic, 0, partition_count as i32 - 1);
-        // It fails only for a partition that the client does not know, and so does not send to.
-        self.set_paused(&mut partitions, true);
-        self.lock_transmissions().get_report_count()
+        partitions
     }
 
     /// Sends the records of each partition in one request, provided that they are within the batch limits,
@@ -278,22 +298,42 @@ impl TopicClient {
 impl Drop for TopicClient {
     fn drop(&mut self) {
         if self.producer.in_flight_count() > 0 {
-            disable_socket_linger();
+            // The other sockets need no lingering either.
+            _ = visit_sockets(disable_linger);
             self.producer.purge(PurgeConfig::default().queue().inflight().non_blocking());
         }
     }
 }
 
 /// By default the kernel keeps sending the data of a closed socket for minutes, so a request would arrive after
-/// a partition has healed. The binding does not expose its sockets, and the others need no lingering either.
-fn disable_socket_linger() {
-    let descriptors = Process::myself().and_then(|it| it.fd()).into_iter().flatten().flatten();
+/// a partition has healed.
+fn disable_linger(socket: &Socket) {
+    _ = socket.set_linger(Some(Duration::ZERO));
+}
+
+/// Makes librdkafka close its connections to `peer_ports`, which discards their unsent data.
+fn reset_connections(peer_ports: &[u16]) -> Result<()> {
+    visit_sockets(|socket| {
+        let peer = socket.peer_addr().ok().and_then(|it| it.as_socket());
+        if peer.is_some_and(|it| peer_ports.contains(&it.port())) {
+            disable_linger(socket);
+            _ = socket.shutdown(Shutdown::Both);
+        }
+    })
+}
+
+/// Visits every socket of this process, since the binding does not expose its own.
+fn visit_sockets(visit_socket: impl Fn(&Socket)) -> Result<()> {
+    let descriptors = Process::myself()?.fd()?.flatten();
     for descriptor in descriptors.filter(|it| matches!(it.target, FDTarget::Socket(_))) {
-        // SAFETY: if another thread has closed the descriptor, the call fails or applies to another socket.
+        // SAFETY: if another thread has closed the descriptor, the duplication fails or gives another file.
         #[expect(unsafe_code, reason = "librdkafka owns the descriptor")]
-        let socket = unsafe { BorrowedFd::borrow_raw(descriptor.fd) };
-        _ = socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO));
+        let original = unsafe { BorrowedFd::borrow_raw(descriptor.fd) };
+        if let Ok(duplicate) = original.try_clone_to_owned() {
+            visit_socket(&duplicate.into());
+        }
     }
+    Ok(())
 }
 
 pub fn describe_error(error: KafkaError) -> anyhow::Error {

@@ -312,6 +312,12 @@ impl Producer {
         properties
     }
 
+    fn list_broker_ports(&self) -> Vec<u16> {
+        let properties = self.build_properties();
+        let addresses = properties.get(BOOTSTRAP_PROPERTY).unwrap_or_default().split(',');
+        addresses.filter_map(|it| it.rsplit_once(':')?.1.parse().ok()).collect()
+    }
+
     fn create_client(&self) -> Result<TopicClient> {
         let (name, value) = STATISTICS_PROPERTY;
         TopicClient::create(self.build_properties().set(name, value), &self.topic)
@@ -346,24 +352,37 @@ impl Producer {
     /// Returns `Ok` if a new client must repeat the batches that were in progress.
     ///
     /// That client has another producer ID, so a broker would append a late request of this one after its
-    /// records. So a failure or a stall first stops the sending, and waits for the requests in flight.
+    /// records. So a failure or a stall first stops the sending, and waits for the requests in flight, and an
+    /// unconfirmed session only suspends this client.
     async fn run_client(&self, session: &Session) -> Result<()> {
         let client = self.create_client()?;
         let (mut results, mut has_failed, mut stop_report_count) =
             (FuturesUnordered::new(), false, None);
+        let (mut fatal_error_time, mut suspended_partition_count) = (None, None);
         loop {
-            // After such an error, librdkafka can leave a batch without a report.
             if let Some((code, reason)) = client.get_fatal_error() {
                 ensure!(is_retryable(code), "the Kafka producer has failed: {reason}; {REMEDY}");
-                return Ok(());
+                // After such an error, librdkafka can leave a batch without a report.
+                let error_time = fatal_error_time.get_or_insert_with(Instant::now);
+                if error_time.elapsed() > self.config.request_timeout {
+                    return Ok(());
+                }
+                has_failed = true;
             }
             has_failed |= client.lock_transmissions().has_stalled_partition();
             if !session.is_confirmed() {
                 // The client would resend them, possibly after the records of this sink's successor.
-                if !results.is_empty() {
-                    return Ok(());
+                if !results.is_empty() && suspended_partition_count.is_none() {
+                    let count = *suspended_partition_count.insert(self.get_partition_count());
+                    if !client.suspend_sending(count, &self.list_broker_ports()) {
+                        return Ok(());
+                    }
                 }
             } else if !has_failed {
+                if suspended_partition_count.take().is_some_and(|it| !client.resume_sending(it)) {
+                    has_failed = true;
+                    continue;
+                }
                 let mut partitions = self.lock_partitions();
                 let batches = (0..).zip(partitions.iter_mut());
                 let batches = Vec::from_iter(
