@@ -11,4 +11,4 @@ Without the initial scans it lagged by 2 s, and 70d16637 by 2 and 8 s.
 
 **Cost.** One more list for each such feed.
 
-**Test.** The tester's script lagged by 2 s with the fix, in one run. It has a threshold of time, so it is not in CI.
+**Test.** `bulk/backup_omits_feed_dropped_during_its_read`, whose proxy drops the feed between the two requests. The tester's script lagged by 2 s with the fix, in one run.

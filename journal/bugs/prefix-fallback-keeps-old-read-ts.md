@@ -12,4 +12,4 @@ would miss a put and its deletion. If that feed shows one, or fails, the old `re
 
 **Cost.** One short feed for each such upload.
 
-**Test.** The tester's script passed 2 of 2 with the fix, in 34 s. It depends on timing, so it is not in CI.
+**Test.** `bulk/prefix_fallback_keeps_old_read_ts`, whose proxy delays every upload that has a deadline. The tester's script passed 2 of 2 with the fix, in 34 s.

@@ -10,4 +10,4 @@
 
 **Cost.** Those metadata requests. An abandoned query keeps its thread until its timeout. By the code, an election between the start of a query and its first poll is still missed.
 
-**Test.** The tester's script passed 2 of 2 with the fix, 3 s after the election. It takes over 85 s and has a threshold of time, so it is not in CI.
+**Test.** `kafka/sink_waits_for_dead_leader_after_outage`. The tester's script passed 2 of 2 with the fix, 3 s after the election.

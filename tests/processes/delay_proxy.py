@@ -10,9 +10,11 @@ import time
 # For the nodes' client ports, and for their other ports. A script can change them at any time.
 round_trips_s = {"client": 0.0, "peer": 0.0}
 PORTS = range(7400, 7418)
+# Coroutine functions that get the bytes for a client port, before those are forwarded.
+request_hooks = []
 
 
-async def forward_bytes(reader, writer, kind):
+async def forward_bytes(reader, writer, kind, hooks=()):
     queue = asyncio.Queue()
 
     async def send_bytes():
@@ -25,6 +27,8 @@ async def forward_bytes(reader, writer, kind):
     task = asyncio.create_task(send_bytes())
     with contextlib.suppress(OSError):
         while data := await reader.read(1 << 18):
+            for hook in hooks:
+                await hook(data)
             queue.put_nowait((time.monotonic() + round_trips_s[kind] / 2, data))
     queue.put_nowait((0, b""))
     await task
@@ -37,8 +41,9 @@ async def forward_connection(reader, writer):
         node_reader, node_writer = await asyncio.open_connection("127.0.0.1", port)
     except OSError:
         return writer.close()
+    hooks = request_hooks if kind == "client" else ()
     await asyncio.gather(
-        forward_bytes(reader, node_writer, kind), forward_bytes(node_reader, writer, kind)
+        forward_bytes(reader, node_writer, kind, hooks), forward_bytes(node_reader, writer, kind)
     )
 
 
