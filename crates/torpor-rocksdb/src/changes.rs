@@ -18,6 +18,7 @@ use crate::pack::{PackReader, get_bucket, get_bucket_end_ms};
 use crate::view::View;
 
 /// A page has at most one version for this many bytes of its limit, besides its last transaction's.
+/// A version with a longer key counts as that key.
 const ASSUMED_VERSION_BYTES: usize = 256;
 /// RocksDB looks up this many keys together. It also bounds what is read beyond a page's limit.
 const VERSIONS_PER_LOOKUP: usize = 32;
@@ -30,18 +31,26 @@ struct EarliestVersions {
     from: Timestamp,
     /// Falls when versions are discarded. Every added version at or below it is kept.
     to: Timestamp,
-    capacity: usize,
-    /// The length of `versions` at which the latest ones are discarded.
-    max_length: usize,
+    capacity_bytes: usize,
+    /// The sum of [`estimate_version_bytes`] for `versions`.
+    estimated_bytes: usize,
+    /// The value of `estimated_bytes` at which the latest versions are discarded.
+    max_bytes: usize,
     /// Each version's commit timestamp, and the position of its key in `key_bytes`.
     versions: Vec<(Timestamp, Range<usize>)>,
     key_bytes: Vec<u8>,
 }
 
+fn estimate_version_bytes(key_length: usize) -> usize {
+    key_length.max(ASSUMED_VERSION_BYTES)
+}
+
 impl EarliestVersions {
-    fn new(from: Timestamp, to: Timestamp, capacity: usize) -> Self {
-        let (versions, key_bytes) = Default::default();
-        Self { from, to, capacity, max_length: 2 * capacity, versions, key_bytes }
+    fn new(from: Timestamp, to: Timestamp, byte_limit: usize) -> Self {
+        let capacity_bytes = byte_limit.saturating_add(ASSUMED_VERSION_BYTES);
+        let max_bytes = capacity_bytes.saturating_mul(2);
+        let (estimated_bytes, versions, key_bytes) = Default::default();
+        Self { from, to, capacity_bytes, estimated_bytes, max_bytes, versions, key_bytes }
     }
 
     fn is_in_interval(&self, version_key: &[u8]) -> bool {
@@ -54,20 +63,28 @@ impl EarliestVersions {
             let start = self.key_bytes.len();
             self.key_bytes.extend_from_slice(version_key);
             self.versions.push((get_commit_ts(version_key), start..self.key_bytes.len()));
-            if self.versions.len() >= self.max_length {
+            self.estimated_bytes += estimate_version_bytes(version_key.len());
+            if self.estimated_bytes >= self.max_bytes {
                 self.discard_latest();
             }
         }
     }
 
-    /// Keeps `capacity` versions, and the others of the last one's transaction.
+    /// Keeps as many versions of the mean size as fit in `capacity_bytes`, and the others of the last one's transaction.
     fn discard_latest(&mut self) {
-        if self.versions.len() <= self.capacity {
+        if self.estimated_bytes <= self.capacity_bytes {
             return;
         }
-        self.to = self.versions.select_nth_unstable_by_key(self.capacity - 1, |it| it.0).1.0;
+        let version_count = self.versions.len();
+        let capacity = (self.capacity_bytes / self.estimated_bytes.div_ceil(version_count)).max(1);
+        self.to = self.versions.select_nth_unstable_by_key(capacity - 1, |it| it.0).1.0;
         self.versions.retain(|(commit_ts, _)| *commit_ts <= self.to);
-        self.max_length = 2 * self.versions.len();
+        self.estimated_bytes =
+            self.versions.iter().map(|(_, position)| estimate_version_bytes(position.len())).sum();
+        self.max_bytes = 2 * self.estimated_bytes.max(self.capacity_bytes);
+        if self.versions.len() == version_count {
+            return;
+        }
         let mut kept_bytes = Vec::with_capacity(self.key_bytes.len());
         for (_, position) in &mut self.versions {
             let start = kept_bytes.len();
@@ -100,8 +117,7 @@ impl View<'_> {
         to: Timestamp,
         byte_limit: usize,
     ) -> ChangePage {
-        let capacity = byte_limit / ASSUMED_VERSION_BYTES + 1;
-        let mut versions = EarliestVersions::new(from, to, capacity);
+        let mut versions = EarliestVersions::new(from, to, byte_limit);
         let step_count =
             self.find_changes(&Bounds::from_range(VERSION_SPACE, range), shard, &mut versions);
         let version_keys = versions.list_keys();
@@ -245,5 +261,28 @@ impl View<'_> {
             Some(part?.or_abort(self.database.get_directory()))
         };
         version_keys.iter().zip(buffered).filter_map(read_part).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::encode_version_key;
+
+    #[test]
+    fn long_keys_stay_near_the_byte_limit_and_no_version_below_the_end_is_discarded() {
+        const BYTE_LIMIT: usize = 512 << 10;
+        // Each of the 500 transactions has 10 keys, which are spread over the key order.
+        let build_key = |index: u64| {
+            let user_key = format!("{index:04}").repeat(1000);
+            encode_version_key(user_key.as_bytes(), Timestamp(500 - index % 500))
+        };
+        let mut versions = EarliestVersions::new(Timestamp(0), Timestamp(500), BYTE_LIMIT);
+        for index in 0..5000 {
+            versions.add_version(&build_key(index));
+            assert!(versions.key_bytes.len() < 3 * BYTE_LIMIT, "index {index}");
+        }
+        assert!(versions.key_bytes.len() >= BYTE_LIMIT);
+        assert_eq!(versions.list_keys().len() as u64, 10 * versions.to.0);
     }
 }
