@@ -51,10 +51,10 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A leader stalls under congestion | `stalled_leader_steps_down_promptly_while_the_stores_are_congested` |
 | The retention ends late | `shard_fails_at_once_after_an_outage_beyond_its_max_hold`, in `torpor-placement` |
 | An interrupted full backup | **None**. `interrupted_full_backup_holds_its_snapshot_for_keep_history` asserts the longer hold, and so fails if that changes |
-| Replays of large keys | `limits/replays_of_large_keys_exceed_small_store`, `limits/rust_feeds_of_large_keys`, `limits/live_rust_feeds_exceed_small_store` |
+| Slow consumers of different large transactions | `limits/slow_rust_feeds_of_distinct_transactions` |
 | A slow consumer on a saturated store | **None** |
 | A backup beside other traffic | **None** |
-| Hundreds of feeds over awake regions | **None** |
+| Hundreds of feeds over awake regions | `limits/feeds_of_many_awake_regions` |
 | A successor feed of 0.3.0 | `feeds/successor_of_old_release_refuses_checkpoint` |
 | A recovery revives a stopped log | `change_log/unfinalized_recovery_revives_stopped_log` |
 | Late records of a replaced sink | `kafka/unconfirmed_sink_appends_old_value_last`, for an unavailable placement service only |

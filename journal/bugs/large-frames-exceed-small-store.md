@@ -4,7 +4,7 @@
 
 **How it showed.** Forty feeds got three transactions with 4 MB of keys in two regions, at stores with `--memory 256MB`. Those have about 130 MiB after the commits.
 
-| Consumers | Highest peak before | With all four steps below | Today, without the second |
+| Consumers | Highest peak before | With all four steps below | Without the second |
 | --- | --- | --- | --- |
 | `Feed` calls that replay and pause | 444 MiB | about 220 MiB, once 251 | 269 to 324 MiB, and at most 238 at the called store |
 | 60 Rust clients that replay | 476 MiB | about 210 MiB, once 233 | 418 to 510 MiB |
@@ -16,7 +16,7 @@
 2. A frame for a Rust client or another store was never refused. Tonic's encoder copied it, and kept a buffer of that size for the stream's lifetime.
 3. Each worker queued its engine reads for all feeds at once, so the first worker's parts of all frames waited for the second's.
 
-**Partial fix.** None of it changes an encoding.
+**First fix.** [The second](#the-second-fix-shares-large-writes) follows below. None of it changes an encoding.
 
 1. A call charges each frame above its reservation on arrival. Without room, the values become placeholders. If that is not enough, the frame is dropped as if the network had lost
    it, and the call waits for room or for one of a few permits, for up to 60 s. The permits need no budget, so waiting calls cannot block each other.
@@ -46,11 +46,47 @@ A model's independent test found two regressions of the second step, at stores w
 An outage of feeds is worse than the excess memory, so a store sends its frames as before, to clients and to other stores. `stopped_consumer_starves_replays.py` and
 `replays_end_paused_batch.py` in `tests/processes/limits` test both.
 
+## The second fix shares large writes
+
+It refuses nothing, waits for nothing and changes no encoding, so it cannot starve a feed.
+
+**Cause.** Measurements found the bytes in three places.
+
+1. Every consumer had its own copies of the same transaction: the one that was read from the engine, its encoding, and that in tonic's buffer or in a link's queue.
+2. Each copy was charged, so 40 slow consumers of 4 MB filled the clients' budget, and commits got `overloaded`.
+3. One engine read took 19 to 27 MiB. It collected up to two version keys for each 256 bytes of its limit, whatever their length. That is 16 MB of the longest keys for a replay's
+   page of 512 KiB, and four threads read at once.
+
+The allocator was the wrong guess for the third: with `dirty_decay_ms:0` the live feeds still took 213 to 230 MiB. The peak was at stores that had served only 15 reads.
+
+**Fix.**
+
+1. A write of 64 KiB or more is interned twice: after the engine's read, and when it is encoded. The tables hold weak references, and share a value only if its whole content is
+   equal. A reply is a list of segments, which a `Direct` stream and a link send without a copy.
+2. A shared encoding counts once in the clients' budget, and in full for each connection, so a stalled one is still closed when memory is scarce.
+3. A read counts a long key by its length.
+
+| Highest peak of a store, in MiB | Before | With steps 1 and 2 | With all |
+| --- | --- | --- | --- |
+| 40 `Feed` calls that replay and pause | 294 | 210, 217 | 184 |
+| 60 Rust clients that replay | 504 | 167, 169 | 163 |
+| 40 Rust clients that follow the commits | 298 | 165 to 289 | 132 to 179 |
+| 60 Rust clients that replay from 28 positions in 30 transactions | 619 | 246 | 230 |
+| 40 Rust clients that share 50 Mbit/s, in one transaction | 248, and commits are refused | | 90 |
+| The same, each in another transaction of 6 MB | 562 | | 402 |
+
+**Cost.** A large write is compared instead of copied, and each feed still reads it from the engine. A reply above 64 KiB has its payload as the last field of its message,
+which release 0.3.0 decodes too.
+
+**Tests.** `replays_of_large_keys_exceed_small_store.py`, `rust_feeds_of_large_keys.py`, `live_rust_feeds_exceed_small_store.py` and `slow_rust_feeds_refuse_no_write.py` in
+`tests/processes/limits`, and the unit tests of `frame_encoding.rs`, `write_interner.rs` and the engine's `changes.rs`.
+
 ## Open
 
-A frame for a Rust client or another store is never refused, and has no charge between the engine and its socket. The table's rows are the expected failures
-`replays_of_large_keys_exceed_small_store.py`, `rust_feeds_of_large_keys.py` and `live_rust_feeds_exceed_small_store.py`, whose limit is 244 MiB.
-While the unsent frames fill the clients' budget, a commit can get `overloaded`, as it did before these changes. The third script retries it.
+A frame for a Rust client or another store is never refused, and stays in memory until it has been sent. So slow consumers of different transactions still add up, as in the table's
+last row, which is the expected failure `slow_rust_feeds_of_distinct_transactions.py`. So do feeds that select different parts of one transaction. While those frames fill the
+clients' budget, a large commit can get `overloaded`.
 
-These were not tried: a refusal that keeps the batch that is furthest behind, so that each frame advances; a probe that reads the free bytes and counts no starvation; and
-engine threads that wait while finished frames do.
+A bounded wait before the read would not help: a slow consumer holds its frame for longer than a poll may wait, so the wait would either end in the same copy or starve that feed.
+What could help is to release the unsent part of a frame and read it again, as a [`Feed` call does](paused-call-keeps-large-transaction.md). That was not tried, and neither
+was a refusal that keeps the batch that is furthest behind.

@@ -18,6 +18,8 @@ former group share a compressed bitmap, at up to 2 bytes for a region. A frame v
 ## Open
 
 A frame has a batch of 48 bytes for each awake region that has advanced, in every subscription. Removing those needs groups for awake regions, which is another protocol.
+The expected failure `feeds_of_many_awake_regions.py` shows it: 200 feeds took a store with 18,000 awake regions from 227 to 273 MiB, and one feed added nothing. Saturated cores
+limited that, since 300 feeds of 15,000 regions also added only 40 MiB.
 And cursors that nearly all differ stay in the tree, since a bitmap for each would be larger.
 
 **Tests.** `tests/processes/limits/feeds_of_leaderless_regions.py`, and the unit tests of `feed/cursors.rs`. The simulator's small queues pack most cursors.

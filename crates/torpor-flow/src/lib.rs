@@ -9,13 +9,15 @@ mod response_cost;
 mod shedding;
 mod window;
 mod window_scale;
+mod write_interner;
 
 pub use cost::{Cost, WorkClass, classify_operation, estimate_coordination_cost};
 pub use frame_rate::FrameRateLimit;
 pub use latency::{FAST_LATENCY, SLOW_DURATION, SLOW_LATENCY, SlownessDetector};
-pub use memory::{MemoryAccount, MemoryBudget, MemoryCharge, measure_response};
+pub use memory::{MemoryAccount, MemoryBudget, MemoryCharge, SharedCharge, measure_response};
 pub use rate_limit::AdaptiveRateLimit;
 pub use response_cost::ResponseCostEstimator;
 pub use shedding::{InFlightGuard, RecentRefusals, RetryBudget, RetryBudgets, Shedder};
 pub use window::{Admission, Permit, Window};
 pub use window_scale::WindowScale;
+pub use write_interner::{WriteInterner, is_large_write};

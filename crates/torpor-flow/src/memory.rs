@@ -4,9 +4,9 @@
 //! the limit, and N greedy ones leave 1/(N+1) of it to the others. A check and its charge are not
 //! atomic: each thread can exceed the limit by one charge.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Weak};
 
 use torpor_proto::Error;
 use torpor_proto::read::ReadResponse;
@@ -49,6 +49,12 @@ pub struct MemoryCharge {
     bytes: AtomicUsize,
     /// The part of `bytes` that is reserved and not yet used.
     reserved_bytes: AtomicUsize,
+}
+
+/// One connection's reference to a buffer that others can hold too, until it is dropped.
+pub struct SharedCharge {
+    account: Arc<MemoryAccount>,
+    budget_charge: Arc<MemoryCharge>,
 }
 
 impl MemoryBudget {
@@ -96,6 +102,36 @@ impl MemoryAccount {
             MemoryCharge { account: self.clone(), bytes: 0.into(), reserved_bytes: 0.into() };
         charge.add_bytes(bytes);
         charge
+    }
+
+    /// Charges an existing buffer of `bytes` to this connection, but to the budget only once for all its
+    /// holders. They pass the same `budget_charge`, which is initially empty.
+    pub fn create_shared_charge(
+        self: &Arc<Self>,
+        bytes: usize,
+        budget_charge: &mut Weak<MemoryCharge>,
+    ) -> SharedCharge {
+        let charge = (budget_charge.upgrade())
+            .unwrap_or_else(|| self.budget.open_account().create_charge(bytes).into());
+        *budget_charge = Arc::downgrade(&charge);
+        self.add_held_bytes(charge.get_bytes());
+        SharedCharge { account: self.clone(), budget_charge: charge }
+    }
+
+    fn add_held_bytes(&self, bytes: usize) {
+        self.used_bytes.fetch_add(bytes, Relaxed);
+        if let Some(parent) = &self.parent {
+            parent.used_bytes.fetch_add(bytes, Relaxed);
+        }
+    }
+
+    fn release_held_bytes(&self, bytes: usize) {
+        self.used_bytes.fetch_sub(bytes, Relaxed);
+        self.record_progress();
+        if let Some(parent) = &self.parent {
+            parent.used_bytes.fetch_sub(bytes, Relaxed);
+            parent.record_progress();
+        }
     }
 
     /// Gives `Overloaded` unless the connection may hold `bytes` more.
@@ -180,25 +216,24 @@ impl MemoryCharge {
 
     /// Charges `bytes` that already exist, also above the limit.
     pub fn add_bytes(&self, bytes: usize) {
-        for counter in [&self.bytes, &self.account.used_bytes, &self.account.budget.used_bytes] {
+        for counter in [&self.bytes, &self.account.budget.used_bytes] {
             counter.fetch_add(bytes, Relaxed);
         }
-        if let Some(parent) = &self.account.parent {
-            parent.used_bytes.fetch_add(bytes, Relaxed);
-        }
+        self.account.add_held_bytes(bytes);
     }
 }
 
 impl Drop for MemoryCharge {
     fn drop(&mut self) {
         let bytes = *self.bytes.get_mut();
-        self.account.used_bytes.fetch_sub(bytes, Relaxed);
         self.account.budget.used_bytes.fetch_sub(bytes, Relaxed);
-        self.account.has_released.store(true, Relaxed);
-        if let Some(parent) = &self.account.parent {
-            parent.used_bytes.fetch_sub(bytes, Relaxed);
-            parent.record_progress();
-        }
+        self.account.release_held_bytes(bytes);
+    }
+}
+
+impl Drop for SharedCharge {
+    fn drop(&mut self) {
+        self.account.release_held_bytes(self.budget_charge.get_bytes());
     }
 }
 

@@ -60,6 +60,31 @@ impl Flavor for Checksummer {
     }
 }
 
+/// Returns whether `bytes` is the encoding of `value`, without holding a second one.
+pub fn matches_encoding<T: Serialize + ?Sized>(value: &T, bytes: &[u8]) -> bool {
+    postcard::serialize_with_flavor(value, Comparer(bytes)) == Ok(true)
+}
+
+/// Holds the bytes that are still expected, and fails at the first difference.
+struct Comparer<'a>(&'a [u8]);
+
+impl Flavor for Comparer<'_> {
+    type Output = bool;
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0 = self.0.strip_prefix(bytes).ok_or(postcard::Error::SerializeBufferFull)?;
+        Ok(())
+    }
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn finalize(self) -> postcard::Result<bool> {
+        Ok(self.0.is_empty())
+    }
+}
+
 /// Most slices are integers of a few bytes, which cost less to push than a call of `memcpy`.
 struct Appender<'a>(&'a mut Vec<u8>);
 

@@ -26,6 +26,7 @@ mod data_directory;
 mod descriptors;
 mod event_loop;
 mod fatal;
+mod frame_encoding;
 mod grpc;
 mod http;
 mod inbox;

@@ -13,13 +13,14 @@ use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::request::{ClientId, Reply, Response};
 use torpor_proto::{Error, NodeId, codec};
 
+use crate::frame_encoding::encode_large_frame;
 use crate::grpc::ReplyQueue;
 use crate::transport::{Link, SendQueue, Transport};
 
 /// A frame of this size takes no further message.
 const TARGET_FRAME_BYTES: usize = 1 << 20;
 /// Leaves space in a message for the replies that precede a large one.
-const MAX_REPLY_BYTES: usize = torpor_api::MAX_MESSAGE_BYTES - (4 << 20);
+pub const MAX_REPLY_BYTES: usize = torpor_api::MAX_MESSAGE_BYTES - (4 << 20);
 const INITIAL_BUFFER_BYTES: usize = 8 << 10;
 /// The total capacity of the emptied buffers that an outbox keeps.
 const MAX_SPARE_BYTES: usize = 1 << 20;
@@ -150,12 +151,13 @@ impl Outbox {
         if large_entries.is_empty() {
             return codec::encode_into(message, self.get_peer_buffer(to, lane));
         }
+        self.add_shared_message(to, lane, SendQueue::encode_shared(message, &large_entries));
+    }
+
+    fn add_shared_message(&mut self, to: NodeId, lane: Lane, message: SendQueue) {
         let earlier_messages = self.peer_messages.remove(&(to, lane)).unwrap_or_default();
         let link = self.transport.get_link(to, lane);
-        link.enqueue_with_remainder(
-            &earlier_messages,
-            SendQueue::encode_shared(message, &large_entries),
-        );
+        link.enqueue_with_remainder(&earlier_messages, message);
         self.unflushed.0.push(link);
     }
 
@@ -180,9 +182,15 @@ impl Outbox {
                 queue.encode_reply(replies, id, &reply);
             }
             ReplyTarget::Peer { node, lane, id } => {
-                let encode = |reply, buffer: &mut _| {
-                    codec::encode_into(&NodeMessage::Reply { id, reply: Box::new(reply) }, buffer);
-                };
+                let build_message = |reply| NodeMessage::Reply { id, reply: Box::new(reply) };
+                if let Some(segments) =
+                    encode_large_frame(&reply, |reply| codec::encode(&build_message(reply)))
+                {
+                    let segments = segments.into_iter().map(Bytes::from_owner);
+                    return self.add_shared_message(node, lane, SendQueue::from_segments(segments));
+                }
+                let encode =
+                    |reply, buffer: &mut _| codec::encode_into(&build_message(reply), buffer);
                 let buffer = self.get_peer_buffer(node, lane);
                 if let Err(error) = append_bounded_reply(buffer, |buffer| encode(reply, buffer)) {
                     encode(Err(error), buffer);

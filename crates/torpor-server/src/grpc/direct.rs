@@ -1,18 +1,28 @@
 //! The `Direct` service: batches of requests from the Rust client, and bootstrap calls.
 
+use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use futures::stream::BoxStream;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
+use prost::Message;
+use prost::encoding::{WireType, encode_key, encode_varint};
 use tonic::{Extensions, Request, Response, Status, Streaming};
 use torpor_api::direct::direct_server::Direct;
 use torpor_api::direct::{self, Envelope, Handshake};
 use torpor_proto::codec::{self, DecodeError};
 
-use super::{ClientConnection, ReplyQueue, take_request_stream};
+use super::reply_queue::Payload;
+use super::response::MAX_CLAIMED_WINDOW_BYTES;
+use super::{
+    ClientConnection, EncodedMessages, ReplyQueue, encode_message, encode_prefix,
+    take_request_stream,
+};
 use crate::access::Caller;
+use crate::frame_encoding::count_segment_bytes;
 use crate::metrics::Metric;
 use crate::node::ReceivedRequest;
 use crate::outbox::ReplyTarget;
@@ -37,12 +47,12 @@ impl From<StartupPhase> for Status {
 
 #[tonic::async_trait]
 impl Direct for DirectService {
-    type ExchangeStream = ExchangeStream;
+    type ExchangeStream = stream::Empty<Result<Envelope, Status>>;
 
     async fn exchange(
         &self,
         mut request: Request<Streaming<Envelope>>,
-    ) -> Result<Response<ExchangeStream>, Status> {
+    ) -> Result<Response<Self::ExchangeStream>, Status> {
         self.process.get_core()?;
         let membership = self.process.get_node()?.membership;
         let headers = direct::accept_handshake(
@@ -57,7 +67,7 @@ impl Direct for DirectService {
             .find_event_loop()
             .filter(|_| !request.metadata().contains_key(direct::FEED_HEADER))
             .cloned();
-        let stream = ExchangeStream {
+        let messages = ExchangeStream {
             process: self.process.clone(),
             replies: Arc::new(ReplyQueue::new(
                 caller,
@@ -66,8 +76,11 @@ impl Direct for DirectService {
                 event_loop,
             )),
             requests: take_request_stream(&mut request),
+            unsent_segments: VecDeque::new(),
         };
-        Ok(Response::from_parts(headers, stream, Extensions::default()))
+        let mut extensions = Extensions::new();
+        extensions.insert(EncodedMessages::new(messages));
+        Ok(Response::from_parts(headers, stream::empty(), extensions))
     }
 
     async fn bootstrap(&self, request: Request<Envelope>) -> Result<Response<Envelope>, Status> {
@@ -86,10 +99,12 @@ impl Direct for DirectService {
 /// The reply stream, which also reads the requests. So a client that stops reading its replies is
 /// no longer read from, and a request needs no task or future of its own.
 /// It ends with the request stream.
-pub struct ExchangeStream {
+struct ExchangeStream {
     process: Arc<Process>,
     requests: BoxStream<'static, Result<Envelope, Status>>,
     replies: Arc<ReplyQueue>,
+    /// The rest of a large message.
+    unsent_segments: VecDeque<Bytes>,
 }
 
 impl ExchangeStream {
@@ -112,24 +127,62 @@ impl ExchangeStream {
         self.process.get_core()?.handle_batch(Vec::new(), requests.collect());
         Ok(())
     }
+
+    /// Returns the first chunk of the message with `payload`.
+    fn start_message(&mut self, payload: Payload) -> Bytes {
+        let envelope = Envelope {
+            payload: Bytes::new(),
+            cluster_time_ms: clock::find_confirmed_cluster_ms(),
+            send_interval_us: self.replies.get_send_interval().as_micros() as u32,
+        };
+        match payload {
+            Payload::Small(bytes, _) => {
+                encode_message(&Envelope { payload: bytes.into(), ..envelope })
+            }
+            Payload::Large(segments) => {
+                let header = encode_header(&envelope, count_segment_bytes(&segments));
+                self.unsent_segments = segments.into();
+                header
+            }
+        }
+    }
+
+    /// The sender charges each chunk too, so it must not get a whole segment.
+    fn take_unsent_chunk(&mut self) -> Option<Bytes> {
+        let segment = self.unsent_segments.front_mut()?;
+        if segment.len() <= MAX_CLAIMED_WINDOW_BYTES {
+            return self.unsent_segments.pop_front();
+        }
+        Some(segment.split_to(MAX_CLAIMED_WINDOW_BYTES))
+    }
+}
+
+/// Returns the bytes of a message that precede its payload. Fields can come in any order, so the payload
+/// comes last. That of `envelope` is empty.
+fn encode_header(envelope: &Envelope, payload_bytes: usize) -> Bytes {
+    const PAYLOAD_TAG: u32 = 1;
+    let mut fields = envelope.encode_to_vec();
+    encode_key(PAYLOAD_TAG, WireType::LengthDelimited, &mut fields);
+    encode_varint(payload_bytes as u64, &mut fields);
+    [&encode_prefix(fields.len() + payload_bytes)[..], &fields].concat().into()
 }
 
 impl Stream for ExchangeStream {
-    type Item = Result<Envelope, Status>;
+    type Item = Result<Bytes, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        if let Some(chunk) = self.take_unsent_chunk() {
+            return Poll::Ready(Some(Ok(chunk)));
+        }
         loop {
             if let Some(payload) = self.replies.pop_payload(context) {
-                let cluster_time_ms = clock::find_confirmed_cluster_ms();
-                return Poll::Ready(Some(Ok(Envelope {
-                    payload: payload.into(),
-                    cluster_time_ms,
-                    send_interval_us: self.replies.get_send_interval().as_micros() as u32,
-                })));
+                return Poll::Ready(Some(Ok(self.start_message(payload))));
             }
             match ready!(self.requests.poll_next_unpin(context)?) {
                 None => return Poll::Ready(None),
-                Some(ping) if ping.payload.is_empty() => return Poll::Ready(Some(Ok(ping))),
+                Some(ping) if ping.payload.is_empty() => {
+                    return Poll::Ready(Some(Ok(encode_message(&ping))));
+                }
                 Some(envelope) => self.dispatch_requests(&envelope.payload)?,
             }
         }

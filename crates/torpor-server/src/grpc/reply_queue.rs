@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Context;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use torpor_api::direct::{self, TARGET_BATCH_BYTES};
@@ -15,6 +16,7 @@ use torpor_proto::request::{ClientId, Reply, Response};
 
 use crate::access::Caller;
 use crate::event_loop::{EventLoop, FlushState, Output};
+use crate::frame_encoding::{Segment, count_segment_bytes, encode_large_frame};
 use crate::outbox::append_bounded_reply;
 
 /// A smaller read result takes no more memory than its refusal and the repeated request.
@@ -38,9 +40,17 @@ pub struct ReplyQueue {
     waker: AtomicWaker,
 }
 
+/// The replies of one message.
+pub enum Payload {
+    /// The stream copies it into its message.
+    Small(Vec<u8>, MemoryCharge),
+    /// Each segment owns its charge.
+    Large(Vec<Bytes>),
+}
+
 #[derive(Default)]
 struct Unsent {
-    payloads: VecDeque<(Vec<u8>, MemoryCharge)>,
+    payloads: VecDeque<Payload>,
     /// The stream may send the payloads.
     is_flushed: bool,
     /// The capacity of the next payload. Several workers add to it, and its growth would copy it.
@@ -103,17 +113,23 @@ impl ReplyQueue {
         let masked_reply = self.caller.mask_reply(reply);
         let (reply, start) = (masked_reply.as_ref().unwrap_or(reply), payload.len());
         let is_frame = matches!(reply, Ok(Response::Feed(_) | Response::FeedAfterRecovery { .. }));
+        // A consumer that misses a frame subscribes again.
+        let needs_capacity =
+            is_discardable || is_frame && self.unsent.lock().payloads.len() >= MAX_UNSENT_FRAMES;
+        if let Some(segments) = encode_large_frame(reply, |reply| codec::encode(&(id, reply))) {
+            let byte_count = count_segment_bytes(&segments);
+            return match needs_capacity.then(|| self.memory.check_capacity(byte_count)) {
+                Some(Err(error)) => direct::append_entry(payload, id, &Reply::Err(error)),
+                _ => self.push_segments(segments),
+            };
+        }
         if is_frame {
             // Growing by doubling would copy the frame again, and touch twice its memory.
             payload.reserve(codec::count_encoded_bytes(&(id, reply)));
         }
         let mut result =
             append_bounded_reply(payload, |payload| direct::append_entry(payload, id, reply));
-        // A consumer that misses a frame subscribes again.
-        if payload.len() - start >= MIN_DISCARDED_BYTES
-            && (is_discardable
-                || is_frame && self.unsent.lock().payloads.len() >= MAX_UNSENT_FRAMES)
-        {
+        if payload.len() - start >= MIN_DISCARDED_BYTES && needs_capacity {
             result =
                 self.memory.check_capacity(payload.len()).inspect_err(|_| payload.truncate(start));
         }
@@ -126,23 +142,37 @@ impl ReplyQueue {
     /// Empties `payload`. A small one keeps its capacity.
     pub fn push_replies(self: &Arc<Self>, payload: &mut Vec<u8>) {
         let bytes = payload.len();
+        if bytes == 0 {
+            return;
+        }
         let mut unsent = self.unsent.lock();
         let Unsent { payloads, expected_bytes, .. } = &mut *unsent;
         match payloads.back_mut() {
-            Some((last, charge)) if last.len() + bytes <= TARGET_BATCH_BYTES => {
+            Some(Payload::Small(last, charge)) if last.len() + bytes <= TARGET_BATCH_BYTES => {
                 last.append(payload);
                 charge.add_bytes(bytes);
             }
             _ if bytes > MAX_COPIED_BYTES => {
-                payloads.push_back((std::mem::take(payload), self.memory.create_charge(bytes)))
+                let segment = Segment::Owned(std::mem::take(payload).into());
+                payloads.push_back(Payload::Large(vec![segment.charge_bytes(&self.memory)]))
             }
             _ => {
                 let mut copy = Vec::with_capacity(bytes.max(*expected_bytes));
                 copy.append(payload);
-                payloads.push_back((copy, self.memory.create_charge(bytes)))
+                payloads.push_back(Payload::Small(copy, self.memory.create_charge(bytes)))
             }
         }
         drop(unsent);
+        self.schedule_flush();
+    }
+
+    fn push_segments(self: &Arc<Self>, segments: Vec<Segment>) {
+        let segments = segments.into_iter().map(|it| it.charge_bytes(&self.memory)).collect();
+        self.unsent.lock().payloads.push_back(Payload::Large(segments));
+        self.schedule_flush();
+    }
+
+    fn schedule_flush(self: &Arc<Self>) {
         match &self.event_loop {
             Some(event_loop) => event_loop.schedule_flush(self),
             None => _ = self.clone().flush_output(),
@@ -150,12 +180,15 @@ impl ReplyQueue {
     }
 
     /// Returns the oldest payload if it is due. Otherwise the task is woken once one is.
-    pub fn pop_payload(&self, context: &mut Context<'_>) -> Option<Vec<u8>> {
+    pub fn pop_payload(&self, context: &mut Context<'_>) -> Option<Payload> {
         self.waker.register(context.waker());
         let Unsent { payloads, is_flushed, expected_bytes } = &mut *self.unsent.lock();
-        let (payload, _) = payloads.pop_front_if(|_| *is_flushed)?;
+        let payload = payloads.pop_front_if(|_| *is_flushed)?;
         *is_flushed = !payloads.is_empty();
-        *expected_bytes = (2 * payload.len()).min(MAX_COPIED_BYTES);
+        *expected_bytes = match &payload {
+            Payload::Small(bytes, _) => (2 * bytes.len()).min(MAX_COPIED_BYTES),
+            Payload::Large(_) => MAX_COPIED_BYTES,
+        };
         Some(payload)
     }
 }

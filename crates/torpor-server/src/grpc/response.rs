@@ -33,7 +33,7 @@ use super::{ClientConnection, StreamExtension};
 pub const MIN_CHARGED_CHUNK_BYTES: usize = 4 << 10;
 /// A stream claims at most this much of its connection's window at a time. That is also the largest
 /// frame, which a PING on a slow link waits for.
-const MAX_CLAIMED_WINDOW_BYTES: usize = 32 << 10;
+pub const MAX_CLAIMED_WINDOW_BYTES: usize = 32 << 10;
 const SCARCITY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A client that reads gets the rest of its message before the error of a [`CallTermination`].
 const TERMINATION_DELAY: Duration = Duration::from_secs(1);

@@ -1,4 +1,4 @@
-//! The bytes that wait for a socket. Large log entries and the ranges of feeds are shared, and not copied.
+//! The bytes that wait for a socket. Large log entries, and feeds' ranges and large writes, are shared, not copied.
 
 use std::collections::VecDeque;
 use std::{io, mem, ptr};
@@ -25,6 +25,13 @@ impl SendQueue {
     pub fn encode_shared(value: &impl serde::Serialize, shared_fields: &[&Bytes]) -> Self {
         let writer = SharingWriter { queue: Self::default(), shared_fields };
         postcard::to_io(value, writer).expect("writing to memory cannot fail").queue
+    }
+
+    /// No segment is empty.
+    pub fn from_segments(segments: impl IntoIterator<Item = Bytes>) -> Self {
+        let mut queue = Self::default();
+        segments.into_iter().for_each(|segment| queue.append_segment(segment));
+        queue
     }
 
     pub fn count_bytes(&self) -> usize {

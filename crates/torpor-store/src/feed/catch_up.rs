@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use torpor_flow::WriteInterner;
 use torpor_proto::feed::{FeedBatch, SubscriptionId};
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Error, KeyRange, RegionId, Timestamp};
@@ -41,6 +42,7 @@ pub(crate) struct CatchUp {
     pub(super) byte_limit: usize,
     pub is_live: bool,
     pub(super) old_value_cache: Option<Arc<OldValueCache>>,
+    pub(super) write_interner: Arc<WriteInterner<CommittedWrite>>,
 }
 
 #[derive(Debug)]
@@ -86,7 +88,8 @@ impl CatchUp {
             }
             let Interval { region, from, to, .. } = interval;
             let range = interval.range.clone();
-            let page = reader.read_interval(interval);
+            let mut page = reader.read_interval(interval);
+            page.writes.iter_mut().for_each(|write| self.write_interner.deduplicate_write(write));
             step_count += page.step_count;
             result.byte_count += count_page_bytes(&page);
             match self.selection.check_history(&range, from, engine) {
@@ -218,6 +221,7 @@ mod tests {
             byte_limit,
             is_live: false,
             old_value_cache: None,
+            write_interner: Arc::default(),
         }
         .run(engine)
     }

@@ -17,10 +17,12 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_flow::WriteInterner;
 use torpor_proto::check::Health;
 use torpor_proto::feed::{FeedPoll, MAX_UNCOUNTED_RANGE_BYTES, SubscriptionId, SubscriptionOwner};
 use torpor_proto::named_feed::{MAX_FEEDS, MAX_SHARDS};
 use torpor_proto::request::Response;
+use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
 
 pub(crate) use self::catch_up::{CatchUp, CatchUpResult};
@@ -67,6 +69,7 @@ pub(crate) struct Feeds {
     busy_feed_count: usize,
     /// Exists while several subscriptions have old values.
     old_value_cache: Option<Arc<OldValueCache>>,
+    write_interner: Arc<WriteInterner<CommittedWrite>>,
 }
 
 impl Feeds {
@@ -387,6 +390,7 @@ impl Worker {
             byte_limit,
             is_live,
             old_value_cache: context.feeds.old_value_cache.clone(),
+            write_interner: context.feeds.write_interner.clone(),
         };
         context.output.run_task(Job::CatchUp(job), context.env.now);
     }
