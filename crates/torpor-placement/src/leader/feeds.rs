@@ -14,6 +14,7 @@ use torpor_raft::RaftGroup;
 use super::{Answer, JobQueue, MAX_QUEUED_CONSUMER_JOBS, Origin};
 use crate::feeds::{check_consumer, identify_consumer};
 use crate::message::BatchResult;
+use crate::scheduler::{ChangeIdentity, MAX_REFUSALS};
 use crate::state::{Command, State};
 
 /// Consumers wait this long for the caller of a refused seek or drop to fetch a new timestamp, and then
@@ -30,6 +31,8 @@ pub(super) struct FeedPipeline {
     progress: BTreeMap<(String, u32), ConsumerProgress>,
     /// By feed name and the request's shard index: until when consumers wait for its repetition.
     deferrals: BTreeMap<(String, Option<u32>), Timestamp>,
+    /// The oldest first. A delayed copy must not create its feed once the reason has ended.
+    refused_creations: VecDeque<(ChangeIdentity, Error)>,
 }
 
 impl FeedPipeline {
@@ -152,6 +155,7 @@ impl FeedPipeline {
     ) -> Result<Option<FeedResponse>, Error> {
         let feeds = &state.feeds;
         let is_pending = feeds.is_update_pending(name, update, &state.get_history());
+        let is_pending = self.repeat_refusal(name, update, is_pending, state);
         self.track_refusal(name, update, &is_pending, last_issued);
         if is_pending? {
             return Ok(self.is_deferred(name, update).then_some(FeedResponse::Deferred));
@@ -176,6 +180,33 @@ impl FeedPipeline {
             }
             FeedUpdate::Acknowledge { .. } => FeedResponse::Done,
         }))
+    }
+
+    /// Records the refusal of a create, and gives it to each copy that would otherwise create the feed.
+    fn repeat_refusal(
+        &mut self,
+        name: &str,
+        update: &FeedUpdate,
+        is_pending: Result<bool, Error>,
+        state: &State,
+    ) -> Result<bool, Error> {
+        let FeedUpdate::Create { request_ts, .. } = *update else { return is_pending };
+        if state.feeds.get_feed(name).is_ok() {
+            return is_pending;
+        }
+        let change = ChangeIdentity::new(&(name, update), request_ts);
+        let refusal = self.refused_creations.iter().find(|(refused, _)| *refused == change);
+        match (&is_pending, refusal) {
+            (Ok(_), Some((_, error))) => return Err(error.clone()),
+            (Err(error @ (Error::InvalidArgument(_) | Error::TooLarge(_))), None) => {
+                if self.refused_creations.len() == MAX_REFUSALS {
+                    self.refused_creations.pop_front();
+                }
+                self.refused_creations.push_back((change, error.clone()));
+            }
+            _ => {}
+        }
+        is_pending
     }
 
     fn track_refusal(

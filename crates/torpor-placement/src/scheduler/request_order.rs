@@ -9,6 +9,7 @@
 use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hasher};
 
+use serde::Serialize;
 use torpor_proto::operator::{OperatorRequest, RequestTime};
 use torpor_proto::{Error, Key, Timestamp, codec};
 
@@ -16,19 +17,19 @@ use super::Context;
 use super::operations::COMMAND_EXPIRY_DELAY;
 use crate::directory::{Goal, RequestRecord, StoreState};
 
-const MAX_REFUSALS: usize = 4096;
+pub(crate) const MAX_REFUSALS: usize = 4096;
 const MAX_STARTED_CHANGES: usize = 4096;
 
 /// Equal for the copies of one request, whatever the directory holds when each arrives.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct ChangeIdentity {
+pub(crate) struct ChangeIdentity {
     issued_ts: Timestamp,
     /// The request itself can have megabytes.
     request_hash: u64,
 }
 
 impl ChangeIdentity {
-    pub fn new(request: &OperatorRequest, issued_ts: Timestamp) -> Self {
+    pub fn new(request: &impl Serialize, issued_ts: Timestamp) -> Self {
         let mut hasher = DefaultHasher::new();
         hasher.write(&codec::encode(request));
         Self { issued_ts, request_hash: hasher.finish() }

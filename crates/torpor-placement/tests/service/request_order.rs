@@ -6,7 +6,7 @@ use torpor_placement::{Input, Tuning};
 use torpor_proto::check::Health;
 use torpor_proto::disaster::RecoveryStep;
 use torpor_proto::feed::Shard;
-use torpor_proto::named_feed::{ConsumerId, FeedRequest, FeedResponse, FeedUpdate};
+use torpor_proto::named_feed::{ConsumerId, FeedRequest, FeedResponse, FeedUpdate, MAX_FEEDS};
 use torpor_proto::operator::{OperatorRequest, OperatorResponse, RequestTime, Setting};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::{Error, ErrorCode, Key, NodeId};
@@ -142,8 +142,16 @@ fn merge_whose_record_was_dropped_removes_no_other_boundary() {
 }
 
 fn update_feed(mock: &mut MockCluster, update: FeedUpdate) -> Result<FeedResponse, ErrorCode> {
+    update_named_feed(mock, "billing", update)
+}
+
+fn update_named_feed(
+    mock: &mut MockCluster,
+    name: &str,
+    update: FeedUpdate,
+) -> Result<FeedResponse, ErrorCode> {
     let request = FeedRequest::Update {
-        name: "billing".into(),
+        name: name.into(),
         update,
         readable_ranges: None,
         source: Default::default(),
@@ -329,4 +337,23 @@ fn evacuation_that_is_refused_after_its_wait_does_not_begin_under_a_later_leader
         let expired = Ok(PlacementResponse::Operator(OperatorResponse::Expired));
         assert_eq!(send_request_at(&mut mock, &request, time), expired);
     }
+}
+
+#[test]
+fn copy_of_a_refused_create_creates_no_feed() {
+    let mock = &mut MockCluster::start(1, Tuning::default(), 1, 10);
+    let build_creation = |mock: &mut MockCluster| {
+        let (request_ts, definition) = (fetch_request_time(mock, 1).issued_ts, Default::default());
+        FeedUpdate::Create { request_ts, definition, start_ts: request_ts, allows_existing: false }
+    };
+    let creation = build_creation(mock);
+    for index in 0..MAX_FEEDS {
+        update_named_feed(mock, &format!("feed-{index}"), creation.clone()).unwrap();
+    }
+    assert_eq!(update_feed(mock, creation.clone()), Err(ErrorCode::TooLarge));
+    let request_ts = fetch_request_time(mock, 1).issued_ts;
+    update_named_feed(mock, "feed-0", FeedUpdate::Drop { request_ts }).unwrap();
+    assert_eq!(update_feed(mock, creation), Err(ErrorCode::TooLarge));
+    let creation = build_creation(mock);
+    update_feed(mock, creation).unwrap();
 }
