@@ -18,4 +18,5 @@ voter, and the region's own log commits it.
 A move, a merge and a transfer of the leadership are still refused. Commands are not relayed through stores either, so a split needs a leader that reaches a member.
 
 A fix must relay reports and commands through neighbors, and keep a third state beside up and down: a store that is up also counts as a witness and as the target of moves, and one without a link to a
-member can be neither. It was not built. The expected failure is `leadership_moves_to_a_store_that_reaches_no_member`.
+member can be neither. It was not built. Applying the split's rule to a transfer was rejected too: the new leader would get no command, so no later command could move its leadership
+back, or split its region. The expected failure is `leadership_moves_to_a_store_that_reaches_no_member`.
