@@ -26,3 +26,14 @@ The second message came from the adoption: the member's restart had dropped the 
 
 **Test.** `operations/member_retires_during_recovery` blocks the command with a full pipe as its output. Without the fix it shows the first message, and its control the second.
 A first script waited for the member's log lines and paused a store, and showed the symptom in only 3 of 10 runs.
+
+## A store retires
+
+**Found by** a variant of that test with one old store, whose region has a majority without it.
+
+**Symptom.** The store retires and rejoins after the survey, and refuses its fence. The other stores have stopped by then, so a cluster that had healed itself needs a second recovery.
+
+**Fix.** The command compares the stores' tokens with the survey's just before its first write, and otherwise refuses without a change. The survey and the plan take far longer than the two requests that remain
+between that check and the fences. A retirement in that interval still gives `outcome_unknown`, and a repetition completed the recovery.
+
+**Test.** `operations/store_retires_during_recovery`.

@@ -104,6 +104,7 @@ impl PlacementRecovery {
             // No node knows what an earlier recovery has lost.
             pending_from_ts: self.survey.may_lack_earlier_gaps.then_some(Timestamp::ZERO),
         });
+        self.check_store_tokens().await?;
         self.stop_stores(losses).await.map_err(Error::convert_late_refusal)?;
         let (records, report) =
             self.rebuild_state(is_record_current).await.map_err(Error::convert_late_refusal)?;
@@ -116,6 +117,24 @@ impl PlacementRecovery {
         };
         start_members.await.map_err(Error::convert_late_refusal)?;
         Ok(self.survey.nodes.members.map(|(_, info)| info))
+    }
+
+    /// A store with an old disk retires if its regions can do without it. It would then refuse its fence, after
+    /// the other stores have stopped.
+    async fn check_store_tokens(&self) -> Result<(), Error> {
+        let check_token = async |id, store: &Endpoint| {
+            let attempt = async || store.describe_for_recovery().await;
+            let report = retry_attempt(Some(self.options.timeout), attempt).await?;
+            let stores = &self.survey.nodes.stores;
+            if stores.iter().any(|(token, info)| (*token, info.id) == (report.token, id)) {
+                return Ok(());
+            }
+            Err(Error::InvalidArgument(format!(
+                "store {id} has been replaced since this recovery began, so nothing has changed; \
+                 check `torpor status`, and repeat the recovery if it is still needed"
+            )))
+        };
+        self.query_stores(check_token).await.map(drop)
     }
 
     /// Fences the stores, and rolls them back if the cluster was restored.
