@@ -28,6 +28,7 @@ mod operate;
 mod unsent_txns;
 mod watch;
 mod watch_delay;
+mod watch_queue;
 
 pub use client::{Client, ScanOptions, Transaction};
 pub use config::ClientConfig;

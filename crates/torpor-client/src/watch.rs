@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::channel::mpsc as request_channel;
@@ -21,7 +21,8 @@ use torpor_api::v1::{WatchEvent, WatchRequest, WatchResponse, WatchStalled};
 use torpor_proto::limits::{MAX_KEY_BYTES, MAX_RESOLVED_LAG_MS, check_limit};
 use torpor_tls::create_observed_grpc_connector;
 
-use crate::watch_delay::DelayMonitor;
+use crate::watch_delay::{DelayMonitor, MAX_EVENT_DELAY};
+use crate::watch_queue::{EventBatch, EventReader, SharedDeadline};
 use crate::{Client, Credentials, Error, ErrorCode, Key, NodeRole};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -45,8 +46,7 @@ const MAX_BUFFERED_RESPONSES: usize = 16;
 /// When its store fails, each prefix gets `Stalled`, and then `Started` with a new snapshot.
 pub struct Watch {
     prefixes: WatchedPrefixes,
-    receiver: mpsc::Receiver<Result<Vec<WatchEvent>, Error>>,
-    current_events: std::vec::IntoIter<WatchEvent>,
+    reader: EventReader,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -79,12 +79,19 @@ impl Client {
         let (change_sender, changes) = mpsc::unbounded_channel();
         let (sender, receiver) = mpsc::channel(MAX_BUFFERED_RESPONSES);
         let prefixes = prefixes.into_iter().map(Into::into).collect();
-        let session =
-            Session { client: self.clone(), prefixes, changes, sender, is_stall_reported: false };
+        let next_deadline = SharedDeadline::default();
+        let session = Session {
+            client: self.clone(),
+            prefixes,
+            removed_prefixes: Vec::new(),
+            changes,
+            sender,
+            next_deadline: next_deadline.clone(),
+            is_stall_reported: false,
+        };
         Watch {
             prefixes: WatchedPrefixes(change_sender),
-            receiver,
-            current_events: Default::default(),
+            reader: EventReader::new(receiver, next_deadline),
             _task: AbortOnDropHandle::new(tokio::spawn(session.run_calls())),
         }
     }
@@ -100,16 +107,7 @@ impl Stream for Watch {
     type Item = Result<WatchEvent, Error>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        loop {
-            if let Some(event) = self.current_events.next() {
-                return Poll::Ready(Some(Ok(event)));
-            }
-            match ready!(self.receiver.poll_recv(context)) {
-                Some(Ok(events)) => self.current_events = events.into_iter(),
-                Some(Err(error)) => return Poll::Ready(Some(Err(error))),
-                None => return Poll::Ready(None),
-            }
-        }
+        self.reader.poll_event(context, Instant::now())
     }
 }
 
@@ -117,7 +115,10 @@ struct Session {
     client: Client,
     prefixes: BTreeSet<Key>,
     changes: mpsc::UnboundedReceiver<PrefixChange>,
-    sender: mpsc::Sender<Result<Vec<WatchEvent>, Error>>,
+    /// The next response tells the reader of them.
+    removed_prefixes: Vec<Key>,
+    sender: mpsc::Sender<Result<EventBatch, Error>>,
+    next_deadline: SharedDeadline,
     /// Since the latest call was opened.
     is_stall_reported: bool,
 }
@@ -201,8 +202,33 @@ impl Session {
             let event = Some(Event::Stalled(WatchStalled {}));
             let create_event =
                 |prefix: &Key| WatchEvent { prefix: prefix.clone(), event: event.clone() };
-            let _ = self.sender.send(Ok(self.prefixes.iter().map(create_event).collect())).await;
+            self.send_events(self.prefixes.iter().map(create_event).collect()).await;
         }
+    }
+
+    /// `events` has no row and no change.
+    async fn send_events(&self, events: Vec<WatchEvent>) {
+        let _ = self.sender.send(Ok(EventBatch { events, ..EventBatch::default() })).await;
+    }
+
+    /// Returns `None` if the reader gets no event from `response`.
+    fn build_batch(
+        &mut self,
+        response: WatchResponse,
+        monitor: &mut DelayMonitor,
+    ) -> Option<EventBatch> {
+        let (now, is_watched) = (Instant::now(), |prefix: &Key| self.prefixes.contains(prefix));
+        // The events precede the answer in their response.
+        let deadline = monitor.get_event_deadline().or(Some(now + MAX_EVENT_DELAY));
+        let events = monitor.handle_response(response.events, response.probe_id, is_watched, now);
+        let is_removed_view = |it: &&WatchEvent| {
+            matches!(it.event, Some(Event::Synced(_))) && !is_watched(&it.prefix)
+        };
+        events.first()?;
+        let next_removals =
+            events.iter().filter(is_removed_view).map(|it| it.prefix.clone()).collect();
+        let removed_prefixes = std::mem::replace(&mut self.removed_prefixes, next_removals);
+        Some(EventBatch { removed_prefixes, events, deadline })
     }
 
     /// Lists the stores of the client's zone, the other stores, and the endpoints.
@@ -272,15 +298,14 @@ impl Session {
                     send_additions(requests, &std::mem::take(&mut failed_prefixes) & &self.prefixes);
                 }
                 response = responses.next() => match response {
-                    Some(Ok(WatchResponse { mut events, probe_id })) => {
+                    Some(Ok(mut response)) => {
                         // A cancellation must not lose the event of a prefix that has been removed.
                         let Ok(permit) = self.sender.clone().reserve_owned().await else { continue };
-                        events.iter_mut().for_each(|it| self.handle_failure(it, &mut failed_prefixes));
-                        let is_watched = |prefix: &Key| self.prefixes.contains(prefix);
-                        let events = monitor.handle_response(events, probe_id, is_watched, Instant::now());
-                        if !events.is_empty() {
-                            permit.send(Ok(events));
+                        response.events.iter_mut().for_each(|it| self.handle_failure(it, &mut failed_prefixes));
+                        if let Some(batch) = self.build_batch(response, &mut monitor) {
+                            permit.send(Ok(batch));
                         }
+                        self.next_deadline.set_deadline(monitor.get_event_deadline());
                         // HTTP/2 sends no ping while a slow reader takes buffered responses.
                         silence.set(wait_for_silence(read_signal));
                     }
@@ -295,7 +320,7 @@ impl Session {
         let _ = monitor.take_probe(Instant::now()).map(|probe| requests.unbounded_send(probe));
         let stalls = monitor.take_stalls(Instant::now());
         if !stalls.is_empty() {
-            let _ = self.sender.send(Ok(stalls)).await;
+            self.send_events(stalls).await;
         }
     }
 
@@ -304,7 +329,7 @@ impl Session {
         for prefix in Vec::from_iter(prefixes.extract_if(.., |it| it.len() > MAX_KEY_BYTES)) {
             let result = check_limit("prefix size in bytes", prefix.len(), MAX_KEY_BYTES);
             let event = result.err().map(|error| Event::Failed(error.into()));
-            let _ = self.sender.send(Ok(vec![WatchEvent { prefix: prefix.clone(), event }])).await;
+            self.send_events(vec![WatchEvent { prefix: prefix.clone(), event }]).await;
             self.prefixes.remove(&prefix);
         }
         send_additions(requests, prefixes);
@@ -317,7 +342,7 @@ impl Session {
                 self.add_prefixes(requests, [prefix].into()).await;
             }
             PrefixChange::Remove(prefix) => {
-                self.prefixes.remove(&prefix);
+                self.removed_prefixes.extend(self.prefixes.take(&prefix));
                 let request = WatchRequest { remove_prefixes: vec![prefix], ..Default::default() };
                 let _ = requests.unbounded_send(request);
             }

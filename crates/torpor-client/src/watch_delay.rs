@@ -1,4 +1,4 @@
-//! Notices that the events of a `Watch` call wait for its link or its reader, which the store cannot see.
+//! Notices that the events of a `Watch` call wait for its link or a full queue, which the store cannot see.
 //!
 //! The client sends one probe at a time, whose answer waits in the same queues as the events.
 
@@ -14,6 +14,7 @@ use crate::Key;
 /// From an answer to the next probe. Together they are the 3 s within which a view must be marked.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const MAX_EVENT_DELAY: Duration = PROBE_INTERVAL.saturating_add(PROBE_TIMEOUT);
 /// One probe is in progress at a time, so all have the same ID.
 const PROBE_ID: u64 = 1;
 
@@ -24,18 +25,31 @@ pub struct DelayMonitor {
     /// A store of release 0.3.0 never answers.
     has_answer: bool,
     is_late: bool,
+    /// When the events behind the latest prompt answer become late. `None` before the first answer.
+    event_deadline: Option<Instant>,
     /// The prefixes that are current according to the store, each with the timestamp of its view.
     view_timestamps: BTreeMap<Key, u64>,
 }
 
-fn create_event(prefix: &Key, event: Event) -> WatchEvent {
+pub fn create_event(prefix: &Key, event: Event) -> WatchEvent {
     WatchEvent { prefix: prefix.clone(), event: Some(event) }
 }
 
 impl DelayMonitor {
     pub fn new(now: Instant) -> Self {
         let (is_probe_in_progress, has_answer, is_late, view_timestamps) = Default::default();
-        Self { send_time: now, is_probe_in_progress, has_answer, is_late, view_timestamps }
+        Self {
+            send_time: now,
+            is_probe_in_progress,
+            has_answer,
+            is_late,
+            event_deadline: None,
+            view_timestamps,
+        }
+    }
+
+    pub fn get_event_deadline(&self) -> Option<Instant> {
+        self.event_deadline
     }
 
     /// Returns when [`Self::take_probe`] or [`Self::take_stalls`] has a result.
@@ -76,7 +90,8 @@ impl DelayMonitor {
         is_watched: impl Fn(&Key) -> bool,
         now: Instant,
     ) -> Vec<WatchEvent> {
-        let mut output = Vec::with_capacity(events.len());
+        // A response can be ready before the timer of an overdue probe is handled.
+        let mut output = self.take_stalls(now);
         for event in events {
             let is_synced = self.record_event(&event, &is_watched);
             let stall = (is_synced && self.is_late)
@@ -87,6 +102,10 @@ impl DelayMonitor {
             let is_prompt = now < self.send_time + PROBE_TIMEOUT;
             (self.is_probe_in_progress, self.has_answer) = (false, true);
             self.send_time = if is_prompt { now + PROBE_INTERVAL } else { now };
+            self.event_deadline = match is_prompt {
+                true => Some(now + MAX_EVENT_DELAY),
+                false => self.event_deadline.or(Some(now)),
+            };
             if is_prompt && std::mem::take(&mut self.is_late) {
                 let create_sync =
                     |(prefix, &ts)| create_event(prefix, Event::Synced(WatchSynced { ts }));

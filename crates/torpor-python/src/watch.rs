@@ -5,8 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 
-use futures::StreamExt;
-use futures::stream::ReadyChunks;
+use futures::{FutureExt, StreamExt};
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -21,8 +20,6 @@ use crate::process::{ProcessLocal, lock_mutex};
 use crate::results::{IntoPython, create_tuple, get_classes};
 use crate::slot::fill_slot;
 
-const MAX_QUEUED_EVENTS: usize = 1024;
-
 #[pyclass(frozen, module = "torpor._native")]
 pub struct Watch(ProcessLocal<(Arc<Shared>, DropGuard)>);
 
@@ -33,7 +30,8 @@ struct Shared {
     closing: CancellationToken,
     /// The watch itself has been closed, which ends its iteration without an error.
     is_closed: AtomicBool,
-    stream: tokio::sync::Mutex<Option<ReadyChunks<torpor_client::Watch>>>,
+    stream: tokio::sync::Mutex<Option<torpor_client::Watch>>,
+    /// Holds one event at a time, since `stream` cannot notice the delay of those that have left it.
     events: Mutex<VecDeque<WatchEvent>>,
     /// It follows `events`, and every later wait returns it.
     error: Mutex<Option<Error>>,
@@ -44,19 +42,30 @@ impl Shared {
         let mut stream = self.stream.lock().await;
         while lock_mutex(&self.events).is_empty() {
             lock_mutex(&self.error).clone().map_or(Ok(()), Err)?;
-            let results = match &mut *stream {
+            self.queue_result(match &mut *stream {
                 Some(stream) => stream.next().await,
                 None => None,
-            };
-            let ended = || vec![Err(Error::Unavailable("the watch has ended".into()))];
-            for result in results.unwrap_or_else(ended) {
-                match result {
-                    Ok(event) => lock_mutex(&self.events).push_back(event),
-                    Err(error) => *lock_mutex(&self.error) = Some(error),
-                }
-            }
+            });
         }
         Ok(())
+    }
+
+    /// Queues an event that needs no wait, if there is one.
+    fn poll_event(&self) {
+        if let Ok(mut stream) = self.stream.try_lock()
+            && lock_mutex(&self.events).is_empty()
+            && lock_mutex(&self.error).is_none()
+            && let Some(result) = stream.as_mut().and_then(|it| it.next().now_or_never())
+        {
+            self.queue_result(result);
+        }
+    }
+
+    fn queue_result(&self, result: Option<Result<WatchEvent, Error>>) {
+        match result.unwrap_or_else(|| Err(Error::Unavailable("the watch has ended".into()))) {
+            Ok(event) => lock_mutex(&self.events).push_back(event),
+            Err(error) => *lock_mutex(&self.error) = Some(error),
+        }
     }
 }
 
@@ -68,7 +77,7 @@ impl Watch {
             prefixes: watch.get_prefixes().clone(),
             closing: closing.clone(),
             is_closed: AtomicBool::new(false),
-            stream: Some(watch.ready_chunks(MAX_QUEUED_EVENTS)).into(),
+            stream: Some(watch).into(),
             events: Mutex::default(),
             error: Mutex::default(),
         });
@@ -143,6 +152,7 @@ impl Watch {
 
     fn fill_slot(&self, slot: &Bound<'_, PyList>) -> PyResult<()> {
         let shared = &self.0.get()?.0;
+        shared.poll_event();
         fill_slot(slot, &shared.events, shared.closing.is_cancelled())
     }
 

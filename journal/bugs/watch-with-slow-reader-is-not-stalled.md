@@ -1,0 +1,16 @@
+# A watch with a slow reader delivered old changes as current
+
+**Found by** a model's independent test of the clients.
+
+**Symptom.** With 15 puts in 3 s and a Python reader that took 1 s for each event, 11 changes arrived 3 to 11 s late, without `stalled`.
+
+**Cause.** The [probe's answer](watch-behind-slow-link-is-not-stalled.md) counted when the client's task received it. It missed the queue of 16 responses, and Python's queue of 1,024 events.
+
+**Fix.** Each queued response has a deadline, 3 s after the latest prompt answer before it. Before a row or a change beyond its deadline, the stream itself gives every current view `stalled` (`watch_queue.rs`).
+It gives `synced` once the queue is empty and the latest answer is recent, but not between the parts of a transaction. Python takes one event at a time from that stream.
+
+**The option that lost.** If the answer counted only when the reader reached it, a reader that is slow or idle would get a `stalled` and a `synced` for each prefix at each probe, without any change. Those events would keep it late.
+
+**Cost.** Two map lookups for each change, and a second entry for each prefix. Neither was measured. `torpor watch` does not notice the delay of up to 1,024 lines that it has taken, or of those in its pipe.
+
+**Tests.** `watches/watch_with_slow_reader_is_stalled`, and the unit test of `watch_queue.rs`.
