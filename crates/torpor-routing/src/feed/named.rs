@@ -169,9 +169,17 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<(), Error> {
         let position = checkpoint.validate_for_cluster(self.get_topology().cluster)?.position;
-        let update =
-            FeedUpdate::Acknowledge { consumer: get_consumer(name, checkpoint)?, position };
-        let deadline = self.compute_deadline(timeout);
+        let (consumer, deadline) =
+            (get_consumer(name, checkpoint)?, self.compute_deadline(timeout));
+        // The consumers of two feeds have one session if their callers have shared a `request_ts`.
+        if !checkpoint.matches_feed_name(name) {
+            // A missing feed or right is the more precise error.
+            self.fetch_shard(name, consumer.shard.index, readable_ranges, deadline).await?;
+            return Err(Error::Fenced(format!(
+                "the checkpoint is from another feed than {name:?}; use one from that feed's consumer, or seek to this one"
+            )));
+        }
+        let update = FeedUpdate::Acknowledge { consumer, position };
         self.update_feed(name, update, Some(checkpoint), readable_ranges, deadline).await.map(drop)
     }
 

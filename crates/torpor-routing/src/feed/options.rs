@@ -230,11 +230,13 @@ impl<N: Network> Router<N> {
                 let status =
                     self.verify_checkpoint(checkpoint, keys, filter.clone(), step_timeout).await?;
                 deadline = self.compute_deadline(step_timeout);
-                // The attachment checks a resumed session, and so its checkpoints.
+                // The attachment checks a resumed session, and so its checkpoints. Another feed can have that
+                // session too, if the two calls have shared a `request_ts`.
                 let is_resumed = checkpoint
                     .consumer
                     .is_some_and(|it| Some(it.session) == options.resumed_session);
-                if let Some(named) = options.named.as_ref().filter(|_| !is_resumed)
+                if let Some(named) = &options.named
+                    && !(is_resumed && checkpoint.matches_feed_name(&named.name))
                     && let FeedStart::Checkpoint(original) = &original_start
                 {
                     let (start_ts, ranges) = (checkpoint.timestamp, readable_ranges.clone());
