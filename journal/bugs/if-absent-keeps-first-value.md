@@ -15,4 +15,4 @@ own commits is gone.
 **Cost.** Nothing is written before the input ends, and an input above 32 MiB is buffered in a compressed temporary
 file.
 
-**Test.** `if_absent_sends_the_last_value_of_a_repeated_key_first`.
+**Test.** `if_absent_sends_only_the_last_value_of_a_repeated_key`.

@@ -17,6 +17,7 @@
 //! An error that has a stable code downcasts to [`torpor_client::Error`].
 
 mod backup;
+mod change_sorter;
 mod export;
 mod format;
 mod hold;

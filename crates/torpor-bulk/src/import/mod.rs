@@ -96,8 +96,8 @@ pub async fn import_inputs(
 
 /// The inner error is that of a malformed row. The rows before it have been sent.
 ///
-/// With `is_if_absent`, the last window comes first. So a repeated key only ever gets its last value,
-/// and a run after an interruption skips no key that has an earlier one.
+/// With `is_if_absent`, only the last row of a repeated key is sent. So a run after an interruption skips no key
+/// that has an earlier value, and none follows the expiry or the deletion of the last one.
 fn send_windows(
     inputs: impl IntoIterator<Item = Result<Input<impl Read>>>,
     is_if_absent: bool,
@@ -117,9 +117,11 @@ fn send_windows(
     if has_lost_window {
         return result.map(Ok);
     }
-    sender.blocking_send(window.take_sorted())?;
-    while let Some(mutations) = stack.pop_window()? {
-        sender.blocking_send(mutations)?;
+    if stack.is_empty() {
+        sender.blocking_send(window.take_sorted())?;
+    } else {
+        stack.push_window(&window.take_sorted())?;
+        stack.pop_windows(|mutations| Ok(sender.blocking_send(mutations)?))?;
     }
     Ok(result)
 }
@@ -171,16 +173,22 @@ mod tests {
 
     /// Whichever window an interruption follows, the key then has no value or its last one.
     #[test]
-    fn if_absent_sends_the_last_value_of_a_repeated_key_first() {
+    fn if_absent_sends_only_the_last_value_of_a_repeated_key() {
         let filler = "v".repeat(1 << 20);
         let inputs = (0..70).map(|index| {
-            let reader = Cursor::new(format!("key,value\na,{index}\nb/{index},{filler}\n"));
+            let reader = Cursor::new(format!(
+                "key,value\na,{index}\naa,{index}\nb/{},{filler}\n",
+                index % 40
+            ));
             Ok(Input { name: None, reader, options: InputOptions::default() })
         });
         let (sender, mut receiver) = mpsc::channel(8);
         send_windows(inputs, true, &sender).unwrap().unwrap();
         let windows = Vec::from_iter(std::iter::from_fn(|| receiver.try_recv().ok()));
         assert_eq!(windows[0][0], Mutation::Put { key: "a".into(), value: "69".into() });
-        assert_eq!((windows.len(), windows.concat().len()), (3, 73));
+        assert_eq!(windows[0][1], Mutation::Put { key: "aa".into(), value: "69".into() });
+        let rows = windows.concat();
+        let key_count = std::collections::BTreeSet::from_iter(rows.iter().map(Mutation::key)).len();
+        assert_eq!((windows.len(), rows.len(), key_count), (3, 42, 42));
     }
 }

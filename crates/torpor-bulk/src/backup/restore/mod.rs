@@ -4,7 +4,6 @@
 //! snapshot, the changes that every named feed had acknowledged, and the [`replay`] of the rest. A
 //! [`prefix`] goes into a running cluster.
 
-mod change_sorter;
 mod lanes;
 mod marker;
 mod plan;

@@ -24,7 +24,6 @@ use torpor_proto::feed::TxnIdPrefix;
 use torpor_proto::keys::get_successor;
 use torpor_proto::txn::UNFENCED_ROW_WINDOW;
 
-use super::change_sorter::ChangeSorter;
 use super::plan::RestorePlan;
 use super::{PrefixOptions, RestoreSummary, UNRELEASED_HOLD, is_conflict};
 use crate::backup::chunk::compute_sha256;
@@ -34,6 +33,7 @@ use crate::backup::records::decode_snapshot_rows;
 use crate::backup::run::{FixedRun, RESTORE_ORIGIN, SHARED_ID_BYTES};
 use crate::backup::store_pool::StorePool;
 use crate::backup::{RESTORE_MARKER_KEY, read_feed_events};
+use crate::change_sorter::ChangeSorter;
 use crate::hold::HistoryHold;
 use crate::loader::split_before;
 use crate::pacer::ReplicaPacer;

@@ -15,7 +15,7 @@ use crate::writer::{RestoredRow, Window};
 /// The merge holds one block of each run.
 const BLOCK_BYTES: usize = 64 << 10;
 
-pub(super) struct ChangeSorter {
+pub(crate) struct ChangeSorter {
     window: Window<RestoredRow>,
     file: Arc<File>,
     file_bytes: u64,
