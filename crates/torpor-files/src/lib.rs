@@ -78,8 +78,13 @@ pub fn create_file(path: &Path) -> io::Result<File> {
     File::options().write(true).create(true).truncate(true).mode(0o600).open(path)
 }
 
-/// Writes and syncs a file. The caller must still sync its directory.
+/// Writes and syncs a new file, so the hard links of a previous one keep their contents. The caller must still
+/// sync its directory.
 pub fn write_synced(path: &Path, contents: &[u8]) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+        _ => {}
+    }
     let mut file = create_file(path)?;
     file.write_all(contents)?;
     file.sync_all()
@@ -125,6 +130,16 @@ mod tests {
         }
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
         assert_eq!([parent, directory, file].map(|path| get_mode(&path)), [0o700, 0o700, 0o600]);
+    }
+
+    #[test]
+    fn hard_link_of_a_rewritten_file_keeps_its_contents() {
+        let root = tempfile::tempdir().unwrap();
+        let [file, link] = ["file", "link"].map(|it| root.path().join(it));
+        write_synced(&file, b"first").unwrap();
+        fs::hard_link(&file, &link).unwrap();
+        write_synced(&file, b"second").unwrap();
+        assert_eq!([file, link].map(|it| fs::read_to_string(it).unwrap()), ["second", "first"]);
     }
 
     #[test]
