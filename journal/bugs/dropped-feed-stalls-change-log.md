@@ -9,6 +9,8 @@ Without the initial scans it lagged by 2 s, and 70d16637 by 2 and 8 s.
 
 **Fix.** If that read is refused and a new list lacks the feed, the catalog omits it, as a repetition would. The recorded changes are read afterwards, so they have the drop.
 
+A later test found that a feed that was created again still failed the read, in 3 of 29 backups, so the comparison includes `created_ts`.
+
 **Cost.** One more list for each such feed.
 
-**Test.** `bulk/backup_omits_feed_dropped_during_its_read`, whose proxy drops the feed between the two requests. The tester's script lagged by 2 s with the fix, in one run.
+**Test.** `bulk/backup_omits_feed_dropped_during_its_read`, whose proxy drops the feed between the two requests, and in a second backup creates it again. The tester's script lagged by 2 s with the fix, in one run.

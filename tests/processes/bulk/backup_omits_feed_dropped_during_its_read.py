@@ -1,26 +1,49 @@
 """A backup succeeds although a feed is dropped between the list of the feeds and the read of its scan's keys.
 
-A proxy holds that read, which is the first request with the feed's name. With `--control`, it drops no feed.
+A proxy holds that read, which is the first request with the feed's name. In the second backup it also holds the next
+requests until it has created the feed again.
 """
 
 import asyncio
 import subprocess
-import sys
 import tempfile
-import threading
 
 import delay_proxy
 from harness import BINARY, Cluster, enter_network_namespace, finish
 from torpor import Client
 
 FEED_NAME = "temporary-feed"
-first_request_lock = threading.Lock()
 
 
-async def drop_feed(request):
-    is_first = FEED_NAME.encode() in request and first_request_lock.acquire(blocking=False)
-    if is_first and "--control" not in sys.argv:
-        await asyncio.to_thread(cluster.run_command, "feed", "drop", FEED_NAME, "--timeout", "60s")
+def create_feed(name):
+    cluster.run_command("feed", "create", name, "--initial-scan", "--timeout", "60s")
+
+
+def run_backup(is_created_again):
+    """Returns the error of the backup, if any."""
+    backup_connections, drop, creation = set(), None, None
+
+    async def change_feed(request):
+        nonlocal drop, creation
+        if drop is None:
+            backup_connections.add(asyncio.current_task())
+            if FEED_NAME.encode() in request:
+                arguments = ("feed", "drop", FEED_NAME, "--timeout", "60s")
+                await (
+                    drop := asyncio.create_task(asyncio.to_thread(cluster.run_command, *arguments))
+                )
+        elif drop.done() and is_created_again and asyncio.current_task() in backup_connections:
+            creation = creation or asyncio.create_task(asyncio.to_thread(create_feed, FEED_NAME))
+            await creation
+
+    create_feed(FEED_NAME)
+    delay_proxy.request_hooks[:] = [change_feed]
+    location = cluster.directory / f"backup-{is_created_again}"
+    command = [BINARY, "backup", location, "--timeout", "60s"]
+    result = subprocess.run(command, env=cluster.env, capture_output=True, text=True)
+    assert drop, "the backup has not read the feed"
+    assert result.returncode != 0 or '"billing"' in (location / "manifest.json").read_text()
+    return result.stderr[:100] if result.returncode else None
 
 
 enter_network_namespace()
@@ -29,18 +52,7 @@ with tempfile.NamedTemporaryFile("w", suffix=".toml") as config:
     print('advertise = "127.0.0.2"', file=config, flush=True)
     with Cluster(3, 1, ("--memory", "256MB", "--workers", "1", "--config", config.name)) as cluster:
         Client(cluster.env["TORPOR_ENDPOINTS"], timeout=60).put("charge", "1")
-        for name in (FEED_NAME, "billing"):
-            cluster.run_command("feed", "create", name, "--initial-scan", "--timeout", "60s")
+        create_feed("billing")
         cluster.env["TORPOR_ENDPOINTS"] = cluster.env["TORPOR_ENDPOINTS"].replace(".0.1:", ".0.2:")
-        delay_proxy.request_hooks.append(drop_feed)
-        location = cluster.directory / "backup"
-        command = [BINARY, "backup", location, "--timeout", "60s"]
-        result = subprocess.run(command, env=cluster.env, capture_output=True, text=True)
-        assert first_request_lock.locked(), "the backup has not read the feed"
-        has_other_feed = (
-            result.returncode == 0 and '"billing"' in (location / "manifest.json").read_text()
-        )
-finish(
-    has_other_feed,
-    f"expected: a backup with the other feed; actual: status {result.returncode}, {result.stderr[-200:]!r}",
-)
+        errors = [run_backup(is_created_again) for is_created_again in (False, True)]
+finish(errors == [None, None], f"expected: two backups without an error; actual: {errors}")

@@ -119,7 +119,8 @@ impl Catalog {
                     }
                     Err(error) => {
                         let feeds = client.list_feeds().await?;
-                        let is_dropped = feeds.iter().all(|other| other.name != feed.name);
+                        let is_dropped = (feeds.iter())
+                            .all(|it| it.name != feed.name || it.created_ts != feed.created_ts);
                         return if is_dropped { Ok(None) } else { Err(error) };
                     }
                 };
