@@ -3,7 +3,7 @@
 //! Feeds see these writes, so each row is written once, with its final value, and no deleted row at all.
 //! Each window of rows first reads its range, and commits the absent rows with that read as its read set.
 //! So it overwrites nothing, and an interrupted restore needs no stored progress. The history since the prefix
-//! was empty, which the restore holds, tells an unwritten row from one that has been deleted since.
+//! was empty, which the restore holds, tells an unwritten row from one that has been updated or deleted since.
 //! No later run resumes a restore whose rows have all been deleted.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -315,8 +315,15 @@ impl PrefixWriter<'_> {
                     expiry_pause_ts: Timestamp::ZERO,
                     read_ts: client.get_timestamp().await?,
                 };
-                let absent_rows = list_absent_rows(&client, range.clone(), &rows, run).await?;
+                let RowDifferences { absent_rows, changed_rows } =
+                    compare_rows(&client, range.clone(), &rows, run).await?;
                 let interval = (*empty_ts.get_or_insert(run.read_ts), run.read_ts);
+                // An application may update a row once the restore has written it.
+                let occupied_rows =
+                    remove_written_rows(&client, range.clone(), changed_rows, interval).await?;
+                if let Some(row) = occupied_rows.first() {
+                    return Err(create_occupied_error(row.get_key()));
+                }
                 let (absent_count, absent_bytes) = count_rows_and_bytes(&absent_rows);
                 let unwritten_rows =
                     remove_written_rows(&client, range.clone(), absent_rows, interval).await?;
@@ -345,16 +352,22 @@ fn rename_put(row: &Mutation, prefixes: &PrefixOptions) -> Option<Mutation> {
     Some(Mutation::create_put(key.into(), value, row.get_expiry()))
 }
 
-/// Fails if `range` has a row that is not one of `rows`.
-async fn list_absent_rows(
+struct RowDifferences {
+    absent_rows: Vec<RestoredRow>,
+    /// Their keys have other values.
+    changed_rows: Vec<RestoredRow>,
+}
+
+/// Fails if `range` has a key that none of `rows` has.
+async fn compare_rows(
     client: &Client,
     range: KeyRange,
     rows: &[RestoredRow],
     run: FixedRun,
-) -> Result<Vec<RestoredRow>> {
+) -> Result<RowDifferences> {
     let read = ReadOptions { freshness: Freshness::At(run.read_ts), store: None };
     let mut pages = pin!(client.scan_pages(range, ScanOptions { read, ..ScanOptions::default() }));
-    let (mut remaining, mut absent_rows) = (rows, Vec::new());
+    let (mut remaining, mut absent_rows, mut changed_rows) = (rows, Vec::new(), Vec::new());
     while let Some(page) = pages.try_next().await? {
         let Some(ScanRow { row: last, .. }) = page.rows.last() else { continue };
         let covered;
@@ -368,7 +381,8 @@ async fn list_absent_rows(
                 EitherOrBoth::Left(row) => absent_rows.push(row.clone()),
                 EitherOrBoth::Both(row, stored)
                     if row.mutation.value() == Some(&stored.row.value) => {}
-                EitherOrBoth::Both(_, stored) | EitherOrBoth::Right(stored) => {
+                EitherOrBoth::Both(row, _) => changed_rows.push(row.clone()),
+                EitherOrBoth::Right(stored) => {
                     return Err(create_occupied_error(&stored.row.key));
                 }
             }
@@ -378,7 +392,7 @@ async fn list_absent_rows(
     absent_rows.retain(|row| {
         row.mutation.get_expiry().is_none_or(|it| it.deadline_ms > run.read_ts.physical_ms())
     });
-    Ok(absent_rows)
+    Ok(RowDifferences { absent_rows, changed_rows })
 }
 
 /// Removes the `rows` of `range` that a restore has written in `(from_ts, to_ts]`.
