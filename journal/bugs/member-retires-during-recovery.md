@@ -34,6 +34,7 @@ A first script waited for the member's log lines and paused a store, and showed 
 **Symptom.** The store retires and rejoins after the survey, and refuses its fence. The other stores have stopped by then, so a cluster that had healed itself needs a second recovery.
 
 **Fix.** The command compares the stores' tokens with the survey's just before its first write, and otherwise refuses without a change. The survey and the plan take far longer than the two requests that remain
-between that check and the fences. A retirement in that interval still gives `outcome_unknown`, and a repetition completed the recovery.
+between that check and the fences. A retirement in that interval still gives `outcome_unknown`, and no test forces it. Before the fix, a repetition completed the recovery in 2 of 2 runs.
+The store's successor then exited as removed, since the topology of the first fence omits it.
 
 **Test.** `operations/store_retires_during_recovery`.

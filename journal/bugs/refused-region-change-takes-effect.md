@@ -28,7 +28,8 @@ Such a request now expires at a failover, and a caller that still waits repeats 
 
 **Feed commands, by reading.** A resent create, seek or drop that has taken effect succeeds, unless a later request contradicts it. But a create can be refused for a reason that ends: the limit of the feeds,
 or the hold of a recovery. A delayed copy then created the feed. The leader now remembers the last 4,096 such refusals, and `copy_of_a_refused_create_creates_no_feed` tests that. Its successor does not know them, so a copy that
-is delayed across a failover can still create the feed, for 10 minutes. Refusing every create from before the term would give `conflict` to callers whose retries are documented to succeed.
+is delayed across a failover can still create the feed, for 10 minutes. Refusing every create from before the term would give `conflict` to callers whose retries are documented to succeed. Recording the refusal as a drop
+would also refuse the earlier, valid creates of other callers. `copy_of_a_refused_create_stays_refused_after_a_failover` is expected to fail.
 
 **Tests.** `operations/refused_region_change_takes_effect`, `region_change_that_has_begun_is_never_refused`, `superseded_move_that_has_begun_has_an_unknown_outcome`,
 `evacuation_that_is_refused_after_its_wait_does_not_begin_under_a_later_leader`.
