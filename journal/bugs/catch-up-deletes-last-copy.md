@@ -1,6 +1,6 @@
 # A store that caught up deleted its old rows first
 
-Fixed in three steps. **Open on a full disk.**
+Fixed in four steps.
 
 **Found by** a model's independent test of the disaster recovery, on real processes in 3 of 3 runs, and in 3 of 5 random rounds with two lost stores.
 
@@ -104,23 +104,59 @@ and reads back its sample as before. Three kinds of version are still written, e
 **Stale versions are removed in batches** of whole rows, with 1 MiB of keys. Each takes the permit and one flush. An abandoned pull can now stop between a removal and
 its chunk, with the same result as the crash above.
 
-**A full disk gives up its copies [in batches](../../crates/torpor-store/src/lifecycle/snapshot/release_limit.rs):** one region for each worker, and twice as many every 3 s while it
+**A full disk gave up its copies in batches,** until the fourth fix: one region for each worker, and twice as many every 3 s while it
 stays full. A voter that its majority needs does not wait. By that rule, a disk that needs the space of 1,000 copies for each worker stays full for about 30 s longer.
 One copy at a time would take a checkpoint for each. Admitting pulls by their size was not tried, since the size says little about what a pull now writes.
 
 Three random runs of the tester's script then had 112 replacing pulls and no violation. A fourth lost a paused store to a SIGHUP, probably from its shell's end.
 That script showed `disk_full` for 90 s in two runs. Its power loss had brought back the file with which it fills a disk, whose deletion it had not synced.
 
+A model's independent test measured that gradual release with 1,500 regions: puts failed for 24, 34 and 48 s, against under 2 s before, and with 20,000 regions for 35 and 70 s, against 9 s.
+The first batches could take regions whose rows were live, whose pulls filled the disk again, and one interval without a refusal reset the batch size.
+
+## Fourth fix: prune the copy on a full disk
+
+A full disk still deleted the old rows first, since [no deletion would reach rows that it kept](full-store-keeps-rows-of-missed-split.md). Now **no offer releases a copy.**
+A full store that does not create a voter runs a [*pruning pull*](../../crates/torpor-store/src/lifecycle/snapshot/pruning.rs) instead, which adds no row and creates no replica. No encoding changes.
+
+| Rule | Why |
+| --- | --- |
+| It removes only versions at or below the GC safe point, of keys that the source lacks at that point | That is what the source's collector has removed. It uncovers no older version, also in a copy from before a recovery |
+| It writes a key's newest version only if that deletes or shrinks the local value | An uncollected deletion or an overwrite frees space too. Removing the old value alone would leave a state that the key never had |
+| The copy keeps its `complete_ts` | Each key has its old state or a later one, as after an interrupted pull, so the gap of a recovery is true |
+| The store answers `CreationDeferred` only to an offer that it has pruned for, and the leader offers again after each new entry | Later deletes must reach the copy, and an idle region must stay silent |
+| A pull that has missed no collected deletion gets only the later versions | Steady deletes would otherwise transfer whole regions without end |
+| A refused write is skipped, and the pull is repeated after 10 s | A later chunk can free space by a removal alone, and so can this one once its deletion is collected |
+| A voter that its majority needs replaces its rows as on any other disk. If a chunk is refused for 10 s, it prunes its range and starts again | The deleted rows beyond its cursor can hold the space |
+| The removals share the next flush. A fence includes that, and a recovery from a copy waits for it | The survivor's restart would bring back rows that its new replicas lack |
+
+| Returning store | Gradual release | One flush for each removal | Shared flush |
+| --- | --- | --- | --- |
+| 1,500 regions, 300 MB for a capacity of 250 MB, 30% deleted | 34 and 48 s | 5 s | |
+| 20,000 regions, 150 MB for 100 MB, all deleted | 35 and 70 s | 107 s | 9 s |
+
+Those are the times until the last `disk_full`, from one run each on a loaded machine. The first column is the tester's.
+
+| Option | Why not |
+| --- | --- |
+| Replace the rows on a full disk too, and release a copy only if a chunk is refused | It loses the copy exactly where the disk is fullest, and fills the rest with the missed rows |
+| Only remove | A deletion frees nothing until it is collected, so the leader would have to offer again as the GC safe point rises. A value that has shrunk would never be freed |
+| Keep the batch size of the release for a minute | Nothing is released now |
+
+**Cost.** A full store reads all rows of each region that has missed a collected deletion, and again once it has space. So does the first delete in a region that has been idle for longer
+than the retention. While a region takes steady deletes, its leader counts the missing voter as lagging, which postpones a split or a move. A voter that its majority needs no longer gets
+the space of other regions' live rows, so it can stay log-only until the disk has space. A recovery's worker can wait for one flush.
+
+**A catch-up after a recovery skips equal rows too.** The third fix wrote them all, because a compaction can drop a version that a removed commit hid. That was put down to a compaction that is already
+running, but any later one without the tombstone does the same. The removal now writes the put that it uncovers again, with the next flush number, which no removed version hides.
+The local retry records are compared with the source's page by page, since both exports have the same order. If a source used another order, a valid record would be removed before it arrives, but not lost.
+
 ## What remains
 
-A model's independent test measured the gradual release on a full disk with 1,500 regions: puts failed for 24, 34 and 48 s, against under 2 s before, and with 20,000 regions for 35 and 70 s, against 9 s. The first batches can take regions
-whose rows are live, whose pulls fill the disk again, and one interval without a refusal resets the batch size. Untried: keep that size for a minute.
+A leader of 0.3.0 does not offer again after a deferral. Its region's later deletes reach an upgraded full store's copy only once that leader changes, or the store restarts. Withholding the
+deferral until `upgrade finalize` would keep those regions awake for longer than the stores differ, and a store does not know a peer's release.
 
-A replacement after a recovery still writes every row, and loads all local retry records of its range. One row's stale versions form one batch, however many they are.
-
-A full disk still deletes the old rows first, unless the majority needs the voter and the later versions suffice. It has no space for both copies, and
-[no deletion would reach rows that it keeps](full-store-keeps-rows-of-missed-split.md). Untried: a pull that only removes, repeated while the disk is full. It would transfer
-the whole region each time. The expected failure is `region_is_recovered_from_a_full_store_that_has_missed_a_collected_deletion`.
+A replacement takes one flush for each region with a stale row, so 20,000 such regions were created at about 150 a second. One row's stale versions form one batch, however many they are.
 
 ## Tests
 
@@ -131,10 +167,11 @@ the whole region each time. The expected failure is `region_is_recovered_from_a_
 | `replaced_copies.rs`: the loss of two stores after each chunk, a crash after each step, a dropped commit | The same. Without the removal or the checkpoint, a deleted key returns |
 | `replaced_range_matches_its_source_and_keeps_the_unchanged_rows_meanwhile`, on RocksDB | |
 | The two tests in `replacement.rs`, for the third fix | No version is skipped, and the removal is not split |
-| `full_disk_gives_up_its_copies_in_batches_until_it_has_space` | 12 copies are released instead of 1 |
+| `operations/full_store_keeps_last_copy` and `pruned_copies.rs`, for the fourth fix | The region needs a restore |
+| `only_an_equal_put_at_the_point_is_skipped`, `stale_retry_records_are_removed_in_bounded_batches_as_the_chunks_pass_them` and `uncovered_put_counts_as_flushed_after_the_removed_version` | A diverged row is written again, and all records are removed at once |
 
 A run on processes against a model, with a retention of 2 s and outages of up to 16 s, had 91 replacements and no violation.
-Five scripts expected the deletion. Two now fill the disk to reach it, and three wait for the replacement instead.
+Five scripts expected the deletion. Two then filled the disk to reach it. Since the fourth fix, one reaches it by a move, and the others wait for the replacement.
 
 ## A lead that is no bug
 
@@ -143,5 +180,6 @@ RocksDB exports retry records before versions, so a recovered copy can have the 
 
 ## The test of the bounds
 
-A model's independent test ran 32 random rounds with 222 replacing pulls, and 14 kills at the engine's syncs during batched removals. It found no wrong data. By its reading, no test covers a put
-that differs only in its expiry, or the majority's exemption from the gradual release, and the RocksDB model test does not assert that a put was skipped.
+A model's independent test ran 32 random rounds with 222 replacing pulls, and 14 kills at the engine's syncs during batched removals. It found no wrong data. By its reading, no test covered a put
+that differs only in its expiry, or the majority's exemption from the gradual release, and the RocksDB model test did not assert that a put was skipped. The first and the last
+now have their assertions, and the gradual release is gone.

@@ -6,7 +6,7 @@
 
 **Cause.** The full store dropped each offer silently, and the leader repeated it every three rounds.
 
-**Fix.** The store answers `CreationDeferred` once it holds none of the region's rows. The leader then treats that voter as down, and
+**Fix.** The store answers `CreationDeferred` once it holds none of the region's deleted rows. The leader then treats that voter as down, and
 hibernates. Each round checks, without a message, whether the store has space again or the majority may need the voter.
 
 A model's independent test of this fix found one more case: a voter that had become log-only during an outage, and whose pull a restart had

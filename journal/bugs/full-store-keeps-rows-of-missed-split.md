@@ -7,6 +7,7 @@
 **Cause.** The child's rows were a retained copy, which only the child's offer releases. A full store dropped offers before that step, so
 the child was never created, and its deletions never arrived.
 
-**Fix.** A full store vacates a voter's range as any other does, and only then declines the pull.
+**Fix.** A full store vacates a voter's range as any other does, and only then declines the pull. That could delete the last copy, so the store
+now [keeps the rows and frees only the deleted ones](catch-up-deletes-last-copy.md#fourth-fix-prune-the-copy-on-a-full-disk).
 
-**Test.** `full_store_keeps_no_copy_of_the_keys_of_a_missing_voter`.
+**Test.** `full_store_frees_the_deleted_rows_of_a_missing_voter`.

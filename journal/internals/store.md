@@ -267,7 +267,7 @@ requests are queued at the region's keys. A store that is asked to stop suspects
 | --- | --- | --- |
 | Only a split or a snapshot creates a replica, and a removed replica leaves a tombstone | A replica that came back without its vote could elect a second leader | [`lifecycle/mod.rs`](../../crates/torpor-store/src/lifecycle/mod.rs) |
 | A snapshot creates a replica only in a range that no other local replica holds, and that is empty or has only retained copies. Unless these lack only later versions, it pulls all, and [removes what the source lacks](../../crates/torpor-engine/src/replacement.rs) after a checkpoint | Stale versions could outlive a collected deletion | [`ownership/state.rs`](../../crates/torpor-store/src/ownership/state.rs) |
-| A store with a full disk creates only a voter, and only while it suspects another voter. Otherwise it deletes its old rows of that voter, and the leader [hibernates](../../crates/torpor-store/src/replica/deferred_creation.rs) without it | The majority may need that replica, and no deletion would reach those rows | [`snapshot/creation.rs`](../../crates/torpor-store/src/lifecycle/snapshot/creation.rs) |
+| A store with a full disk creates only a voter, and only while it suspects another voter. Otherwise it only [prunes](../../crates/torpor-store/src/lifecycle/snapshot/pruning.rs) its old rows of that voter after each commit, and the leader [hibernates](../../crates/torpor-store/src/replica/deferred_creation.rs) without it | The majority may need that replica, those rows can be the last copy, and no deletion would reach them | [`snapshot/creation.rs`](../../crates/torpor-store/src/lifecycle/snapshot/creation.rs) |
 | A split commits only with an empty entry after it, which proves its commit. A replica that holds both applies the split before a later snapshot of the parent, and before its removal | Either would release one of two copies of the child | [`admin/split_confirmation.rs`](../../crates/torpor-store/src/admin/split_confirmation.rs) |
 | A replica that missed a merge or a collected deletion is dropped and created again, keeping its vote, and its rows as a retained copy | An incremental snapshot of that replica cannot repair it | [`snapshot/acceptance.rs`](../../crates/torpor-store/src/lifecycle/snapshot/acceptance.rs) |
 | A source refuses an incremental pull if it may have collected a deletion that follows the offer, and exports up to the span points | The receiver would hold a stale version below its complete timestamp, which a recovery would not report | [`snapshot/export.rs`](../../crates/torpor-store/src/lifecycle/snapshot/export.rs) |
@@ -275,7 +275,7 @@ requests are queued at the region's keys. A store that is asked to stop suspects
 | A replica that applies a write or a change from its log abandons its pull, and no chunk of it is written afterwards | The source may lack a deletion that this replica has collected | [`replica/apply.rs`](../../crates/torpor-store/src/replica/apply.rs) |
 | The engine evicts a cached row only after it has removed the versions | A concurrent get would cache the row again | [`storage.rs`](../../crates/torpor-rocksdb/src/storage.rs) |
 | Released data is deleted only after a checkpoint | Recovery must not replay into it, and no task of any worker may still read it | [`lifecycle/checkpoint.rs`](../../crates/torpor-store/src/lifecycle/checkpoint.rs) |
-| Keys that a replica loses without having applied that change stay as a *retained copy*, until a snapshot has updated them to a durable replica, or their region has a live majority without this store 3 s later. An offer releases them only on a full disk | The store has missed a split or a move, and the other replicas of those keys can be lost | [`ownership/retained_copies.rs`](../../crates/torpor-store/src/ownership/retained_copies.rs) |
+| Keys that a replica loses without having applied that change stay as a *retained copy*, until a snapshot has updated them to a durable replica, or their region has a live majority without this store 3 s later. | The store has missed a split or a move, and the other replicas of those keys can be lost | [`ownership/retained_copies.rs`](../../crates/torpor-store/src/ownership/retained_copies.rs) |
 | A pull builds on a retained copy only once the loss of its last replica is synced, and never across a disaster recovery | A restart would bring that replica back, and the rows can have commits that the region has dropped | [`ownership/retained_copies.rs`](../../crates/torpor-store/src/ownership/retained_copies.rs) |
 | A starting store deletes the rows that no replica holds, once the directory assigns them to other stores | A stop can interrupt a deletion or a pull. The rows of a replica that should exist may be the last copy | [`store/unowned_data.rs`](../../crates/torpor-server/src/store/unowned_data.rs) |
 | A deleted range is used again only after the seals have advanced | An engine copy from before the deletion would mix its rows with a replayed snapshot | [`store/tasks.rs`](../../crates/torpor-server/src/store/tasks.rs) |

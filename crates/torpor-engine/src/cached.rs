@@ -9,7 +9,8 @@ use torpor_proto::{Key, KeyRange, Timestamp};
 
 use crate::{CacheMiss, Engine, FlushBacklog, Version, WriteBatch};
 
-/// A worker's only handle of the engine. Each method is that of [`Engine`], and none waits for the disk.
+/// A worker's only handle of the engine. Each method is that of [`Engine`], and only [`Self::flush_removals`]
+/// can wait for the disk.
 pub struct CachedEngine(Arc<dyn Engine>);
 
 impl CachedEngine {
@@ -19,6 +20,10 @@ impl CachedEngine {
 
     pub fn write_without_waiting(&self, batch: WriteBatch) {
         self.0.write_without_waiting(batch);
+    }
+
+    pub fn flush_removals(&self) {
+        self.0.flush_removals();
     }
 
     pub fn get_flush_backlog(&self) -> FlushBacklog {

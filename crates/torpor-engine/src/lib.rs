@@ -6,6 +6,7 @@
 
 mod cached;
 mod memory;
+mod pruning;
 mod replacement;
 mod table;
 
@@ -24,6 +25,7 @@ use torpor_proto::{Key, KeyRange, RegionId, Timestamp, Value};
 
 pub use self::cached::{CachedEngine, HistoryBounds};
 pub use self::memory::MemoryEngine;
+pub use self::pruning::{DeletedRowRemover, retain_shrinking_writes};
 pub use self::replacement::{Replacement, ReplacementStep};
 pub use self::table::{ItemCounts, TableWriter};
 
@@ -275,15 +277,26 @@ pub trait Engine: Send + Sync {
     /// Returns whether `range` holds any version or retry record that is not collected.
     fn has_data(&self, range: &KeyRange) -> bool;
 
+    /// The order in which [`Self::export_chunk`] returns retry records.
+    fn compare_retry_keys(&self, left: &RetryKey, right: &RetryKey) -> std::cmp::Ordering {
+        left.cmp(right)
+    }
+
     /// Removes the versions, changes and retry records in `range`. Nothing writes the range, or reads
     /// its changes, until a later flush has returned. A concurrent get can find any of the removed
     /// versions, but has no effect on a later read.
     fn delete_range(&self, range: &KeyRange);
 
     /// Removes `items` and their changes, and makes that and the current GC safe points durable. No item has
-    /// been written since the last flush, and nothing else reads or writes their keys. Returns `false` if
-    /// the engine is closing.
+    /// been written since the last flush, and nothing else reads or writes their keys. A put that becomes the
+    /// newest version of its key stays, if a read finds it afterwards. Returns `false` if the engine is closing.
     fn remove_items(&self, items: &StaleItems) -> bool;
+
+    /// Is [`Self::remove_items`], but a crash before the next flush can undo the removal.
+    fn remove_items_without_flush(&self, items: &StaleItems) -> bool;
+
+    /// Makes every removal durable. It waits for the disk only if one is not.
+    fn flush_removals(&self);
 
     fn read_log_page(&self, id: LogPageId) -> Option<Bytes>;
 

@@ -27,6 +27,7 @@ pub struct MemoryEngine {
     miss_percent: u32,
     miss_rng: Mutex<SmallRng>,
     flush_backlog: Mutex<FlushBacklog>,
+    refuses_imports: Mutex<bool>,
 }
 
 /// `visible` is `durable` with `unflushed` applied.
@@ -90,7 +91,18 @@ impl MemoryEngine {
     pub fn with_cache_misses(seed: u64, miss_percent: u32) -> Self {
         assert!(miss_percent <= 100, "miss_percent is {miss_percent}, above 100");
         let miss_rng = Mutex::new(SmallRng::seed_from_u64(seed));
-        Self { state: RwLock::default(), miss_percent, miss_rng, flush_backlog: Mutex::default() }
+        Self {
+            state: RwLock::default(),
+            miss_percent,
+            miss_rng,
+            flush_backlog: Mutex::default(),
+            refuses_imports: Mutex::default(),
+        }
+    }
+
+    /// Makes [`Engine::write_unless_collected`] fail, as on a disk without space for a chunk.
+    pub fn refuse_imports(&self, is_refusing: bool) {
+        *self.refuses_imports.lock() = is_refusing;
     }
 
     pub fn set_flush_backlog(&self, backlog: FlushBacklog) {
@@ -123,6 +135,7 @@ impl MemoryEngine {
             miss_percent: self.miss_percent,
             miss_rng,
             flush_backlog: Mutex::default(),
+            refuses_imports: Mutex::default(),
         }
     }
 }
@@ -330,6 +343,9 @@ impl Engine for MemoryEngine {
         history_ts: Timestamp,
         range_safe_points: &RangeSafePoints,
     ) -> bool {
+        if *self.refuses_imports.lock() {
+            return false;
+        }
         let mut state = self.state.write();
         let is_current = state.visible.gc_safe_point.history_ts <= history_ts
             && !batch.has_higher_range_safe_point(
@@ -379,9 +395,20 @@ impl Engine for MemoryEngine {
     }
 
     fn remove_items(&self, items: &StaleItems) -> bool {
-        self.state.write().add_update(Update::Remove(items.clone()));
+        self.remove_items_without_flush(items);
         self.flush();
         true
+    }
+
+    fn remove_items_without_flush(&self, items: &StaleItems) -> bool {
+        self.state.write().add_update(Update::Remove(items.clone()));
+        true
+    }
+
+    fn flush_removals(&self) {
+        if self.state.read().unflushed.iter().any(|it| matches!(**it, Update::Remove(_))) {
+            self.flush();
+        }
     }
 
     fn get_flush_backlog(&self) -> FlushBacklog {

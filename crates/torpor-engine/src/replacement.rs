@@ -10,19 +10,17 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use torpor_proto::keys::get_successor;
 use torpor_proto::message::DataChunk;
-use torpor_proto::txn::{CommittedWrite, Mutation, RetryKey, RetryRecord};
+use torpor_proto::txn::{CommittedWrite, Mutation, RetryKey};
 use torpor_proto::{Key, KeyRange, Timestamp};
 
 use crate::{Engine, StaleItems, Version};
 
-const LOCAL_CHUNK_BYTES: usize = 1 << 20;
 /// What a row counts in a batch besides its key.
 const ROW_OVERHEAD_BYTES: usize = 64;
 
@@ -37,13 +35,18 @@ struct ReplacementState {
     range: KeyRange,
     /// The last version that has been written.
     position: Option<Position<Key>>,
-    /// One removal covers about this many bytes of local keys.
+    /// One removal covers about this many bytes of local keys or retry records.
     batch_bytes: usize,
-    /// The parts that can have dropped commits.
-    diverged_ranges: Vec<KeyRange>,
-    has_loaded_records: bool,
-    /// The local retry records that the source has not sent yet.
-    unmatched_records: BTreeMap<RetryKey, RetryRecord>,
+    records: RecordProgress,
+}
+
+/// How far the local retry records have been compared with the source's. Both are exported in the same order.
+#[derive(Clone)]
+struct RecordProgress {
+    /// The parts that can have dropped commits, each with the cursor of its first page with an uncompared record.
+    cursors: Vec<(KeyRange, Bytes)>,
+    /// The last record that has been received.
+    last_key: Option<RetryKey>,
 }
 
 /// The progress that the write of a prepared chunk makes.
@@ -51,20 +54,15 @@ pub struct ReplacementStep {
     /// The versions that were taken out of the chunk, since the engine has them.
     pub skipped_count: usize,
     position: Option<Position<Key>>,
-    matched_keys: Vec<RetryKey>,
+    records: RecordProgress,
 }
 
 impl Replacement {
     /// Outside `diverged_ranges`, every local retry record is also the source's.
     pub fn new(range: KeyRange, diverged_ranges: Vec<KeyRange>, batch_bytes: usize) -> Self {
-        let state = ReplacementState {
-            range,
-            position: None,
-            batch_bytes,
-            diverged_ranges,
-            has_loaded_records: false,
-            unmatched_records: BTreeMap::new(),
-        };
+        let cursors = Vec::from_iter(diverged_ranges.into_iter().map(|it| (it, Bytes::new())));
+        let records = RecordProgress { cursors, last_key: None };
+        let state = ReplacementState { range, position: None, batch_bytes, records };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -80,22 +78,9 @@ impl Replacement {
         engine: &dyn Engine,
         mut remove_items: impl FnMut(&StaleItems) -> bool,
     ) -> Option<ReplacementStep> {
-        let mut state = self.0.lock();
-        state.load_retry_records(engine);
-        let (mut retry_keys, mut matched_keys) = (BTreeSet::new(), Vec::new());
-        if is_last {
-            retry_keys.extend(state.unmatched_records.keys());
-        }
-        for record in &chunk.retry_records {
-            let Some(local) = state.unmatched_records.get(&record.key) else { continue };
-            match local == record {
-                true => retry_keys.remove(&record.key),
-                false => retry_keys.insert(&record.key),
-            };
-            matched_keys.push(record.key.clone());
-        }
-        let mut retry_keys = Vec::from_iter(retry_keys.into_iter().cloned());
-        let (missing_writes, skipped_count) = state.list_missing_writes(chunk, &get_point, engine);
+        let state = self.0.lock();
+        let records = state.remove_stale_records(chunk, is_last, engine, &mut remove_items)?;
+        let (missing_writes, skipped_count) = list_missing_writes(chunk, &get_point, engine);
 
         let received = chunk.writes.iter().flat_map(|write| {
             write.mutations.iter().map(|it| (&it.key()[..], Reverse(write.commit_ts)))
@@ -111,88 +96,77 @@ impl Replacement {
                 end.map_or(state.range.end.clone(), |(key, _)| get_successor(key)),
             )
         });
-        while unvisited_range.is_some() || !retry_keys.is_empty() {
-            let rows = state.take_rows(&mut unvisited_range, engine);
+        while unvisited_range.is_some() {
+            let rows = take_rows(&mut unvisited_range, state.batch_bytes, engine);
             let versions = state.list_stale_versions(rows, &received, end, &get_point, engine);
-            let items = StaleItems { versions, retry_keys: mem::take(&mut retry_keys) };
+            let items = StaleItems { versions, retry_keys: Vec::new() };
             if !items.is_empty() && !remove_items(&items) {
                 return None;
             }
         }
         chunk.writes = missing_writes;
-        Some(ReplacementStep { skipped_count, position, matched_keys })
+        Some(ReplacementStep { skipped_count, position, records })
     }
 
     /// For a chunk that has been written. Any other is requested again.
     pub fn finish_step(&self, step: ReplacementStep) {
         let mut state = self.0.lock();
-        state.position = step.position;
-        step.matched_keys.iter().for_each(|key| drop(state.unmatched_records.remove(key)));
+        (state.position, state.records) = (step.position, step.records);
     }
 }
 
 impl ReplacementState {
-    fn load_retry_records(&mut self, engine: &dyn Engine) {
-        if mem::replace(&mut self.has_loaded_records, true) {
-            return;
-        }
-        for range in &self.diverged_ranges {
-            let (mut next_cursor, since, until) =
-                (Some(Bytes::new()), Timestamp::ZERO, Timestamp::MAX);
-            while let Some(cursor) = next_cursor {
-                let chunk = engine.export_chunk(range, since, until, &cursor, LOCAL_CHUNK_BYTES);
-                let chunk = chunk.expect("the engine has returned the cursor");
-                let records = chunk.retry_records.into_iter().map(|it| (it.key.clone(), it));
-                self.unmatched_records.extend(records);
-                next_cursor = chunk.next_cursor;
-            }
-        }
-    }
-
-    /// Returns the writes of `chunk` without the unchanged rows, and the number of those. They are durable,
-    /// since the range was flushed before the pull.
-    fn list_missing_writes(
+    /// Passes the local records up to the last one of `chunk` that the source lacks to `remove_items`, one page
+    /// at a time. Returns `None` once `remove_items` returns `false`.
+    fn remove_stale_records(
         &self,
         chunk: &DataChunk,
-        get_point: impl Fn(&[u8]) -> Timestamp,
+        is_last: bool,
         engine: &dyn Engine,
-    ) -> (Vec<CommittedWrite>, usize) {
-        let is_unchanged = |mutation: &Mutation, commit_ts: Timestamp| {
-            let key = mutation.key();
-            // The replay of a chunk needs the deletions that hide its older versions.
-            !mutation.is_deletion()
-                // A crash can have left a version without its change, which is needed above the point.
-                && commit_ts <= get_point(key)
-                // A running compaction can drop a version that a dropped commit had hidden.
-                && !self.diverged_ranges.iter().any(|range| range.contains(key))
-                && engine.get(key, Timestamp::MAX) == Some(Version::from_mutation(mutation, commit_ts))
+        remove_items: &mut impl FnMut(&StaleItems) -> bool,
+    ) -> Option<RecordProgress> {
+        let previous = &self.records;
+        if previous.cursors.is_empty() || (chunk.retry_records.is_empty() && !is_last) {
+            return Some(previous.clone());
+        }
+        let received = BTreeMap::from_iter(chunk.retry_records.iter().map(|it| (&it.key, it)));
+        let last_key = (received.keys().copied().chain(&previous.last_key))
+            .max_by(|left, right| engine.compare_retry_keys(left, right));
+        let is_after = |key: &RetryKey, bound: Option<&RetryKey>| {
+            bound.is_none_or(|bound| engine.compare_retry_keys(key, bound).is_gt())
         };
-        let (mut writes, mut skipped_count) = (chunk.writes.clone(), 0);
-        writes.retain_mut(|CommittedWrite { commit_ts, mutations, .. }| {
-            skipped_count += mutations.extract_if(.., |it| is_unchanged(it, *commit_ts)).count();
-            !mutations.is_empty()
-        });
-        (writes, skipped_count)
-    }
-
-    /// Takes one batch of rows from the start of `unvisited_range`, each with its newest timestamp.
-    fn take_rows(
-        &self,
-        unvisited_range: &mut Option<KeyRange>,
-        engine: &dyn Engine,
-    ) -> Vec<(Key, Timestamp)> {
-        let (mut rows, mut byte_count) = (Vec::new(), 0);
-        let Some(range) = unvisited_range.take() else { return rows };
-        engine.scan(&range, Timestamp::MAX, false, &mut |key, version| {
-            if byte_count > self.batch_bytes {
-                *unvisited_range = Some(KeyRange::new(key, range.end.clone()));
-                return false;
+        let mut cursors = Vec::new();
+        for (range, cursor) in &previous.cursors {
+            let mut next_cursor = Some(cursor.clone());
+            while let Some(cursor) = next_cursor.take() {
+                let (since, until) = (Timestamp::ZERO, Timestamp::MAX);
+                let page = engine.export_chunk(range, since, until, &cursor, self.batch_bytes);
+                let page = page.expect("the engine has returned the cursor");
+                let (later, compared): (Vec<_>, Vec<_>) = page
+                    .retry_records
+                    .iter()
+                    .partition(|it| !is_last && is_after(&it.key, last_key));
+                let stale = compared.into_iter().filter(|local| {
+                    is_after(&local.key, previous.last_key.as_ref())
+                        && received.get(&local.key) != Some(local)
+                });
+                let retry_keys = Vec::from_iter(stale.map(|record| record.key.clone()));
+                let items = StaleItems { versions: Vec::new(), retry_keys };
+                if !items.is_empty() && !remove_items(&items) {
+                    return None;
+                }
+                match later.is_empty() {
+                    true => next_cursor = page.next_cursor,
+                    false => cursors.push((range.clone(), cursor)),
+                }
             }
-            byte_count += key.len() + ROW_OVERHEAD_BYTES;
-            rows.push((key, version.commit_ts));
-            true
+        }
+        // The key is copied, since it shares the chunk's memory.
+        let last_key = last_key.map(|key| RetryKey {
+            anchor_key: Key::copy_from_slice(&key.anchor_key),
+            ..key.clone()
         });
-        rows
+        Some(RecordProgress { cursors, last_key })
     }
 
     /// Lists the versions of `rows` after `self.position` and before `end` that are not in `received`. A received
@@ -231,8 +205,54 @@ impl ReplacementState {
     }
 }
 
+/// Returns the writes of `chunk` without the unchanged rows, and the number of those. They are durable,
+/// since the range was flushed before the pull.
+fn list_missing_writes(
+    chunk: &DataChunk,
+    get_point: impl Fn(&[u8]) -> Timestamp,
+    engine: &dyn Engine,
+) -> (Vec<CommittedWrite>, usize) {
+    let is_unchanged = |mutation: &Mutation, commit_ts: Timestamp| {
+        let key = mutation.key();
+        // The replay of a chunk needs the deletions that hide its older versions.
+        !mutation.is_deletion()
+            // A crash can have left a version without its change, which is needed above the point.
+            && commit_ts <= get_point(key)
+            && engine.get(key, Timestamp::MAX) == Some(Version::from_mutation(mutation, commit_ts))
+    };
+    let (mut writes, mut skipped_count) = (chunk.writes.clone(), 0);
+    writes.retain_mut(|CommittedWrite { commit_ts, mutations, .. }| {
+        skipped_count += mutations.extract_if(.., |it| is_unchanged(it, *commit_ts)).count();
+        !mutations.is_empty()
+    });
+    (writes, skipped_count)
+}
+
+/// Takes about `batch_bytes` of keys from the start of `unvisited_range`, each with its newest timestamp.
+pub(crate) fn take_rows(
+    unvisited_range: &mut Option<KeyRange>,
+    batch_bytes: usize,
+    engine: &dyn Engine,
+) -> Vec<(Key, Timestamp)> {
+    let (mut rows, mut byte_count) = (Vec::new(), 0);
+    let Some(range) = unvisited_range.take() else { return rows };
+    engine.scan(&range, Timestamp::MAX, false, &mut |key, version| {
+        if byte_count > batch_bytes {
+            *unvisited_range = Some(KeyRange::new(key, range.end.clone()));
+            return false;
+        }
+        byte_count += key.len() + ROW_OVERHEAD_BYTES;
+        rows.push((key, version.commit_ts));
+        true
+    });
+    rows
+}
+
 #[cfg(test)]
 mod tests {
+    use torpor_proto::expiry::Expiry;
+    use torpor_proto::txn::{Outcome, RecordedOutcome, RetryRecord};
+
     use super::*;
     use crate::{MemoryEngine, WriteBatch};
 
@@ -254,12 +274,12 @@ mod tests {
     }
 
     #[test]
-    fn only_an_equal_put_at_the_point_outside_the_diverged_ranges_is_skipped() {
+    fn only_an_equal_put_at_the_point_is_skipped() {
         let mut writes = vec![
             create_write("a", 5, Some("unchanged")),
+            create_write("d", 3, Some("unchanged in a diverged range")),
             create_write("b", 2, None),
             create_write("c", 6, Some("above the point")),
-            create_write("d", 3, Some("diverged")),
         ];
         let local_writes =
             [create_write("e", 1, Some("equal")), create_write("f", 4, Some("local"))];
@@ -268,7 +288,56 @@ mod tests {
         let mut chunk = DataChunk { writes: writes.clone(), ..Default::default() };
         let replacement = Replacement::new(KeyRange::default(), vec![KeyRange::from_key(b"d")], 0);
         let step = replacement.prepare_chunk(&mut chunk, true, |_| POINT_TS, &engine, |_| false);
-        assert_eq!((step.unwrap().skipped_count, &chunk.writes[..]), (1, &writes[1..]));
+        assert_eq!((step.unwrap().skipped_count, &chunk.writes[..]), (2, &writes[2..]));
+    }
+
+    #[test]
+    fn put_that_differs_only_in_its_expiry_is_written() {
+        let create_put = |deadline_ms: Option<u64>| {
+            let (key, value) = ("a".into(), "equal".into());
+            let mutation = match deadline_ms.map(|deadline_ms| Expiry { ttl_ms: 1, deadline_ms }) {
+                Some(expiry) => Mutation::ExpiringPut { key, value, expiry },
+                None => Mutation::Put { key, value },
+            };
+            CommittedWrite::new(POINT_TS, Default::default(), vec![mutation])
+        };
+        let deadlines = [None, Some(7), Some(8)];
+        for (local, received) in
+            deadlines.into_iter().flat_map(|it| deadlines.map(|other| (it, other)))
+        {
+            let engine = create_engine(vec![create_put(local)]);
+            let mut chunk = DataChunk { writes: vec![create_put(received)], ..Default::default() };
+            let replacement = Replacement::new(KeyRange::default(), Vec::new(), 0);
+            replacement.prepare_chunk(&mut chunk, true, |_| POINT_TS, &engine, |_| false).unwrap();
+            assert_eq!(chunk.writes.is_empty(), local == received, "{local:?}, {received:?}");
+        }
+    }
+
+    #[test]
+    fn stale_retry_records_are_removed_in_bounded_batches_as_the_chunks_pass_them() {
+        let create_record = |index: u64| RetryRecord {
+            key: RetryKey { anchor_key: "a".into(), id: Default::default(), first_try_ms: index },
+            recorded_ts: POINT_TS,
+            outcome: RecordedOutcome::new(Outcome::Committed(POINT_TS), None),
+        };
+        let (engine, range) = (MemoryEngine::new(), KeyRange::default());
+        let retry_records = Vec::from_iter((0..100).map(create_record));
+        engine.write(WriteBatch { retry_records, ..WriteBatch::default() });
+        let replacement = Replacement::new(range.clone(), vec![range], 1);
+        let count_records =
+            || (0..100).filter(|it| engine.get_outcome(&create_record(*it).key).is_some()).count();
+        for (index, is_last, expected_count) in [(9, false, 91), (19, false, 82), (29, true, 3)] {
+            let retry_records = vec![create_record(index)];
+            let mut chunk = DataChunk { retry_records, ..Default::default() };
+            let remove_items = |items: &StaleItems| {
+                assert_eq!(items.retry_keys.len(), 1);
+                engine.remove_items(items)
+            };
+            let step =
+                replacement.prepare_chunk(&mut chunk, is_last, |_| POINT_TS, &engine, remove_items);
+            replacement.finish_step(step.unwrap());
+            assert_eq!(count_records(), expected_count);
+        }
     }
 
     #[test]

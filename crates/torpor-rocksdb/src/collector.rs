@@ -73,6 +73,7 @@ impl Collector {
     pub fn run_pass(&mut self) {
         let (storage, start) = (self.storage.clone(), Instant::now());
         storage.flush_expired_deletions();
+        storage.flush_removals();
         storage.compact_log_pages();
         let mut state = storage.pause_flushes();
         if state.is_closing {

@@ -6,6 +6,7 @@
 
 mod indexed;
 
+use std::cmp::Ordering;
 use std::{iter, mem};
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use itertools::Itertools;
 use rocksdb::ReadTier;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::GcSafePoint;
-use torpor_proto::txn::{CommittedWrite, RetryRecord};
+use torpor_proto::txn::{CommittedWrite, RetryKey, RetryRecord};
 use torpor_proto::{KeyRange, Timestamp};
 
 use crate::buffer::WriteBuffer;
@@ -23,8 +24,8 @@ use crate::error::OrAbort;
 use crate::first_entries::FirstEntries;
 use crate::format::{
     Bounds, EngineKey, RETRY_SPACE, TIMESTAMP_BYTES, VERSION_SPACE, append_timestamp,
-    decode_retry_record, decode_user_key, decode_write, get_commit_ts, get_first_try_ms,
-    get_row_end, get_row_prefix,
+    decode_retry_record, decode_user_key, decode_write, encode_retry_key, get_commit_ts,
+    get_first_try_ms, get_row_end, get_row_prefix,
 };
 use crate::pack::{PackReader, get_bucket, get_bucket_end_ms};
 use crate::range_safe_points::VersionPoints;
@@ -102,6 +103,11 @@ fn is_version_key(key: &[u8]) -> bool {
 
 fn get_retry_rank(key: &[u8]) -> (u64, &[u8]) {
     (get_bucket(get_first_try_ms(key)), key)
+}
+
+/// Is [`Engine::compare_retry_keys`](torpor_engine::Engine::compare_retry_keys).
+pub fn compare_retry_keys(left: &RetryKey, right: &RetryKey) -> Ordering {
+    get_retry_rank(&encode_retry_key(left)).cmp(&get_retry_rank(&encode_retry_key(right)))
 }
 
 /// Returns a position that precedes every retry record of `bucket`, and follows all earlier ones.

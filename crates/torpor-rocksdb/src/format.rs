@@ -167,6 +167,13 @@ pub fn encode_version_start(flush_number: u64, header: &[u8], mutation: &Mutatio
     start
 }
 
+/// Returns a copy of `version` that counts as written by the flush `flush_number`.
+pub fn replace_flush_number(version: &[u8], flush_number: u64) -> Vec<u8> {
+    let mut version = version.to_vec();
+    (&mut version[1..]).put_u64(flush_number);
+    version
+}
+
 pub fn get_flush_number(version: &[u8]) -> Option<u64> {
     version.get(1..)?.try_get_u64().ok()
 }

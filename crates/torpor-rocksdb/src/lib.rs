@@ -435,8 +435,20 @@ impl Engine for RocksEngine {
         self.storage.delete_range(range);
     }
 
+    fn compare_retry_keys(&self, left: &RetryKey, right: &RetryKey) -> std::cmp::Ordering {
+        export::compare_retry_keys(left, right)
+    }
+
     fn remove_items(&self, items: &StaleItems) -> bool {
-        self.storage.remove_items(items)
+        self.storage.remove_items(items, true)
+    }
+
+    fn remove_items_without_flush(&self, items: &StaleItems) -> bool {
+        self.storage.remove_items(items, false)
+    }
+
+    fn flush_removals(&self) {
+        self.storage.flush_removals();
     }
 
     fn read_log_page(&self, id: LogPageId) -> Option<Bytes> {

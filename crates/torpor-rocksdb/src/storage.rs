@@ -52,6 +52,8 @@ pub struct Storage {
     /// between the comparison and the insertion of [`Self::insert_unless_collected`].
     point_lock: RwLock<()>,
     flush_state: Mutex<FlushState>,
+    /// Changes only while flushes are paused.
+    pub has_unflushed_removals: AtomicBool,
     /// Serializes range deletions and removals, since two can rewrite the same pack.
     pub deletion_lock: Mutex<()>,
     /// The log pages whose deletion was flushed after the latest compaction of their family.
@@ -106,6 +108,7 @@ impl Storage {
             range_safe_points,
             full_disk_bytes: Mutex::default(),
             is_collecting: AtomicBool::new(false),
+            has_unflushed_removals: AtomicBool::new(false),
             point_lock: RwLock::default(),
             flush_state: Mutex::default(),
             deletion_lock: Mutex::default(),

@@ -124,6 +124,8 @@ pub enum Counter {
     RangesRetained,
     /// Pulls of all versions that replace the rows of retained copies.
     ReplacingPulls,
+    /// Pulls that free the deleted rows of retained copies on a full disk.
+    PruningPulls,
     /// Key ranges that lost their last holder.
     RangesReleased,
     /// Key ranges whose rows were deleted.

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rand::Rng;
-use torpor_engine::{Engine, MemoryEngine, Replacement, WriteBatch};
+use torpor_engine::{
+    DeletedRowRemover, Engine, MemoryEngine, Replacement, WriteBatch, retain_shrinking_writes,
+};
+use torpor_proto::message::DataChunk;
 use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::txn::{Outcome, RecordedOutcome};
 use torpor_proto::{Key, KeyRange, Timestamp, Value};
@@ -41,34 +44,78 @@ fn get_value(engine: &dyn Engine, key: &[u8]) -> Option<Value> {
     engine.get(key, Timestamp::MAX)?.value
 }
 
-/// Returns the next cursor, and the number of removed items.
+/// Returns the chunk at `cursor`, and the points by which it was filtered. `target` takes those on.
+fn pull_chunk(
+    (source, target): (&dyn Engine, &dyn Engine),
+    range: &KeyRange,
+    cursor: &Bytes,
+    byte_limit: usize,
+) -> (DataChunk, impl Fn(&[u8]) -> Timestamp + use<>) {
+    let chunk = source.export_chunk(range, Timestamp::ZERO, Timestamp::MAX, cursor, byte_limit);
+    let point = source.get_gc_safe_point();
+    let points = source.get_range_safe_points_above(Timestamp::ZERO).unwrap_or_default();
+    target.raise_gc_safe_point(point);
+    target.raise_range_safe_points(&points);
+    (chunk.unwrap(), move |key: &[u8]| point.history_ts.max(points.get_key_ts(key)))
+}
+
+#[derive(Default)]
+struct ItemCounts {
+    pruned_count: usize,
+    removed_count: usize,
+    skipped_count: usize,
+}
+
+/// Returns the next cursor.
 fn copy_chunk(
     (source, target): (&dyn Engine, &dyn Engine),
     (replacement, range): (&Replacement, &KeyRange),
     cursor: &Bytes,
     byte_limit: usize,
-) -> (Option<Bytes>, usize) {
-    let chunk = source.export_chunk(range, Timestamp::ZERO, Timestamp::MAX, cursor, byte_limit);
-    let (mut chunk, point) = (chunk.unwrap(), source.get_gc_safe_point());
-    let points = source.get_range_safe_points_above(Timestamp::ZERO).unwrap_or_default();
-    target.raise_gc_safe_point(point);
-    target.raise_range_safe_points(&points);
-    let get_point = |key: &[u8]| point.history_ts.max(points.get_key_ts(key));
+    counts: &mut ItemCounts,
+) -> Option<Bytes> {
+    let (mut chunk, get_point) = pull_chunk((source, target), range, cursor, byte_limit);
     let next_cursor = chunk.next_cursor.clone();
-    let mut removed_count = 0;
     let step =
         replacement.prepare_chunk(&mut chunk, next_cursor.is_none(), get_point, target, |items| {
-            removed_count += items.versions.len() + items.retry_keys.len();
+            counts.removed_count += items.versions.len() + items.retry_keys.len();
             target.remove_items(items)
         });
     let step = step.unwrap();
+    counts.skipped_count += step.skipped_count;
     target.write(WriteBatch::from_chunk(chunk));
     replacement.finish_step(step);
-    (next_cursor, removed_count)
+    next_cursor
 }
 
-/// Returns the number of removed items.
-fn run_seed(seed: u64) -> usize {
+/// Returns the number of removed versions.
+fn prune_range(
+    generator: &mut Generator,
+    (source, target): (&dyn Engine, &dyn Engine),
+    engines: &[&dyn Engine],
+    byte_limit: usize,
+) -> usize {
+    let range = generator.get_scope();
+    let mut remover = DeletedRowRemover::new(range.clone(), 300);
+    let (mut next_cursor, mut removed_count) = (Some(Bytes::new()), 0);
+    target.flush();
+    while let Some(cursor) = next_cursor {
+        let (mut chunk, get_point) = pull_chunk((source, target), &range, &cursor, byte_limit);
+        next_cursor = chunk.next_cursor.clone();
+        assert!(remover.remove_rows(&chunk, next_cursor.is_none(), get_point, target, |items| {
+            removed_count += items.versions.len();
+            target.remove_items_without_flush(items)
+        }));
+        retain_shrinking_writes(&mut chunk, target);
+        target.write(WriteBatch::from_chunk(chunk));
+        if generator.rng.random_ratio(1, 30) {
+            raise_points(generator, engines);
+        }
+    }
+    removed_count
+}
+
+fn run_seed(seed: u64) -> ItemCounts {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let open_engine = |index: usize| RocksEngine::open(directories[index].path(), MEMORY_BYTES);
     let (mut target, source) = (open_engine(0).unwrap(), open_engine(1).unwrap());
@@ -98,8 +145,27 @@ fn run_seed(seed: u64) -> usize {
     source.flush();
     source.collect_garbage();
 
-    let (mut removed_count, byte_limit) = (0, 1 << generator.rng.random_range(4..14));
+    let (mut counts, byte_limit) = (ItemCounts::default(), 1 << generator.rng.random_range(4..14));
     let pulled: &dyn Engine = if seed.is_multiple_of(5) { &model } else { &source };
+    if seed % 4 >= 2 {
+        let keys = generator.list_written_keys();
+        let old_values = Vec::from_iter(keys.iter().map(|key| get_value(&target, key)));
+        let engines: [&dyn Engine; 3] = [&target, &source, &model];
+        counts.pruned_count = prune_range(&mut generator, (pulled, &target), &engines, byte_limit);
+        for (key, old) in keys.iter().zip(old_values) {
+            let (actual, current) = (get_value(&target, key), get_value(&model, key));
+            let find_size = |value: &Option<Value>| value.as_ref().map(Value::len);
+            assert!(actual == old || !unchanged_rows.contains_key(key), "{key:?} has changed");
+            let writes = missed.iter().flat_map(|batch| &batch.writes);
+            let is_missed_state = (writes.flat_map(|write| &write.mutations))
+                .any(|it| it.key() == key && it.value() == actual.as_ref());
+            let is_dropped = !dropped.is_empty() && actual.is_none();
+            assert!(actual == old || is_missed_state || is_dropped, "{key:?}");
+            if dropped.is_empty() {
+                assert!(find_size(&actual) <= find_size(&old).min(find_size(&current)), "{key:?}");
+            }
+        }
+    }
     for chunk_limit in [generator.rng.random_range(0..20), usize::MAX] {
         target.flush();
         let diverged_ranges = Vec::from_iter((!dropped.is_empty()).then(|| range.clone()));
@@ -108,10 +174,8 @@ fn run_seed(seed: u64) -> usize {
         let mut next_cursor = Some(Bytes::new());
         for _ in 0..chunk_limit {
             let Some(cursor) = next_cursor else { break };
-            let count;
-            (next_cursor, count) =
-                copy_chunk((pulled, &target), (&replacement, &range), &cursor, byte_limit);
-            removed_count += count;
+            let pull = (&replacement, &range);
+            next_cursor = copy_chunk((pulled, &target), pull, &cursor, byte_limit, &mut counts);
             match generator.rng.random_range(0..30) {
                 0 => raise_points(&mut generator, &[&target, &source, &model]),
                 1 => (target.flush(), target.collect_garbage()).0,
@@ -145,12 +209,18 @@ fn run_seed(seed: u64) -> usize {
             assert!(is_expired || target.get_outcome(key) == model.get_outcome(key), "{key:?}");
         }
     }
-    removed_count
+    counts
 }
 
 #[test]
 fn replaced_range_matches_its_source_and_keeps_the_unchanged_rows_meanwhile() {
-    let removed_counts = Vec::from_iter(list_seeds(20).map(run_seed));
+    let counts = Vec::from_iter(list_seeds(20).map(run_seed));
     // The even seeds have no dropped commit.
-    assert!(removed_counts.iter().step_by(2).sum::<usize>() > 0);
+    let list_counts = || counts.iter().step_by(2);
+    assert!(list_counts().any(|it| it.removed_count > 0));
+    assert!(list_counts().any(|it| it.pruned_count > 0));
+    for first_seed in [0, 1] {
+        let mut counts = counts.iter().skip(first_seed).step_by(2);
+        assert!(counts.any(|it| it.skipped_count > 0), "every equal row was written again");
+    }
 }

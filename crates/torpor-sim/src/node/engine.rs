@@ -203,6 +203,14 @@ impl Engine for RecordingEngine {
         self.inner.remove_items(items)
     }
 
+    fn remove_items_without_flush(&self, items: &StaleItems) -> bool {
+        self.inner.remove_items_without_flush(items)
+    }
+
+    fn flush_removals(&self) {
+        self.inner.flush_removals();
+    }
+
     fn read_log_page(&self, id: LogPageId) -> Option<Bytes> {
         self.inner.read_log_page(id)
     }

@@ -161,6 +161,10 @@ impl Worker {
         if self.context.pulls.find_offer(region).is_some_and(|it| is_superseded(&it.state)) {
             self.context.abandon_pull(region);
         }
+        if epoch.may_follow_recovery() {
+            // A restart must not bring back pruned rows, which the new replicas lack.
+            self.context.env.engine.flush_removals();
+        }
         let Some(replica) = self.replicas.get(&region) else { return };
         if replica.find_held_range().is_none() && is_superseded(&replica.state) {
             // As in `for_recovered_region`, the record must follow every dropped entry.

@@ -1,6 +1,6 @@
 //! Takes keys away from a replica that has missed a change, when another region's snapshot waits for them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use torpor_proto::check::Probation;
@@ -10,7 +10,6 @@ use torpor_proto::{Epoch, Key, KeyRange, LogIndex, RegionId};
 
 use crate::Counter;
 use crate::internal::LocalMessage;
-use crate::ownership::CopyRequirement;
 use crate::region::{AdminCommand, HeldData, RetainedCopy, Tombstone};
 use crate::replica::Replica;
 use crate::worker::{Context, Worker};
@@ -24,23 +23,15 @@ pub(crate) struct RangeReleaseRequest {
     pub is_needed: bool,
     /// The blocked regions that no longer wait for the holder of their range.
     urgent_regions: Vec<(RegionId, Epoch, KeyRange)>,
-    /// The requirement and the range of every offer that is blocked on a full disk, by start key.
-    offers: BTreeMap<Key, (CopyRequirement, KeyRange)>,
 }
 
 impl RangeReleaseRequest {
-    pub fn add_offer(&mut self, requirement: CopyRequirement, range: KeyRange) {
-        self.is_needed = true;
-        self.offers.insert(range.start.clone(), (requirement, range));
-    }
-
     pub fn add_urgent_region(&mut self, region: RegionId, epoch: Epoch, range: KeyRange) {
         self.urgent_regions.push((region, epoch, range));
     }
 
     pub fn merge(&mut self, other: Self) {
         self.is_needed |= other.is_needed;
-        self.offers.extend(other.offers);
         self.urgent_regions.extend(other.urgent_regions);
         self.urgent_regions.truncate(MAX_URGENT_RANGES);
     }
@@ -161,7 +152,6 @@ impl Worker {
                 self.evict_holder(holder, *epoch);
             }
         }
-        self.context.ownership.release_offered_keys(&request.offers, &mut self.context.output);
         self.context.ownership.advance_deletion_time(self.context.env.now);
         self.context.membership_checks.advance_check_time(self.context.env.now);
     }

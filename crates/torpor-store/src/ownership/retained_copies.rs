@@ -8,7 +8,6 @@
 //! A snapshot of those keys pulls the later versions, or else replaces the rows one by one. The copy stays
 //! until its replica is durable, and is released only on evidence of another copy:
 //!
-//! - The disk is full, and a replica offers the keys that cannot send only the later versions.
 //! - Another holder on this store has the rows.
 //! - The directory has heard from a majority of their regions' stores since the copy was made, and
 //!   expects no replica of them on this store.
@@ -194,32 +193,6 @@ impl RangeOwnership {
             self.add_retained_copy(copy.narrow(range), retained_at, output);
         }
         self.release_range(Holder::RetainedCopy, copy.get_range(), retained_at, output);
-    }
-
-    /// On a full disk: releases the keys that a snapshot waits for and cannot update. `offers` is by start key.
-    pub fn release_offered_keys(
-        &mut self,
-        offers: &BTreeMap<Key, (CopyRequirement, KeyRange)>,
-        output: &mut Output,
-    ) {
-        let find_kept_ranges = |copy: &RetainedCopy| {
-            let range = copy.get_range();
-            let previous = offers.range::<Key, _>(..&range.start).next_back();
-            let later = offers.range::<Key, _>(&range.start..);
-            let later = later.take_while(|(start, _)| range.ends_after(start));
-            let mut kept_ranges = vec![range.clone()];
-            for (_, (requirement, offered)) in previous.into_iter().chain(later) {
-                let version = get_version(copy);
-                if requirement.epoch > version.epoch && !requirement.is_met_by(version) {
-                    kept_ranges = kept_ranges.iter().flat_map(|it| it.subtract(offered)).collect();
-                }
-            }
-            (kept_ranges != std::slice::from_ref(range)).then(|| (copy.get_id(), kept_ranges))
-        };
-        let changes = self.list_copies().filter_map(find_kept_ranges);
-        for (id, kept_ranges) in Vec::from_iter(changes) {
-            self.narrow_retained_copy(id, kept_ranges, output);
-        }
     }
 
     /// Once a round.

@@ -15,11 +15,13 @@ impl Replica {
         }
     }
 
-    /// Ends a deferral once the store has space or the majority may need the voter.
+    /// Ends a deferral once the store has space, the majority may need the voter, or an entry may have deleted
+    /// rows of the store's retained copy.
     pub(super) fn end_obsolete_deferral(&mut self, context: &Context) -> Option<Peer> {
         let is_obsolete = |link: &&FollowerLink| {
             let neighbor = context.env.liveness.find_answering(link.peer.store);
             !neighbor.is_some_and(|it| it.disk_state.is_full())
+                || link.offered_index < self.get_applied().index
                 || is_offer_urgent(self, link.peer.replica, &context.sessions, &context.env)
         };
         let mut deferred_links = self.get_links().iter().filter(|link| link.is_creation_deferred);

@@ -109,6 +109,8 @@ pub(crate) struct FollowerLink {
     pub has_pulled: bool,
     /// The follower's store was too full to create it at the latest offer.
     pub is_creation_deferred: bool,
+    /// The applied index of the latest offer.
+    pub offered_index: LogIndex,
     /// The leader is a split's new child, and no round has probed the follower yet.
     pub is_first_probe_due: bool,
     /// As of the latest round.
@@ -203,6 +205,7 @@ impl FollowerLink {
             has_offer: false,
             has_pulled: false,
             is_creation_deferred: false,
+            offered_index: LogIndex(0),
             is_first_probe_due: false,
             matched_index,
             retransmit_at: None,

@@ -293,8 +293,11 @@ impl Replica {
     }
 
     fn send_built_offer(&mut self, to: Peer, offer: RegionBody, context: &mut Context) {
-        if let Role::Leader { links } = &mut self.role {
-            links.iter_mut().for_each(|link| link.has_offer |= link.peer == to);
+        let applied_index = self.get_applied().index;
+        if let Role::Leader { links } = &mut self.role
+            && let Some(link) = links.iter_mut().find(|link| link.peer == to)
+        {
+            (link.has_offer, link.offered_index) = (true, applied_index);
         }
         let Some(offer) = self.hold_unsafe_offer(to, offer) else {
             return self.request_certification(context);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use torpor_proto::RegionId;
 
 use super::Offer;
+use super::pull::Pull;
 use crate::Counter;
 use crate::region::{HeldData, Tombstone};
 use crate::task::Job;
@@ -16,12 +17,11 @@ const SILENT_SOURCE_TIMEOUT: Duration = Duration::from_secs(10);
 impl Context {
     pub(crate) fn abandon_pull(&mut self, region: RegionId) {
         let Some(pull) = self.pulls.remove_pull(region) else { return };
-        match (pull.since, pull.offer.get_range()) {
-            (_, range) if pull.replacement.is_some() => self.release_imported_range(range),
-            (None, range) if pull.has_received_data() => self.release_imported_range(range),
-            (None, range) => self.ownership.cancel_import(range, self.env.now, &mut self.output),
-            (Some(_), range) if pull.is_creation => self.release_imported_range(range),
-            (Some(_), _) => {}
+        match (pull.has_local_rows(), pull.offer.get_range()) {
+            (false, range) if pull.has_received_data() => self.release_imported_range(range),
+            (false, range) => self.ownership.cancel_import(range, self.env.now, &mut self.output),
+            (true, range) if pull.is_creation => self.release_imported_range(range),
+            (true, _) => {}
         }
         if let Some(table) = pull.table {
             self.output.run_task(Job::DiscardTable(table), self.env.now);
@@ -43,6 +43,9 @@ impl Worker {
         self.context.pulls.probe_sources(&self.context.env, &mut self.context.output);
         self.context.pulls.report_progress(self.context.env.now, &mut self.context.output);
         self.context.abandon_silent_pulls(SILENT_SOURCE_TIMEOUT);
+        if !self.context.env.liveness.disk_state.is_full() {
+            self.blocked_offers.pruned_regions.clear();
+        }
         self.retry_blocked_offers();
     }
 
@@ -75,7 +78,14 @@ impl Worker {
             }
             return;
         }
-        self.take_log_if_needed(&offer);
+        match self.context.pulls.find_pull(region).is_some_and(Pull::is_pruning_for_deferral) {
+            true if self.is_creation_deferred(&offer) => {}
+            true => {
+                self.take_log_if_needed(&offer);
+                self.context.abandon_pull(region);
+            }
+            false => self.take_log_if_needed(&offer),
+        }
         if offer.is_urgent && offer.is_for_voter() && !offer.should_precede_data() {
             self.context.pulls.mark_blocking(region);
         }

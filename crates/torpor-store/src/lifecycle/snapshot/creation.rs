@@ -9,7 +9,7 @@ use torpor_proto::{Epoch, KeyRange, MonotonicTime, RegionId, Timestamp};
 
 use super::Offer;
 use super::export::{get_collected_ts, get_range_points};
-use super::release_limit::ReleaseLimit;
+use super::pruning::PrunedRegions;
 use crate::Counter;
 use crate::ownership::{CopyRequirement, CopyStatus};
 use crate::region::{HeldData, LogItem, RegionRecord};
@@ -50,7 +50,7 @@ pub(crate) struct BlockedOffers {
     offers: BTreeMap<RegionId, BlockedOffer>,
     /// The regions whose offer holds its range while a task looks for data in it.
     inspected_regions: BTreeSet<RegionId>,
-    release_limit: ReleaseLimit,
+    pub(super) pruned_regions: PrunedRegions,
 }
 
 impl BlockedOffers {
@@ -85,7 +85,7 @@ impl Worker {
         }
     }
 
-    /// The retained rows can be the last copy until the pull ends, so only a full disk gives them up first.
+    /// The retained rows can be the last copy until the pull ends, so they are never given up first.
     fn try_creation_from_copies(&mut self, blocked: BlockedOffer) {
         let (offer, range) = (&blocked.offer, blocked.get_range());
         // The copy that a log-only replica has left can be newer than an offer from before its log.
@@ -97,13 +97,14 @@ impl Worker {
         let min_complete_ts = offer.get_min_since(get_collected_ts(point, &range_safe_points));
         let (epoch, newest_ts) =
             (offer.state.descriptor.epoch, offer.state.summary.newest_commit_ts);
-        let requirement = if self.is_creation_deferred(offer) || newest_ts == Timestamp::ZERO {
-            CopyRequirement::for_vacant_range(epoch)
-        } else {
-            CopyRequirement { epoch, min_complete_ts }
+        let requirement = match newest_ts {
+            Timestamp::ZERO => CopyRequirement::for_vacant_range(epoch),
+            _ => CopyRequirement { epoch, min_complete_ts },
         };
+        if self.is_creation_deferred(offer) {
+            return self.try_pruning(blocked, requirement);
+        }
         let ownership = &mut self.context.ownership;
-        let needs_space = self.context.env.liveness.disk_state.is_full();
         // Where a pull starts, no local split can create the replica: its parent has durably lost the keys.
         match ownership.try_import_over_copies(range, requirement) {
             CopyStatus::Importing(complete_ts) => {
@@ -111,9 +112,7 @@ impl Worker {
                 let (since, now) = (complete_ts.min(newest_ts), self.context.env.now);
                 return self.context.pulls.start_pull_over_copies(blocked.offer, since, now);
             }
-            CopyStatus::InUse if needs_space => self.request_copy_release(offer, requirement),
             CopyStatus::InUse => {}
-            CopyStatus::Unusable if needs_space => self.request_vacant_range(offer),
             CopyStatus::Unusable => {
                 if let Some(diverged_ranges) = ownership.try_replace_copies(range, epoch) {
                     self.create_log_only_if_needed(offer);
@@ -124,28 +123,50 @@ impl Worker {
         self.block_offer(blocked);
     }
 
+    /// The leader repeats its offer until the copies lack the rows that the offered state has deleted.
+    fn try_pruning(&mut self, blocked: BlockedOffer, requirement: CopyRequirement) {
+        let (offer, range) = (&blocked.offer, blocked.get_range());
+        let (regions, newest_ts) =
+            (&self.blocked_offers.pruned_regions, offer.state.summary.newest_commit_ts);
+        let pruned_ts = regions.find_pruned_ts(offer);
+        if pruned_ts >= Some(newest_ts) {
+            return self.defer_creation(offer);
+        } else if regions.is_retry_pending(offer, self.context.env.now) {
+            return;
+        }
+        let ownership = &mut self.context.ownership;
+        let since = match ownership.try_import_over_copies(range, requirement) {
+            CopyStatus::Importing(complete_ts) => pruned_ts.max(Some(complete_ts.min(newest_ts))),
+            CopyStatus::Unusable
+                if ownership.try_replace_copies(range, requirement.epoch).is_some() =>
+            {
+                pruned_ts.filter(|pruned_ts| *pruned_ts >= requirement.min_complete_ts)
+            }
+            CopyStatus::Unusable | CopyStatus::InUse => return self.block_offer(blocked),
+        };
+        self.start_pruning(blocked.offer, since);
+    }
+
+    /// The caller holds the range for an import.
+    pub(super) fn start_pruning(&mut self, offer: Offer, since: Option<Timestamp>) {
+        let is_creation_deferred = self.is_creation_deferred(&offer);
+        let Context { ownership, pulls, env, output, .. } = &mut self.context;
+        output.counters.increment(Counter::PruningPulls);
+        let fence = since.is_none().then(|| ownership.request_fence(env.now, output));
+        pulls.start_pruning(offer, since, fence, is_creation_deferred, env.now);
+    }
+
+    fn defer_creation(&mut self, offer: &Offer) {
+        let reply = offer.address_reply(RegionBody::CreationDeferred);
+        self.context.output.send(offer.source.store, reply);
+    }
+
     /// The caller holds the range for an import.
     pub(super) fn start_replacement(&mut self, offer: Offer, diverged_ranges: Vec<KeyRange>) {
         let Context { ownership, pulls, env, output, .. } = &mut self.context;
         output.counters.increment(Counter::ReplacingPulls);
         let fence = ownership.request_fence(env.now, output);
         pulls.start_replacement(offer, diverged_ranges, fence, env.now);
-    }
-
-    /// A full disk has no space for all versions beside the retained ones.
-    pub(super) fn request_vacant_range(&mut self, offer: &Offer) {
-        let requirement = CopyRequirement::for_vacant_range(offer.state.descriptor.epoch);
-        self.request_copy_release(offer, requirement);
-    }
-
-    /// The offer is repeated while the disk stays full, so a later batch takes one that is over the limit.
-    fn request_copy_release(&mut self, offer: &Offer, requirement: CopyRequirement) {
-        let env = &self.context.env;
-        if offer.is_needed_for_majority(&env.liveness)
-            || self.blocked_offers.release_limit.admit_region(offer.get_region_id(), env.now)
-        {
-            self.range_release_request.add_offer(requirement, offer.get_range().clone());
-        }
     }
 
     fn admit_creation(&mut self, offer: &Offer) -> bool {
@@ -162,7 +183,7 @@ impl Worker {
     }
 
     /// A log-only replica cannot hibernate, so its pull is not deferred.
-    fn is_creation_deferred(&self, offer: &Offer) -> bool {
+    pub(super) fn is_creation_deferred(&self, offer: &Offer) -> bool {
         let liveness = &self.context.env.liveness;
         liveness.disk_state.is_full()
             && !offer.is_needed_for_majority(liveness)
@@ -187,8 +208,7 @@ impl Worker {
             let Context { ownership, env, output, .. } = &mut self.context;
             ownership.cancel_import(blocked.get_range(), env.now, output);
             if is_admitted {
-                let reply = offer.address_reply(RegionBody::CreationDeferred);
-                self.context.output.send(offer.source.store, reply);
+                self.defer_creation(offer);
             }
         }
     }

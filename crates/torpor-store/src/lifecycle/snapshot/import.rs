@@ -2,6 +2,7 @@
 //! versions and a full write buffer blocks, and the worker's other regions must wait for neither.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -11,9 +12,13 @@ use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::{RegionId, Timestamp, codec};
 
 use super::PendingTable;
+use super::pruning::Pruning;
 use super::transfer_check::TransferCheck;
 use crate::region::LogItem;
-use torpor_engine::{Engine, ItemCounts, Replacement, StaleItems, WriteBatch};
+use torpor_engine::{
+    DeletedRowRemover, Engine, ItemCounts, Replacement, StaleItems, WriteBatch,
+    retain_shrinking_writes,
+};
 
 /// Lets the tasks of one pull write to the engine, until that pull is abandoned.
 #[derive(Clone, Default)]
@@ -42,6 +47,7 @@ pub(crate) struct Import {
     /// Takes the chunk instead of the log and the write buffer.
     pub table: Option<PendingTable>,
     pub replacement: Option<Replacement>,
+    pub pruning: Option<Pruning>,
     pub check: TransferCheck,
 }
 
@@ -83,6 +89,7 @@ impl Import {
         // A table needs no permit. Its pull holds the range, or has released it to a deletion that waits for
         // this task. And no deletion in it can be collected before the older versions have arrived.
         let is_last = next_cursor.is_none();
+        let is_pruning = self.pruning.is_some();
         let written = match self.table.take() {
             Some(table) => table.add_chunk(*self.chunk, is_last, engine).zip(Some(Vec::new())),
             None => self.write_chunk(is_last, engine),
@@ -91,7 +98,7 @@ impl Import {
             return ImportResult { region, id, imported: None, mismatch: None };
         };
         check.record_chunk(summary, stored);
-        let mismatch = if is_last { check.find_mismatch(engine) } else { None };
+        let mismatch = if is_last && !is_pruning { check.find_mismatch(engine) } else { None };
         let imported = Some(ImportedChunk { log_items, byte_count, next_cursor });
         ImportResult { region, id, imported, mismatch }
     }
@@ -116,6 +123,24 @@ impl Import {
             }
             None => None,
         };
+        if let Some(Pruning { remover, .. }) = &self.pruning {
+            // One flush for each of thousands of regions would take minutes. A replica relies on the removal
+            // only after a fence or a recovery, which flush it.
+            let remove_items = |items: &StaleItems| {
+                let is_revoked = permit.is_revoked.lock();
+                !*is_revoked && engine.remove_items_without_flush(items)
+            };
+            let remove_rows = |remover: &Arc<Mutex<DeletedRowRemover>>| {
+                remover.lock().remove_rows(&chunk, is_last, get_point, engine, remove_items)
+            };
+            if !remover.iter().all(remove_rows) {
+                return None;
+            }
+            retain_shrinking_writes(&mut chunk, engine);
+            if chunk.writes.is_empty() {
+                return Some(Default::default());
+            }
+        }
         let item = LogItem::Import { region, chunk, gc_safe_point };
         let log_item = codec::encode(&item);
         let LogItem::Import { chunk, .. } = item else { unreachable!("the item was just built") };
@@ -136,6 +161,11 @@ impl Import {
             );
         if let Some((replacement, step)) = self.replacement.zip(step).filter(|_| is_written) {
             replacement.finish_step(step);
+        }
+        // The later chunks can free space without a write.
+        if let Some(pruning) = self.pruning.filter(|_| !is_written) {
+            pruning.has_refused_write.store(true, Relaxed);
+            return Some(Default::default());
         }
         is_written.then_some((counts, log_items))
     }
@@ -180,6 +210,7 @@ mod tests {
                 permit: ImportPermit::default(),
                 table: None,
                 replacement: None,
+                pruning: None,
                 check: TransferCheck::default(),
             }
         })

@@ -2,6 +2,7 @@
 
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use torpor_proto::message::{DataChunk, QueryId, RegionBody};
 use torpor_proto::placement::GcSafePoint;
@@ -9,6 +10,7 @@ use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::{LogIndex, RegionId, Timestamp};
 use torpor_raft::{AppliedEntries, RaftGroup, ReadRequest};
 
+use super::export::get_collected_ts;
 use super::pull::{Pull, Replay};
 use super::transfer_check::TransferCheck;
 use super::{Import, ImportResult, MAX_VOTER_CHUNK_BYTES, Offer};
@@ -20,6 +22,9 @@ use crate::task::Job;
 use crate::worker::{Context, Worker};
 use crate::{Counter, WorkerAction};
 
+/// A creation whose chunks a full disk has refused for this long prunes its range, and then starts again.
+const REFUSED_CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+
 impl Worker {
     pub(crate) fn handle_snapshot_chunk(
         &mut self,
@@ -29,35 +34,23 @@ impl Worker {
         gc_safe_point: GcSafePoint,
         range_safe_points: Option<RangeSafePoints>,
     ) {
-        let Context { pulls, ownership, env, output, .. } = &mut self.context;
-        let Some(Pull { offer, since, is_creation, replacement, check, .. }) =
-            pulls.finish_request(region, id)
-        else {
+        let Some(Pull { offer, .. }) = self.context.pulls.finish_request(region, id) else {
             return;
         };
         let chunk = chunk.filter(|chunk| chunk.is_valid_for(offer.get_range()));
         let Some(chunk) = chunk else { return self.context.abandon_pull(region) };
-        let collected_ts = super::export::get_collected_ts(gc_safe_point, &range_safe_points);
-        // The sender may have collected a deletion, and this replica may hold the deleted version.
-        let may_lack_deletion =
-            since.is_some_and(|since| offer.may_lack_deletion(since, collected_ts));
-        let needs_space = env.liveness.disk_state.is_full();
-        if may_lack_deletion || (needs_space && replacement.is_some()) {
-            let is_creation = *is_creation;
-            let offer = pulls.remove_pull(region).expect("the pull was just found").offer;
-            if !is_creation {
-                return self.discard_outdated_replica(&offer);
-            } else if !needs_space {
-                return self.start_replacement(offer, Vec::new());
-            }
-            self.request_vacant_range(&offer);
-            return self.context.release_imported_range(offer.get_range());
+        if self.restart_unusable_pull(region, get_collected_ts(gc_safe_point, &range_safe_points)) {
+            return;
         }
+        let Context { pulls, ownership, env, output, .. } = &mut self.context;
+        let Pull { offer, replacement, pruning, check, .. } =
+            pulls.find_pull(region).expect("the pull was just found");
         // A recovery has continued the copy, so no version of it is stale.
-        if replacement.is_some() && ownership.has_replica(offer.get_range()) {
+        if (replacement.is_some() || pruning.is_some()) && ownership.has_replica(offer.get_range())
+        {
             return self.context.abandon_pull(region);
         }
-        let replacement = replacement.clone();
+        let (replacement, pruning) = (replacement.clone(), pruning.clone());
         let (mut complete_ts, check) = (offer.state.get_complete_ts(), check.clone());
         // The GC safe point has passed an idle region's last commit, and rises during a slow transfer.
         if self.import_bounds.raise_bound(region, &chunk, output) <= complete_ts {
@@ -74,12 +67,45 @@ impl Worker {
             permit,
             table,
             replacement,
+            pruning,
             check,
         };
         if import.is_ingestion() {
             output.counters.increment(Counter::TableIngestions);
         }
         output.run_task(Job::Import(import), env.now);
+    }
+
+    /// Returns whether the region's pull has ended, because it cannot use a chunk that lacks the deletions at or
+    /// below `collected_ts`, or has no space for one.
+    fn restart_unusable_pull(&mut self, region: RegionId, collected_ts: Timestamp) -> bool {
+        let Context { pulls, env, .. } = &self.context;
+        let pull = pulls.find_pull(region).expect("the pull was just found");
+        // The sender may have collected a deletion, and this replica may hold the deleted version.
+        let may_lack_deletion =
+            pull.since.is_some_and(|since| pull.offer.may_lack_deletion(since, collected_ts));
+        let is_deferred = self.is_creation_deferred(&pull.offer);
+        let is_stalled = env.liveness.disk_state.is_full()
+            && pull.refused_at.is_some_and(|time| env.now - time >= REFUSED_CHUNK_TIMEOUT);
+        // The deleted rows beyond the cursor can hold the space that the chunk needs.
+        let needs_pruning = (is_deferred && pull.replacement.is_some())
+            || (is_stalled && pull.is_creation && pull.has_local_rows());
+        if !may_lack_deletion && !needs_pruning {
+            return false;
+        }
+        let Pull { offer, is_creation, pruning, .. } =
+            self.context.pulls.remove_pull(region).expect("the pull was just found");
+        if !is_creation {
+            self.discard_outdated_replica(&offer);
+        } else if pruning.is_some() && !is_deferred {
+            // Only a new offer finds out where the copies have diverged.
+            self.context.release_imported_range(offer.get_range());
+        } else if needs_pruning || is_deferred {
+            self.start_pruning(offer, None);
+        } else {
+            self.start_replacement(offer, Vec::new());
+        }
+        true
     }
 
     /// Imports the versions of `loaded`, which are the stored entries after a log-only replica's offer.
@@ -114,6 +140,7 @@ impl Worker {
             permit: pulls.start_import(region, id),
             table: None,
             replacement: None,
+            pruning: None,
             check: TransferCheck::default(),
         };
         output.run_task(Job::Import(import), env.now);
@@ -126,6 +153,10 @@ impl Worker {
         }
         let finished_pull = context.pulls.finish_import(result, &context.env, &mut context.output);
         let Some(pull) = finished_pull else { return };
+        if let Some(pruning) = &pull.pruning {
+            self.blocked_offers.pruned_regions.record_pull(&pull.offer, pruning, context.env.now);
+            return context.release_imported_range(pull.offer.get_range());
+        }
         let (region, applied) = (pull.offer.get_region_id(), pull.offer.applied);
         let log_only = self.replicas.get(&region).filter(|it| it.is_log_only());
         if let Some(awake) = log_only.and_then(|replica| replica.get_awake())

@@ -6,6 +6,7 @@
 //! point finds every key that it found before. A follower that missed only an election pulls nothing.
 //! One that has missed a collected deletion pulls every version, as a [`torpor_engine::Replacement`] of its rows.
 //! One that the majority needs meanwhile takes the state first, and is [log-only](super::log_only).
+//! A full disk creates only the replicas that a majority needs, and is [`pruning`] the old rows of the others.
 //!
 //! [`offer`], [`export`] and [`pulls`] are the three steps of a transfer, and know no other component.
 //! In [`acceptance`], [`creation`] and [`install`], the worker connects them to its replicas.
@@ -19,10 +20,10 @@ mod import_bounds;
 mod install;
 mod lock_transfer;
 mod offer;
+mod pruning;
 mod pull;
 mod pulls;
 mod rate_limit;
-mod release_limit;
 mod table;
 mod transfer_check;
 

@@ -9,6 +9,7 @@ use torpor_proto::{MonotonicTime, Timestamp};
 
 use super::chunk_size::ChunkSize;
 use super::import::ImportPermit;
+use super::pruning::Pruning;
 use super::rate_limit::Urgency;
 use super::transfer_check::TransferCheck;
 use super::{FIRST_CHUNK_DIVISOR, Offer, PendingTable};
@@ -21,12 +22,16 @@ pub(super) const CHUNK_TIMEOUT_ROUNDS: u32 = 4;
 
 pub(super) struct Pull {
     pub offer: Offer,
-    /// `None` if the range has no rows, or `replacement` removes those that the source lacks.
+    /// `None` if the range has no rows, or `replacement` or `pruning` removes those that the source lacks.
     pub since: Option<Timestamp>,
     /// The pull creates the replica or its data, and holds its range meanwhile.
     pub is_creation: bool,
     pub replacement: Option<Replacement>,
-    /// A replacement requests nothing until the fence with this sequence has ended.
+    /// Present if the pull only frees space in the retained copies, and then releases the range.
+    pub pruning: Option<Pruning>,
+    /// When the engine refused a chunk, unless it has taken one since.
+    pub refused_at: Option<MonotonicTime>,
+    /// A pull that removes versions requests nothing until the fence with this sequence has ended.
     pub fence: Option<u64>,
     pub cursor: Bytes,
     pub started_at: MonotonicTime,
@@ -80,6 +85,8 @@ impl Pull {
             since,
             is_creation: since.is_none(),
             replacement: None,
+            pruning: None,
+            refused_at: None,
             fence: None,
             cursor: Bytes::new(),
             started_at,
@@ -100,6 +107,15 @@ impl Pull {
             reserved_cost: 0,
             timeout_doublings: 0,
         }
+    }
+
+    /// Returns whether the range can have rows that the pull has not written.
+    pub fn has_local_rows(&self) -> bool {
+        self.since.is_some() || self.replacement.is_some() || self.pruning.is_some()
+    }
+
+    pub fn is_pruning_for_deferral(&self) -> bool {
+        self.pruning.as_ref().is_some_and(|it| it.is_creation_deferred)
     }
 
     pub fn get_urgency(&self, liveness: &Liveness) -> Urgency {

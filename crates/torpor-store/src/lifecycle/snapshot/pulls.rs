@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_engine::Replacement;
+use parking_lot::Mutex;
+use torpor_engine::{DeletedRowRemover, Replacement};
 use torpor_proto::message::{QueryId, RegionBody, SnapshotPull};
 use torpor_proto::{KeyRange, MonotonicTime, RegionId, Timestamp};
 
 use super::import::{ImportPermit, ImportResult, ImportedChunk};
+use super::pruning::Pruning;
 use super::pull::{CHUNK_TIMEOUT_ROUNDS, ChunkRequest, Pull, Replay};
 use super::transfer_check::TransferCheck;
 use super::{MAX_LEARNER_CHUNK_BYTES, Offer, PendingTable, RateLimit};
@@ -122,7 +125,25 @@ impl Pulls {
         self.pulls.insert(pull.offer.get_region_id(), pull);
     }
 
-    /// Lets the replacements begin whose fences are at or below `sequence`.
+    /// Starts a pull that frees space in retained copies. One of all versions needs a `fence`.
+    pub(super) fn start_pruning(
+        &mut self,
+        offer: Offer,
+        since: Option<Timestamp>,
+        fence: Option<u64>,
+        is_creation_deferred: bool,
+        now: MonotonicTime,
+    ) {
+        let (region, range) = (offer.get_region_id(), offer.get_range().clone());
+        let remover = since.is_none().then(|| DeletedRowRemover::new(range, REMOVAL_BATCH_BYTES));
+        let (remover, has_refused_write) = (remover.map(Mutex::new).map(Arc::new), Arc::default());
+        let pruning = Some(Pruning { remover, has_refused_write, is_creation_deferred });
+        let pull = Pull { pruning, fence, is_creation: true, ..Pull::new(offer, since, now) };
+        self.pulls.insert(region, pull);
+        self.get_queue(region).push_back(region);
+    }
+
+    /// Lets the pulls begin whose fences are at or below `sequence`.
     pub fn end_fences(&mut self, sequence: u64) {
         let regions = self.pulls.iter_mut().filter_map(|(region, pull)| {
             pull.fence.take_if(|fence| *fence <= sequence).map(|_| *region)
@@ -246,8 +267,7 @@ impl Pulls {
             let history_ts = env.engine.get_gc_safe_point().history_ts;
             let is_large = pull.offer.state.get_estimated_bytes(history_ts)
                 >= env.config.tuning.min_table_bytes;
-            let is_range_empty = pull.since.is_none() && pull.replacement.is_none();
-            let needs_table = is_large && is_range_empty && !pull.has_table_failed;
+            let needs_table = is_large && !pull.has_local_rows() && !pull.has_table_failed;
             pull.table = needs_table.then(PendingTable::default);
         }
         pull.table.clone()
@@ -285,7 +305,7 @@ impl Pulls {
                 (pull.offer.applied, pull.offer.state) = (applied, *state);
             }
             let Some(cursor) = next_cursor else { return self.pulls.remove(&region) };
-            (pull.cursor, pull.has_new_chunk) = (cursor, true);
+            (pull.cursor, pull.has_new_chunk, pull.refused_at) = (cursor, true, None);
             pull.chunk_size.record_chunk(env.now - pull.last_request_at);
         } else if pull.replay.is_some() {
             return self.pulls.remove(&region);
@@ -296,6 +316,7 @@ impl Pulls {
                 pull.cursor.clear();
                 pull.check = TransferCheck::new(pull.since.is_none());
             }
+            pull.refused_at.get_or_insert(env.now);
             // A full disk may still have space for a smaller chunk.
             pull.chunk_size.factor = 1;
         }
@@ -345,8 +366,6 @@ impl Pulls {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use torpor_proto::region::{Peer, RegionDescriptor};
     use torpor_proto::{NodeId, ReplicaId};
 
