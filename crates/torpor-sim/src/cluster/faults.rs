@@ -95,6 +95,16 @@ impl Cluster {
         self.nodes[store.0 as usize].storage.engine.flush();
     }
 
+    /// Lasts until the store crashes.
+    pub fn refuse_imports(&mut self, store: NodeId, is_refusing: bool) {
+        self.nodes[store.0 as usize].storage.engine.refuse_imports(is_refusing);
+    }
+
+    /// Returns the newest value of `key` in one store's engine, also if no replica holds it.
+    pub fn read_engine(&self, store: NodeId, key: &[u8]) -> Option<torpor_proto::Value> {
+        self.nodes[store.0 as usize].storage.engine.get(key, Timestamp::MAX)?.value
+    }
+
     pub fn count_log_pages(&self, store: NodeId) -> usize {
         self.nodes[store.0 as usize].storage.engine.count_log_pages()
     }

@@ -1,10 +1,10 @@
 //! A store that has missed a split returns with a full disk.
 
 use torpor_proto::NodeId;
-use torpor_sim::{Fault, FaultId, filters};
+use torpor_sim::{Fault, FaultId, filters, get_key};
 
 use crate::fixture::*;
-use crate::region_changes::CHILD;
+use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
 
 fn defer_creation_of_child(script: &mut Script, store: NodeId) -> FaultId {
     let fault = script.inject(Fault::FillDisk(store));
@@ -15,11 +15,16 @@ fn defer_creation_of_child(script: &mut Script, store: NodeId) -> FaultId {
 }
 
 #[test]
-fn full_store_keeps_no_copy_of_the_keys_of_a_missing_voter() {
+fn full_store_frees_the_deleted_rows_of_a_missing_voter() {
     run_script(|script| {
-        let full = script.followers[0];
+        let (full, key) = (script.followers[0], get_key(REGION, SPLIT_KEY_INDEX));
+        script.put(&key, "parent").unwrap();
         defer_creation_of_child(script, full);
-        assert_eq!(script.copy_disk(full).take_inventory().retained_copies.len(), 0);
+        assert_eq!(script.read_engine(full, &key), Some("parent".into()));
+
+        script.delete_key(key.clone());
+        script.advance(MAX_LAG);
+        assert_eq!(script.read_engine(full, &key), None);
     });
 }
 

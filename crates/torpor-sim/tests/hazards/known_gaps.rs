@@ -6,7 +6,6 @@ use torpor_proto::operator::OperatorRequest;
 use torpor_routing::Freshness;
 use torpor_sim::{Fault, Links, NodeSet, filters, get_key};
 
-use crate::disasters::{create_script_with_config, recover_regions};
 use crate::distant_zones::{measure_zone_loss_lag, start_cross_region_writers};
 use crate::fixture::*;
 use crate::missing_voters::check_child_during_flush;
@@ -268,23 +267,6 @@ fn idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds() {
     for is_leader_lost in [false, true] {
         check_child_during_flush(is_leader_lost, false, true, 5 * SECOND);
     }
-}
-
-/// A full disk has no space for a second copy of the rows, so the store deletes them first.
-#[test]
-#[should_panic(expected = "survivor: Err")]
-fn region_is_recovered_from_a_full_store_that_has_missed_a_collected_deletion() {
-    let mut config = create_collection_config();
-    (config.worker_counts, config.region_count) = (vec![2; 6], 2);
-    let script = &mut create_script_with_config(config);
-    let (leader, [survivor, follower]) = script.get_roles();
-    let cut = script.cut_links(survivor, script.get_stores());
-    script.collect_deletion();
-    script.inject(Fault::FillDisk(survivor));
-    script.repair(cut);
-    script.wait_for_count("ranges_released", MAX_LAG);
-    [leader, follower].into_iter().for_each(|store| _ = script.cut_power(store));
-    recover_regions(script, &[leader, follower]);
 }
 
 /// A listed pre-vote shows that an entry is empty only if the voter lacks no other.

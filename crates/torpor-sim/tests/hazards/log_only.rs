@@ -656,7 +656,7 @@ fn gap_of_a_log_only_survivor_starts_at_its_data_and_its_log_stays_replayable() 
 }
 
 #[test]
-fn log_only_survivor_without_data_is_refused() {
+fn log_only_survivor_on_a_full_disk_is_recovered_from_its_copy() {
     let config =
         ClusterConfig { worker_counts: vec![2; 6], region_count: 1, ..create_collection_config() };
     let script = &mut Script::new(config);
@@ -665,15 +665,15 @@ fn log_only_survivor_without_data_is_refused() {
     script.delete_key(get_key(REGION, 2));
     script.advance(15 * SECOND);
     let faults = start_log_only_after_cut(script, cut);
-    // Only a full disk gives up its rows before the pull.
     script.inject(Fault::FillDisk(survivor));
     script.advance(SECOND);
     script.repair(faults.chunks);
-    script.wait_for_count("ranges_released", MAX_LAG);
+    script.wait_for_count("replacing_pulls", MAX_LAG);
 
     let report = recover_from_first_follower(script);
-    assert_eq!((report.gaps.len(), report.refused_regions.len()), (0, 1), "{report:?}");
-    assert_eq!(script.read_value(survivor, Freshness::Fresh), None);
+    assert_eq!((report.gaps.len(), report.refused_regions.len()), (1, 0), "{report:?}");
+    script.advance(MAX_LAG);
+    assert_eq!(script.read_value(survivor, Freshness::Fresh).unwrap(), "old");
 }
 
 #[test]

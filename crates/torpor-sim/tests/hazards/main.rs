@@ -45,6 +45,7 @@ mod outdated_holders;
 mod overload;
 mod postponed_changes;
 mod prefix_deletions;
+mod pruned_copies;
 mod reads;
 mod reconnected_feed;
 mod region_changes;

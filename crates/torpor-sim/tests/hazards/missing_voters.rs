@@ -350,9 +350,9 @@ fn child_that_needs_a_returning_voter_does_not_wait_for_its_checkpoint() {
     }
 }
 
-/// A full store deletes the parent's rows first, and the idle child offers the first state of the split.
+/// A full store replaces the parent's rows after a checkpoint, and the idle child offers the first state of the split.
 #[test]
-fn child_that_needs_a_full_store_does_not_wait_for_the_deletion_of_its_range() {
+fn child_that_needs_a_full_store_does_not_wait_for_the_replacement_of_its_rows() {
     for is_leader_lost in [false, true] {
         let config = ClusterConfig { region_count: 1, ..create_collection_config() };
         run_script_with_config(config, |script| {
@@ -368,7 +368,7 @@ fn child_that_needs_a_full_store_does_not_wait_for_the_deletion_of_its_range() {
             script.repair(isolation);
             let lag = script.measure_max_lag(2 * MAX_LAG);
             assert!(lag < MAX_LAG, "the feed has stalled for {lag:?}");
-            assert!(script.get_count("ranges_released") > 0);
+            assert!(script.get_count("replacing_pulls") > 0);
         });
     }
 }
@@ -379,12 +379,11 @@ fn log_only_child_gets_all_rows_after_a_power_loss_before_the_replacement_of_its
 }
 
 #[test]
-fn log_only_child_gets_all_rows_after_a_power_loss_before_the_deletion_of_its_range() {
+fn log_only_child_on_a_full_disk_gets_all_rows_after_a_power_loss() {
     check_power_loss_of_log_only_child(true);
 }
 
-/// A slow checkpoint delays the replacement, or the deletion on a full disk. So the restart finds the parent's
-/// rows in the child's range.
+/// A slow checkpoint delays the replacement. So the restart finds the parent's rows in the child's range.
 fn check_power_loss_of_log_only_child(is_disk_full: bool) {
     for crash_delay in [Duration::ZERO, 20 * MILLISECOND, SECOND] {
         let config = ClusterConfig { region_count: 1, ..create_collection_config() };
@@ -412,7 +411,7 @@ fn check_power_loss_of_log_only_child(is_disk_full: bool) {
                 // The leader admits the commit before it learns of the full disk.
                 script.advance(50 * MILLISECOND);
                 script.repair(isolation);
-                script.wait_for_count("ranges_released", MAX_LAG);
+                script.wait_for_count("replacing_pulls", MAX_LAG);
                 script.repair(full_disk);
             } else {
                 script.repair(isolation);
@@ -426,7 +425,6 @@ fn check_power_loss_of_log_only_child(is_disk_full: bool) {
 
             script.wait_for_commit(commit);
             script.advance(MAX_LAG);
-            assert!(!is_disk_full || script.get_count("ranges_deleted") > 0);
             let values = keys.each_ref().map(|key| script.get(key, missing).unwrap());
             let expected = [Some("parent"), Some("child"), None, Some("logged")];
             assert_eq!(values, expected.map(|value| value.map(Value::from)));

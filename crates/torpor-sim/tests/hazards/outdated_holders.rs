@@ -64,12 +64,14 @@ fn frozen_source_vacates_the_range_of_its_later_child() {
     });
 }
 
-/// After a collected deletion, a full store's keys are retained, released, deleted and imported again. A
-/// leftover row would bring the deleted key back, and a repeated deletion would lose the others.
+/// After a collected deletion, a full store's keys are retained and pruned. As their replica moves away and
+/// back, they are released, deleted and imported again. A leftover row would bring the deleted key back, and
+/// a repeated deletion would lose the others.
 #[test]
 fn keys_change_their_holder_despite_a_crash_after_any_step() {
     let steps = [
         "ranges_retained",
+        "pruning_pulls",
         "ranges_released",
         "ranges_deleted",
         "snapshot_chunks",
@@ -80,9 +82,11 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
     {
         let mut config = torpor_sim::ClusterConfig {
             region_count: 1,
+            worker_counts: vec![2; 6],
             seed: delay_ms.into(),
             ..create_collection_config()
         };
+        config.settings.is_balancing_enabled = false;
         let uses_tables = delay_ms != 2;
         if uses_tables {
             config.store_tuning.min_table_bytes = 0;
@@ -101,19 +105,27 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
         script.delete_key(keys[2].clone());
         script.advance(15 * SECOND);
         let full_disk = script.inject(Fault::FillDisk(missing));
-        let initial_counts = steps.map(|it| script.get_count(it));
+        let mut initial_counts = steps.map(|it| script.get_count(it));
         script.repair(cut);
 
-        for (next_step, initial_count) in steps.into_iter().zip(initial_counts) {
-            script.wait_until(MAX_LAG, |it| it.get_count(next_step) > initial_count);
+        let mut new_store = missing;
+        for (index, next_step) in steps.into_iter().enumerate() {
+            script.wait_until(10 * MAX_LAG, |it| it.get_count(next_step) > initial_counts[index]);
             if next_step == step {
                 script.advance(delay_ms * MILLISECOND);
                 script.restart_node(missing);
             }
-            if next_step == "ranges_deleted" {
+            if next_step == "pruning_pulls" {
+                script.advance(MAX_LAG);
+                new_store = script.start_move(CHILD, missing);
+            } else if next_step == "ranges_deleted" {
                 script.repair(full_disk);
+                script.advance(MAX_LAG);
+                initial_counts = steps.map(|it| script.get_count(it));
+                assert_eq!(script.start_move(CHILD, new_store), missing);
             }
         }
+        script.wait_for_move(CHILD, missing);
         script.advance(MAX_LAG);
         script.restart_node(missing);
         assert_child_values(&mut script, missing, &[Some("parent"), Some("child"), None]);
@@ -125,7 +137,7 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
 /// The target's replica keeps its prepared merge, because it cannot reach its leader.
 #[test]
 fn target_that_missed_the_rollback_vacates_the_range_of_its_source() {
-    for restart_step in [None, Some("replacing_pulls"), Some("ranges_released")] {
+    for (is_restarted, is_disk_full) in [(false, false), (true, false), (true, true)] {
         run_script_with_config(create_collection_config(), |script| {
             let (source_leader, missing) = script.get_next_region_roles();
             let (target_leader, keys) = (script.leader, [0, 1].map(|it| get_key(NEXT_REGION, it)));
@@ -140,13 +152,11 @@ fn target_that_missed_the_rollback_vacates_the_range_of_its_source() {
             // A replica that has missed a collected deletion must be rebuilt.
             script.delete_key(keys[1].clone());
             script.advance(15 * SECOND);
-            // Only a full disk releases the range before the pull.
-            let full_disk = (restart_step == Some("ranges_released"))
-                .then(|| script.inject(Fault::FillDisk(missing)));
+            let full_disk = is_disk_full.then(|| script.inject(Fault::FillDisk(missing)));
             script.repair(source_cut);
             script.wait_for_count("replicas_discarded", MAX_LAG);
-            if let Some(step) = restart_step {
-                script.wait_for_count(step, MAX_LAG);
+            if is_restarted {
+                script.wait_for_count("replacing_pulls", MAX_LAG);
                 script.restart_node(missing);
             }
             full_disk.into_iter().for_each(|fault| script.repair(fault));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use torpor_proto::{Key, NodeId, RegionId, Timestamp};
-use torpor_sim::{ClusterConfig, Fault, FaultId, NodeSet, filters, get_key};
+use torpor_sim::{ClusterConfig, FaultId, NodeSet, filters, get_key};
 
 use crate::disasters::{
     assert_in_gap, assert_keys_are_served, count_retained_keys, create_script_with_config,
@@ -14,21 +14,21 @@ use crate::region_changes::SPLIT_KEY_INDEX;
 
 /// Longer than released rows wait for their deletion.
 const PULL_DURATION: Duration = Duration::from_secs(12);
-const COLLECTION_DURATION: Duration = Duration::from_secs(15);
+pub const COLLECTION_DURATION: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum MissedChange {
+pub enum MissedChange {
     Nothing,
     Split,
     /// The source has been idle since before the collected deletion in the target.
     Merge,
 }
 
-const MISSED_CHANGES: [MissedChange; 3] =
+pub const MISSED_CHANGES: [MissedChange; 3] =
     [MissedChange::Nothing, MissedChange::Split, MissedChange::Merge];
 
 /// A snapshot has one chunk for each version, and the log keeps every put until a checkpoint is requested.
-fn create_script(seed: u64) -> Script {
+pub fn create_script(seed: u64) -> Script {
     let mut config = ClusterConfig {
         seed,
         worker_counts: vec![2; 6],
@@ -48,7 +48,7 @@ fn list_changed_rows() -> Vec<(Key, Option<&'static str>)> {
 }
 
 /// Returns the fault of the first follower, and the timestamp of the last write that it has missed.
-fn miss_collected_deletions(script: &mut Script, change: MissedChange) -> (FaultId, Timestamp) {
+pub fn miss_collected_deletions(script: &mut Script, change: MissedChange) -> (FaultId, Timestamp) {
     let (store, rows) = (script.followers[0], list_changed_rows());
     rows.iter().for_each(|(key, _)| _ = script.put(key, "stale").unwrap());
     script.advance(SECOND);
@@ -67,18 +67,18 @@ fn miss_collected_deletions(script: &mut Script, change: MissedChange) -> (Fault
     (absence, *timestamps.last().unwrap())
 }
 
-fn wait_for_total(script: &mut Script, counter: &'static str, expected_count: u64) {
+pub fn wait_for_total(script: &mut Script, counter: &'static str, expected_count: u64) {
     script.wait_until(3 * MAX_LAG, |it| it.get_count(counter) >= expected_count);
 }
 
-fn lose_other_voters(script: &mut Script) -> [NodeId; 2] {
+pub fn lose_other_voters(script: &mut Script) -> [NodeId; 2] {
     let lost = [script.leader, script.followers[1]];
     lost.into_iter().for_each(|store| _ = script.cut_power(store));
     lost
 }
 
 #[track_caller]
-fn assert_rows_are_current(script: &mut Script, store: NodeId) {
+pub fn assert_rows_are_current(script: &mut Script, store: NodeId) {
     let unchanged_keys = [REGION, NEXT_REGION].map(|region| get_key(region, 0));
     let unchanged_rows = unchanged_keys.map(|key| (key, Some("old")));
     for (key, expected) in list_changed_rows().into_iter().chain(unchanged_rows) {
@@ -247,65 +247,4 @@ fn copy_from_before_a_recovery_stays_during_its_pull_and_loses_the_dropped_commi
     assert_eq!(script.get(&key, former), Ok(None));
     assert_keys_are_served(script);
     assert_eq!(script.get(&key, former), Ok(None));
-}
-
-#[test]
-fn copy_is_deleted_if_the_disk_fills_during_its_replacement() {
-    let script = &mut create_script(0);
-    let store = script.followers[0];
-    let (absence, _) = miss_collected_deletions(script, MissedChange::Nothing);
-    let expected_count = script.get_count("snapshot_chunks") + 2;
-    script.repair(absence);
-    wait_for_total(script, "snapshot_chunks", expected_count);
-    let chunks = script.hold_messages(NodeSet::ALL, store, filters::SNAPSHOT_CHUNKS);
-    let full_disk = script.inject(Fault::FillDisk(store));
-    script.advance(SECOND);
-    script.repair(chunks);
-    script.wait_for_count("ranges_deleted", MAX_LAG);
-
-    script.repair(full_disk);
-    script.advance(MAX_LAG);
-    assert_rows_are_current(script, store);
-}
-
-#[test]
-fn full_disk_gives_up_its_copies_in_batches_until_it_has_space() {
-    const REGION_COUNT: u64 = 12;
-    for (full_duration, expected_count) in
-        [(SECOND, 1), (4 * SECOND, 3), (12 * SECOND, REGION_COUNT)]
-    {
-        let config = ClusterConfig {
-            worker_counts: vec![1; 3],
-            region_count: REGION_COUNT as _,
-            ..create_collection_config()
-        };
-        run_script_with_config(config, |script| {
-            let store = script.followers[0];
-            let regions = Vec::from_iter((REGION.0..).map(RegionId).take(REGION_COUNT as usize));
-            let list_keys = |index| Vec::from_iter(regions.iter().map(|it| get_key(*it, index)));
-            let (deleted_keys, kept_keys) = (list_keys(1), list_keys(2));
-            deleted_keys
-                .iter()
-                .chain(&kept_keys)
-                .for_each(|key| _ = script.put(key, "put").unwrap());
-            script.advance(SECOND);
-            let isolation = script.cut_links(store, script.get_stores());
-            script.advance(MAX_LAG);
-            deleted_keys.iter().for_each(|key| script.delete_key(key.clone()));
-            script.advance(COLLECTION_DURATION);
-            let full_disk = script.inject(Fault::FillDisk(store));
-            script.advance(SECOND);
-            script.repair(isolation);
-            script.wait_for_count("ranges_released", 3 * MAX_LAG);
-            script.advance(full_duration);
-            script.repair(full_disk);
-
-            script.advance(2 * MAX_LAG);
-            assert_eq!(script.get_count("ranges_released"), expected_count, "{full_duration:?}");
-            for (deleted_key, kept_key) in deleted_keys.iter().zip(&kept_keys) {
-                assert_eq!(script.get(deleted_key, store), Ok(None));
-                assert_eq!(script.get(kept_key, store), Ok(Some("put".into())));
-            }
-        });
-    }
 }
