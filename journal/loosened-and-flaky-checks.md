@@ -29,6 +29,12 @@ The simulator's figures are from 1,700 seeds. One of them, 1107, failed with eit
 | An unsent write has a definite error (67875d6) | As strict, since the test again has a connected client whose outcome is unknown |
 | Setups of scripts (9efc570, 750d095, b4f10ea, f2baf8a, b96b5b1, ec88930) | No case loses an assertion |
 | A script's assertion detects three mutations (8244c5e, 8f23537), and a crate's test a fourth (4b2fdfd) | Each removal still fails a test. For the first three, no checker shows any longer that a promise needs the rule. The server and RocksDB still have no mutations |
+| The power-loss test repeats its final scan for 40 s (6a533ebd) | As strict. The scan must still succeed at the same store, and its 20 tries of 10 s could take longer |
+| The upgrade test kills its store after the request (27516c50) | As strict. Every assertion remains, including that the store has not prepared the version |
+| Two mutations compile again (5cc39d19) | Each removes the same rule, and is detected |
+| The scripts for a region's size share their setup (11d357c9) | As strict. The earlier assertions have only moved |
+| Two scripts of large frames lost their bound of 305 MiB (7fdbd05e) | Weaker while they were expected failures. They must now pass, at 244 MiB |
+| The script of live Rust feeds repeats a refused commit (d5e49b9d) | **Weaker**, since it hid that feeds made commits fail. Restored once frames were shared, and 20 of 20 runs pass |
 
 ## Flaky tests
 

@@ -3,23 +3,10 @@
 import subprocess
 import time
 
-import grpc
-from harness import BINARY, wait_until
+from harness import BINARY
 from support import MIB, Cluster, build_put, finish, pb
 
 MAX_STORE_MIB = 256_000_000 // MIB
-
-
-def try_commit(stub, puts):
-    """A store refuses requests while its unsent frames fill the clients' budget."""
-    try:
-        return bool(stub.Commit(pb.CommitRequest(mutations=puts), timeout=30))
-    except grpc.RpcError as error:
-        if error.code() != grpc.StatusCode.RESOURCE_EXHAUSTED:
-            raise
-        print(error.details())
-        return False
-
 
 with Cluster() as cluster:
     stub = cluster.create_stub()
@@ -30,7 +17,7 @@ with Cluster() as cluster:
     time.sleep(2)
     for prefix in (b"a", b"a", b"b"):
         puts = [build_put((prefix + b"%d" % index).ljust(4000), b"") for index in range(1000)]
-        assert wait_until(lambda puts=puts: try_commit(stub, puts), 30), "the commit was refused"
+        stub.Commit(pb.CommitRequest(mutations=puts), timeout=30)
     time.sleep(5)
     peaks_mib = cluster.list_store_memory_mib()
     assert all(peaks_mib), "a store has stopped"
