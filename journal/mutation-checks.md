@@ -189,3 +189,7 @@ Without the refusal of a late certification, 10 of the 75 `restores` seeds below
 At e27b7cec, 413 of 416 mutations had their expected result, and none survived. `split_replaces_existing_child` and `append_omits_commit_index` were listed as
 redundant, but a script detects each, so they now name it. For the second, that is only the assertion of a script about timelines. The random seeds
 [missed](bugs/new-replica-loses-rows.md) `pull_selects_table_for_each_chunk`.
+
+At 5cc39d19, 441 of 442 had their expected result: 430 were detected, 11 were redundant, and none survived. `snapshot_ignores_tombstone` had lost its script, since a source now
+refuses the pull of a receiver that it no longer lists (155b611c). Without the tombstone's check the store began a pull, but created no replica. The script now also runs with a source that has missed the
+removal. The removed replica then returns without the rule, under all eight sets of delays that were tried.
