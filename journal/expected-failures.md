@@ -8,19 +8,19 @@ rows without one, and this table is the result. A name with a slash is a script 
 | Two disks are lost while the third is full | `region_is_recovered_from_a_full_store_that_has_missed_a_collected_deletion` |
 | A checkpoint of 0.3.0 names no feed | `feeds/nameless_checkpoint_of_replaced_consumer_is_accepted` |
 | A twin's checkpoint before the finalization | `feeds/feed_of_old_release_accepts_checkpoint_of_twin` |
-| A sink continues after a restore | `kafka/restored_sink_keeps_lost_changes` |
 | A topic is created again | `kafka/sink_leaves_resolved_record_in_new_topic` |
 | A signal at the return of `next` | `test_interruption_at_the_return_of_the_builtin_next_loses_no_event`, in the Python client |
 | A snapshot of a store's last moments | `region_keeps_a_majority_if_both_peers_saw_a_lost_stamp` |
 | A member waits for its witnesses | `operations/member_restart_beside_failed_zone_and_store` |
 | A reservation ends before its commit | `transaction_passes_the_writers_of_its_keys_at_a_round_trip_of_200_ms`, `distant_zones/transaction_never_gets_its_turn` |
 | A member retires during a recovery | **None** |
-| A store fails under 256 shards | **None** |
+| A store fails under 256 shards | `hundreds_of_feeds_stay_fresh_if_a_store_with_one_worker_fails` |
 | A store fails without a placement majority | `get_succeeds_without_placement_after_its_leader_has_failed` |
 | A pending write without a placement majority | `get_succeeds_without_placement_if_a_write_is_pending_and_a_voter_is_down` |
 | A bounded scan beside a region without a majority | `operations/bounded_scan_chooses_unavailable_snapshot` |
 | A store starts without a placement majority | `store_starts_without_placement_while_another_store_is_down` |
 | The only witness of a zone fails | `feed_stays_fresh_if_a_zone_and_the_only_witness_of_another_fail_as_a_store_returns` |
+| A member and the stores of two zones are down | `dead_member_is_replaced_while_the_stores_of_two_zones_are_down` |
 | Two clocks are corrected | `commit_that_a_correct_clock_dates_succeeds_after_a_corrected_clock_step` |
 | Another program fills a full disk | `limits/other_program_takes_released_reserve` |
 | A transaction in 10,000 regions | `large_attempt_commits_although_its_pushes_saturate_the_processors` |
@@ -30,19 +30,22 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A zone fails under a hot region | `stress/hot_region_collapses_without_zone` |
 | A new cluster has a million replicas for each worker | **None** |
 | A store with 2,000,000 replicas fails | `feed_stays_fresh_during_a_failover_with_hundreds_of_batches_of_campaigns` |
-| A store is cut off as another returns | `feed_stays_fresh_if_a_store_is_isolated_as_another_returns_that_has_missed_writes` |
+| A store is cut off as another returns | `feed_stays_fresh_if_a_store_is_isolated_as_another_returns_that_has_missed_writes`, `replica_that_missed_two_elections_votes_without_waking` |
 | A failure at round trips near 200 ms | `feed_stays_fresh_if_a_zone_fails_at_round_trips_near_200_ms_with_ordinary_disks` |
 | Deletes and failed conditions on a full store | `failed_condition_returns_a_large_value_on_a_full_disk`, for the condition only |
 | Slow links between stores | `limits/large_transaction_on_slow_peer_link` |
 | A store has missed a recovery | **None** |
 | A full store has missed many deletions | **None** |
 | An unread `Feed` call is ended | `limits/unread_feed_call_of_many_regions_is_ended` |
+| A `Watch` call is ended early | `watches/paused_watch_is_ended_early`, for `overloaded` only |
+| A backup lacks the record of the feeds | `change_log/restore_refuses_timestamp_of_backup` |
+| A log's writer is replaced late | `change_log/log_leaves_cut_store_late`, for the cut only |
 | A suspended import | `bulk/import_suspended_beyond_retention` |
 | A distant import meets a hot key | `distant_deletion_delays_no_writer_beyond_an_ordinary_reservation`, `long_reservation_ends_with_its_deletion` |
 | A transaction in over 256 regions | `lock_of_a_live_large_attempt_ends_within_2_s` |
 | A replica waits for a flush | `blocked_snapshot_does_not_wait_for_a_late_worker`, `idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds` |
 | A busy region moves or splits slowly | `region_with_cross_region_transactions_moves_promptly_between_distant_zones`, `region_with_many_cross_region_transactions_splits_promptly_between_distant_zones` |
-| An idle region sends messages | `query_of_a_follower_that_arrives_long_after_the_repair_of_its_link_gets_no_answer`, `leadership_does_not_return_to_a_store_whose_syncs_take_60_ms`, `target_stays_silent_when_its_source_learns_of_a_rollback_late` |
+| An idle region sends messages | `query_of_a_follower_that_arrives_long_after_the_repair_of_its_link_gets_no_answer`, `leadership_does_not_return_to_a_store_whose_syncs_take_60_ms`, `target_stays_silent_when_its_source_learns_of_a_rollback_late`, `region_stays_silent_when_the_members_release_a_change_that_has_waited_for_seconds` |
 | A store fails beside saturated ones | `saturated_stores_keep_half_of_their_rate_during_a_failover` |
 | An export lacks the role for a hold | `bulk/export_without_role_holds_no_history` |
 | A filter's top-level index is damaged | `verification_finds_a_flipped_bit_in_the_top_level_index_of_a_filter`, in `torpor-rocksdb` |
@@ -51,13 +54,15 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A leader stalls under congestion | `stalled_leader_steps_down_promptly_while_the_stores_are_congested` |
 | The retention ends late | `shard_fails_at_once_after_an_outage_beyond_its_max_hold`, in `torpor-placement` |
 | An interrupted full backup | **None**. `interrupted_full_backup_holds_its_snapshot_for_keep_history` asserts the longer hold, and so fails if that changes |
+| The largest requests meet in a small store | `limits/largest_calls_of_every_kind` |
 | Slow consumers of different large transactions | `limits/slow_rust_feeds_of_distinct_transactions` |
+| Paused replays delay others | `limits/paused_replays_of_many_regions_delay_a_replay` |
 | A slow consumer on a saturated store | **None** |
 | A backup beside other traffic | **None** |
 | Hundreds of feeds over awake regions | `limits/feeds_of_many_awake_regions` |
 | A successor feed of 0.3.0 | `feeds/successor_of_old_release_refuses_checkpoint` |
 | A recovery revives a stopped log | `change_log/unfinalized_recovery_revives_stopped_log` |
-| Late records of a replaced sink | `kafka/unconfirmed_sink_appends_old_value_last`, for an unavailable placement service only |
+| Late records of a replaced sink | `kafka/killed_sink_appends_old_value_last` |
 
 ## What was tried for rows without one
 
@@ -65,5 +70,8 @@ rows without one, and this table is the result. A name with a slash is a script 
   completed its start stalls as well, so that is mere starvation, and the test was not kept.
 - **Thousands of connections,** and **a backup beside traffic.** Their cost is in HTTP/2, compression and the disk, which the simulator lacks. On processes they need saturated
   cores and a threshold of latency, so such a test would mostly measure its machine. [The first](cold-clients.md#measurements) and [the second](../docs/performance.md#backups-and-repair) have benchmarks.
+- **A slow consumer on a saturated store.** In the simulator, with processors 32 and 128 times slower and values of 2 to 50 KB, one consumer that pauses for 0.3 to 2 s cost at most 5% of the
+  commits, a hung one none, and a prompt one 8 to 15%. The measured loss comes from reading old values, which the simulator's consumer does not request. On processes it is a
+  ratio of two rates on saturated cores, for which `many-keys` with `--consumer-pause` is [the benchmark](recorded-lags.md).
 
 Writing the tests also led to [one fix](bugs/stopped-feed-keeps-other-sizes.md), and corrected the lag [between distant zones](bugs/zone-loss-with-zone-delay.md#open) from 3.6 s to 3.1 s.

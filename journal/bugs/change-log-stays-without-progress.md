@@ -18,3 +18,9 @@ at each slow segment, and needs every store to run the new release.
 A job of a full backup had a similar fault, found by reading: four hung stores could use up its timeout. It now tries each store once while the cluster answers. That has no test.
 
 **Tests.** `log_keeps_up_with_slow_bucket.py` and `log_leaves_store_without_progress.py` in `tests/processes/change_log`.
+
+## Open
+
+The promise is a takeover after about 10 s, and the manual had added the slower cases to it. A writer that is cut from the other stores waits 8 s for its feed. The others then take over
+once its last report is 5 s old or it has detached, and they list the feeds every 4 s. That took 12.7 to 15.6 s in 20 runs of the expected failure `log_leaves_cut_store_late.py`, and 5.7 s in one
+run with a killed writer. A shorter timeout was not tried. The longer wait after a slow segment follows from the fix above, and has no test.

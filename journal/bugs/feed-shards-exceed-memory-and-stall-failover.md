@@ -54,7 +54,7 @@ stalled the consumer's groups, so it added those regions at the other store, who
 ## Not covered
 
 A region that follows no group, because it is awake or has no leader, cost each subscription about 80 uncharged bytes, until its cursor was [packed](leaderless-regions-exceed-memory.md). A failover's
-work still follows shards times regions, so the case above exceeds 3 s.
+work still follows shards times regions, so the case above exceeds 3 s. Its expected failure is `hundreds_of_feeds_stay_fresh_if_a_store_with_one_worker_fails`.
 
 ## Tests
 

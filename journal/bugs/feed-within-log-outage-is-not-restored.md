@@ -22,6 +22,9 @@ estimate can be better than no feeds. A catalog of 0.3.0 has no date, and never 
 An increment ignored from when its catalog is complete, as a model's independent test of the recovery tools found. After the loss of all members, a restore to a time before that had no
 feeds, and no warning. The same rule now applies to it (`operations/increment_after_recovery_omits_feeds`).
 
+**Open.** That refusal breaks the promise that `--at` and `--until` restore a timestamp that the backup has. Without it the restored feeds can be wrong, which is worse.
+The expected failure is `change_log/restore_refuses_timestamp_of_backup`.
+
 A record in the members' memory alone would need no new log entry. But the request for it is unknown to a member of 0.3.0, and each restart of a rolling upgrade would erase it.
 
 **Cost.** One log entry, one image chunk and one request are new in version 6. Each segment of a log's first shard takes two more requests to the placement service.

@@ -22,7 +22,7 @@ They poll the stores themselves, so a program that opened one session 1,024 time
 its *owner*, which is a hash of the feed's name. The node that receives it replaces an owner that the certificate does not have with all that it has,
 and the store charges the one with the fewest subscriptions. So a client of release 0.3.0 is covered too, unless it is an `admin` or uses no TLS. An owner always gets 256
 subscriptions, and beyond those only as many as are still free: three greedy feeds get 512, 256 and 256. Backups share one owner, and so do `GetFeedStatus` and the
-verification of unnamed feeds' checkpoints.
+verification of unnamed feeds' checkpoints. A feed has at most 256 shards, and a change log is an owner of its own, so this share refuses no feed within its limits.
 
 The owners travel in `removed`, which means nothing in a first poll, and which release 0.3.0 forwards and ignores.
 

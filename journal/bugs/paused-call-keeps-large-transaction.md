@@ -26,4 +26,5 @@ history, and ends the call with `too_old` if that is gone.
 - A call of several regions keeps the later transactions that are in its order buffer, and any call keeps its small events. If those alone leave the budget scarce, it is still
   ended (`unread_feed_call_of_many_regions_is_ended.py`). Dropping the buffer means moving the frontier back, and taking its receipts out of the digests that verify a checkpoint
   after a restart. A mistake there skips changes, so it was not tried.
-- Such calls also keep the [permits for large frames](large-frames-exceed-small-store.md), so other replays of large transactions wait until they are ended.
+- Such calls also keep the [permits for large frames](large-frames-exceed-small-store.md), so other replays of large transactions wait until they are ended
+  (`paused_replays_of_many_regions_delay_a_replay.py`).

@@ -18,7 +18,8 @@ of two zones and no store gets timestamps. It continues from the newer survivor,
 | Name the member in `recover --lost` | Not built: the declaration would itself be an entry that cannot become safe, and every hold and the gate would need an exception |
 
 **Cost.** While the stores of two zones are unreachable, a member that is down cannot be replaced. The service is stalled then in any
-case. The recovery restarts every store, and every consumer of a named feed must restart.
+case. The recovery restarts every store, and every consumer of a named feed must restart. That wait breaks the promise that a member can be replaced while two run,
+so it is a known issue, with the expected failure `dead_member_is_replaced_while_the_stores_of_two_zones_are_down`.
 
 **Tests.** `uncertified_join_is_not_answered_although_the_predecessor_stays_down`,
 `uncertified_replacement_does_not_end_although_the_predecessor_stays_down`, and

@@ -9,3 +9,11 @@
 **Fix.** The rule applies only while three quarters of the budget are in use, as the other rules for scarce memory do. The manual states each condition.
 
 **Test.** `backlog_ends_a_call_only_if_the_budget_is_nearly_full` in `outbox.rs`.
+
+## Open
+
+The promise is `overloaded` at 64 MiB, and the manual had described the earlier ends as ordinary behavior. While memory is scarce, a call ends when a change does not fit, or when the changes
+that wait for a snapshot, or those of a client that is a second behind, exceed both 16 KiB and the free memory. A call that is unread for 10 s gets `unavailable`.
+
+Calls with different prefixes cannot each keep 64 MiB within `--memory`. Reading their changes again from the history would keep both promises, and was not built.
+The expected failure `watches/paused_watch_is_ended_early` has five paused calls of 25 MiB. One such call gets all its changes.

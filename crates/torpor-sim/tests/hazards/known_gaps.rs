@@ -4,7 +4,7 @@
 use torpor_proto::RegionId;
 use torpor_proto::operator::OperatorRequest;
 use torpor_routing::Freshness;
-use torpor_sim::{Fault, Links, NodeSet, filters, get_key};
+use torpor_sim::{ConsumerOptions, Fault, Links, NodeSet, filters, get_key};
 
 use crate::distant_zones::{measure_zone_loss_lag, start_cross_region_writers};
 use crate::fixture::*;
@@ -82,6 +82,21 @@ fn feed_stays_fresh_if_a_zone_and_the_only_witness_of_another_fail_as_a_store_re
     script.repair(cut);
     stop_nodes(script, list_zone(script, failed) | witness);
     assert!(script.measure_max_lag(3 * MAX_LAG) < MAX_LAG, "the feed has stalled");
+}
+
+/// Without the predecessor, only the stores of two zones can certify an entry of the replacement.
+#[test]
+#[should_panic(expected = "the replacement waits")]
+fn dead_member_is_replaced_while_the_stores_of_two_zones_are_down() {
+    let script = &mut Script::new(create_config(3, 1));
+    let dead = (script.get_members() - script.get_placement_leader().unwrap()).to_vec()[0];
+    script.cut_power(dead);
+    script.advance(SECOND);
+    let joining = script.start_member_replacement(dead);
+    script.finish_member_join(joining);
+    stop_nodes(script, NodeSet::from_iter(script.followers));
+    script.advance(10 * MAX_LAG);
+    assert!(!script.is_replacing_member(), "the replacement waits");
 }
 
 /// Stores send their reports only to the members, so the placement leader takes both followers for down.
@@ -178,6 +193,29 @@ fn feed_stays_fresh_if_a_store_is_isolated_as_another_returns_that_has_missed_wr
     script.repair(isolation);
     script.inject(Fault::CutLinks(Links::around(second)));
     assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG, "the feed has stalled");
+}
+
+/// Each consumer adds its regions at a survivor, whose slow processor stands for 60,000 regions. With 64
+/// consumers, the lag is 0.6 s.
+#[test]
+#[should_panic(expected = "the feeds have stalled")]
+fn hundreds_of_feeds_stay_fresh_if_a_store_with_one_worker_fails() {
+    let script = &mut create_script(3000);
+    let progresses = Vec::from_iter((0..256).map(|index| {
+        let options = ConsumerOptions { is_ordered: true, ..Default::default() };
+        let client = script.get_clients()[index % 3];
+        script.start_consumer(client, options.clone());
+        options.progress
+    }));
+    let measure_lag = |script: &mut Script| {
+        script.advance(MAX_LAG + SECOND / 2);
+        script.get_age(progresses.iter().map(|it| it.get_resolved_ts().unwrap()).min().unwrap())
+    };
+    script.advance(2 * SECOND);
+    script.set_cpu_slowdown(128);
+    assert!(measure_lag(script) < SECOND, "the feeds lag without a failure");
+    script.cut_power(script.leader);
+    assert!(measure_lag(script) < MAX_LAG, "the feeds have stalled");
 }
 
 /// The elections go before the requests, although no writer uses most of their regions.
