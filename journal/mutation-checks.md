@@ -191,5 +191,5 @@ redundant, but a script detects each, so they now name it. For the second, that 
 [missed](bugs/new-replica-loses-rows.md) `pull_selects_table_for_each_chunk`.
 
 At 5cc39d19, 441 of 442 had their expected result: 430 were detected, 11 were redundant, and none survived. `snapshot_ignores_tombstone` had lost its script, since a source now
-refuses the pull of a receiver that it no longer lists (155b611c). Without the tombstone's check the store began a pull, but created no replica. The script now also runs with a source that has missed the
-removal. The removed replica then returns without the rule, under all eight sets of delays that were tried.
+refuses the pull of a receiver that it no longer lists (155b611c). Without the tombstone's check the store began a pull, but created no replica. A second script now has a source that has missed the
+removal. The removed replica then returns without the rule, under all eight sets of delays that were tried. As a second case of the same script it never ran, since the first failed the silence checker, which the entry does not count.
