@@ -5,15 +5,15 @@ rows without one, and this table is the result. A name with a slash is a script 
 
 | Known issue | Expected failure |
 | --- | --- |
-| Two disks are lost while the third is full | `region_is_recovered_from_a_full_store_that_has_missed_a_collected_deletion` |
 | A checkpoint of 0.3.0 names no feed | `feeds/nameless_checkpoint_of_replaced_consumer_is_accepted` |
 | A twin's checkpoint before the finalization | `feeds/feed_of_old_release_accepts_checkpoint_of_twin` |
 | A topic is created again | `kafka/sink_leaves_resolved_record_in_new_topic` |
+| A copy of a refused feed creation | `copy_of_a_refused_create_stays_refused_after_a_failover` |
 | A signal at the return of `next` | `test_interruption_at_the_return_of_the_builtin_next_loses_no_event`, in the Python client |
 | A snapshot of a store's last moments | `region_keeps_a_majority_if_both_peers_saw_a_lost_stamp` |
 | A member waits for its witnesses | `operations/member_restart_beside_failed_zone_and_store` |
 | A reservation ends before its commit | `transaction_passes_the_writers_of_its_keys_at_a_round_trip_of_200_ms`, `distant_zones/transaction_never_gets_its_turn` |
-| A member retires during a recovery | **None** |
+| A store retires during a recovery | **None** |
 | A store fails under 256 shards | `hundreds_of_feeds_stay_fresh_if_a_store_with_one_worker_fails` |
 | A store fails without a placement majority | `get_succeeds_without_placement_after_its_leader_has_failed` |
 | A pending write without a placement majority | `get_succeeds_without_placement_if_a_write_is_pending_and_a_voter_is_down` |
@@ -34,8 +34,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A failure at round trips near 200 ms | `feed_stays_fresh_if_a_zone_fails_at_round_trips_near_200_ms_with_ordinary_disks` |
 | Deletes and failed conditions on a full store | `failed_condition_returns_a_large_value_on_a_full_disk`, for the condition only |
 | Slow links between stores | `limits/large_transaction_on_slow_peer_link` |
-| A store has missed a recovery | **None** |
-| A full store has missed many deletions | **None** |
+| A full store lacks a replica of a leader of 0.3.0 | **None** |
 | An unread `Feed` call is ended | `limits/unread_feed_call_of_many_regions_is_ended` |
 | A `Watch` call is ended early | `watches/paused_watch_is_ended_early`, for `overloaded` only |
 | A backup lacks the record of the feeds | `change_log/restore_refuses_timestamp_of_backup` |
@@ -73,5 +72,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 - **A slow consumer on a saturated store.** In the simulator, with processors 32 and 128 times slower and values of 2 to 50 KB, one consumer that pauses for 0.3 to 2 s cost at most 5% of the
   commits, a hung one none, and a prompt one 8 to 15%. The measured loss comes from reading old values, which the simulator's consumer does not request. On processes it is a
   ratio of two rates on saturated cores, for which `many-keys` with `--consumer-pause` is [the benchmark](recorded-lags.md).
+- **A store's retirement during a recovery** must fall [between one check and the fences](bugs/member-retires-during-recovery.md#a-store-retires), and no test forces that interval.
+- **A full store beside a leader of 0.3.0** needs that release's binary, while the simulator runs only the current code. It was not tried.
 
 Writing the tests also led to [one fix](bugs/stopped-feed-keeps-other-sizes.md), and corrected the lag [between distant zones](bugs/zone-loss-with-zone-delay.md#open) from 3.6 s to 3.1 s.
