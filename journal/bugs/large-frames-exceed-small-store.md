@@ -65,8 +65,12 @@ The allocator was the wrong guess for the third: with `dirty_decay_ms:0` the liv
    equal. A reply is a list of segments, which a `Direct` stream and a link send without a copy.
 2. A shared encoding counts once in the clients' budget, and in full for each connection, so a stalled one is still closed when memory is scarce.
 3. A read counts a long key by its length.
+4. A store also interns the writes that other stores send to its `Feed` calls. And a call no longer copies the keys of a write in which it replaces no value.
 
-| Highest peak of a store, in MiB | Before | With steps 1 and 2 | With all |
+The fourth step gave the called store its margin. In 20 runs of the table's first row, it had 187 to 227 MiB without that step, and 180 to 227 with only its first half, since each
+call copied the keys again. With both halves it had 152 to 188.
+
+| Highest peak of a store, in MiB | Before | With steps 1 and 2 | With steps 1 to 3 |
 | --- | --- | --- | --- |
 | 40 `Feed` calls that replay and pause | 294 | 210, 217 | 184 |
 | 60 Rust clients that replay | 504 | 167, 169 | 163 |
@@ -76,7 +80,7 @@ The allocator was the wrong guess for the third: with `dirty_decay_ms:0` the liv
 | The same, each in another transaction of 6 MB | 562 | | 402 |
 
 **Cost.** A large write is compared instead of copied, and each feed still reads it from the engine. A reply above 64 KiB has its payload as the last field of its message,
-which release 0.3.0 decodes too.
+which release 0.3.0 decodes too. A paused call that selects only keys and small values of a recent transaction keeps its whole log entry, as it always has for a small write.
 
 **Tests.** `replays_of_large_keys_exceed_small_store.py`, `rust_feeds_of_large_keys.py`, `live_rust_feeds_exceed_small_store.py` and `slow_rust_feeds_refuse_no_write.py` in
 `tests/processes/limits`, and the unit tests of `frame_encoding.rs`, `write_interner.rs` and the engine's `changes.rs`.

@@ -25,8 +25,17 @@ fn compute_offset(value: &Value) -> usize {
     FxBuildHasher.hash_one(value) as usize % OFFSET_COUNT
 }
 
+fn is_replaceable(value: &Value) -> bool {
+    (MIN_PLACEHOLDER_BYTES..=MAX_VALUE_BYTES).contains(&value.len()) && !is_placeholder(value)
+}
+
+fn list_values(write: &CommittedWrite) -> impl Iterator<Item = &Value> {
+    let old_values = write.old_values.iter().map(|(_, value)| value);
+    write.mutations.iter().filter_map(Mutation::value).chain(old_values)
+}
+
 pub(super) fn replace_with_placeholder(value: &mut Value) {
-    if (MIN_PLACEHOLDER_BYTES..=MAX_VALUE_BYTES).contains(&value.len()) && !is_placeholder(value) {
+    if is_replaceable(value) {
         let offset = compute_offset(value);
         *value = PLACEHOLDER_SOURCE.slice(offset..offset + value.len());
     }
@@ -55,17 +64,17 @@ pub fn hash_value(value: &Value, hasher: &mut impl Hasher) {
 
 /// Returns the part of [`CommittedWrite::count_bytes`] that takes no memory.
 pub(super) fn count_placeholder_bytes(write: &CommittedWrite) -> usize {
-    let old_values = write.old_values.iter().map(|(_, value)| value);
-    let values = write.mutations.iter().filter_map(Mutation::value).chain(old_values);
-    values.filter(|value| is_placeholder(value)).map(Value::len).sum()
+    list_values(write).filter(|value| is_placeholder(value)).map(Value::len).sum()
 }
 
-/// Replaces the values and the old values of each write that exceeds `max_bytes`.
+/// Replaces the values and the old values of each write that exceeds `max_bytes`. A write without a
+/// replaceable value is not copied, since other calls can share it.
 pub(super) fn defer_large_writes<'a>(
     writes: impl Iterator<Item = &'a mut Arc<CommittedWrite>>,
     max_bytes: usize,
 ) {
-    for write in writes.filter(|write| write.count_bytes() > max_bytes).map(Arc::make_mut) {
+    let large_writes = writes.filter(|write| write.count_bytes() > max_bytes);
+    for write in large_writes.filter(|it| list_values(it).any(is_replaceable)).map(Arc::make_mut) {
         let puts = write.mutations.iter_mut().filter_map(|mutation| match mutation {
             Mutation::Put { key, value } | Mutation::ExpiringPut { key, value, .. } => {
                 Some((key, value))

@@ -1,11 +1,15 @@
 //! The requests that this node has sent to others, and that wait for a reply.
 
+use std::sync::LazyLock;
+
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
+use torpor_flow::WriteInterner;
 use torpor_proto::NodeId;
 use torpor_proto::message::Lane;
-use torpor_proto::request::Reply;
+use torpor_proto::request::{Reply, Response};
+use torpor_proto::txn::CommittedWrite;
 
 struct Waiter {
     peer: NodeId,
@@ -19,6 +23,9 @@ struct CallTable {
 }
 
 pub struct PendingCalls(Mutex<CallTable>);
+
+/// Several `Feed` calls can each get a frame with the same large write.
+static RECEIVED_WRITES: LazyLock<WriteInterner<CommittedWrite>> = LazyLock::new(Default::default);
 
 /// Dropping it abandons the call.
 pub struct PendingCall<'a> {
@@ -42,9 +49,15 @@ impl PendingCalls {
         PendingCall { calls: self, id, reply }
     }
 
-    pub fn complete_call(&self, id: u64, reply: Reply) {
+    pub fn complete_call(&self, id: u64, mut reply: Reply) {
         let waiter = self.0.lock().waiters.remove(&id);
         if let Some(waiter) = waiter {
+            if let Ok(Response::Feed(frame) | Response::FeedAfterRecovery { frame, .. }) =
+                &mut reply
+            {
+                let writes = frame.batches.iter_mut().flat_map(|batch| &mut batch.writes);
+                writes.for_each(|write| RECEIVED_WRITES.deduplicate_write(write));
+            }
             let _ = waiter.sender.send(reply);
         }
     }
