@@ -1,4 +1,4 @@
-# Open: a bounded scan chooses a snapshot that a later region cannot serve
+# A bounded scan chose a snapshot that a later region could not serve
 
 **Found by** repeating the test of [another bounded scan](bounded-scan-waits-for-its-timeout.md), which timed out without a row in 7 of 24 runs. Before that fix and the one that it corrects, it did in 5 of 8.
 
@@ -6,6 +6,16 @@
 
 **Cause.** The first response fixes the snapshot.
 
-**Not tried.** The router would have to ask the failing region for its own bounded snapshot, and read the page again at that. A later page could not do so.
+**Fix.** Each second in which the page waits for a later region, the router asks that region for one row at its own bounded snapshot. If that is earlier than the page's, and over 3 s old, the page starts again at it.
+Any snapshot that a replica chooses is within the bound, so a wrong guess costs only time and freshness.
 
-**Test.** `operations/bounded_scan_chooses_unavailable_snapshot`, which is expected to fail.
+**Cost.** That read of one row each second, and a timer for each later region of a bounded page.
+
+**Test.** `operations/bounded_scan_chooses_unavailable_snapshot`. It now puts the first region's leader on a store that survives, and then failed 4 of 4 runs without the fix.
+
+## Open
+
+A later page cannot change the snapshot, since the caller has the first one's rows. So a scan still times out if its first page ends before the region without a majority. Choosing a snapshot that every region can serve would take a read
+of each before the first row. `get_many` also lets its first region choose, by the code.
+
+**Test.** `operations/bounded_scan_stalls_at_later_page` is expected to fail.

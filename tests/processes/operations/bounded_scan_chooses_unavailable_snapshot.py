@@ -13,6 +13,7 @@ with Cluster(("a1", "b1", "c1", "c2"), split_keys=["second"]) as cluster:
     cluster.import_rows([("first", "1"), ("second", "1")])
     for key, name in (("first", "c1"), ("second", "c2")):
         cluster.run_command("move", key, "--to", cluster[name].id, check=True)
+    cluster.run_command("transfer-leader", "first", "--to", cluster["b1"].id, check=True)
     time.sleep(3)
     for name in ("a1",) if IS_CONTROL else ("a1", "c2"):
         cluster[name].stop_process()

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{Either, select};
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use torpor_proto::feed::Shard;
 use torpor_proto::keys::get_successor;
@@ -25,6 +26,8 @@ const FRESH_PAGE_TIMEOUT: Duration = Duration::from_millis(200);
 const LATER_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
 /// After both have failed, as in an outage of the placement service, scans do not wait for this long.
 const FRESH_PAGE_BACKOFF: Duration = Duration::from_secs(10);
+/// A bounded scan that waits this long for a later region asks that region for its own snapshot.
+const SNAPSHOT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Scan {
@@ -99,6 +102,12 @@ impl PageBuilder<'_> {
 
     fn is_full(&self) -> bool {
         self.count_free_rows() == 0 || self.byte_count >= MAX_READ_BYTES
+    }
+
+    fn restart_at(&mut self, read_ts: Timestamp) {
+        (self.rows, self.byte_count, self.last_read_range) = (Vec::new(), 0, None);
+        (self.consistency, self.remaining) =
+            (Consistency::At(read_ts), Some(self.scan.range.clone()));
     }
 
     /// Adds the response for `read_range`, with which the remaining range begins. Returns whether
@@ -294,7 +303,11 @@ impl<N: Network> Router<N> {
                 Err(Error::Overloaded(_)) if page.remaining.as_ref() != Some(&page.scan.range) => {
                     break;
                 }
-                result => result?,
+                Ok(Some(earlier_ts)) => {
+                    page.restart_at(earlier_ts);
+                    continue;
+                }
+                result => _ = result?,
             }
             if page.is_full() || self.get_network().now() - start_time >= fill_duration {
                 break;
@@ -313,7 +326,8 @@ impl<N: Network> Router<N> {
         Ok((ScanPage { rows: page.rows, read_ts, remaining: page.remaining }, page.last_read_range))
     }
 
-    /// Reads the first `region_count` regions of `range` in parallel, and adds them to `page`.
+    /// Reads the first `region_count` regions of `range` in parallel, and adds them to `page`. Returns an earlier
+    /// snapshot if one of them cannot serve that of `page`.
     async fn scan_regions(
         &self,
         page: &mut PageBuilder<'_>,
@@ -321,7 +335,7 @@ impl<N: Network> Router<N> {
         region_count: usize,
         options: ReadOptions,
         deadline: MonotonicTime,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<Timestamp>, Error> {
         let row_limit = page.count_free_rows() as u32;
         let mut reads = FuturesOrdered::new();
         let mut unread_range = Some(range);
@@ -342,7 +356,22 @@ impl<N: Network> Router<N> {
                 deadline,
             ));
         }
-        while let Some(result) = reads.next().await {
+        loop {
+            let next_result = match (options.freshness, page.consistency, &page.remaining) {
+                (Freshness::MaxStaleness(_), Consistency::At(read_ts), Some(range))
+                    if !reads.is_empty() =>
+                {
+                    let scan = Scan { range: range.clone(), row_limit: 1, ..page.scan };
+                    let search =
+                        Box::pin(self.wait_for_stalled_snapshot(scan, options, read_ts, deadline));
+                    match select(reads.next(), search).await {
+                        Either::Left((result, _)) => result,
+                        Either::Right((earlier_ts, _)) => return Ok(Some(earlier_ts)),
+                    }
+                }
+                _ => reads.next().await,
+            };
+            let Some(result) = next_result else { break };
             let (read_range, is_whole, response) = result?;
             page.consistency = Consistency::At(get_read_ts(&response)?);
             // After a partial response, the later ones would leave a gap.
@@ -350,7 +379,31 @@ impl<N: Network> Router<N> {
                 break;
             }
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Returns once the first region of `scan` chooses a stalled snapshot below `read_ts` for the bounded
+    /// `options`, as it does without a majority.
+    async fn wait_for_stalled_snapshot(
+        &self,
+        scan: Scan,
+        options: ReadOptions,
+        read_ts: Timestamp,
+        deadline: MonotonicTime,
+    ) -> Timestamp {
+        let network = self.get_network();
+        loop {
+            network.sleep_until(network.now() + SNAPSHOT_PROBE_INTERVAL).await;
+            let consistency = self.choose_snapshot(options.freshness);
+            let read =
+                self.scan_first_region(scan.clone(), Shard::ALL, consistency, options, deadline);
+            if let Ok((.., ReadResponse { read_ts: Some(own_ts), .. })) = read.await
+                && own_ts < read_ts
+                && own_ts.physical_ms() + MAX_UNSTALLED_AGE_MS < network.get_cluster_ms()
+            {
+                return own_ts;
+            }
+        }
     }
 
     /// Reads the first region of `scan`. Returns the range that was read, whether that is all of
