@@ -10,3 +10,5 @@ two days.
 **Fix.** A full backup's lease is at least `--keep-history`. A run without progress still extends nothing.
 
 **Test.** `interrupted_full_backup_holds_its_snapshot_for_keep_history`.
+
+The known issues listed that longer hold as a bug for a while. It is what the manual of 0.3.0 promises, and an hour would bring this bug back, so the row is gone.

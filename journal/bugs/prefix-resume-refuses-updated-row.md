@@ -11,3 +11,10 @@
 **Cost.** A second feed for a window with changed rows.
 
 **Test.** `bulk/prefix_resume_refuses_updated_row`.
+
+## Open
+
+At 1.5 Mbit/s, with rows of 1 MB and an update of the first row every 2 s, each [read of the whole prefix](prefix-fallback-keeps-old-read-ts.md) conflicts. The restore used to fail at the updated row. It now repeats the window, up to ten times, and
+had not ended after 600 s in one run. The upload has no known row to require and outlasts its deadline, so only that read excludes another restore's rows. No other fence was tried.
+
+**Test.** `operations/prefix_restore_fails_beside_updates` is expected to fail.
