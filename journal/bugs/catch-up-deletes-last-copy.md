@@ -147,14 +147,14 @@ Those are the times until the last `disk_full`, from one run each on a loaded ma
 than the retention. While a region takes steady deletes, its leader counts the missing voter as lagging, which postpones a split or a move. A voter that its majority needs no longer gets
 the space of other regions' live rows, so it can stay log-only until the disk has space. A recovery's worker can wait for one flush.
 
+**A leader of 0.3.0 gets no deferral,** since it would never offer again. On processes, the first version then kept 15 MB of deleted rows and refused puts, until the full store restarted.
+The handshake tells a store its peer's version. Such a region stays awake until its leader is upgraded or the disk has space. Waiting for `upgrade finalize` instead would keep it awake for longer.
+
 **A catch-up after a recovery skips equal rows too.** The third fix wrote them all, because a compaction can drop a version that a removed commit hid. That was put down to a compaction that is already
 running, but any later one without the tombstone does the same. The removal now writes the put that it uncovers again, with the next flush number, which no removed version hides.
 The local retry records are compared with the source's page by page, since both exports have the same order. If a source used another order, a valid record would be removed before it arrives, but not lost.
 
 ## What remains
-
-A leader of 0.3.0 does not offer again after a deferral. Its region's later deletes reach an upgraded full store's copy only once that leader changes, or the store restarts. Withholding the
-deferral until `upgrade finalize` would keep those regions awake for longer than the stores differ, and a store does not know a peer's release.
 
 A replacement takes one flush for each region with a stale row, so 20,000 such regions were created at about 150 a second. One row's stale versions form one batch, however many they are.
 

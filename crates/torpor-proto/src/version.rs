@@ -11,11 +11,14 @@
 //! and create it only if [`LocalVersion::is_active`]. Never gate what a node accepts. A client can be one
 //! version older than the cluster, so a new variant of a reply answers only a new variant of a request.
 
+use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
 
 /// Numbers the encodings of all messages, log entries and stored records together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -164,6 +167,8 @@ struct SharedVersion {
     supported: VersionRange,
     prepared: AtomicU32,
     active: AtomicU32,
+    /// The highest version that each peer has named in its latest handshake.
+    peer_versions: Mutex<BTreeMap<NodeId, Version>>,
 }
 
 impl Default for LocalVersion {
@@ -175,12 +180,32 @@ impl Default for LocalVersion {
 impl LocalVersion {
     pub fn new(supported: VersionRange, stored: ClusterVersion) -> Self {
         let (prepared, active) = (stored.prepared.0.into(), stored.active.0.into());
-        Self(Arc::new(SharedVersion { supported, prepared, active }))
+        Self(Arc::new(SharedVersion {
+            supported,
+            prepared,
+            active,
+            peer_versions: Mutex::default(),
+        }))
     }
 
     /// Returns whether this node may send or store what `version` has added.
     pub fn is_active(&self, version: Version) -> bool {
         self.0.active.load(Ordering::Acquire) >= version.0
+    }
+
+    pub fn record_peer_version(&self, peer: NodeId, version: Version) {
+        self.0.peer_versions.lock().expect("no holder panics").insert(peer, version);
+    }
+
+    /// Returns whether `peer` is known to run a release from before `version`. This may decide a behavior, but
+    /// never an encoding.
+    pub fn is_peer_before(&self, peer: NodeId, version: Version) -> bool {
+        self.0
+            .peer_versions
+            .lock()
+            .expect("no holder panics")
+            .get(&peer)
+            .is_some_and(|it| *it < version)
     }
 
     /// The driver calls this once `version` is durable.

@@ -52,7 +52,7 @@ const COUNTED_STEPS: [(Counter, StoreStep); 7] = [
 ];
 
 pub(super) struct StoreDriver {
-    config: StoreConfig,
+    pub config: StoreConfig,
     engine: Arc<RecordingEngine>,
     control: Control,
     control_thread: Thread<ControlInput>,
