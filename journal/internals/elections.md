@@ -65,7 +65,7 @@ at a load above 1,000 gets a second. Both are the 85th percentile over 2 s, whic
    not healthy, or if both of its links are slow while the third is not. So an isolated store finds itself down, and one
    broken link deposes nobody.
 2. **Need.** A replica that is not down campaigns if its leader is down, or unfit while the replica's own store has had
-   timestamps that advance. It also campaigns if no store claims it. So the loss of a follower or of the timestamp service wakes no region.
+   timestamps that advance, and none that took 550 ms. It also campaigns if no store claims it. So the loss of a follower or of the timestamp service wakes no region.
    A leader keeps its regions while a placement member that has resumed from a long pause is about to serve it.
 3. **Turns.** The voters take turns of `election_duration` plus a slow round trip, ordered by fitness, probation, the preferred leader and a hash.
    A voter that refuses a candidate for its shorter log takes a turn too, above that candidate's term. If two pre-votes cross, the higher store ID yields. No

@@ -54,7 +54,7 @@ pub(crate) struct Liveness {
     pub holding_feed: Option<Box<str>>,
     /// This store has had timestamps and log syncs throughout the last response timeout.
     pub is_stable: bool,
-    /// Its timestamps have stood still within that time, so the service may answer no decision.
+    /// Within that time its timestamps have stood still or were nearly overdue, so the service may have stalled.
     pub has_service_stalled: bool,
     /// No answer shows yet that a neighbor's recent silence is not due to this store's own isolation.
     pub may_be_isolated: bool,

@@ -193,6 +193,25 @@ fn brief_stall_of_the_service_deposes_no_leader_that_waits_for_a_decision() {
     });
 }
 
+/// The store whose round does not end can be the last to lack timestamps.
+#[test]
+fn outage_of_the_service_deposes_no_leader_during_a_long_round_of_its_follower() {
+    for offset_ms in [0, 25, 50, 75] {
+        run_script_with_config(create_config(3, 6), |script| {
+            let store = script.followers[0];
+            script.advance(offset_ms * MILLISECOND);
+            script.cut_links(NodeSet::MEMBERS, script.get_stores() - store);
+            script.advance(100 * MILLISECOND);
+            script.cut_links(NodeSet::MEMBERS, store);
+            let pause = script.inject(Fault::PauseWorker { store, worker_index: 0 });
+            script.advance(900 * MILLISECOND);
+            script.repair(pause);
+            script.advance(SECOND);
+            assert_eq!(script.get_count("campaigns"), 0, "offset_ms is {offset_ms}");
+        });
+    }
+}
+
 /// Each commit of the service takes 750 ms, so its timestamps stand still before every renewal.
 #[test]
 fn stopping_leader_is_replaced_while_the_service_commits_slowly() {

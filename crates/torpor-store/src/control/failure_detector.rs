@@ -153,6 +153,12 @@ impl FailureDetector {
             self.stable_since = self.running_time;
             self.start_probation(Probation::AfterAbsence);
         }
+        // `start_round` notices no outage of the service during a long round. The neighbors' latest
+        // timestamps can be two rounds older, so they may be about to report that outage.
+        let timeout = self.tuning.get_response_timeout();
+        if self.get_placement_wait() + 2 * self.tuning.round_interval > timeout {
+            self.service_stall_end = self.running_time + timeout;
+        }
         if self.isolation_deadline.take_if(|deadline| *deadline <= self.running_time).is_some() {
             let heard_neighbors =
                 self.neighbors.values_mut().filter(|it| it.liveness.status.is_some());
