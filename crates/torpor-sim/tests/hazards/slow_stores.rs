@@ -187,3 +187,23 @@ fn store_is_not_rated_slow_after_its_stall_has_ended() {
         assert_eq!(script.find_leader(REGION), Some(store));
     });
 }
+
+/// Idle neighbors measure no sync, so the verdict expires between the two phases of writes.
+#[test]
+fn one_hang_of_a_disk_across_an_idle_phase_is_no_relapse() {
+    let mut config = create_config(3, 1);
+    config.store_tuning.leader_return_delay = SECOND;
+    run_script_with_config(config, |script| {
+        let preferred = script.leader;
+        let hang = script.inject(Fault::HangDisk(preferred));
+        for idle_duration in [7 * SECOND, 100 * MILLISECOND] {
+            for _ in 0..40 {
+                script.put_value("new");
+                script.advance(50 * MILLISECOND);
+            }
+            script.advance(idle_duration);
+        }
+        script.repair(hang);
+        script.wait_until(6 * SECOND, |script| script.find_leader(REGION) == Some(preferred));
+    });
+}

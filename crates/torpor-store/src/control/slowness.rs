@@ -53,6 +53,9 @@ struct SlownessFinding {
     cause: Slowness,
     confirmed_at: MonotonicTime,
     relapse_count: u32,
+    /// Some delay since `confirmed_at` was not slow. A finding also expires while idle neighbors
+    /// measure nothing, and the same stall is then no relapse.
+    has_recovered: bool,
 }
 
 impl SlownessFinding {
@@ -117,6 +120,11 @@ impl SpeedComparison {
         has_uncounted_work: bool,
     ) -> Option<Slowness> {
         self.finding.take_if(|it| now > it.confirmed_at + 5 * it.get_duration());
+        if self.finding.as_ref().is_some_and(|it| !self.is_latest_delay_slow(it.cause))
+            && let Some(finding) = &mut self.finding
+        {
+            finding.has_recovered = true;
+        }
         // While a zone is missing, the remaining one could not take this store's work too.
         if 2 * neighbors.iter().flatten().count() <= neighbors.len() {
             return None;
@@ -128,11 +136,15 @@ impl SpeedComparison {
             && now - since >= CONFIRMATION_DURATION
             && self.is_latest_delay_slow(cause)
         {
-            let relapse_count = self
-                .finding
-                .as_ref()
-                .map_or(0, |it| it.relapse_count + u32::from(!it.is_current(now)));
-            self.finding = Some(SlownessFinding { cause, confirmed_at: now, relapse_count });
+            let relapse_count = self.finding.as_ref().map_or(0, |it| {
+                it.relapse_count + u32::from(it.has_recovered && !it.is_current(now))
+            });
+            self.finding = Some(SlownessFinding {
+                cause,
+                confirmed_at: now,
+                relapse_count,
+                has_recovered: false,
+            });
         }
         self.finding.as_ref().filter(|it| it.is_current(now)).map(|it| it.cause)
     }
