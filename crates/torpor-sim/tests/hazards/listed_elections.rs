@@ -257,7 +257,7 @@ fn listed_winner_keeps_an_election_whose_first_answer_was_a_refusal() {
 }
 
 /// Returns when the preferred leader has caught up, has no sync to do, and has 3 s of probation left.
-fn make_preferred_leader_idle(script: &mut Script) {
+pub fn make_preferred_leader_idle(script: &mut Script) {
     let crash = script.cut_power(script.leader);
     script.advance(2 * MAX_LAG);
     script.repair(crash);
@@ -331,4 +331,30 @@ fn leadership_returns_to_a_follower_that_is_awake_for_the_backlog_of_a_feed() {
         assert!(!script.is_hibernated(REGION), "no replica is awake at the hand-over");
         script.wait_until(SECOND / 2, |script| script.find_leader(REGION) == Some(preferred));
     });
+}
+
+/// One check resets the session and repeats every claim, which the follower examines in several slices.
+/// The brief isolation puts the leader on probation, so a follower has the first turn.
+#[test]
+fn lost_check_starts_no_campaign_between_the_slices_of_a_round() {
+    let mut config = create_config(3, 60);
+    config.store_tuning.round_slice_length = 1;
+    for offset_ms in [0, 25, 50, 75] {
+        run_script_with_config(config.clone(), |script| {
+            let (leader, followers) = script.get_roles();
+            script.advance(offset_ms * MILLISECOND);
+            let isolation = script.inject(Fault::CutLinks(Links::around(leader)));
+            script.advance(250 * MILLISECOND);
+            script.repair(isolation);
+            script.advance(SECOND);
+
+            let campaign_count = script.get_count("campaigns");
+            let cut = script.inject(Fault::CutLinks(Links::one_way(followers[0], leader)));
+            script.advance(150 * MILLISECOND);
+            script.repair(cut);
+            script.wait_for_count("session_resets", SECOND);
+            script.advance(SECOND);
+            assert_eq!(script.get_count("campaigns"), campaign_count, "offset_ms is {offset_ms}");
+        });
+    }
 }

@@ -208,7 +208,9 @@ impl Worker {
         self.context.env.now = now;
         self.release_held_appends();
         self.run_round_slice();
-        self.run_election_timers();
+        if !self.is_restoring_claims() {
+            self.run_election_timers();
+        }
         self.run_reservation_timers();
         self.run_expiry_step();
         self.advance_replicas();

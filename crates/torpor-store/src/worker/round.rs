@@ -113,6 +113,12 @@ impl Worker {
         self.running_round = Some(running);
     }
 
+    /// Returns whether a session's reset has discarded claims that a later slice may restore. The liveness
+    /// can already call that session synchronized, so their regions would seem to have no leader.
+    pub(super) fn is_restoring_claims(&self) -> bool {
+        self.running_round.as_ref().is_some_and(|it| it.progress.is_restoring_claims())
+    }
+
     fn prepare_visits(&mut self, round: &RoundInput, elapsed: Duration) -> Visits {
         self.reconcile_regions();
         if let Some(gc_safe_point) = round.gc_safe_point {

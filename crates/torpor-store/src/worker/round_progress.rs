@@ -26,6 +26,7 @@ pub(super) enum RoundStep {
 /// An *item* is one claim of a neighbor, or the visit of one awake replica.
 pub(super) struct RoundProgress {
     sessions: VecDeque<SessionInput>,
+    has_session_reset: bool,
     /// Of the first session.
     examined_claim_count: usize,
     regions: Option<std::vec::IntoIter<RegionId>>,
@@ -40,6 +41,7 @@ impl RoundProgress {
     pub fn new(sessions: Vec<SessionInput>, awake_count: usize, now: MonotonicTime) -> Self {
         let claim_count: usize = sessions.iter().map(|it| it.deltas.claims.len()).sum();
         Self {
+            has_session_reset: sessions.iter().any(|it| it.is_reset),
             sessions: sessions.into(),
             examined_claim_count: 0,
             regions: None,
@@ -67,6 +69,10 @@ impl RoundProgress {
 
     pub fn set_regions(&mut self, regions: Vec<RegionId>) {
         self.regions = Some(regions.into_iter());
+    }
+
+    pub fn is_restoring_claims(&self) -> bool {
+        self.has_session_reset && !self.sessions.is_empty()
     }
 
     pub fn is_slice_finished(&self) -> bool {
