@@ -232,13 +232,46 @@ With those fixes, none of 1,900 seeds failed, and one of 600 further ones of the
 None of 1,500 seeds failed at f1ce9f57. With the first changes for [late expiries](late-expiry-during-drain.md), 1 of 500 from 98100000 failed. In 98100228, a feed ended with
 `too_old` after two restarts within 2 s. It resembles [94012141](second-restart-ends-feed.md), and was not traced.
 
-With all of those changes, 1 of 500 from 98200000 failed. In 98200091, the leader of an idle region sent commit notices without a budget, just as a follower's store returned. It was not traced further.
+With all of those changes, 1 of 500 from 98200000 failed. In 98200091, the leader of an idle region sent commit notices without a budget, just as the members returned. See [below](#seeds-from-110000000).
 
 ## Seeds from 99000000
 
-A run at c9348769 was stopped after 88 CPU-minutes, so its count of seeds is unknown. Two had failed, and neither is traced.
+A run at c9348769 was stopped after 88 CPU-minutes, so its count of seeds is unknown. Two had failed. Both are [traced below](#seeds-from-110000000).
 
 | Seed | Failure |
 | --- | --- |
 | 99000651 | A new store cannot join, because two regions have no majority without two unavailable stores |
 | 99001756 | A put across regions takes 321 ms after an overload, where the limit is 295 ms. Seed 302 fails likewise at 9230c215 |
+
+## Seeds from 110000000
+
+None of these runs lost a write or gave a wrong row. The goal of 2 in 20,000 is **not reached**. A run that was stopped has only a lower bound for its count.
+
+| Code | Seeds | Failed |
+| --- | --- | --- |
+| 74f187dc | At least 9,868 from 110000000 | 7 |
+| 74f187dc | At least 346 from 127000000 | 2 |
+| With the first two fixes below | At least 4,052 from 129000000, and 1,700 from 131000000 | 6 |
+| With the first four | At least 455 from 132000000 | 2 |
+
+Seeds 243, 302, 656, 1202, 96200483, 96300177 and 98100228 pass at 74f187dc. Their schedules have changed, so that shows no fix.
+
+| Seeds | Fixed cause |
+| --- | --- |
+| 99001756, 127000346, and probably 110007762 | [An abort overtook a lock during its prefetch](abort-overtakes-queued-lock.md). With it fixed, none of 8,000 seeds failed that were patched to overload with wide puts, of which about 15% have an overload |
+| 110000361 | [An awake follower ignored a hand-over](awake-follower-ignores-hand-over.md) |
+| 131001083 | [A long round hid an outage of the service](long-round-hides-service-outage.md) |
+| 129004052 | [One stall counted as a relapse](slow-verdict-after-stall.md#one-stall-counted-as-a-relapse) |
+| 110005840 | [A session reset started campaigns](session-reset-starts-campaigns.md) |
+
+These remain open. The expected failures are in `known_gaps.rs`.
+
+| Seeds | Cause | Why it stays | Expected failure |
+| --- | --- | --- | --- |
+| 110001363, 110008187, 110008715, 129001915, and by their errors 97100819 and 99000651 | In a restored zone, one store serves and supersedes a peer, and another is refused. This is now the most frequent cause | [Its repair lost data](superseded-store-leaves-region-to-operator.md) | `region_keeps_a_majority_if_both_peers_saw_a_lost_stamp` |
+| 131000718, 131001389 | A link that reorders delivered a read's query 2.3 to 2.5 s late, and it got an answer | [The query needs a time](late-answer-to-read-query.md#open) | `query_of_a_follower_that_arrives_long_after_the_repair_of_its_link_gets_no_answer` |
+| 127000250, and probably 110009868 | 3.05 s of lag: with a limit of two campaigns, a region waited 1.9 s for its turn. In the second seed, with four and without members, a campaign came 3.8 s late | The default limit is 8,192. One that grows would give up the bound on campaigns | `feed_stays_fresh_during_a_failover_with_hundreds_of_batches_of_campaigns` |
+| 132000258 | 3.02 s of lag. Leadership returned to a store whose appends alone were held. It won twice and stepped down, and its released appends postponed the next campaign by 750 ms | A follower cannot tell those appends from a live leader's. No fix was tried | `feed_stays_fresh_if_leadership_returns_to_a_store_whose_appends_are_held` |
+| 98200091 | Without the third voter and the members, a merge's rollback could not commit for 6 s. Its commit notices followed the budget | The messages are needed. The checker was left as it is | `region_stays_silent_when_the_members_release_a_change_that_has_waited_for_seconds` |
+| 132000455 | A pull began 5.2 s after its offer. We infer that [its range waited for a checkpoint](snapshot-waits-for-late-worker.md) | | `idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds` |
+| 131001700 | With a retention of 5 s and three restarts of every node, a feed that was 4.8 s behind ended with `too_old`. We infer that its digest began before the retention, as in [94012141](second-restart-ends-feed.md) | Not traced further | None |

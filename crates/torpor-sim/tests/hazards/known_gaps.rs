@@ -8,6 +8,7 @@ use torpor_sim::{ConsumerOptions, Fault, Links, NodeSet, filters, get_key};
 
 use crate::distant_zones::{measure_zone_loss_lag, start_cross_region_writers};
 use crate::fixture::*;
+use crate::listed_elections::make_preferred_leader_idle;
 use crate::missing_voters::check_child_during_flush;
 use crate::saturated_stores::{create_script, start_writers};
 use crate::timestamp_service::stop_members_during_put;
@@ -359,4 +360,22 @@ fn copy_of_a_refused_create_stays_refused_after_a_failover() {
     let leader = script.get_placement_leader().unwrap();
     script.cut_power(leader);
     assert!(create_feed(script, refused_index).is_err(), "the copy has created the feed");
+}
+
+/// The successor wins twice and steps down. Its released appends then postpone the other voters' campaigns.
+#[test]
+#[should_panic(expected = "the feed has stalled")]
+fn feed_stays_fresh_if_leadership_returns_to_a_store_whose_appends_are_held() {
+    for hold_ms in (2000..2800).step_by(50) {
+        let script = &mut Script::new(create_config(3, 1));
+        make_preferred_leader_idle(script);
+        let links = Links::between(script.get_stores(), script.get_stores());
+        script.inject(Fault::DelayLinks(links, 30 * MILLISECOND));
+        let hold = script.hold_messages(script.leader, script.followers, filters::APPENDS);
+        script.wait_for_count("transfers", 2 * MAX_LAG);
+        script.advance(hold_ms * MILLISECOND);
+        script.repair(hold);
+        let lag = script.measure_max_lag(MAX_LAG);
+        assert!(lag < MAX_LAG, "the feed has stalled for {lag:?} with hold_ms {hold_ms}");
+    }
 }
