@@ -104,7 +104,7 @@ impl EventReader {
                         && self.receiver.is_empty()
                         && !self.next_deadline.has_passed(now, context.waker())
                     {
-                        self.unmark_views();
+                        self.unmark_view();
                     }
                     if self.added_events.is_empty() {
                         return Poll::Pending;
@@ -127,8 +127,11 @@ impl EventReader {
         }
     }
 
-    fn unmark_views(&mut self) {
-        for (prefix, view) in self.marked_views.extract_if(.., |_, view| !view.is_partial) {
+    /// Unmarks only one, since a change that waited behind all of them would be late, and mark them again.
+    fn unmark_view(&mut self) {
+        if let Some((prefix, view)) =
+            self.marked_views.extract_if(.., |_, it| !it.is_partial).next()
+        {
             let event = Event::Synced(WatchSynced { ts: view.timestamp });
             self.added_events.push_back(create_event(&prefix, event));
             self.current_views.insert(prefix, view);
@@ -208,6 +211,22 @@ mod tests {
         assert_eq!(
             deliver_events(vec![], vec![create_stall("b"), create_txn(3, false)], 4),
             [create_stall("b"), create_txn(3, false), create_sync("a", 3)]
+        );
+    }
+
+    #[test]
+    fn change_waits_behind_at_most_one_synced_event() {
+        let (now, mut context) = (Instant::now(), Context::from_waker(Waker::noop()));
+        let (sender, receiver) = mpsc::channel(1);
+        let mut reader = EventReader::new(receiver, SharedDeadline::default());
+        let create_view = |prefix| (Key::from(prefix), View { timestamp: 1, is_partial: false });
+        reader.marked_views.extend(["a", "b", "c"].map(create_view));
+        assert!(reader.poll_event(&mut context, now).is_ready());
+        let change = create_event(&"c".into(), Event::Txn(FeedTxn::default()));
+        let batch = EventBatch { events: vec![change.clone()], ..EventBatch::default() };
+        assert!(sender.try_send(Ok(batch)).is_ok());
+        assert!(
+            matches!(reader.poll_event(&mut context, now), Poll::Ready(Some(Ok(it))) if it == change)
         );
     }
 }

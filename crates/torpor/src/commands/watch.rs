@@ -12,7 +12,8 @@ use crate::format::JsonObject;
 use crate::output::print_listing;
 use crate::parse::create_bytes_parser;
 
-const MAX_LINES_PER_WRITE: usize = 1024;
+/// A change waits behind these lines, and the watch cannot notice their delay.
+const MAX_LINES_PER_WRITE: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Args {
