@@ -9,6 +9,9 @@
 **Fix.** While the stored position is at or below the end of the replay, the sink reads each partition backward (`kafka/lost_changes.rs`). It exits at a change of the feed's
 keys, or a gap of the feed, above `restored_ts`, and at any error that could hide a record. Resolved records above it are no loss, so a topic continues if the applications had stopped before the backup.
 
+The first fix accepted every such record. A model's independent test then let the old sink run while the applications wrote to the new cluster, and a new change followed a resolved record that covered it. So the sink also reads
+the feed's keys from the end of the replay to the highest old resolved timestamp, and exits at any change. If the old cluster's clock was ahead, it waits for that timestamp.
+
 - The old cluster can outlive the restore, so timestamps cannot tell its records from those of a sink that was killed before its first acknowledgement. Each record of a restored feed
   therefore has the header `torpor-restored-feed`. Such a record also ends the search, so that a restart during an initial scan does not read that scan.
 - Otherwise the search ends at a record whose own timestamp and Kafka's are both 10 s below `restored_ts`. The first alone fails after a repetition or a seek, the second with a slow clock.
@@ -27,5 +30,5 @@ read, but count resolved records as changes. A retraction needs a gap with a res
 
 If a sink of 0.3.0 has begun the replay, its records lack the header, so the next sink refuses that topic although it may be right.
 
-**Tests.** `kafka/restored_sink_keeps_lost_changes`, `kafka/restored_sink_checks_its_topic` (14 topics), and `restored_sink_reads_compressed_records_and_refuses_only_a_topic_with_a_lost_change`
+**Tests.** `kafka/restored_sink_keeps_lost_changes`, `kafka/restored_sink_writes_below_resolved`, `kafka/restored_sink_checks_its_topic` (14 topics), and `restored_sink_reads_compressed_records_and_refuses_only_a_topic_with_a_lost_change`
 against librdkafka's mock cluster.

@@ -85,12 +85,19 @@ async fn deliver_feed(args: Args) -> Result<()> {
         restored_ts: restored.restored_ts,
     });
     let replay_end_ts = restored.map_or(Timestamp::ZERO, |restored| restored.end_ts);
+    let skipped_origins = args.skipped_origins.clone();
+    let check_topic = async |search: LostChangeSearch| {
+        let resolved_ts = producer.check_lost_changes(search.clone()).await?;
+        search
+            .check_resolved_ts(&client, skipped_origins.clone(), (replay_end_ts, resolved_ts))
+            .await
+    };
     if restored.is_some()
         && let Some(feed) = client.get_router().fetch_feed_state(&args.name, None, timeout).await?
         && let Some(state) = feed.shards.get(args.shard.unwrap_or(0) as usize)
         && let Some(search) = search.take_if(|_| state.acknowledged.timestamp <= replay_end_ts)
     {
-        producer.check_lost_changes(search).await?;
+        check_topic(search).await?;
     }
     let now_ts = client.get_timestamp().await?;
     let gap_ends = args.accepted_gaps.iter().copied().filter(|to_ts| *to_ts <= now_ts.0);
@@ -114,7 +121,7 @@ async fn deliver_feed(args: Args) -> Result<()> {
     check_shard_mode(&args.name, shard)?;
     // A seek has followed the read of the position, or the certificate cannot read that in version 5.
     if let Some(search) = search.filter(|_| start_ts <= replay_end_ts) {
-        producer.check_lost_changes(search).await?;
+        check_topic(search).await?;
     }
     let session = Session::new(client, args.name.clone(), start, subscription_time);
     let checkpoints = feed.get_checkpoint_table();

@@ -28,7 +28,9 @@ pub enum RecordKind {
     Gap {
         feed_name: String,
     },
-    Resolved,
+    Resolved {
+        feed_name: String,
+    },
 }
 
 /// Returns `None` for a record of another producer, and for a tombstone of release 0.3.0, which has no timestamp.
@@ -48,12 +50,13 @@ pub fn decode_record(message: &impl Message) -> Option<DecodedRecord> {
     };
     let (kind, timestamp) = if let Some(control) = find_header(CONTROL_HEADER) {
         let control: Value = serde_json::from_str(control).ok()?;
+        let key = String::from_utf8(decode_key(message.payload().is_none())?).ok()?;
+        let feed_name =
+            key.strip_prefix("__torpor/")?.split_once('/')?.1.rsplit_once('/')?.0.into();
         if control["type"] == "gap" {
-            let key = String::from_utf8(decode_key(message.payload().is_none())?).ok()?;
-            let feed_name = key.strip_prefix("__torpor/gap/")?.rsplit_once('/')?.0.into();
             (RecordKind::Gap { feed_name }, parse_field(&control["to_ts"])?)
         } else {
-            (RecordKind::Resolved, parse_field(&control["ts"])?)
+            (RecordKind::Resolved { feed_name }, parse_field(&control["ts"])?)
         }
     } else if let Some(payload) = message.payload() {
         let value: Value = serde_json::from_slice(payload).ok()?;

@@ -7,8 +7,9 @@ use anyhow::{Context, Result, bail};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
-use torpor_client::{KeyRange, Timestamp};
+use torpor_client::{Client, FeedEvent, FeedOptions, FeedStart, Key, KeyRange, Timestamp};
 use torpor_proto::error::abbreviate_key;
+use torpor_proto::named_feed::RESTORE_MARKER_KEY;
 
 use super::client::describe_error;
 use super::decoding::{DecodedRecord, RecordKind, decode_record};
@@ -34,6 +35,7 @@ const NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 
 const REMEDY: &str = "deliver a new feed with --initial-scan to a new topic";
 
+#[derive(Clone)]
 pub struct LostChangeSearch {
     pub feed_id: RestoredFeedId,
     /// No range means every key.
@@ -43,22 +45,23 @@ pub struct LostChangeSearch {
 
 impl LostChangeSearch {
     /// Fails if `topic` has a lost change or is unreadable. Blocks, also through an outage of the brokers.
+    /// Returns the highest resolved timestamp that it has read of this feed in another cluster.
     pub(super) fn check_topic(
         &self,
         mut properties: ClientConfig,
         topic: &str,
         partition_count: u32,
         query_timeout: Duration,
-    ) -> Result<()> {
+    ) -> Result<Timestamp> {
         for (name, value) in CONSUMER_PROPERTIES {
             properties.set(name, value);
         }
         let consumer = properties.create().map_err(describe_error)?;
         let mut reader =
             TopicReader { consumer, topic, query_timeout, notice_time: Instant::now() };
-        let restored_ts = self.restored_ts;
+        let (restored_ts, mut resolved_ts) = (self.restored_ts, Timestamp::ZERO);
         for partition in 0..partition_count as i32 {
-            let loss = self.search_partition(&mut reader, partition).with_context(|| {
+            let loss = self.search_partition(&mut reader, partition, &mut resolved_ts).with_context(|| {
                 format!(
                     "cannot check partition {partition} of the topic for changes above the restored \
                      timestamp {restored_ts}; allow the sink to read the topic, or {REMEDY}"
@@ -71,14 +74,52 @@ impl LostChangeSearch {
                 );
             }
         }
-        Ok(())
+        Ok(resolved_ts)
     }
 
-    /// Returns the description of a lost record.
+    /// Fails if the feed has a change above `replay_end_ts` that the old cluster's `resolved_ts` covers. Waits
+    /// until this cluster has resolved that timestamp.
+    pub async fn check_resolved_ts(
+        &self,
+        client: &Client,
+        skipped_origins: Vec<Key>,
+        (replay_end_ts, resolved_ts): (Timestamp, Timestamp),
+    ) -> Result<()> {
+        if resolved_ts <= replay_end_ts {
+            return Ok(());
+        }
+        if resolved_ts > client.get_timestamp().await? {
+            print_notice(format_args!("waiting for the topic's resolved timestamp {resolved_ts}"));
+        }
+        let (ranges, start) = (self.ranges.clone(), FeedStart::After(replay_end_ts));
+        let options = FeedOptions { ranges, start, skipped_origins, ..FeedOptions::default() };
+        let mut feed = client.subscribe(options).await?;
+        loop {
+            for event in feed.read_events().await? {
+                match event {
+                    FeedEvent::Txn(txn)
+                        if txn.commit_ts <= resolved_ts
+                            && txn.mutations.iter().any(|it| it.key() != RESTORE_MARKER_KEY) =>
+                    {
+                        bail!(
+                            "the old cluster's sink has resolved the topic up to {resolved_ts}, but the \
+                             topic lacks this cluster's change at {}; {REMEDY}",
+                            txn.commit_ts
+                        )
+                    }
+                    FeedEvent::Resolved(ts) if ts >= resolved_ts => return Ok(()),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Returns the description of a lost record, and raises `resolved_ts`.
     fn search_partition(
         &self,
         reader: &mut TopicReader<'_>,
         partition: i32,
+        resolved_ts: &mut Timestamp,
     ) -> Result<Option<String>, KafkaError> {
         let (mut unread, mut length) = (reader.fetch_offsets(partition)?, FIRST_RANGE_LENGTH);
         let (mut loss, mut is_complete) = (None, false);
@@ -87,6 +128,11 @@ impl LostChangeSearch {
             (unread.end, length) = (offsets.start, 2 * length);
             reader.read_records(partition, offsets, |record| {
                 is_complete |= self.excludes_earlier_loss(&record);
+                if record.feed_id.as_ref() != Some(&self.feed_id)
+                    && matches!(&record.kind, RecordKind::Resolved { feed_name } if *feed_name == self.feed_id.name)
+                {
+                    *resolved_ts = record.timestamp.max(*resolved_ts);
+                }
                 loss = self.describe_loss(&record);
                 loss.is_none()
             })?;

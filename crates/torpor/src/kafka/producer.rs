@@ -16,6 +16,7 @@ use rdkafka::ClientConfig;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::sleep;
+use torpor_client::Timestamp;
 use torpor_proto::error::abbreviate_key;
 
 use super::client::{BrokerOffset, MetadataError, TopicClient};
@@ -151,8 +152,8 @@ impl Producer {
         Ok(count)
     }
 
-    /// Fails unless `search` shows that the topic has no change that a restore has lost.
-    pub async fn check_lost_changes(&self, search: LostChangeSearch) -> Result<()> {
+    /// Is [`LostChangeSearch::check_topic`] for this topic.
+    pub async fn check_lost_changes(&self, search: LostChangeSearch) -> Result<Timestamp> {
         let (properties, partition_count) = (self.build_properties(), self.get_partition_count());
         let (topic, timeout) = (self.topic.clone(), self.config.request_timeout);
         run_on_thread(move || search.check_topic(properties, &topic, partition_count, timeout))
