@@ -141,7 +141,7 @@ A model's independent test then showed that it refuses requests at stores **belo
 
 By reading, a pause of the process counts as a backlog, which 50 ms then renews. An ordinary commit of over 100 ms counts as unread, and the client's own refusal makes it shed four more tries.
 The revert has its own cost: at 45,000 a second with 1,500 clients, 52 of 60 puts of 200 KB had succeeded with it, and 1 without.
-Untried: wait as at a full send queue, without the shedder, and fail only after 500 ms.
+Untried: wait as at a full send queue, without the shedder, and fail only after 500 ms. Both scripts that would judge it need nine cores.
 
 ## Cost
 

@@ -249,10 +249,12 @@ None of these runs lost a write or gave a wrong row. The goal of 2 in 20,000 is 
 
 | Code | Seeds | Failed |
 | --- | --- | --- |
-| 74f187dc | At least 9,868 from 110000000 | 7 |
+| 74f187dc | 10,000 from 110000000 | 7 |
 | 74f187dc | At least 346 from 127000000 | 2 |
 | With the first two fixes below | At least 4,052 from 129000000, and 1,700 from 131000000 | 6 |
 | With the first four | At least 455 from 132000000 | 2 |
+| With all five | 1,000 from 133000000 | 0 |
+| cc8ccde6 | 1,200 from 134000000 | 1 |
 
 Seeds 243, 302, 656, 1202, 96200483, 96300177 and 98100228 pass at 74f187dc. Their schedules have changed, so that shows no fix.
 
@@ -275,3 +277,4 @@ These remain open. The expected failures are in `known_gaps.rs`.
 | 98200091 | Without the third voter and the members, a merge's rollback could not commit for 6 s. Its commit notices followed the budget | The messages are needed. The checker was left as it is | `region_stays_silent_when_the_members_release_a_change_that_has_waited_for_seconds` |
 | 132000455 | A pull began 5.2 s after its offer. We infer that [its range waited for a checkpoint](snapshot-waits-for-late-worker.md) | | `idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds` |
 | 131001700 | With a retention of 5 s and three restarts of every node, a feed that was 4.8 s behind ended with `too_old`. We infer that its digest began before the retention, as in [94012141](second-restart-ends-feed.md) | Not traced further | None |
+| 134000083 | A member's disk was restored twice, and refused the second time. All members crashed during its replacement, and another one then started as superseded by it. The service never returned | Not traced further | None |
