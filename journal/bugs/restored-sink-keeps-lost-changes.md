@@ -17,10 +17,13 @@ the feed's keys from the end of the replay to the highest old resolved timestamp
 - Otherwise the search ends at a record whose own timestamp and Kafka's are both 10 s below `restored_ts`. The first alone fails after a repetition or a seek, the second with a slow clock.
 - The search precedes the subscription, since a refused start fences nobody. Only a certificate with prefixes in cluster version 5 cannot read the position before that.
 
+That test also found three refusals of correct topics. The build lacked gzip and zstd, which a broker can apply by itself. The consumer inherited the producer's `receive.message.max.bytes`. And a key that expired in both clusters counted as a loss,
+so a delete now counts only if the restored row exists and is not due by then. The record's own mark of an expiry would not do, since compaction can have removed a lost put before it. The new cluster's own expiry of such a key can lie below an old resolved record, and only repeats that delete, so it passes too, for up to 4 million keys.
+
 **Options that lost.** A warning came first, and fixed nothing. A refusal of every restored feed without a flag would break the restarts that are right. Offsets by time need no right to
 read, but count resolved records as changes. A retraction needs a gap with a rescan of the whole feed, and billing has acted on the change anyway.
 
-**Cost.** The right to read the topic, and a compression that this build has (not gzip or zstd). One header for each record of a restored feed. At least 1,024 records are read from each partition, one partition at a time.
+**Cost.** The right to read the topic, and zlib and zstd in librdkafka. One get for each delete above `restored_ts`. One header for each record of a restored feed. At least 1,024 records are read from each partition, one partition at a time.
 
 **Not detected,** by the code:
 
@@ -30,5 +33,5 @@ read, but count resolved records as changes. A retraction needs a gap with a res
 
 If a sink of 0.3.0 has begun the replay, its records lack the header, so the next sink refuses that topic although it may be right.
 
-**Tests.** `kafka/restored_sink_keeps_lost_changes`, `kafka/restored_sink_writes_below_resolved`, `kafka/restored_sink_checks_its_topic` (14 topics), and `restored_sink_reads_compressed_records_and_refuses_only_a_topic_with_a_lost_change`
+**Tests.** `kafka/restored_sink_keeps_lost_changes`, `kafka/restored_sink_writes_below_resolved`, `kafka/restored_sink_refuses_correct_topic`, `kafka/restored_sink_checks_its_topic` (14 topics), and `restored_sink_reads_compressed_records_and_refuses_only_a_topic_with_a_lost_change`
 against librdkafka's mock cluster.

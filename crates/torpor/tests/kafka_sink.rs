@@ -294,8 +294,14 @@ async fn restored_sink_reads_compressed_records_and_refuses_only_a_topic_with_a_
     let backup = source.directory.path().join("backup");
     source.run(&format!("backup {}", backup.display())).await.assert_success();
     let lost_ts = source.put("charge", &"2".repeat(1000)).await;
-    run_sink(&source, "early", &early_topic, kept_ts).await.assert_success();
-    run_sink(&source, "late", &late_topic, lost_ts).await.assert_success();
+    for (name, kafka, until_ts, codec) in
+        [("early", &early_topic, kept_ts, "gzip"), ("late", &late_topic, lost_ts, "zstd")]
+    {
+        let path = source.directory.path().join("kafka.properties");
+        std::fs::write(&path, format!("compression.type={codec}")).unwrap();
+        let flags = format!("--until {until_ts} --kafka-config {}", path.display());
+        source.run(&format!("feed sink {name} {} {flags}", kafka.url)).await.assert_success();
+    }
     target.run(&format!("restore {}", backup.display())).await.assert_success();
     let until_ts = target.put("other", "1").await;
 

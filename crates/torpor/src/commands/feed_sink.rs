@@ -83,14 +83,15 @@ async fn deliver_feed(args: Args) -> Result<()> {
         feed_id: feed_id.clone(),
         ranges: definition.ranges.clone(),
         restored_ts: restored.restored_ts,
+        replay_end_ts: restored.end_ts,
+        client: client.clone(),
+        runtime: tokio::runtime::Handle::current(),
     });
     let replay_end_ts = restored.map_or(Timestamp::ZERO, |restored| restored.end_ts);
     let skipped_origins = args.skipped_origins.clone();
     let check_topic = async |search: LostChangeSearch| {
-        let resolved_ts = producer.check_lost_changes(search.clone()).await?;
-        search
-            .check_resolved_ts(&client, skipped_origins.clone(), (replay_end_ts, resolved_ts))
-            .await
+        let old_records = producer.check_lost_changes(search.clone()).await?;
+        search.check_resolved_ts(skipped_origins.clone(), old_records).await
     };
     if restored.is_some()
         && let Some(feed) = client.get_router().fetch_feed_state(&args.name, None, timeout).await?

@@ -24,6 +24,7 @@ pub enum RecordKind {
     /// Also a scanned row, or the tombstone after a delete.
     Change {
         key: Vec<u8>,
+        is_delete: bool,
     },
     Gap {
         feed_name: String,
@@ -62,10 +63,11 @@ pub fn decode_record(message: &impl Message) -> Option<DecodedRecord> {
         let value: Value = serde_json::from_slice(payload).ok()?;
         let source = value.get("source");
         let key = decode_key(source.is_some())?;
-        (RecordKind::Change { key }, parse_commit_ts(source.unwrap_or(&value))?)
+        let is_delete = value["op"] == "d" || value.get("value").is_some_and(Value::is_null);
+        (RecordKind::Change { key, is_delete }, parse_commit_ts(source.unwrap_or(&value))?)
     } else {
         let header = find_header(ORIGINAL_TS_HEADER).or_else(|| find_header(COMMIT_TS_HEADER))?;
-        (RecordKind::Change { key: decode_key(true)? }, header.parse().ok()?)
+        (RecordKind::Change { key: decode_key(true)?, is_delete: true }, header.parse().ok()?)
     };
     Some(DecodedRecord {
         kind,

@@ -1,5 +1,7 @@
 //! Searches a topic for changes that a restore has lost. Only the topic knows how far the old cluster's sink had come.
 
+use std::collections::HashSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -7,7 +9,11 @@ use anyhow::{Context, Result, bail};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
-use torpor_client::{Client, FeedEvent, FeedOptions, FeedStart, Key, KeyRange, Timestamp};
+use tokio::runtime::Handle;
+use torpor_client::{
+    Client, Error, FeedEvent, FeedOptions, FeedStart, Freshness, Key, KeyRange, Mutation,
+    ReadOptions, Timestamp,
+};
 use torpor_proto::error::abbreviate_key;
 use torpor_proto::named_feed::RESTORE_MARKER_KEY;
 
@@ -30,6 +36,8 @@ const CONSUMER_PROPERTIES: [(&str, &str); 7] = [
 const FIRST_RANGE_LENGTH: i64 = 1024;
 /// The search ends this far before `restored_ts`, since the clocks and the lags of several sinks differ.
 const SEARCH_MARGIN: Duration = Duration::from_secs(10);
+/// Bounds the memory. Beyond it, an expiry in both clusters can refuse the topic.
+const MAX_DELETED_KEY_COUNT: usize = 4 << 20;
 const POLL_TIMEOUT: Duration = Duration::from_millis(200);
 const NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -41,50 +49,77 @@ pub struct LostChangeSearch {
     /// No range means every key.
     pub ranges: Vec<KeyRange>,
     pub restored_ts: Timestamp,
+    /// The snapshot at this timestamp has the restored rows.
+    pub replay_end_ts: Timestamp,
+    pub client: Client,
+    pub runtime: Handle,
+}
+
+/// What a topic without a loss has from other clusters.
+#[derive(Default)]
+pub struct OldRecords {
+    /// The highest of this feed.
+    resolved_ts: Timestamp,
+    /// Of the keys with a delete above `restored_ts`.
+    deleted_key_hashes: HashSet<u64>,
+}
+
+impl OldRecords {
+    /// Returns whether the topic needs no record of `change`, as of an expiry that both clusters have.
+    fn has_change(&self, change: &Mutation) -> bool {
+        change.key() == RESTORE_MARKER_KEY
+            || change.value().is_none() && self.deleted_key_hashes.contains(&hash_key(change.key()))
+    }
+}
+
+fn hash_key(key: &[u8]) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(key)
 }
 
 impl LostChangeSearch {
     /// Fails if `topic` has a lost change or is unreadable. Blocks, also through an outage of the brokers.
-    /// Returns the highest resolved timestamp that it has read of this feed in another cluster.
     pub(super) fn check_topic(
         &self,
         mut properties: ClientConfig,
         topic: &str,
         partition_count: u32,
         query_timeout: Duration,
-    ) -> Result<Timestamp> {
+    ) -> Result<OldRecords> {
         for (name, value) in CONSUMER_PROPERTIES {
             properties.set(name, value);
         }
+        // The producer's limit can be below the size of a fetch.
+        properties.remove("receive.message.max.bytes");
         let consumer = properties.create().map_err(describe_error)?;
         let mut reader =
             TopicReader { consumer, topic, query_timeout, notice_time: Instant::now() };
-        let (restored_ts, mut resolved_ts) = (self.restored_ts, Timestamp::ZERO);
+        let (restored_ts, mut old_records) = (self.restored_ts, OldRecords::default());
         for partition in 0..partition_count as i32 {
-            let loss = self.search_partition(&mut reader, partition, &mut resolved_ts).with_context(|| {
+            let loss = self.search_partition(&mut reader, partition, &mut old_records).with_context(|| {
                 format!(
                     "cannot check partition {partition} of the topic for changes above the restored \
                      timestamp {restored_ts}; allow the sink to read the topic, or {REMEDY}"
                 )
             })?;
-            if let Some(loss) = loss {
+            if let Some(loss) = loss.transpose()? {
                 bail!(
                     "partition {partition} of the topic has {loss}, above the restored timestamp \
                      {restored_ts}, so it has changes that this cluster lacks; {REMEDY}"
                 );
             }
         }
-        Ok(resolved_ts)
+        Ok(old_records)
     }
 
     /// Fails if the feed has a change above `replay_end_ts` that the old cluster's `resolved_ts` covers. Waits
     /// until this cluster has resolved that timestamp.
     pub async fn check_resolved_ts(
         &self,
-        client: &Client,
         skipped_origins: Vec<Key>,
-        (replay_end_ts, resolved_ts): (Timestamp, Timestamp),
+        old_records: OldRecords,
     ) -> Result<()> {
+        let resolved_ts = old_records.resolved_ts;
+        let (client, replay_end_ts) = (&self.client, self.replay_end_ts);
         if resolved_ts <= replay_end_ts {
             return Ok(());
         }
@@ -99,7 +134,7 @@ impl LostChangeSearch {
                 match event {
                     FeedEvent::Txn(txn)
                         if txn.commit_ts <= resolved_ts
-                            && txn.mutations.iter().any(|it| it.key() != RESTORE_MARKER_KEY) =>
+                            && !txn.mutations.iter().all(|it| old_records.has_change(it)) =>
                     {
                         bail!(
                             "the old cluster's sink has resolved the topic up to {resolved_ts}, but the \
@@ -114,13 +149,13 @@ impl LostChangeSearch {
         }
     }
 
-    /// Returns the description of a lost record, and raises `resolved_ts`.
+    /// Returns the description of a lost record, or the cluster's error. Extends `old_records`.
     fn search_partition(
         &self,
         reader: &mut TopicReader<'_>,
         partition: i32,
-        resolved_ts: &mut Timestamp,
-    ) -> Result<Option<String>, KafkaError> {
+        old_records: &mut OldRecords,
+    ) -> Result<Option<Result<String, Error>>, KafkaError> {
         let (mut unread, mut length) = (reader.fetch_offsets(partition)?, FIRST_RANGE_LENGTH);
         let (mut loss, mut is_complete) = (None, false);
         while !unread.is_empty() && !is_complete && loss.is_none() {
@@ -131,9 +166,15 @@ impl LostChangeSearch {
                 if record.feed_id.as_ref() != Some(&self.feed_id)
                     && matches!(&record.kind, RecordKind::Resolved { feed_name } if *feed_name == self.feed_id.name)
                 {
-                    *resolved_ts = record.timestamp.max(*resolved_ts);
+                    old_records.resolved_ts = record.timestamp.max(old_records.resolved_ts);
                 }
-                loss = self.describe_loss(&record);
+                if let RecordKind::Change { key, is_delete: true } = &record.kind
+                    && record.timestamp > self.restored_ts
+                    && old_records.deleted_key_hashes.len() < MAX_DELETED_KEY_COUNT
+                {
+                    old_records.deleted_key_hashes.insert(hash_key(key));
+                }
+                loss = self.describe_loss(&record).transpose();
                 loss.is_none()
             })?;
         }
@@ -149,16 +190,17 @@ impl LostChangeSearch {
                 && record.write_time_ms.is_some_and(|it| it < bound_ts.physical_ms()))
     }
 
-    fn describe_loss(&self, record: &DecodedRecord) -> Option<String> {
+    fn describe_loss(&self, record: &DecodedRecord) -> Result<Option<String>, Error> {
         let DecodedRecord { kind, timestamp, feed_id, .. } = record;
         if *timestamp <= self.restored_ts
             || feed_id.as_ref().is_some_and(|it| it.cluster == self.feed_id.cluster)
         {
-            return None;
+            return Ok(None);
         }
-        match kind {
-            RecordKind::Change { key }
-                if self.ranges.is_empty() || self.ranges.iter().any(|it| it.contains(key)) =>
+        Ok(match kind {
+            RecordKind::Change { key, is_delete }
+                if (self.ranges.is_empty() || self.ranges.iter().any(|it| it.contains(key)))
+                    && !(*is_delete && self.is_key_deleted_by(key, *timestamp)?) =>
             {
                 Some(format!("a change of key \"{}\" at {timestamp}", abbreviate_key(key)))
             }
@@ -166,7 +208,15 @@ impl LostChangeSearch {
                 Some(format!("a gap up to {timestamp}"))
             }
             _ => None,
-        }
+        })
+    }
+
+    /// Returns whether the restored rows lack `key`, or have it expire by `timestamp`. Blocks.
+    fn is_key_deleted_by(&self, key: &[u8], timestamp: Timestamp) -> Result<bool, Error> {
+        let options = ReadOptions { freshness: Freshness::At(self.replay_end_ts), store: None };
+        let row =
+            self.runtime.block_on(self.client.get_with(Key::copy_from_slice(key), options))?.row;
+        Ok(row.is_none_or(|row| row.expires_at_ms.is_some_and(|it| it <= timestamp.physical_ms())))
     }
 }
 

@@ -16,12 +16,11 @@ use rdkafka::ClientConfig;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::sleep;
-use torpor_client::Timestamp;
 use torpor_proto::error::abbreviate_key;
 
 use super::client::{BrokerOffset, MetadataError, TopicClient};
 use super::config::{BOOTSTRAP_PROPERTY, ProducerConfig};
-use super::lost_changes::LostChangeSearch;
+use super::lost_changes::{LostChangeSearch, OldRecords};
 use super::records::Record;
 use super::session::Session;
 use super::transmissions::STATISTICS_PROPERTY;
@@ -153,7 +152,7 @@ impl Producer {
     }
 
     /// Is [`LostChangeSearch::check_topic`] for this topic.
-    pub async fn check_lost_changes(&self, search: LostChangeSearch) -> Result<Timestamp> {
+    pub async fn check_lost_changes(&self, search: LostChangeSearch) -> Result<OldRecords> {
         let (properties, partition_count) = (self.build_properties(), self.get_partition_count());
         let (topic, timeout) = (self.topic.clone(), self.config.request_timeout);
         run_on_thread(move || search.check_topic(properties, &topic, partition_count, timeout))
