@@ -8,9 +8,11 @@
 
 **Fix.** It reads the history for such rows too, and refuses only those that no restore has written since the prefix was empty.
 
-**Cost.** A second feed for a window with changed rows.
+A later test found that a resumption still failed, with `conflict`, if a restored row between unwritten ones was updated every 100 ms. A batch reads the span from its first to its last key, so it now ends at each stored row.
 
-**Test.** `bulk/prefix_resume_refuses_updated_row`.
+**Cost.** A second feed for a window with changed rows, and smaller batches between stored rows.
+
+**Tests.** `bulk/prefix_resume_refuses_updated_row` and `bulk/prefix_resume_fails_beside_updates`.
 
 ## Open
 

@@ -114,13 +114,25 @@ impl Writer {
         rows: Vec<RestoredRow>,
         progress: &Progress,
     ) -> Result<()> {
+        Self::write_groups(committer, vec![rows], progress).await
+    }
+
+    /// Is [`Self::write_all`] for the rows of all `groups`. No batch has rows of two groups.
+    pub async fn write_groups(
+        committer: &Arc<Committer>,
+        groups: Vec<Vec<RestoredRow>>,
+        progress: &Progress,
+    ) -> Result<()> {
         let mut writer = Self::new(committer, progress);
-        let (mutations, hashes) =
-            rows.into_iter().map(|it| (it.mutation, it.partition_hash)).unzip();
-        let result = match writer.start_batches(mutations, hashes).await {
-            Ok(()) => writer.flush().await.map(drop),
-            result => result,
+        let write = async {
+            for rows in groups {
+                let (mutations, hashes) =
+                    rows.into_iter().map(|it| (it.mutation, it.partition_hash)).unzip();
+                writer.start_batches(mutations, hashes).await?;
+            }
+            writer.flush().await.map(drop)
         };
+        let result = write.await;
         // An abandoned batch would conflict with the repetition.
         if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::Conflict)))
         {

@@ -315,7 +315,7 @@ impl PrefixWriter<'_> {
                     expiry_pause_ts: Timestamp::ZERO,
                     read_ts: client.get_timestamp().await?,
                 };
-                let RowDifferences { absent_rows, changed_rows } =
+                let RowDifferences { absent_rows, changed_rows, stored_keys } =
                     compare_rows(&client, range.clone(), &rows, run).await?;
                 let interval = (*empty_ts.get_or_insert(run.read_ts), run.read_ts);
                 // An application may update a row once the restore has written it.
@@ -332,13 +332,22 @@ impl PrefixWriter<'_> {
                 let committer =
                     Committer::with_pacer(&client, Run::Fixed(run, fence.clone()), pacer.clone());
                 attempt_count += 1;
-                match Writer::write_all(&committer, unwritten_rows, &progress).await {
+                // A batch reads the span of its rows, so an update of a stored row among them would conflict.
+                let groups = divide_rows(unwritten_rows, &stored_keys);
+                match Writer::write_groups(&committer, groups, &progress).await {
                     Err(error) if is_conflict(&error) && attempt_count < MAX_WINDOW_ATTEMPTS => {}
                     result => return result.map(|()| deleted_counts),
                 }
             }
         })));
     }
+}
+
+/// Starts a new group after each of `boundaries`. Both arguments are ascending by key.
+fn divide_rows(rows: Vec<RestoredRow>, boundaries: &[Key]) -> Vec<Vec<RestoredRow>> {
+    let groups =
+        rows.into_iter().chunk_by(|row| boundaries.partition_point(|it| it < row.get_key()));
+    groups.into_iter().map(|(_, rows)| rows.collect()).collect()
 }
 
 fn count_rows_and_bytes(rows: &[RestoredRow]) -> (u64, u64) {
@@ -356,6 +365,7 @@ struct RowDifferences {
     absent_rows: Vec<RestoredRow>,
     /// Their keys have other values.
     changed_rows: Vec<RestoredRow>,
+    stored_keys: Vec<Key>,
 }
 
 /// Fails if `range` has a key that none of `rows` has.
@@ -368,6 +378,7 @@ async fn compare_rows(
     let read = ReadOptions { freshness: Freshness::At(run.read_ts), store: None };
     let mut pages = pin!(client.scan_pages(range, ScanOptions { read, ..ScanOptions::default() }));
     let (mut remaining, mut absent_rows, mut changed_rows) = (rows, Vec::new(), Vec::new());
+    let mut stored_keys = Vec::new();
     while let Some(page) = pages.try_next().await? {
         let Some(ScanRow { row: last, .. }) = page.rows.last() else { continue };
         let covered;
@@ -377,6 +388,7 @@ async fn compare_rows(
             .iter()
             .merge_join_by(&page.rows, |row, stored| row.get_key().cmp(&stored.row.key))
         {
+            stored_keys.extend(pair.as_ref().both().map(|(row, _)| row.get_key().clone()));
             match pair {
                 EitherOrBoth::Left(row) => absent_rows.push(row.clone()),
                 EitherOrBoth::Both(row, stored)
@@ -392,7 +404,7 @@ async fn compare_rows(
     absent_rows.retain(|row| {
         row.mutation.get_expiry().is_none_or(|it| it.deadline_ms > run.read_ts.physical_ms())
     });
-    Ok(RowDifferences { absent_rows, changed_rows })
+    Ok(RowDifferences { absent_rows, changed_rows, stored_keys })
 }
 
 /// Removes the `rows` of `range` that a restore has written in `(from_ts, to_ts]`.
