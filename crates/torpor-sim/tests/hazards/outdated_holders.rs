@@ -65,7 +65,7 @@ fn frozen_source_vacates_the_range_of_its_later_child() {
 }
 
 /// After a collected deletion, a full store's keys are retained and pruned. As their replica moves away and
-/// back, they are released, deleted and imported again. A leftover row would bring the deleted key back, and
+/// back, they are released, deleted and imported again. A leftover row would bring a deleted key back, and
 /// a repeated deletion would lose the others.
 #[test]
 fn keys_change_their_holder_despite_a_crash_after_any_step() {
@@ -94,7 +94,7 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
         config.store_tuning.snapshot_chunk_bytes = 1;
         let mut script = Script::new(config);
         let missing = script.followers[0];
-        let keys = [0, 1, 2].map(|offset| get_key(REGION, SPLIT_KEY_INDEX + offset));
+        let keys = [0, 1, 2, 3].map(|offset| get_key(REGION, SPLIT_KEY_INDEX + offset));
         keys.iter().for_each(|key| _ = script.put(key, "parent").unwrap());
         script.advance(SECOND);
         script.flush_engine(missing);
@@ -110,7 +110,13 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
 
         let mut new_store = missing;
         for (index, next_step) in steps.into_iter().enumerate() {
-            script.wait_until(10 * MAX_LAG, |it| it.get_count(next_step) > initial_counts[index]);
+            // The directory releases a copy after two checks, 3 s apart. No offer advances its deletion, after 10 s.
+            let timeout = match next_step {
+                "ranges_released" => 2 * MAX_LAG,
+                "ranges_deleted" => 10 * SECOND + MAX_LAG,
+                _ => MAX_LAG,
+            };
+            script.wait_until(timeout, |it| it.get_count(next_step) > initial_counts[index]);
             if next_step == step {
                 script.advance(delay_ms * MILLISECOND);
                 script.restart_node(missing);
@@ -120,7 +126,9 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
                 new_store = script.start_move(CHILD, missing);
             } else if next_step == "ranges_deleted" {
                 script.repair(full_disk);
-                script.advance(MAX_LAG);
+                // The pruning has kept this row, so only the deletion of the range removes it.
+                script.delete_key(keys[3].clone());
+                script.advance(15 * SECOND);
                 initial_counts = steps.map(|it| script.get_count(it));
                 assert_eq!(script.start_move(CHILD, new_store), missing);
             }
@@ -128,7 +136,7 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
         script.wait_for_move(CHILD, missing);
         script.advance(MAX_LAG);
         script.restart_node(missing);
-        assert_child_values(&mut script, missing, &[Some("parent"), Some("child"), None]);
+        assert_child_values(&mut script, missing, &[Some("parent"), Some("child"), None, None]);
         assert_eq!(script.get_count("table_ingestions") > 0, uses_tables);
         script.run_checkers();
     }
