@@ -13,6 +13,7 @@ mod disasters;
 mod distant_reads;
 mod distant_reservations;
 mod distant_zones;
+mod empty_voters;
 mod exhausted_buffer;
 mod expiry;
 mod failover;
