@@ -13,6 +13,9 @@ Any snapshot that a replica chooses is within the bound, so a wrong guess costs 
 
 **Test.** `operations/bounded_scan_chooses_unavailable_snapshot`. It now puts the first region's leader on a store that survives, and then failed 4 of 4 runs without the fix.
 
+A model's independent test then stopped the majorities of two regions, the later one first. The wait before the restart had used up the time for filling the page, so that ended before the second region, and the
+scan timed out with 4 of 12 rows. A restarted page now fills for a quarter of the remaining timeout. `operations/bounded_scan_restart_truncates_page` shows it.
+
 ## Open
 
 A later page cannot change the snapshot, since the caller has the first one's rows. So a scan still times out if its first page ends before the region without a majority. Choosing a snapshot that every region can serve would take a read

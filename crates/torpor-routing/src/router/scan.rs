@@ -294,7 +294,7 @@ impl<N: Network> Router<N> {
             consistency: self.choose_snapshot(options.freshness),
         };
         // The first response fixes the snapshot, so the first step reads one region.
-        let mut region_count = 1;
+        let (mut region_count, mut fill_duration) = (1, fill_duration);
         while let Some(remaining) = page.remaining.clone() {
             let old_row_count = page.rows.len();
             let deadline = start_time + timeout;
@@ -305,6 +305,10 @@ impl<N: Network> Router<N> {
                 }
                 Ok(Some(earlier_ts)) => {
                     page.restart_at(earlier_ts);
+                    // The wait must not end the page before a region with an even earlier snapshot.
+                    let elapsed = self.get_network().now() - start_time;
+                    fill_duration =
+                        fill_duration.max(elapsed + timeout.saturating_sub(elapsed) / 4);
                     continue;
                 }
                 result => _ = result?,
