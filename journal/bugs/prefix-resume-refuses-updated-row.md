@@ -16,7 +16,16 @@ A later test found that a resumption still failed, with `conflict`, if a restore
 
 ## Open
 
-At 1.5 Mbit/s, with rows of 1 MB and an update of the first row every 2 s, each [read of the whole prefix](prefix-fallback-keeps-old-read-ts.md) conflicts. The restore used to fail at the updated row. It now repeats the window, up to ten times, and
-had not ended after 600 s in one run. The upload has no known row to require and outlasts its deadline, so only that read excludes another restore's rows. No other fence was tried.
+At 1.5 Mbit/s, with rows of 1 MB and an update of the first row every 2 s, each [read of the whole prefix](prefix-fallback-keeps-old-read-ts.md) conflicts. The restore used to fail at the updated row. It then repeated the window ten times, and
+failed with a bare `conflict` after over 8 minutes. The upload has no known row to require and outlasts its deadline, so only that read excludes another restore's rows.
 
-**Test.** `operations/prefix_restore_fails_beside_updates` is expected to fail.
+A row now ends the run once `--timeout` has passed and five such reads have conflicted although its own key was unchanged. The error names the cause, and the run can resume. That case now ends after 79 s, including its setup (one run).
+The cost is fewer tries beside sporadic writes, which a higher `--timeout` gives back.
+
+| Fence | Why not |
+| --- | --- |
+| Read the prefix without the rows that are already restored | After an operator has emptied the prefix, another restore can write only those keys. The delayed row then commits into its result |
+| Require the latest version of a restored row | The next update precedes the end of the upload |
+| Require only that the row exists | Another restore's row satisfies that |
+
+**Tests.** `operations/prefix_restore_fails_beside_updates` is expected to fail. `bulk/slow_prefix_restore_names_other_writes` checks the error and the resumption.

@@ -19,6 +19,9 @@ use super::prefix_history::{PrefixHistory, is_key_unchanged};
 use super::restore::read_marker_condition;
 use super::run::{commit_prepared_txn, create_txn_id};
 
+/// After its timeout, a row fails the run once other writers have conflicted with this many reads of the prefix.
+const MAX_PREFIX_CONFLICT_COUNT: u32 = 5;
+
 pub(crate) struct RunFence {
     pub id_prefix: TxnIdPrefix,
     target: Target,
@@ -127,7 +130,7 @@ impl RunFence {
             mutations: vec![row.clone()],
             ..Txn::default()
         };
-        let mut first_expiry_time = None;
+        let (mut first_expiry_time, mut conflict_count) = (None, 0);
         loop {
             row_txn.header.id = create_txn_id(self.id_prefix);
             row_txn.first_try_ms = history.wait_for_timestamp(min_ts).await?.physical_ms();
@@ -146,13 +149,25 @@ impl RunFence {
                 // Up to `checked_ts`, only a write to the row's own key has to conflict.
                 let checked_ts = history.wait_for_timestamp(min_ts).await?;
                 let interval = (txn.read_set.read_ts, checked_ts);
-                if matches!(is_key_unchanged(client, row.key(), interval).await, Ok(true)) {
+                let is_unchanged =
+                    matches!(is_key_unchanged(client, row.key(), interval).await, Ok(true));
+                if is_unchanged {
                     prefix_txn.read_set.read_ts = checked_ts;
                 }
                 match commit_prepared_txn(client, &mut prefix_txn).await {
                     // The prefix has too many regions.
                     Err(Error::TooLarge(_)) => {}
-                    Ok(outcome) if !is_timed_out && !matches!(outcome, Outcome::Committed(_)) => {}
+                    Ok(outcome @ Outcome::Committed(_)) => return Ok(outcome),
+                    // A repetition of the window would meet the same writers.
+                    Ok(_) if is_unchanged => {
+                        conflict_count += 1;
+                        if is_timed_out && conflict_count >= MAX_PREFIX_CONFLICT_COUNT {
+                            return Err(create_busy_prefix_error(conflict_count));
+                        }
+                        min_ts = client.get_timestamp().await?;
+                        continue;
+                    }
+                    Ok(_) if !is_timed_out => {}
                     result => return result,
                 }
             }
@@ -183,6 +198,15 @@ impl RunFence {
             (condition, _) => Ok(condition),
         }
     }
+}
+
+fn create_busy_prefix_error(conflict_count: u32) -> Error {
+    Error::InvalidArgument(format!(
+        "a row needs over {UNFENCED_ROW_WINDOW:?} to commit, so it requires a prefix without other \
+         writes, but such writes have conflicted with {conflict_count} uploads; keep the restored rows, \
+         and resume on a faster link or while the applications do not write to the prefix. Without \
+         the admin role, give another prefix in --into-prefix"
+    ))
 }
 
 impl FenceState {
