@@ -8,6 +8,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A checkpoint of 0.3.0 names no feed | `feeds/nameless_checkpoint_of_replaced_consumer_is_accepted` |
 | A twin's checkpoint before the finalization | `feeds/feed_of_old_release_accepts_checkpoint_of_twin` |
 | A topic is created again | `kafka/sink_leaves_resolved_record_in_new_topic` |
+| A restored sink misses a lost change | `kafka/old_sink_writes_after_restored_sink`, `kafka/twice_restored_sink_keeps_lost_changes`, for the first two triggers |
 | A copy of a refused feed creation | `copy_of_a_refused_create_stays_refused_after_a_failover` |
 | A signal at the return of `next` | `test_interruption_at_the_return_of_the_builtin_next_loses_no_event`, in the Python client |
 | A snapshot of a store's last moments | `region_keeps_a_majority_if_both_peers_saw_a_lost_stamp` |
@@ -17,7 +18,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A store fails under 256 shards | `hundreds_of_feeds_stay_fresh_if_a_store_with_one_worker_fails` |
 | A store fails without a placement majority | `get_succeeds_without_placement_after_its_leader_has_failed` |
 | A pending write without a placement majority | `get_succeeds_without_placement_if_a_write_is_pending_and_a_voter_is_down` |
-| A bounded scan beside a region without a majority | `operations/bounded_scan_chooses_unavailable_snapshot` |
+| A bounded scan beside a region without a majority | `operations/bounded_scan_stalls_at_later_page` |
 | A store starts without a placement majority | `store_starts_without_placement_while_another_store_is_down` |
 | The only witness of a zone fails | `feed_stays_fresh_if_a_zone_and_the_only_witness_of_another_fail_as_a_store_returns` |
 | A member and the stores of two zones are down | `dead_member_is_replaced_while_the_stores_of_two_zones_are_down` |
@@ -61,7 +62,9 @@ rows without one, and this table is the result. A name with a slash is a script 
 | Hundreds of feeds over awake regions | `limits/feeds_of_many_awake_regions` |
 | A successor feed of 0.3.0 | `feeds/successor_of_old_release_refuses_checkpoint` |
 | A recovery revives a stopped log | `change_log/unfinalized_recovery_revives_stopped_log` |
-| Late records of a replaced sink | `kafka/killed_sink_appends_old_value_last` |
+| A slow prefix restore beside updates | `operations/prefix_restore_fails_beside_updates` |
+| A Kafka leader is silent | `kafka/sink_waits_for_silent_leader` |
+| Late records of a replaced sink or client | `kafka/killed_sink_appends_old_value_last`, `kafka/disconnected_request_appends_old_value_last` |
 
 ## What was tried for rows without one
 

@@ -11,7 +11,7 @@ partitions were abandoned in the same way after 2 s.
 
 **Cost.** A replacement waits for the slowest request, for up to `socket.timeout.ms`. The client produces and parses its statistics once a second.
 
-**What remains,** by the code. librdkafka gives a request up when its connection fails or times out. If a broker still appends it after a replacement for another cause, it follows newer records, like one of a killed sink.
-Only a transactional ID would fence it. `kafka/killed_sink_appends_old_value_last` is the expected failure. A later test found [two replacements that did not wait](unconfirmed-sink-appends-old-value-last.md).
+**What remains.** librdkafka gives a request up when its connection fails or times out. If a broker still appends it after a replacement for another cause, it follows newer records, like one of a killed sink.
+Only a transactional ID would fence it. `kafka/disconnected_request_appends_old_value_last` and `kafka/killed_sink_appends_old_value_last` are the expected failures. A later test found [two replacements that did not wait](unconfirmed-sink-appends-old-value-last.md).
 
 **Test.** `kafka/replaced_client_appends_old_value_last`.

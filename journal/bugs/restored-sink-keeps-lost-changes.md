@@ -25,13 +25,24 @@ read, but count resolved records as changes. A retraction needs a gap with a res
 
 **Cost.** The right to read the topic, and zlib and zstd in librdkafka. One get for each delete above `restored_ts`. One header for each record of a restored feed. At least 1,024 records are read from each partition, one partition at a time.
 
-**Not detected,** by the code:
+**An old sink that still runs.** A review of the code found that the search ignored whatever that sink wrote next. If the search finds an old resolved record of its own shard, it now reads the new records every 3 s, until
+they have no such record. That waits instead of refusing, since the topic can still be right. It delays such a start by 3 s. The old sinks of other shards delay nothing, so that shards can move one at a time.
 
-- Records that the topic no longer has, or that an old sink writes after the search.
-- A delete by a sink of 0.3.0 in the Debezium format, once compaction has left only its tombstone, which has no timestamp.
-- The losses of a first restore, if no sink had continued before that cluster was backed up and restored in turn.
+**A tombstone of 0.3.0.** In the Debezium format it has no timestamp, and compaction removes the record before it, which has one. Kafka's time alone would refuse a sink that merely lagged. So it counts only if it is also the
+last record of its key, in that key's current partition, and the restored row exists and precedes the position of every shard. The topic then denies a row that the feed never delivers again. If the replay has that row, the history
+"delete, put" gives the same topic and backup as "delete, put, lost delete", and the replay repairs the last record in both. With `--skip-origin` the check is off, since a skipped put explains the tombstone.
+It costs a second read of the range, and one get for each such tombstone, up to 65,536 in a partition.
 
 If a sink of 0.3.0 has begun the replay, its records lack the header, so the next sink refuses that topic although it may be right.
 
 **Tests.** `kafka/restored_sink_keeps_lost_changes`, `kafka/restored_sink_writes_below_resolved`, `kafka/restored_sink_refuses_correct_topic`, `kafka/restored_sink_checks_its_topic` (14 topics), and `restored_sink_reads_compressed_records_and_refuses_only_a_topic_with_a_lost_change`
-against librdkafka's mock cluster.
+against librdkafka's mock cluster. `kafka/restored_sink_waits_for_old_sink` and `kafka/restored_sink_checks_undated_tombstones` (7 topics) fail without the last two changes.
+
+## Open
+
+- **An old sink writes after the search,** because it was paused, cut off or stopped, or has a `--resolved-interval` above 3 s. No wait is long enough, and the new cluster cannot fence a consumer of the old one. Kafka fences only
+  by a transactional ID, which the sinks of 0.3.0 lack. A new sink that read its topic for ever could report the record, but only after the consumers have it. `kafka/old_sink_writes_after_restored_sink` is expected to fail.
+- **Two restores without a sink between them.** The second backup omits the feed's first `restored_ts`, so the lost changes lie below the only bound that the sink knows, like delivered ones. No change to the sink alone can tell them apart.
+  The backup and the feed's definition would have to carry each earlier bound, which was not built. The check would also need the rows of the first restore, which are gone, to tell a lost delete from an expiry in both
+  clusters, and so would refuse correct topics or miss losses. `kafka/twice_restored_sink_keeps_lost_changes` is expected to fail.
+- **Records that the topic no longer has,** and a tombstone of 0.3.0 outside the rule above. Nothing that the sink can read shows that loss.

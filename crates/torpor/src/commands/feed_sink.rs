@@ -81,9 +81,15 @@ async fn deliver_feed(args: Args) -> Result<()> {
         RestoredFeedId { cluster: client.get_topology().cluster, name: args.name.clone() };
     let mut search = restored.map(|restored| LostChangeSearch {
         feed_id: feed_id.clone(),
+        shard_index: args.shard.unwrap_or(0),
         ranges: definition.ranges.clone(),
         restored_ts: restored.restored_ts,
         replay_end_ts: restored.end_ts,
+        // The topic lacks the puts of a skipped origin.
+        delivered_ts: (restored.shard_starts.iter().take(definition.shard_count as usize))
+            .map(|&(_, start_ts)| start_ts)
+            .min()
+            .filter(|_| args.skipped_origins.is_empty()),
         client: client.clone(),
         runtime: tokio::runtime::Handle::current(),
     });

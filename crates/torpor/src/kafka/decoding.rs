@@ -31,6 +31,7 @@ pub enum RecordKind {
     },
     Resolved {
         feed_name: String,
+        shard_index: u32,
     },
 }
 
@@ -52,12 +53,13 @@ pub fn decode_record(message: &impl Message) -> Option<DecodedRecord> {
     let (kind, timestamp) = if let Some(control) = find_header(CONTROL_HEADER) {
         let control: Value = serde_json::from_str(control).ok()?;
         let key = String::from_utf8(decode_key(message.payload().is_none())?).ok()?;
-        let feed_name =
-            key.strip_prefix("__torpor/")?.split_once('/')?.1.rsplit_once('/')?.0.into();
+        let (feed_name, shard_index) =
+            key.strip_prefix("__torpor/")?.split_once('/')?.1.rsplit_once('/')?;
+        let (feed_name, shard_index) = (feed_name.into(), shard_index.parse().ok()?);
         if control["type"] == "gap" {
             (RecordKind::Gap { feed_name }, parse_field(&control["to_ts"])?)
         } else {
-            (RecordKind::Resolved { feed_name }, parse_field(&control["ts"])?)
+            (RecordKind::Resolved { feed_name, shard_index }, parse_field(&control["ts"])?)
         }
     } else if let Some(payload) = message.payload() {
         let value: Value = serde_json::from_slice(payload).ok()?;
@@ -72,9 +74,21 @@ pub fn decode_record(message: &impl Message) -> Option<DecodedRecord> {
     Some(DecodedRecord {
         kind,
         timestamp: Timestamp(timestamp),
-        write_time_ms: message.timestamp().to_millis().and_then(|it| it.try_into().ok()),
+        write_time_ms: get_write_time_ms(message),
         feed_id: find_header(RESTORED_FEED_HEADER).and_then(RestoredFeedId::decode_header),
     })
+}
+
+/// Returns the key and the write time of a tombstone of release 0.3.0.
+pub fn decode_undated_tombstone(message: &impl Message) -> Option<(Vec<u8>, u64)> {
+    if message.payload().is_some() || message.headers().is_some_and(|it| it.count() > 0) {
+        return None;
+    }
+    Some((decode_debezium_key(message.key()?)?, get_write_time_ms(message)?))
+}
+
+fn get_write_time_ms(message: &impl Message) -> Option<u64> {
+    message.timestamp().to_millis()?.try_into().ok()
 }
 
 fn decode_debezium_key(record_key: &[u8]) -> Option<Vec<u8>> {

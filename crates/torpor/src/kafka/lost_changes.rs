@@ -1,6 +1,6 @@
 //! Searches a topic for changes that a restore has lost. Only the topic knows how far the old cluster's sink had come.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::message::BorrowedMessage;
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use tokio::runtime::Handle;
 use torpor_client::{
@@ -18,7 +19,8 @@ use torpor_proto::error::abbreviate_key;
 use torpor_proto::named_feed::RESTORE_MARKER_KEY;
 
 use super::client::describe_error;
-use super::decoding::{DecodedRecord, RecordKind, decode_record};
+use super::decoding::{DecodedRecord, RecordKind, decode_record, decode_undated_tombstone};
+use super::producer::compute_partition;
 use super::records::RestoredFeedId;
 use crate::output::print_notice;
 
@@ -38,6 +40,10 @@ const FIRST_RANGE_LENGTH: i64 = 1024;
 const SEARCH_MARGIN: Duration = Duration::from_secs(10);
 /// Bounds the memory. Beyond it, an expiry in both clusters can refuse the topic.
 const MAX_DELETED_KEY_COUNT: usize = 4 << 20;
+/// Of release 0.3.0, in one partition. Further ones are not checked.
+const MAX_TOMBSTONE_COUNT: usize = 1 << 16;
+/// An old sink counts as stopped once it has written no resolved record for this long.
+const OLD_SINK_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_TIMEOUT: Duration = Duration::from_millis(200);
 const NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -46,11 +52,14 @@ const REMEDY: &str = "deliver a new feed with --initial-scan to a new topic";
 #[derive(Clone)]
 pub struct LostChangeSearch {
     pub feed_id: RestoredFeedId,
+    pub shard_index: u32,
     /// No range means every key.
     pub ranges: Vec<KeyRange>,
     pub restored_ts: Timestamp,
     /// The snapshot at this timestamp has the restored rows.
     pub replay_end_ts: Timestamp,
+    /// The old sinks have delivered every restored row up to this timestamp of this cluster.
+    pub delivered_ts: Option<Timestamp>,
     pub client: Client,
     pub runtime: Handle,
 }
@@ -60,6 +69,8 @@ pub struct LostChangeSearch {
 pub struct OldRecords {
     /// The highest of this feed.
     resolved_ts: Timestamp,
+    /// The latest search has found a resolved record of this shard.
+    has_record_of_shard: bool,
     /// Of the keys with a delete above `restored_ts`.
     deleted_key_hashes: HashSet<u64>,
 }
@@ -77,7 +88,8 @@ fn hash_key(key: &[u8]) -> u64 {
 }
 
 impl LostChangeSearch {
-    /// Fails if `topic` has a lost change or is unreadable. Blocks, also through an outage of the brokers.
+    /// Fails if `topic` has a lost change or is unreadable. Blocks, also through an outage of the brokers, and
+    /// while the old cluster's sink of this shard writes resolved records.
     pub(super) fn check_topic(
         &self,
         mut properties: ClientConfig,
@@ -91,11 +103,37 @@ impl LostChangeSearch {
         // The producer's limit can be below the size of a fetch.
         properties.remove("receive.message.max.bytes");
         let consumer = properties.create().map_err(describe_error)?;
-        let mut reader =
-            TopicReader { consumer, topic, query_timeout, notice_time: Instant::now() };
-        let (restored_ts, mut old_records) = (self.restored_ts, OldRecords::default());
-        for partition in 0..partition_count as i32 {
-            let loss = self.search_partition(&mut reader, partition, &mut old_records).with_context(|| {
+        let mut reader = TopicReader {
+            consumer,
+            topic,
+            partition_count,
+            query_timeout,
+            notice_time: Instant::now(),
+        };
+        let (mut old_records, mut start_offsets) =
+            (OldRecords::default(), vec![0; partition_count as usize]);
+        self.search_partitions(&mut reader, &mut start_offsets, &mut old_records)?;
+        while std::mem::take(&mut old_records.has_record_of_shard) {
+            std::thread::sleep(OLD_SINK_TIMEOUT);
+            self.search_partitions(&mut reader, &mut start_offsets, &mut old_records)?;
+            if old_records.has_record_of_shard {
+                print_notice(format_args!(
+                    "kafka: the old cluster's sink of this feed still writes to the topic; stop it"
+                ));
+            }
+        }
+        Ok(old_records)
+    }
+
+    fn search_partitions(
+        &self,
+        reader: &mut TopicReader<'_>,
+        start_offsets: &mut [i64],
+        old_records: &mut OldRecords,
+    ) -> Result<()> {
+        let restored_ts = self.restored_ts;
+        for (partition, start_offset) in (0..).zip(start_offsets) {
+            let loss = self.search_partition(reader, partition, start_offset, old_records).with_context(|| {
                 format!(
                     "cannot check partition {partition} of the topic for changes above the restored \
                      timestamp {restored_ts}; allow the sink to read the topic, or {REMEDY}"
@@ -108,7 +146,7 @@ impl LostChangeSearch {
                 );
             }
         }
-        Ok(old_records)
+        Ok(())
     }
 
     /// Fails if the feed has a change above `replay_end_ts` that the old cluster's `resolved_ts` covers. Waits
@@ -149,24 +187,34 @@ impl LostChangeSearch {
         }
     }
 
-    /// Returns the description of a lost record, or the cluster's error. Extends `old_records`.
+    /// Searches the records above `start_offset`, and moves that to the end. Returns the description of a lost
+    /// record, or the cluster's error. Extends `old_records`.
     fn search_partition(
         &self,
         reader: &mut TopicReader<'_>,
         partition: i32,
+        start_offset: &mut i64,
         old_records: &mut OldRecords,
     ) -> Result<Option<Result<String, Error>>, KafkaError> {
         let (mut unread, mut length) = (reader.fetch_offsets(partition)?, FIRST_RANGE_LENGTH);
-        let (mut loss, mut is_complete) = (None, false);
+        unread.start = unread.start.max(*start_offset);
+        *start_offset = unread.end.max(*start_offset);
+        let (mut loss, mut is_complete, mut has_tombstone) = (None, false, false);
         while !unread.is_empty() && !is_complete && loss.is_none() {
             let offsets = unread.start.max(unread.end - length)..unread.end;
             (unread.end, length) = (offsets.start, 2 * length);
-            reader.read_records(partition, offsets, |record| {
+            reader.read_messages(partition, offsets, |message| {
+                let Some(record) = decode_record(message) else {
+                    has_tombstone |= self.decode_recent_tombstone(message).is_some();
+                    return true;
+                };
                 is_complete |= self.excludes_earlier_loss(&record);
-                if record.feed_id.as_ref() != Some(&self.feed_id)
-                    && matches!(&record.kind, RecordKind::Resolved { feed_name } if *feed_name == self.feed_id.name)
+                if let RecordKind::Resolved { feed_name, shard_index } = &record.kind
+                    && *feed_name == self.feed_id.name
+                    && record.feed_id.as_ref() != Some(&self.feed_id)
                 {
                     old_records.resolved_ts = record.timestamp.max(old_records.resolved_ts);
+                    old_records.has_record_of_shard |= *shard_index == self.shard_index;
                 }
                 if let RecordKind::Change { key, is_delete: true } = &record.kind
                     && record.timestamp > self.restored_ts
@@ -178,7 +226,51 @@ impl LostChangeSearch {
                 loss.is_none()
             })?;
         }
+        if has_tombstone && loss.is_none() {
+            return self.search_tombstones(reader, partition, unread.end..*start_offset);
+        }
         Ok(loss)
+    }
+
+    /// Compaction can leave only the tombstone of a delete, to which release 0.3.0 gave no timestamp. As the last
+    /// record of its key, it is a loss if the restored row exists and the feed will not deliver that again.
+    fn search_tombstones(
+        &self,
+        reader: &mut TopicReader<'_>,
+        partition: i32,
+        offsets: Range<i64>,
+    ) -> Result<Option<Result<String, Error>>, KafkaError> {
+        let Some(delivered_ts) = self.delivered_ts else { return Ok(None) };
+        let (mut write_times, partition_count) = (HashMap::new(), reader.partition_count);
+        reader.read_messages(partition, offsets, |message| {
+            if let Some(RecordKind::Change { key, .. }) = decode_record(message).map(|it| it.kind) {
+                write_times.remove(&key);
+            } else if let Some((key, write_time_ms)) = self.decode_recent_tombstone(message)
+                // After an addition of partitions, the key's later records are elsewhere.
+                && compute_partition(&key, partition_count) == partition as u32
+                && write_times.len() < MAX_TOMBSTONE_COUNT
+            {
+                write_times.insert(key, write_time_ms);
+            }
+            true
+        })?;
+        Ok(write_times.into_iter().find_map(|(key, write_time_ms)| {
+            // The sink's clock can be behind that of the expiry.
+            let time_ms = write_time_ms + SEARCH_MARGIN.as_millis() as u64;
+            let commit_ts = self.fetch_live_row_ts(&key, time_ms).transpose()?;
+            let description = format!("a tombstone of key \"{}\"", abbreviate_key(&key));
+            commit_ts.map(|it| (it <= delivered_ts).then_some(description)).transpose()
+        }))
+    }
+
+    fn decode_recent_tombstone(&self, message: &impl Message) -> Option<(Vec<u8>, u64)> {
+        decode_undated_tombstone(message).filter(|(key, write_time_ms)| {
+            *write_time_ms > self.restored_ts.physical_ms() && self.contains_key(key)
+        })
+    }
+
+    fn contains_key(&self, key: &[u8]) -> bool {
+        self.ranges.is_empty() || self.ranges.iter().any(|it| it.contains(key))
     }
 
     /// A record of this feed follows a successful search. Otherwise both times are needed, since a sink repeats
@@ -199,8 +291,9 @@ impl LostChangeSearch {
         }
         Ok(match kind {
             RecordKind::Change { key, is_delete }
-                if (self.ranges.is_empty() || self.ranges.iter().any(|it| it.contains(key)))
-                    && !(*is_delete && self.is_key_deleted_by(key, *timestamp)?) =>
+                if self.contains_key(key)
+                    && (!is_delete
+                        || self.fetch_live_row_ts(key, timestamp.physical_ms())?.is_some()) =>
             {
                 Some(format!("a change of key \"{}\" at {timestamp}", abbreviate_key(key)))
             }
@@ -211,18 +304,21 @@ impl LostChangeSearch {
         })
     }
 
-    /// Returns whether the restored rows lack `key`, or have it expire by `timestamp`. Blocks.
-    fn is_key_deleted_by(&self, key: &[u8], timestamp: Timestamp) -> Result<bool, Error> {
+    /// Returns the commit timestamp of the restored row of `key`, unless that expires by `time_ms`. Blocks.
+    fn fetch_live_row_ts(&self, key: &[u8], time_ms: u64) -> Result<Option<Timestamp>, Error> {
         let options = ReadOptions { freshness: Freshness::At(self.replay_end_ts), store: None };
         let row =
             self.runtime.block_on(self.client.get_with(Key::copy_from_slice(key), options))?.row;
-        Ok(row.is_none_or(|row| row.expires_at_ms.is_some_and(|it| it <= timestamp.physical_ms())))
+        Ok(row
+            .filter(|row| row.expires_at_ms.is_none_or(|it| it > time_ms))
+            .map(|row| row.commit_ts))
     }
 }
 
 struct TopicReader<'a> {
     consumer: BaseConsumer,
     topic: &'a str,
+    partition_count: u32,
     query_timeout: Duration,
     notice_time: Instant,
 }
@@ -241,12 +337,12 @@ impl TopicReader<'_> {
         }
     }
 
-    /// Passes each record of a sink in `offsets` to `visit_record`, until that returns `false`.
-    fn read_records(
+    /// Passes each message in `offsets` to `visit_message`, until that returns `false`.
+    fn read_messages(
         &mut self,
         partition: i32,
         offsets: Range<i64>,
-        mut visit_record: impl FnMut(DecodedRecord) -> bool,
+        mut visit_message: impl FnMut(&BorrowedMessage<'_>) -> bool,
     ) -> Result<(), KafkaError> {
         let mut assignment = TopicPartitionList::new();
         assignment.add_partition_offset(self.topic, partition, Offset::Offset(offsets.start))?;
@@ -254,8 +350,7 @@ impl TopicReader<'_> {
         loop {
             match self.consumer.poll(POLL_TIMEOUT) {
                 Some(Ok(message)) if message.partition() == partition => {
-                    let is_stopped = decode_record(&message).is_some_and(|it| !visit_record(it));
-                    if is_stopped || message.offset() + 1 >= offsets.end {
+                    if !visit_message(&message) || message.offset() + 1 >= offsets.end {
                         return Ok(());
                     }
                 }

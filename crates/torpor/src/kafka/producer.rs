@@ -258,7 +258,7 @@ impl Producer {
 
     /// Queues `record` for the partition of `key`.
     pub async fn send_record(&self, key: &[u8], record: Record, group: &Arc<RecordGroup>) {
-        let partition = crc32fast::hash(key) % self.get_partition_count();
+        let partition = compute_partition(key, self.get_partition_count());
         self.send_to_partition(partition, record, group).await;
     }
 
@@ -463,6 +463,10 @@ impl Producer {
     fn lock_partitions(&self) -> MutexGuard<'_, Vec<Partition>> {
         self.partitions.lock().expect("no holder panics")
     }
+}
+
+pub(super) fn compute_partition(key: &[u8], partition_count: u32) -> u32 {
+    crc32fast::hash(key) % partition_count
 }
 
 async fn report_pending_query(partition: u32) -> Infallible {
