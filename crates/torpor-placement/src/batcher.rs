@@ -31,6 +31,11 @@ const MAX_DELAYED_BATCHES_IN_FLIGHT: usize = 20;
 const MAX_CONSUMER_REQUESTS_IN_FLIGHT: usize = 1024;
 /// Bounds the requests of starting consumers, whose results hold a feed's definition.
 const MAX_CONSUMER_STARTS_IN_FLIGHT: usize = MAX_SHARDS as usize;
+/// Operators' requests about feeds. If a queue is longer than its window serves within the timeout, each
+/// batch expires before its answer, and the callers' retries keep the queue that long.
+const MAX_FEED_UPDATES_IN_FLIGHT: usize = 64;
+/// Every store polls the list of feeds, so those requests share batches.
+const MAX_FEED_LISTS_IN_FLIGHT: usize = 16;
 /// Of one queue. Beyond its first slots, no request puts more than this ahead of a vote.
 const MAX_DELAYED_BYTES_IN_FLIGHT: usize = 1 << 20;
 /// The queues of descriptor reports and of statistics reports.
@@ -40,6 +45,8 @@ const MAX_MERGED_TIMESTAMPS: u32 = 1 << 16;
 const MAX_MERGED_ATTEMPTS: usize = 4096;
 const MAX_MERGED_STAMPS: usize = 1024;
 const MAX_MERGED_REPORTS: usize = 512;
+/// Each requester gets a copy of the result, on the thread that carries the member's votes.
+const MAX_MERGED_FEED_LISTS: usize = 32;
 /// An older batch takes no further request, since the request would expire with it.
 const MAX_MERGE_AGE: Duration = Duration::from_millis(100);
 
@@ -81,11 +88,8 @@ impl BatchRequest {
             Self::CheckHistory(_) => 9,
             Self::Feed(FeedRequest::Report { .. }) => 10,
             Self::Feed(FeedRequest::Update { update: FeedUpdate::Acknowledge { .. }, .. }) => 11,
-            Self::Feed(
-                FeedRequest::List
-                | FeedRequest::ListCatalogChanges { .. }
-                | FeedRequest::Update { .. },
-            ) => 4,
+            Self::Feed(FeedRequest::ListCatalogChanges { .. } | FeedRequest::Update { .. }) => 4,
+            Self::Feed(FeedRequest::List) => 13,
             Self::Feed(_) => 12,
         }
     }
@@ -116,7 +120,7 @@ impl BatchRequest {
     }
 
     /// Appends `other` if there is space, and returns whether it did.
-    fn try_merge(&mut self, other: &Self) -> bool {
+    fn try_merge(&mut self, other: &Self, requester_count: usize) -> bool {
         match (self, other) {
             (Self::Timestamps { count }, Self::Timestamps { count: other_count })
                 if *count < MAX_MERGED_TIMESTAMPS =>
@@ -144,6 +148,9 @@ impl BatchRequest {
             (Self::RaiseBound(held_ts), Self::RaiseBound(other_ts)) => {
                 *held_ts = (*other_ts).min(*held_ts);
                 true
+            }
+            (Self::Feed(FeedRequest::List), Self::Feed(FeedRequest::List)) => {
+                requester_count < MAX_MERGED_FEED_LISTS
             }
             _ => false,
         }
@@ -251,9 +258,9 @@ impl Queue {
 pub(crate) struct Batcher {
     next_id: BatchId,
     /// Timestamps, decisions, directory requests, descriptor reports, operators' requests about feeds,
-    /// statistics reports, stamps, queries, raised bounds, history checks, and the reports,
-    /// acknowledgements and starts of consumers. None waits behind another kind.
-    queues: [Queue; 13],
+    /// statistics reports, stamps, queries, raised bounds, history checks, the reports,
+    /// acknowledgements and starts of consumers, and lists of feeds. None waits behind another kind.
+    queues: [Queue; 14],
 }
 
 impl Batcher {
@@ -266,7 +273,7 @@ impl Batcher {
                 Queue { max_in_flight_count, ..Queue::new(250, 1000) },
                 Queue::new(500, 3000),
                 Queue::new(250, 1000),
-                Queue::new(250, 1000),
+                Queue::new_consumer_queue(MAX_FEED_UPDATES_IN_FLIGHT),
                 Queue { max_in_flight_count: 1, ..Queue::new(1000, 5000) },
                 Queue { max_in_flight_count, ..Queue::new(250, 1000) },
                 Queue { max_in_flight_count, ..Queue::new(250, 1000) },
@@ -281,6 +288,11 @@ impl Batcher {
                 Queue::new_consumer_queue(MAX_CONSUMER_REQUESTS_IN_FLIGHT),
                 Queue::new_consumer_queue(MAX_CONSUMER_REQUESTS_IN_FLIGHT),
                 Queue::new_consumer_queue(MAX_CONSUMER_STARTS_IN_FLIGHT),
+                Queue {
+                    max_in_flight_count: MAX_FEED_LISTS_IN_FLIGHT,
+                    slot_wait: MAX_MERGE_AGE,
+                    ..Queue::new(250, 1000)
+                },
             ],
         }
     }
@@ -309,7 +321,7 @@ impl Batcher {
         if let Some(batch) = queue.batches.back_mut()
             && batch.last_sent.is_none()
             && now < batch.created_at + MAX_MERGE_AGE
-            && batch.request.try_merge(&request)
+            && batch.request.try_merge(&request, batch.requesters.len())
         {
             batch.requesters.push(entry);
             batch.byte_count += byte_count;

@@ -1,4 +1,4 @@
-//! The requests of a feed's 256 consumers, all at one member, between distant zones.
+//! The requests of a feed's 256 consumers, or of many stores, all at one member, between distant zones.
 
 use std::time::Duration;
 
@@ -128,6 +128,57 @@ fn history_checks_of_1024_feeds_take_one_round_trip_after_a_failover() {
         let check = PlacementRequest::CheckHistory(HistoryPosition::default());
         let duration = measure_requests(&mut cluster, member, std::iter::repeat_n(check, 1024));
         assert!(duration < 2 * ROUND_TRIP, "the checks at member {member} have taken {duration:?}");
+    }
+}
+
+fn build_creation(request_ts: Timestamp) -> PlacementRequest {
+    let (definition, start_ts) = (FeedDefinition::default().into(), request_ts);
+    build_update(FeedUpdate::Create { request_ts, definition, start_ts, allows_existing: true })
+}
+
+/// Sends a request every `interval_ms` for 5 s, and expects each to succeed within five round trips.
+fn check_steady_requests(
+    cluster: &mut Cluster,
+    member: NodeId,
+    interval_ms: u64,
+    build_request: impl Fn(u64) -> PlacementRequest,
+) {
+    let mut send_times = Vec::new();
+    for time_ms in 0..6000 {
+        if time_ms < 5000 && time_ms % interval_ms == 0 {
+            let request = build_request(time_ms / interval_ms);
+            send_times.push((cluster.start_request(member, request), cluster.now));
+        }
+        cluster.run_for_ms(1);
+        send_times.retain(|(token, send_time)| {
+            let latency = cluster.now - *send_time;
+            assert!(latency < 5 * ROUND_TRIP, "a request at {member} has waited for {latency:?}");
+            cluster.replies.remove(token).map(Result::unwrap).is_none()
+        });
+    }
+}
+
+/// A store whose poll fails pauses expiry, and repeats the poll on several paths.
+#[test]
+fn polls_of_hundreds_of_stores_are_answered_and_delay_no_update() {
+    let mut cluster = start_distant_cluster();
+    let [leader, follower, _] = cluster.get_roles();
+    let creation = build_creation(get_timestamp(&mut cluster, leader));
+    for member in [leader, follower] {
+        check_steady_requests(&mut cluster, member, 1, |index| match index % 1000 {
+            999 => creation.clone(),
+            _ => PlacementRequest::Feed(FeedRequest::List),
+        });
+    }
+}
+
+#[test]
+fn repeated_updates_of_dozens_of_operators_are_answered() {
+    let mut cluster = start_distant_cluster();
+    let [leader, follower, _] = cluster.get_roles();
+    let creation = build_creation(get_timestamp(&mut cluster, leader));
+    for member in [leader, follower] {
+        check_steady_requests(&mut cluster, member, 5, |_| creation.clone());
     }
 }
 
