@@ -14,7 +14,7 @@ use torpor_sim::{Fault, Links, MessageFilter, NodeSet, Session, TxnDraft, filter
 use crate::distant_zones::get_zone;
 use crate::fixture::*;
 
-fn put_with_ttl(script: &mut Script, keys: &[Key], ttl: Duration) {
+pub fn put_with_ttl(script: &mut Script, keys: &[Key], ttl: Duration) {
     let put =
         |key: &Key| Mutation::create_put(key.clone(), "1".into(), Some(Expiry::from_ttl(ttl)));
     let (client, draft) = (

@@ -3,10 +3,12 @@
 
 use torpor_proto::RegionId;
 use torpor_proto::operator::OperatorRequest;
+use torpor_proto::txn::Mutation;
 use torpor_routing::Freshness;
-use torpor_sim::{ConsumerOptions, Fault, Links, NodeSet, filters, get_key};
+use torpor_sim::{ConsumerOptions, Fault, Links, NodeSet, TxnDraft, filters, get_key};
 
-use crate::distant_zones::{measure_zone_loss_lag, start_cross_region_writers};
+use crate::distant_zones::{get_zone, measure_zone_loss_lag, start_cross_region_writers};
+use crate::expiry::put_with_ttl;
 use crate::fixture::*;
 use crate::listed_elections::make_preferred_leader_idle;
 use crate::missing_voters::check_child_during_flush;
@@ -377,5 +379,34 @@ fn feed_stays_fresh_if_leadership_returns_to_a_store_whose_appends_are_held() {
         script.repair(hold);
         let lag = script.measure_max_lag(MAX_LAG);
         assert!(lag < MAX_LAG, "the feed has stalled for {lag:?} with hold_ms {hold_ms}");
+    }
+}
+
+/// The deletion waits for the locks of the adds, and only then requests its timestamp.
+#[test]
+#[should_panic(expected = "counters are overdue")]
+fn counters_expire_within_2_seconds_under_adds_between_distant_zones() {
+    let script = &mut Script::new(create_config(3, 6));
+    for zone in script.get_stores().iter().map(get_zone) {
+        let links = Links::one_way(zone, NodeSet::ALL - zone);
+        script.inject(Fault::DelayLinks(links, 95 * MILLISECOND));
+    }
+    script.advance(3 * SECOND);
+    let get_counter = |index: usize| get_key(RegionId(1 + index as u64 % 6), 0);
+    for index in 0..8 {
+        script.advance(100 * MILLISECOND);
+        script.start_loop(script.consumer, async move |session, _| {
+            let add = |offset| Mutation::Add { key: get_counter(offset), increment: 1.into() };
+            let mutations = (index..index + 3).map(add).collect();
+            session.commit(TxnDraft { mutations, ..TxnDraft::default() }).await.is_ok()
+        });
+    }
+    for _ in 0..60 {
+        let expected_count = script.get_count("expiries") + 6;
+        // The TTL starts before the commit returns.
+        put_with_ttl(script, &Vec::from_iter((0..6).map(get_counter)), 4 * SECOND);
+        script.advance(6 * SECOND);
+        let overdue_count = expected_count - script.get_count("expiries");
+        assert!(overdue_count == 0, "{overdue_count} counters are overdue by 2 s");
     }
 }
