@@ -30,7 +30,7 @@ use crate::backup::chunk::compute_sha256;
 use crate::backup::fence::RunFence;
 use crate::backup::prefix_history::PrefixHistory;
 use crate::backup::records::decode_snapshot_rows;
-use crate::backup::run::{FixedRun, RESTORE_ORIGIN, SHARED_ID_BYTES};
+use crate::backup::run::{FixedRun, RESTORE_ORIGIN, SHARED_ID_BYTES, is_from_same_restore};
 use crate::backup::store_pool::StorePool;
 use crate::backup::{RESTORE_MARKER_KEY, read_feed_events};
 use crate::change_sorter::ChangeSorter;
@@ -86,11 +86,10 @@ pub(super) async fn restore_prefix(
     // Another run can have filled the prefix during the verification, and an operator emptied it again.
     let empty_ts = resumed_ts.unwrap_or(start_ts);
     if let Some(key) = &first_key
-        && let Some(emptied_ts) = find_emptied_ts(client, &target_range, empty_ts).await?
+        && let Some(cause) = find_resume_blocker(client, &target_range, empty_ts, id_prefix).await?
     {
-        return Err(create_occupied_error(key).context(format!(
-            "the interrupted restore cannot resume, since all its rows were deleted by {emptied_ts}"
-        )));
+        return Err(create_occupied_error(key)
+            .context(format!("the interrupted restore cannot resume, since {cause}")));
     }
     // The fence checks only the history above `start_ts`.
     if first_key.is_none()
@@ -151,20 +150,33 @@ async fn subscribe_to_range(client: &Client, range: KeyRange, from_ts: Timestamp
     Ok(client.subscribe(options).await?)
 }
 
-/// Returns the first timestamp at which `range`, which was empty at `empty_ts`, has lost its last row.
-async fn find_emptied_ts(
+/// Describes how `range`, which was empty at `empty_ts`, has lost its last row or got one of another restore.
+async fn find_resume_blocker(
     client: &Client,
     range: &KeyRange,
     empty_ts: Timestamp,
-) -> Result<Option<Timestamp>> {
+    id_prefix: TxnIdPrefix,
+) -> Result<Option<String>> {
     let now_ts = client.get_timestamp().await?;
     let mut feed = subscribe_to_range(client, range.clone(), empty_ts).await?;
     // Only the deletion of this key takes a scan.
     let mut existing_key = None;
+    // The runs of release 0.3.0 share no bytes of their IDs, so the first writes can be from this restore.
+    let mut has_own_write = false;
     loop {
         for event in read_feed_events(client, &mut feed).await? {
             match event {
                 FeedEvent::Txn(txn) => {
+                    if txn.header.origin == RESTORE_ORIGIN {
+                        let is_own_write = is_from_same_restore(id_prefix, &txn.header);
+                        if has_own_write && !is_own_write {
+                            let key = txn.mutations[0].key().escape_ascii();
+                            return Ok(Some(format!(
+                                "another restore has written the key \"{key}\""
+                            )));
+                        }
+                        has_own_write = is_own_write;
+                    }
                     if let Some(put) = txn.mutations.iter().rfind(|it| it.value().is_some()) {
                         existing_key = Some(Key::copy_from_slice(put.key()));
                     } else if txn.mutations.iter().any(|it| Some(it.key()) == existing_key.as_ref())
@@ -175,7 +187,10 @@ async fn find_emptied_ts(
                         let options = ScanOptions { is_reverse: true, read, limit: None };
                         existing_key = find_first_key(client, range, options).await?;
                         if existing_key.is_none() {
-                            return Ok(Some(txn.commit_ts));
+                            return Ok(Some(format!(
+                                "all its rows were deleted by {}",
+                                txn.commit_ts
+                            )));
                         }
                     }
                 }
@@ -315,7 +330,7 @@ impl PrefixWriter<'_> {
                     expiry_pause_ts: Timestamp::ZERO,
                     read_ts: client.get_timestamp().await?,
                 };
-                let RowDifferences { absent_rows, changed_rows, stored_keys } =
+                let RowDifferences { absent_rows, changed_rows, mut stored_keys } =
                     compare_rows(&client, range.clone(), &rows, run).await?;
                 let interval = (*empty_ts.get_or_insert(run.read_ts), run.read_ts);
                 // An application may update a row once the restore has written it.
@@ -325,14 +340,21 @@ impl PrefixWriter<'_> {
                     return Err(create_occupied_error(row.get_key()));
                 }
                 let (absent_count, absent_bytes) = count_rows_and_bytes(&absent_rows);
+                let mut deleted_keys =
+                    Vec::from_iter(absent_rows.iter().map(|it| it.get_key().clone()));
                 let unwritten_rows =
                     remove_written_rows(&client, range.clone(), absent_rows, interval).await?;
+                deleted_keys.retain(|key| {
+                    unwritten_rows.binary_search_by(|it| it.get_key().cmp(key)).is_err()
+                });
+                stored_keys.append(&mut deleted_keys);
+                stored_keys.sort();
                 let (row_count, byte_count) = count_rows_and_bytes(&unwritten_rows);
                 let deleted_counts = (absent_count - row_count, absent_bytes - byte_count);
                 let committer =
                     Committer::with_pacer(&client, Run::Fixed(run, fence.clone()), pacer.clone());
                 attempt_count += 1;
-                // A batch reads the span of its rows, so an update of a stored row among them would conflict.
+                // A batch reads the span of its rows, so an update of a restored row among them would conflict.
                 let groups = divide_rows(unwritten_rows, &stored_keys);
                 match Writer::write_groups(&committer, groups, &progress).await {
                     Err(error) if is_conflict(&error) && attempt_count < MAX_WINDOW_ATTEMPTS => {}
