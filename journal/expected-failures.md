@@ -63,6 +63,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A successor feed of 0.3.0 | `feeds/successor_of_old_release_refuses_checkpoint` |
 | A recovery revives a stopped log | `change_log/unfinalized_recovery_revives_stopped_log` |
 | A slow prefix restore beside updates | `operations/prefix_restore_fails_beside_updates` |
+| An old resolved record covers an expiry | `kafka/restored_sink_refuses_earlier_expiry` |
 | A Kafka leader is silent | `kafka/sink_waits_for_silent_leader` |
 | Late records of a replaced sink or client | `kafka/killed_sink_appends_old_value_last`, `kafka/disconnected_request_appends_old_value_last` |
 

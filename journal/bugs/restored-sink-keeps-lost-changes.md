@@ -25,6 +25,12 @@ read, but count resolved records as changes. A retraction needs a gap with a res
 
 **Cost.** The right to read the topic, and zlib and zstd in librdkafka. One get for each delete above `restored_ts`. One header for each record of a restored feed. At least 1,024 records are read from each partition, one partition at a time.
 
+**Expiries.** A further independent test found three faults in their handling:
+
+- The first shard's records ended the second shard's search before it had every old delete, so a correct topic was refused. If an old resolved record is above the end of the replay, the search is now repeated past such records (`kafka/restored_shard_refuses_correct_topic`).
+- An old expiry could be later than the new cluster's put of that key, which a consumer then drops as a repetition. The sink now reads the feed up to the latest old delete, and exits at such a put (`kafka/restored_sink_accepts_expiry_of_renewed_key`).
+- The third is [open](#open).
+
 **An old sink that still runs.** A review of the code found that the search ignored whatever that sink wrote next. If the search finds an old resolved record of its own shard, it now reads the new records every 3 s, until
 they have no such record. That waits instead of refusing, since the topic can still be right. It delays such a start by 3 s. The old sinks of other shards delay nothing, so that shards can move one at a time.
 
@@ -45,4 +51,6 @@ against librdkafka's mock cluster. `kafka/restored_sink_waits_for_old_sink` and 
 - **Two restores without a sink between them.** The second backup omits the feed's first `restored_ts`, so the lost changes lie below the only bound that the sink knows, like delivered ones. No change to the sink alone can tell them apart.
   The backup and the feed's definition would have to carry each earlier bound, which was not built. The check would also need the rows of the first restore, which are gone, to tell a lost delete from an expiry in both
   clusters, and so would refuse correct topics or miss losses. `kafka/twice_restored_sink_keeps_lost_changes` is expected to fail.
+- **An expiry just below the old sink's last resolved timestamp,** whose counterpart in the old cluster is just above it. The sink refuses the topic, as it did for 2 of 24 at 20 expiries a second. Delivering that delete would
+  break the resolved record's promise, and omitting it would lose it, so the refusal stays. It cannot happen if the old sinks stop before the restore ends. `kafka/restored_sink_refuses_earlier_expiry` is expected to fail.
 - **Records that the topic no longer has,** and a tombstone of 0.3.0 outside the rule above. Nothing that the sink can read shows that loss.

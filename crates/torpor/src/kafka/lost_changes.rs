@@ -1,6 +1,6 @@
 //! Searches a topic for changes that a restore has lost. Only the topic knows how far the old cluster's sink had come.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -71,15 +71,27 @@ pub struct OldRecords {
     resolved_ts: Timestamp,
     /// The latest search has found a resolved record of this shard.
     has_record_of_shard: bool,
-    /// Of the keys with a delete above `restored_ts`.
-    deleted_key_hashes: HashSet<u64>,
+    /// A record of this feed has ended the search of a partition.
+    is_partial: bool,
+    /// By the hash of each key with a delete above `restored_ts`, the latest such delete of another cluster.
+    delete_timestamps: HashMap<u64, Timestamp>,
 }
 
 impl OldRecords {
     /// Returns whether the topic needs no record of `change`, as of an expiry that both clusters have.
     fn has_change(&self, change: &Mutation) -> bool {
         change.key() == RESTORE_MARKER_KEY
-            || change.value().is_none() && self.deleted_key_hashes.contains(&hash_key(change.key()))
+            || change.value().is_none()
+                && self.delete_timestamps.contains_key(&hash_key(change.key()))
+    }
+
+    /// Returns whether a consumer would drop `change` as a repetition, because of a later delete.
+    fn hides_put(&self, change: &Mutation, commit_ts: Timestamp) -> bool {
+        change.value().is_some()
+            && self
+                .delete_timestamps
+                .get(&hash_key(change.key()))
+                .is_some_and(|it| *it >= commit_ts)
     }
 }
 
@@ -112,15 +124,20 @@ impl LostChangeSearch {
         };
         let (mut old_records, mut start_offsets) =
             (OldRecords::default(), vec![0; partition_count as usize]);
-        self.search_partitions(&mut reader, &mut start_offsets, &mut old_records)?;
+        self.search_partitions(&mut reader, &mut start_offsets, true, &mut old_records)?;
         while std::mem::take(&mut old_records.has_record_of_shard) {
             std::thread::sleep(OLD_SINK_TIMEOUT);
-            self.search_partitions(&mut reader, &mut start_offsets, &mut old_records)?;
+            self.search_partitions(&mut reader, &mut start_offsets, true, &mut old_records)?;
             if old_records.has_record_of_shard {
                 print_notice(format_args!(
                     "kafka: the old cluster's sink of this feed still writes to the topic; stop it"
                 ));
             }
+        }
+        // The check of that timestamp needs every old delete.
+        if old_records.is_partial && old_records.resolved_ts > self.replay_end_ts {
+            start_offsets.fill(0);
+            self.search_partitions(&mut reader, &mut start_offsets, false, &mut old_records)?;
         }
         Ok(old_records)
     }
@@ -129,11 +146,12 @@ impl LostChangeSearch {
         &self,
         reader: &mut TopicReader<'_>,
         start_offsets: &mut [i64],
+        ends_at_own_record: bool,
         old_records: &mut OldRecords,
     ) -> Result<()> {
         let restored_ts = self.restored_ts;
         for (partition, start_offset) in (0..).zip(start_offsets) {
-            let loss = self.search_partition(reader, partition, start_offset, old_records).with_context(|| {
+            let loss = self.search_partition(reader, partition, start_offset, ends_at_own_record, old_records).with_context(|| {
                 format!(
                     "cannot check partition {partition} of the topic for changes above the restored \
                      timestamp {restored_ts}; allow the sink to read the topic, or {REMEDY}"
@@ -149,8 +167,8 @@ impl LostChangeSearch {
         Ok(())
     }
 
-    /// Fails if the feed has a change above `replay_end_ts` that the old cluster's `resolved_ts` covers. Waits
-    /// until this cluster has resolved that timestamp.
+    /// Fails if the feed has a change above `replay_end_ts` that the old cluster's `resolved_ts` covers, or a
+    /// put below the old cluster's delete of its key. Waits until this cluster has resolved those timestamps.
     pub async fn check_resolved_ts(
         &self,
         skipped_origins: Vec<Key>,
@@ -158,11 +176,12 @@ impl LostChangeSearch {
     ) -> Result<()> {
         let resolved_ts = old_records.resolved_ts;
         let (client, replay_end_ts) = (&self.client, self.replay_end_ts);
-        if resolved_ts <= replay_end_ts {
+        let end_ts = old_records.delete_timestamps.values().copied().fold(resolved_ts, Ord::max);
+        if end_ts <= replay_end_ts {
             return Ok(());
         }
-        if resolved_ts > client.get_timestamp().await? {
-            print_notice(format_args!("waiting for the topic's resolved timestamp {resolved_ts}"));
+        if end_ts > client.get_timestamp().await? {
+            print_notice(format_args!("waiting for the topic's latest timestamp {end_ts}"));
         }
         let (ranges, start) = (self.ranges.clone(), FeedStart::After(replay_end_ts));
         let options = FeedOptions { ranges, start, skipped_origins, ..FeedOptions::default() };
@@ -180,7 +199,20 @@ impl LostChangeSearch {
                             txn.commit_ts
                         )
                     }
-                    FeedEvent::Resolved(ts) if ts >= resolved_ts => return Ok(()),
+                    FeedEvent::Txn(txn) => {
+                        let mut changes = txn.mutations.iter();
+                        if let Some(put) =
+                            changes.find(|it| old_records.hides_put(it, txn.commit_ts))
+                        {
+                            bail!(
+                                "the topic has the old cluster's delete of key \"{}\", which is later than \
+                                 this cluster's put at {}; {REMEDY}",
+                                abbreviate_key(put.key()),
+                                txn.commit_ts
+                            );
+                        }
+                    }
+                    FeedEvent::Resolved(ts) if ts >= end_ts => return Ok(()),
                     _ => {}
                 }
             }
@@ -194,6 +226,7 @@ impl LostChangeSearch {
         reader: &mut TopicReader<'_>,
         partition: i32,
         start_offset: &mut i64,
+        ends_at_own_record: bool,
         old_records: &mut OldRecords,
     ) -> Result<Option<Result<String, Error>>, KafkaError> {
         let (mut unread, mut length) = (reader.fetch_offsets(partition)?, FIRST_RANGE_LENGTH);
@@ -208,19 +241,29 @@ impl LostChangeSearch {
                     has_tombstone |= self.decode_recent_tombstone(message).is_some();
                     return true;
                 };
-                is_complete |= self.excludes_earlier_loss(&record);
+                // A record of this feed follows a successful search.
+                let is_own_record = record.feed_id.as_ref() == Some(&self.feed_id);
+                old_records.is_partial |= is_own_record && ends_at_own_record;
+                is_complete |= match is_own_record {
+                    true => ends_at_own_record,
+                    false => self.excludes_earlier_loss(&record),
+                };
                 if let RecordKind::Resolved { feed_name, shard_index } = &record.kind
                     && *feed_name == self.feed_id.name
-                    && record.feed_id.as_ref() != Some(&self.feed_id)
+                    && !is_own_record
                 {
                     old_records.resolved_ts = record.timestamp.max(old_records.resolved_ts);
                     old_records.has_record_of_shard |= *shard_index == self.shard_index;
                 }
                 if let RecordKind::Change { key, is_delete: true } = &record.kind
                     && record.timestamp > self.restored_ts
-                    && old_records.deleted_key_hashes.len() < MAX_DELETED_KEY_COUNT
+                    && self.contains_key(key)
+                    && old_records.delete_timestamps.len() < MAX_DELETED_KEY_COUNT
                 {
-                    old_records.deleted_key_hashes.insert(hash_key(key));
+                    let delete_ts = old_records.delete_timestamps.entry(hash_key(key)).or_default();
+                    if !self.is_from_this_cluster(&record) {
+                        *delete_ts = record.timestamp.max(*delete_ts);
+                    }
                 }
                 loss = self.describe_loss(&record).transpose();
                 loss.is_none()
@@ -273,20 +316,20 @@ impl LostChangeSearch {
         self.ranges.is_empty() || self.ranges.iter().any(|it| it.contains(key))
     }
 
-    /// A record of this feed follows a successful search. Otherwise both times are needed, since a sink repeats
-    /// old changes after a restart or a seek, and its clock can be behind.
+    fn is_from_this_cluster(&self, record: &DecodedRecord) -> bool {
+        record.feed_id.as_ref().is_some_and(|it| it.cluster == self.feed_id.cluster)
+    }
+
+    /// Both times are needed, since a sink repeats old changes after a restart or a seek, and its clock can be behind.
     fn excludes_earlier_loss(&self, record: &DecodedRecord) -> bool {
         let bound_ts = self.restored_ts.saturating_sub(SEARCH_MARGIN);
-        record.feed_id.as_ref() == Some(&self.feed_id)
-            || (record.timestamp < bound_ts
-                && record.write_time_ms.is_some_and(|it| it < bound_ts.physical_ms()))
+        record.timestamp < bound_ts
+            && record.write_time_ms.is_some_and(|it| it < bound_ts.physical_ms())
     }
 
     fn describe_loss(&self, record: &DecodedRecord) -> Result<Option<String>, Error> {
-        let DecodedRecord { kind, timestamp, feed_id, .. } = record;
-        if *timestamp <= self.restored_ts
-            || feed_id.as_ref().is_some_and(|it| it.cluster == self.feed_id.cluster)
-        {
+        let DecodedRecord { kind, timestamp, .. } = record;
+        if *timestamp <= self.restored_ts || self.is_from_this_cluster(record) {
             return Ok(None);
         }
         Ok(match kind {
@@ -350,7 +393,8 @@ impl TopicReader<'_> {
         loop {
             match self.consumer.poll(POLL_TIMEOUT) {
                 Some(Ok(message)) if message.partition() == partition => {
-                    if !visit_message(&message) || message.offset() + 1 >= offsets.end {
+                    let is_stopped = !visit_message(&message);
+                    if is_stopped || message.offset() + 1 >= offsets.end {
                         return Ok(());
                     }
                 }
