@@ -237,6 +237,11 @@ impl Cluster {
         }
     }
 
+    /// Gives `member` a topology from before [`Self::add_successor`].
+    pub fn unlist_successor(&mut self, member: NodeId) {
+        self.get_rollback_detector_mut(member).set_placement_members(list_zones(&MEMBERS));
+    }
+
     pub fn crash_node(&mut self, node: NodeId) {
         self.processes.remove(&node);
         self.disks[&node].crash(self.random.random());

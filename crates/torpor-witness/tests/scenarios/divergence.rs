@@ -4,7 +4,7 @@ use torpor_log::MemoryDisk;
 use torpor_proto::NodeId;
 use torpor_witness::{StaleReason, Status};
 
-use crate::cluster::{COORDINATOR, Cluster, LATENCY_MS, MEMBERS, STORES, get_all_nodes};
+use crate::cluster::{COORDINATOR, Cluster, LATENCY_MS, MEMBERS, STORES, SUCCESSOR, get_all_nodes};
 
 const RESTORED_ZONE: [NodeId; 2] = [MEMBERS[0], STORES[0]];
 const INFORMED_ZONE: [NodeId; 2] = [MEMBERS[1], STORES[1]];
@@ -226,6 +226,38 @@ fn old_disk_of_a_member_that_the_topology_lacks_supersedes_no_store() {
     }
     cluster.run_for(3000);
     cluster.assert_all_serving();
+}
+
+#[test]
+fn member_that_saw_a_lost_stamp_of_a_successor_stops_although_its_topology_lacks_it() {
+    let [_, lagging, current] = MEMBERS;
+    for is_disk_old in [true, false] {
+        let mut cluster = Cluster::create_serving(0);
+        cluster.add_successor();
+        cluster.unlist_successor(lagging);
+        cluster.run_for(3000);
+        cluster.cut_links(SUCCESSOR, get_all_nodes().filter(|node| *node != lagging));
+        let old_disk = cluster.copy_disk(SUCCESSOR);
+        cluster.write_data(SUCCESSOR);
+        cluster.send_frame(SUCCESSOR, lagging, None);
+        cluster.crash_node(SUCCESSOR);
+        cluster.run_for(LATENCY_MS);
+
+        cluster.heal_links();
+        cluster.cut_links(lagging, get_all_nodes().chain([SUCCESSOR]));
+        let disk = if is_disk_old { old_disk } else { cluster.copy_disk(SUCCESSOR) };
+        cluster.start_with_disk(SUCCESSOR, disk);
+        cluster.run_for(3000);
+        assert_eq!(cluster.get_status(SUCCESSOR), Status::Serving);
+
+        cluster.heal_links();
+        cluster.connect_nodes(current, lagging);
+        cluster.run_for(3000);
+        let superseded = Status::Stale(StaleReason::Superseded { peer: SUCCESSOR });
+        let expected = if is_disk_old { superseded } else { Status::Serving };
+        assert_eq!(cluster.get_status(lagging), expected);
+        assert_eq!([current, SUCCESSOR].map(|node| cluster.get_status(node)), [Status::Serving; 2]);
+    }
 }
 
 #[test]
