@@ -141,7 +141,22 @@ A model's independent test then showed that it refuses requests at stores **belo
 
 By reading, a pause of the process counts as a backlog, which 50 ms then renews. An ordinary commit of over 100 ms counts as unread, and the client's own refusal makes it shed four more tries.
 The revert has its own cost: at 45,000 a second with 1,500 clients, 52 of 60 puts of 200 KB had succeeded with it, and 1 without.
-Untried: wait as at a full send queue, without the shedder, and fail only after 500 ms. Both scripts that would judge it need nine cores.
+
+**Waiting instead of refusing, also not kept.** With the same signal, a blocked request backs off as at a full send queue, without the shedder, and fails after 500 ms. In a second
+variant, a backlog begins only once every read has waited 200 ms for 2 s, so that a pause should not count. One figure for each run, on nine cores of a machine with a load average near 90.
+
+| | Before | Waiting | Waiting, after 2 s of delay |
+| --- | --- | --- | --- |
+| Hot region: transactions a second | 99, 20 | 2,979, 3,717 | 2,213, 2,819, 1,879 |
+| Hot region: reads a second | 1,345, 453 | 12,677, 16,072 | 11,157, 12,847, 10,458 |
+| Hot region: worst lag, s | 2.1, 2.4 | 1.7, 1.8 | 2.2, 2.1, 1.9 |
+| 18,000 a second with pauses of 0.5 s: refusals of a light client's 2,900 requests | 0, 0 | 16, 59 | 18, 71, 0 |
+| Those within 500 ms | 0, 0 | 0, 0 | 0, 4, 0 |
+| The benchmark's errors in those runs | 461, 12,108 | 2,504, 4,456 | 1,930, 5,226, 537 |
+
+Both end the collapse. The first refuses 0.5 to 2% of the light client's requests, where the reverted fix refused 12% under similar pauses. But all of those succeed today, and the stores are below their
+capacity, so it still trades one failure for another. The second variant's result suggests that the stores need over 2 s to drain after repeated pauses, which we did not trace.
+Untried: fail a blocked request only if its own client has many waiting, which would spare a light one. The first variant on an idle machine was not measured either.
 
 ## Cost
 
