@@ -410,3 +410,54 @@ fn counters_expire_within_2_seconds_under_adds_between_distant_zones() {
         assert!(overdue_count == 0, "{overdue_count} counters are overdue by 2 s");
     }
 }
+
+/// The simulator never finalizes version 6, whose limit of a digest's hold leaves out the outage.
+#[test]
+#[should_panic(expected = "the feed has ended within the retention")]
+fn slow_feed_that_has_just_passed_an_outage_survives_a_second_restart() {
+    let script = &mut Script::new(create_collection_config());
+    let (client, nodes) = (script.consumer, script.get_members() | script.get_stores());
+    let options = ConsumerOptions { processing_duration: 4 * SECOND, ..Default::default() };
+    let progress = options.progress.clone();
+    let consumer = script.start_consumer(client, options);
+    script.advance(SECOND);
+    let outages = stop_nodes(script, nodes);
+    script.advance(20 * SECOND);
+    outages.into_iter().for_each(|outage| script.repair(outage));
+    script.advance(5500 * MILLISECOND);
+    restart_nodes(script, nodes);
+    script.advance(2 * SECOND);
+    let last_ts = Some(script.put_value("new"));
+    script
+        .wait_until(20 * SECOND, |_| consumer.has_ended() || progress.get_resolved_ts() >= last_ts);
+    // The position is within the retention: a feed continues from its plain timestamp, as the error advises.
+    let options = ConsumerOptions { progress: progress.clone(), ..Default::default() };
+    script.start_consumer(client, options);
+    script.wait_until(MAX_LAG, |_| progress.get_resolved_ts() >= last_ts);
+    assert!(!consumer.has_ended(), "the feed has ended within the retention");
+}
+
+/// The first old disk serves and supersedes an unreachable member. The second is refused before that one is replaced.
+#[test]
+#[should_panic(expected = "only one member serves")]
+fn placement_service_keeps_a_majority_if_one_member_is_restored_twice() {
+    let script = &mut Script::new(create_config(3, 1));
+    let [restored, witness, _] = script.get_members().to_vec().try_into().unwrap();
+    script.cut_links(witness, NodeSet::ALL - witness - restored);
+    let cut = script.cut_links(restored, NodeSet::ALL - witness - restored);
+    let old_disk = script.copy_disk(restored);
+    script.advance(3 * SECOND);
+    script.cut_links(witness, restored);
+    script.replace_disk(restored, old_disk);
+    script.repair(cut);
+    script.advance(MAX_LAG);
+    assert!(script.get_serving_nodes().contains(restored));
+
+    let old_disk = script.copy_disk(restored);
+    script.advance(3 * SECOND);
+    script.replace_disk(restored, old_disk);
+    script.repair_all();
+    script.advance(MAX_LAG);
+    let serving_members = script.get_members() & script.get_serving_nodes();
+    assert!(serving_members.count_nodes() > 1, "only one member serves");
+}
