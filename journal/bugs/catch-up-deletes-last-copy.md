@@ -157,6 +157,7 @@ The local retry records are compared with the source's page by page, since both 
 ## What remains
 
 A replacement takes one flush for each region with a stale row, so 20,000 such regions were created at about 150 a second. One row's stale versions form one batch, however many they are.
+A store without the space for a compaction [never frees its shrunken rows](full-store-never-frees-shrunken-rows.md).
 
 ## Tests
 
@@ -183,3 +184,27 @@ RocksDB exports retry records before versions, so a recovered copy can have the 
 A model's independent test ran 32 random rounds with 222 replacing pulls, and 14 kills at the engine's syncs during batched removals. It found no wrong data. By its reading, no test covered a put
 that differs only in its expiry, or the majority's exemption from the gradual release, and the RocksDB model test did not assert that a put was skipped. The first and the last
 now have their assertions, and the gradual release is gone.
+
+## The review of the fourth fix
+
+A model that had not written the fix read it for lost, resurrected and diverging rows, and found none. Some adapted scripts had become weaker:
+
+| What was lost | Now |
+| --- | --- |
+| The refusal of a log-only survivor without data | `empty_voters.rs`, where a recovery adds a voter without rows |
+| A child becomes log-only before its range is deleted, and survives a power loss then | The same file. That code was not dead: an interrupted pull of such a voter leaves rows to delete |
+| `keys_change_their_holder_despite_a_crash_after_any_step` allowed 30 s for each step, instead of 3 s | 3 s, except for the directory's release (6 s) and the deletion (13 s) |
+| Its only deleted key was pruned before the range was deleted | It deletes another key afterwards, and fails if the engine leaves the rows |
+
+Each of those rules was removed to see its test fail. So were the rules of the fourth fix's three mutations, the check for a leader of 0.3.0, and the rewrite of an uncovered put. The two tests
+of a catch-up after a recovery fail on the previous `replacement.rs`.
+
+Random seeds reach a pruning pull 3 times in 500. So a temporary build also isolated or crashed one store after another for 2 to 16 s, and kept its disk full for 2 to 16 s longer.
+Seeds 0 to 1799 then had 9,323 pruning pulls, and no violation of safety. Three failed for liveness, each with the same violation at the same microsecond on the store code from before the fix:
+
+| Seeds | Cause, read from the trace |
+| --- | --- |
+| 53, 792 | A zone and a store of another zone were unreachable, and the two members issued no timestamps. The store that ran beside the latter was or had just been draining. We infer that it was [no witness](../registration-and-witness-sets.md#a-running-store-that-is-no-witness) |
+| 858 | A removed replica answered a read's query that its link had delayed by 2.2 s, after the read's budget |
+
+The author's own such build had four liveness failures in 600 seeds. Its schedule was not kept, so those were not replayed.

@@ -310,6 +310,27 @@ fn idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds() {
     }
 }
 
+/// Only a write of the smaller value frees the old one, so the pruning pull is repeated without end.
+#[test]
+#[should_panic(expected = "the region stays awake")]
+fn idle_region_hibernates_although_a_full_store_refuses_its_shrunken_row() {
+    let config = torpor_sim::ClusterConfig { region_count: 1, ..create_collection_config() };
+    let script = &mut Script::new(config);
+    let (store, key) = (script.followers[0], get_key(REGION, 1));
+    script.put(&key, "a large value").unwrap();
+    script.advance(SECOND);
+    let cut = script.cut_links(store, script.get_stores());
+    script.put(&key, "small").unwrap();
+    script.collect_deletion();
+    script.inject(Fault::FillDisk(store));
+    script.refuse_imports(store, true);
+    script.repair(cut);
+    script.wait_for_count("pruning_pulls", MAX_LAG);
+
+    script.advance(45 * SECOND);
+    assert!(script.is_hibernated(REGION), "the region stays awake");
+}
+
 /// A listed pre-vote shows that an entry is empty only if the voter lacks no other.
 #[test]
 #[should_panic(expected = "the election has woken the region")]
