@@ -108,14 +108,19 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
         let mut initial_counts = steps.map(|it| script.get_count(it));
         script.repair(cut);
 
+        // The import waits for the deletion, unless the crash precedes both and could undo the release.
+        let is_reused_at_once = steps[3..].contains(&step);
+        let step_before_return =
+            if is_reused_at_once { "ranges_released" } else { "ranges_deleted" };
         let mut new_store = missing;
         for (index, next_step) in steps.into_iter().enumerate() {
-            // The directory releases a copy after two checks, 3 s apart. No offer advances its deletion, after 10 s.
+            // The directory releases a copy after two checks, 3 s apart. Without an offer, its deletion takes 10 s.
             let timeout = match next_step {
                 "ranges_released" => 2 * MAX_LAG,
-                "ranges_deleted" => 10 * SECOND + MAX_LAG,
+                "ranges_deleted" if !is_reused_at_once => 10 * SECOND + MAX_LAG,
                 _ => MAX_LAG,
             };
+            println!("crash {delay_ms} ms after {step}: waiting for {next_step}");
             script.wait_until(timeout, |it| it.get_count(next_step) > initial_counts[index]);
             if next_step == step {
                 script.advance(delay_ms * MILLISECOND);
@@ -124,13 +129,19 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
             if next_step == "pruning_pulls" {
                 script.advance(MAX_LAG);
                 new_store = script.start_move(CHILD, missing);
-            } else if next_step == "ranges_deleted" {
+                script.wait_for_move(CHILD, new_store);
                 script.repair(full_disk);
+            } else if next_step == step_before_return {
+                initial_counts = steps.map(|it| script.get_count(it));
                 // The pruning has kept this row, so only the deletion of the range removes it.
                 script.delete_key(keys[3].clone());
-                script.advance(15 * SECOND);
-                initial_counts = steps.map(|it| script.get_count(it));
+                if !is_reused_at_once {
+                    script.advance(15 * SECOND);
+                }
                 assert_eq!(script.start_move(CHILD, new_store), missing);
+                if is_reused_at_once {
+                    script.wait_for_count("snapshots_blocked", SECOND);
+                }
             }
         }
         script.wait_for_move(CHILD, missing);
