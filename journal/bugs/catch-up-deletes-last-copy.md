@@ -158,6 +158,7 @@ The local retry records are compared with the source's page by page, since both 
 
 A replacement takes one flush for each region with a stale row, so 20,000 such regions were created at about 150 a second. One row's stale versions form one batch, however many they are.
 A store without the space for a compaction [never frees its shrunken rows](full-store-never-frees-shrunken-rows.md).
+By reading, a commit that a recovery has dropped stays on a full disk if it was above the GC safe point at the first pruning pull. Later ones get only the later versions, until the store restarts or has space.
 
 ## Tests
 
@@ -187,13 +188,15 @@ now have their assertions, and the gradual release is gone.
 
 ## The review of the fourth fix
 
-A model that had not written the fix read it for lost, resurrected and diverging rows, and found none. Some adapted scripts had become weaker:
+A model that had not written the fix read it for lost, resurrected and diverging rows, and found none. It had missed [a key that is overwritten at the cursor](pull-skips-key-overwritten-at-cursor.md),
+which a tester saw. Some adapted scripts had become weaker:
 
 | What was lost | Now |
 | --- | --- |
 | The refusal of a log-only survivor without data | `empty_voters.rs`, where a recovery adds a voter without rows |
 | A child becomes log-only before its range is deleted, and survives a power loss then | The same file. That code was not dead: an interrupted pull of such a voter leaves rows to delete |
 | `keys_change_their_holder_despite_a_crash_after_any_step` allowed 30 s for each step, instead of 3 s | 3 s, except for the directory's release (6 s) and the deletion (13 s) |
+| Its import no longer waited for the deletion | It does, wherever the crash follows the deletion |
 | Its only deleted key was pruned before the range was deleted | It deletes another key afterwards, and fails if the engine leaves the rows |
 
 Each of those rules was removed to see its test fail. So were the rules of the fourth fix's three mutations, the check for a leader of 0.3.0, and the rewrite of an uncovered put. The two tests

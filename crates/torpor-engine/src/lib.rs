@@ -244,6 +244,9 @@ pub trait Engine: Send + Sync {
     /// below the GC safe point or their key's range safe point. A malformed cursor gives `None`.
     /// `until` is at least all those points. A chunk that has skipped much data can be short, or empty.
     ///
+    /// A key that no chunk has returned yet gets the version that is then its newest at or below its point, also if
+    /// that was written after the first call. So a missing key had no value at its point.
+    ///
     /// A chunk that continues a key's history repeats the last deletion that was returned for that key.
     /// So recovery can write any chunk again after that deletion has been collected.
     fn export_chunk(

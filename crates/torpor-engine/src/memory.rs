@@ -271,6 +271,8 @@ impl Tables {
         remaining_bytes: &mut usize,
         writes: &mut Vec<CommittedWrite>,
     ) -> Option<ExportCursor> {
+        /// Above every commit, and encoded in as many bytes as one.
+        const ROW_START_TS: Timestamp = Timestamp(u64::MAX >> 1);
         let range = KeyRange::new((&start.0).max(&range.start).clone(), range.end.clone());
         for (key, history) in self.iterate_histories(&range) {
             let point_ts =
@@ -286,7 +288,10 @@ impl Tables {
                     continue;
                 }
                 if *remaining_bytes == 0 {
-                    return Some(ExportCursor::Version(key.clone(), commit_ts));
+                    // A later version of the key can hide this one before the next chunk is read.
+                    let is_started = writes.last().is_some_and(|it| it.mutations[0].key() == key);
+                    let start_ts = if is_started { commit_ts } else { commit_ts.max(ROW_START_TS) };
+                    return Some(ExportCursor::Version(key.clone(), start_ts));
                 }
                 let header = self.writes[&commit_ts].header.clone();
                 let write = CommittedWrite::new(commit_ts, header, vec![mutation.clone()]);
@@ -594,6 +599,25 @@ mod tests {
         let header = TxnHeader::default();
         let write = CommittedWrite::new(Timestamp(commit_ts), header, mutations);
         engine.write(WriteBatch { writes: vec![Arc::new(write)], ..WriteBatch::default() });
+    }
+
+    #[test]
+    fn export_returns_a_key_that_is_overwritten_at_its_cursor() {
+        let (engine, range) = (MemoryEngine::new(), KeyRange::default());
+        let put_second_key = |commit_ts| {
+            let mutations = vec![Mutation::Put { key: "b".into(), value: "1".into() }];
+            let write = CommittedWrite::new(Timestamp(commit_ts), TxnHeader::default(), mutations);
+            engine.write(WriteBatch { writes: vec![Arc::new(write)], ..WriteBatch::default() });
+        };
+        let export_chunk =
+            |cursor| engine.export_chunk(&range, Timestamp::ZERO, Timestamp::MAX, &cursor, 1);
+        write_version(&engine, 1);
+        put_second_key(2);
+        let cursor = export_chunk(Bytes::new()).unwrap().next_cursor.unwrap();
+        put_second_key(3);
+        engine.raise_gc_safe_point(GcSafePoint { history_ts: Timestamp(3), first_try_ms: 0 });
+        let writes = export_chunk(cursor).unwrap().writes;
+        assert_eq!(Vec::from_iter(writes.iter().map(|it| it.commit_ts)), [Timestamp(3)]);
     }
 
     #[test]

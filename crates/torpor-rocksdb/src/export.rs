@@ -234,6 +234,7 @@ impl Export<'_> {
             layers.push(Box::new(iter::from_fn(take_write)));
         }
         let merged = layers.into_iter().kmerge_by(|left, right| left.0 < right.0);
+        let mut started_row = EngineKey::new();
         for (key, write) in merged.dedup_by(|left, right| left.0 == right.0) {
             let Some(write) = write else {
                 self.chunk.next_cursor = Some(Bytes::copy_from_slice(&key));
@@ -248,9 +249,14 @@ impl Export<'_> {
                     let timestamp = get_commit_ts(&deletion).0.to_be_bytes();
                     let position = [&[AFTER_DELETION][..], &timestamp, &key].concat();
                     self.chunk.next_cursor = Some(position.into());
+                } else if *get_row_prefix(&key) != *started_row {
+                    // A later version of the row can hide this one before the next chunk is read.
+                    let position = append_timestamp(get_row_prefix(&key), Timestamp::MAX);
+                    self.chunk.next_cursor = Some(Bytes::copy_from_slice(&position));
                 }
                 return;
             }
+            started_row = get_row_prefix(&key).into();
             if write.mutations[0].value().is_none() {
                 last_deletion = Some(key.clone());
             }

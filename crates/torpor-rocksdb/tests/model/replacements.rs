@@ -8,8 +8,9 @@ use torpor_engine::{
     DeletedRowRemover, Engine, MemoryEngine, Replacement, WriteBatch, retain_shrinking_writes,
 };
 use torpor_proto::message::DataChunk;
+use torpor_proto::placement::GcSafePoint;
 use torpor_proto::range_safe_points::RangeSafePoints;
-use torpor_proto::txn::{Outcome, RecordedOutcome};
+use torpor_proto::txn::{CommittedWrite, Mutation, Outcome, RecordedOutcome};
 use torpor_proto::{Key, KeyRange, Timestamp, Value};
 use torpor_rocksdb::RocksEngine;
 
@@ -223,4 +224,50 @@ fn replaced_range_matches_its_source_and_keeps_the_unchanged_rows_meanwhile() {
         let mut counts = counts.iter().skip(first_seed).step_by(2);
         assert!(counts.any(|it| it.skipped_count > 0), "every equal row was written again");
     }
+}
+
+/// The first chunk ends before the key "b", whose only version is overwritten and collected before the second.
+#[test]
+fn key_that_is_overwritten_at_the_cursor_keeps_a_value() {
+    let put = |engine: &dyn Engine, key: &'static str, value: &'static str, commit_ts| {
+        let mutations = vec![Mutation::Put { key: key.into(), value: value.into() }];
+        let write = CommittedWrite::new(Timestamp(commit_ts), Default::default(), mutations);
+        engine.write(WriteBatch { writes: vec![write.into()], ..WriteBatch::default() });
+        engine.flush();
+    };
+    let check_pull = |source: &dyn Engine, is_pruning: bool| {
+        let (target, range) = (&MemoryEngine::new(), KeyRange::default());
+        for (key, commit_ts) in [("a", 1), ("b", 2), ("c", 3)] {
+            [source, target].into_iter().for_each(|engine| put(engine, key, "old", commit_ts));
+        }
+        let raise_point = |ts| {
+            source.raise_gc_safe_point(GcSafePoint { history_ts: Timestamp(ts), first_try_ms: 0 })
+        };
+        raise_point(3);
+        let mut remover = DeletedRowRemover::new(range.clone(), 300);
+        let replacement = Replacement::new(range.clone(), Vec::new(), 300);
+        let mut next_cursor = Some(Bytes::new());
+        while let Some(cursor) = next_cursor {
+            if is_pruning {
+                let (chunk, get_point) = pull_chunk((source, target), &range, &cursor, 1);
+                next_cursor = chunk.next_cursor.clone();
+                let remove_items = |items: &_| target.remove_items(items);
+                remover.remove_rows(&chunk, next_cursor.is_none(), get_point, target, remove_items);
+            } else {
+                let (pull, counts) = ((&replacement, &range), &mut ItemCounts::default());
+                next_cursor = copy_chunk((source, target), pull, &cursor, 1, counts);
+            }
+            if cursor.is_empty() {
+                put(source, "b", "new", 4);
+                raise_point(4);
+            }
+        }
+        get_value(target, b"b")
+    };
+    let values = [true, false].map(|is_pruning| {
+        let directory = tempfile::tempdir().unwrap();
+        let source = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+        [check_pull(&source, is_pruning), check_pull(&MemoryEngine::new(), is_pruning)]
+    });
+    assert_eq!(values, [["old"; 2], ["new"; 2]].map(|row| row.map(|it| Some(Value::from(it)))));
 }
