@@ -32,6 +32,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A new cluster has a million replicas for each worker | **None** |
 | A store with 2,000,000 replicas fails | `feed_stays_fresh_during_a_failover_with_hundreds_of_batches_of_campaigns` |
 | A store is cut off as another returns | `feed_stays_fresh_if_a_store_is_isolated_as_another_returns_that_has_missed_writes`, `replica_that_missed_two_elections_votes_without_waking` |
+| A cut from the members between distant zones | `feed_stays_fresh_if_a_store_is_cut_from_the_members_at_a_round_trip_of_200_ms` |
 | A failure at round trips near 200 ms | `feed_stays_fresh_if_a_zone_fails_at_round_trips_near_200_ms_with_ordinary_disks` |
 | Deletes and failed conditions on a full store | `failed_condition_returns_a_large_value_on_a_full_disk`, for the condition only |
 | Slow links between stores | `limits/large_transaction_on_slow_peer_link` |

@@ -80,3 +80,6 @@ A later run of that scenario, with the consumer in the failed zone, still exceed
 | 196 ms | Up to 40 ms | 3 of 40 | 2.79 s | 3.10 s |
 
 No further fix was tried. `feed_stays_fresh_if_a_zone_fails_at_round_trips_near_200_ms_with_ordinary_disks` is expected to fail.
+
+A pause of the placement leader alone reached 3.19 s in 1 of 60 seeds, at 200 ms with 12 writers and syncs of up to 30 ms.
+A store's [cut from the members](placement-cut-lags-between-distant-zones.md) lags for longer, and has another cause.

@@ -13,16 +13,21 @@ pub fn get_zone(peer: NodeId) -> NodeSet {
     NodeSet::ALL.iter().filter(|node| is_same_zone(*node, peer)).collect()
 }
 
+pub fn create_distant_script(seed: u64, round_trip: Duration) -> Script {
+    let mut script = Script::new(ClusterConfig { seed, ..create_config(3, 6) });
+    for zone in script.get_stores().iter().map(get_zone) {
+        script.inject(Fault::DelayLinks(Links::one_way(zone, NodeSet::ALL - zone), round_trip / 2));
+    }
+    script
+}
+
 /// Pauses the placement leader's zone under the load that `start_load` starts.
 pub fn measure_zone_loss_lag(
     seed: u64,
     round_trip: Duration,
     start_load: impl Fn(&mut Script),
 ) -> Duration {
-    let script = &mut Script::new(ClusterConfig { seed, ..create_config(3, 6) });
-    for zone in script.get_stores().iter().map(get_zone) {
-        script.inject(Fault::DelayLinks(Links::one_way(zone, NodeSet::ALL - zone), round_trip / 2));
-    }
+    let script = &mut create_distant_script(seed, round_trip);
     start_load(script);
     script.advance(13 * SECOND + seed as u32 % 16 * 130 * MILLISECOND);
     let zone = get_zone(script.get_placement_leader().unwrap());
@@ -52,6 +57,23 @@ fn idle_regions_stay_fresh_if_a_distant_zone_fails() {
     for seed in 0..16 {
         let lag = measure_zone_loss_lag(seed, 190 * MILLISECOND, |_| {});
         assert!(lag < MAX_LAG, "the lag is {lag:?} with seed {seed}");
+    }
+}
+
+/// The store in the failed member's zone then needs two round trips for a timestamp, and reports that it
+/// has none, briefly, every 0.4 s.
+#[test]
+fn placement_failover_between_distant_zones_deposes_no_leader() {
+    let list_leaders =
+        |script: &mut Script| Vec::from_iter((1..=6).map(|id| script.find_leader(RegionId(id))));
+    for seed in 0..8 {
+        let script = &mut create_distant_script(seed, 200 * MILLISECOND);
+        script.advance(8 * SECOND + seed as u32 * 130 * MILLISECOND);
+        let expected_leaders = list_leaders(script);
+        let placement_leader = script.get_placement_leader().unwrap();
+        script.inject(Fault::PauseProcess(placement_leader));
+        script.advance(4 * SECOND);
+        assert_eq!(list_leaders(script), expected_leaders, "seed {seed}");
     }
 }
 

@@ -7,7 +7,9 @@ use torpor_proto::txn::Mutation;
 use torpor_routing::Freshness;
 use torpor_sim::{ConsumerOptions, Fault, Links, NodeSet, TxnDraft, filters, get_key};
 
-use crate::distant_zones::{get_zone, measure_zone_loss_lag, start_cross_region_writers};
+use crate::distant_zones::{
+    create_distant_script, get_zone, measure_zone_loss_lag, start_cross_region_writers,
+};
 use crate::expiry::put_with_ttl;
 use crate::fixture::*;
 use crate::listed_elections::make_preferred_leader_idle;
@@ -174,6 +176,22 @@ fn feed_stays_fresh_if_a_zone_fails_at_round_trips_near_200_ms_with_ordinary_dis
     };
     for seed in 0..200 {
         let lag = measure_zone_loss_lag(seed, 196 * MILLISECOND, start_load);
+        assert!(lag < MAX_LAG, "the feed has stalled for {lag:?} with seed {seed}");
+    }
+}
+
+/// The followers' own timestamps reach an age of two round trips, so they are never `is_stable`, and
+/// campaign only once the leader `is_starved`.
+#[test]
+#[should_panic(expected = "the feed has stalled")]
+fn feed_stays_fresh_if_a_store_is_cut_from_the_members_at_a_round_trip_of_200_ms() {
+    for seed in 0..12 {
+        let script = &mut create_distant_script(seed, 200 * MILLISECOND);
+        start_cross_region_writers(script);
+        script.advance(8 * SECOND + seed as u32 * 130 * MILLISECOND);
+        let store = script.get_stores().iter().nth(seed as usize % 3).unwrap();
+        script.cut_links(store, script.get_members());
+        let lag = script.measure_max_lag(2 * MAX_LAG);
         assert!(lag < MAX_LAG, "the feed has stalled for {lag:?} with seed {seed}");
     }
 }
