@@ -12,8 +12,26 @@ It gives `synced` once the queue is empty and the latest answer is recent, but n
 **A regression.** The first fix gave all views `synced` at once. In a model's independent test with 5,000 prefixes and 1 ms for each line, the next change waited behind those events and marked every view again, so changes stayed 14 s late.
 Now one view at a time gets it, and only while the queue is empty. `torpor watch` takes 64 lines at a time instead of 1,024.
 
+**A second regression.** With 20 changes a second, the same test's changes stayed 15 to 19 s late. The marks filled the queue, so the probe was late, and its monitor still gave all views `synced` at once.
+Now only the reader's end of the queue keeps views. The monitor says that a response is late, and adds no event. A marked view gets no further `stalled`, also from the store, and the store's `synced` for it waits for an empty queue too.
+So a backlog costs one mark for each view. The `synced` of a snapshot never waits. That test's changes were then at most 0.3 s late.
+
+A grid had 1 to 20,000 prefixes, 0.3 to 50 ms for each event, and 1 to 100 changes a second, for 120 s. All 10 cases ended current and at most 0.3 s late, in Python and with `torpor watch`, also with a store paused for 6 s.
+Without the pause no run had more marks than prefixes. Python's latest unmarked change arrived 3.2 s after its commit: the deadline counts from a probe's answer, which can itself have waited.
+
 **The option that lost.** If the answer counted only when the reader reached it, a reader that is slow or idle would get a `stalled` and a `synced` for each prefix at each probe, without any change. Those events would keep it late.
 
 **Cost.** Two map lookups for each change, and a second entry for each prefix. Neither was measured. `torpor watch` does not notice the delay of up to 64 lines that it has taken, or of those in its pipe.
 
 **Tests.** `watches/watch_with_slow_reader_is_stalled`, and the unit tests of `watch_queue.rs`.
+
+## Open
+
+The watch takes the pipe behind `torpor watch` for its reader, and so fills it with `synced` lines. If the real reader then needs over 2 s for the lines of one `read`, the command's write blocks, and the views are marked again.
+With 700 prefixes, 40 ms for each line and one change a second, changes were still 50 s late after 200 s. Before the first fix, that case recovered, but 1,000 prefixes with 18 ms and 20 changes a second did not, and do now.
+Three cases with 12 to 25 ms recovered, and Python recovered in all four. Changes that wait in the pipe have no mark, as before. `watches/piped_watch_is_marked_again` shows the repeated marks.
+
+| Option, not built | Why not |
+| --- | --- |
+| The command waits for an empty pipe | It would print nothing more for a script that reads at the end, and would not see a second pipe or a socket |
+| Fewer `synced` a second after each new mark | A fast reader that pauses regularly would lose its current views |

@@ -211,7 +211,7 @@ impl Session {
         let _ = self.sender.send(Ok(EventBatch { events, ..EventBatch::default() })).await;
     }
 
-    /// Returns `None` if the reader gets no event from `response`.
+    /// Returns `None` if `response` changes nothing for the reader.
     fn build_batch(
         &mut self,
         response: WatchResponse,
@@ -220,15 +220,17 @@ impl Session {
         let (now, is_watched) = (Instant::now(), |prefix: &Key| self.prefixes.contains(prefix));
         // The events precede the answer in their response.
         let deadline = monitor.get_event_deadline().or(Some(now + MAX_EVENT_DELAY));
-        let events = monitor.handle_response(response.events, response.probe_id, is_watched, now);
+        let (events, is_late) = (response.events, monitor.handle_response(response.probe_id, now));
         let is_removed_view = |it: &&WatchEvent| {
             matches!(it.event, Some(Event::Synced(_))) && !is_watched(&it.prefix)
         };
-        events.first()?;
+        if events.is_empty() && self.removed_prefixes.is_empty() && !is_late {
+            return None;
+        }
         let next_removals =
             events.iter().filter(is_removed_view).map(|it| it.prefix.clone()).collect();
         let removed_prefixes = std::mem::replace(&mut self.removed_prefixes, next_removals);
-        Some(EventBatch { removed_prefixes, events, deadline })
+        Some(EventBatch { removed_prefixes, events, deadline, is_late })
     }
 
     /// Lists the stores of the client's zone, the other stores, and the endpoints.
@@ -285,12 +287,7 @@ impl Session {
             let monitor_time = monitor.poll_timeout();
             tokio::select! {
                 () = &mut silence => return Status::unavailable("the store is silent"),
-                Some(change) = self.changes.recv() => {
-                    if let PrefixChange::Remove(prefix) = &change {
-                        monitor.remove_prefix(prefix);
-                    }
-                    self.apply_change(change, requests).await
-                }
+                Some(change) = self.changes.recv() => self.apply_change(change, requests).await,
                 () = sleep_until(monitor_time.unwrap_or_else(Instant::now)), if monitor_time.is_some() => {
                     self.check_delay(&mut monitor, requests).await
                 }
@@ -316,11 +313,13 @@ impl Session {
         }
     }
 
-    async fn check_delay(&self, monitor: &mut DelayMonitor, requests: &RequestSender) {
+    async fn check_delay(&mut self, monitor: &mut DelayMonitor, requests: &RequestSender) {
         let _ = monitor.take_probe(Instant::now()).map(|probe| requests.unbounded_send(probe));
-        let stalls = monitor.take_stalls(Instant::now());
-        if !stalls.is_empty() {
-            self.send_events(stalls).await;
+        if monitor.check_late(Instant::now())
+            && let Ok(permit) = self.sender.reserve().await
+        {
+            let removed_prefixes = std::mem::take(&mut self.removed_prefixes);
+            permit.send(Ok(EventBatch { removed_prefixes, is_late: true, ..Default::default() }));
         }
     }
 

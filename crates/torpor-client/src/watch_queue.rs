@@ -1,8 +1,11 @@
-//! The queue between a watch's task and its reader. It marks the views while their changes wait in it.
+//! The queue between a watch's task and its reader. It marks the views while their changes are late.
 //!
-//! The task sees the answer to a probe when that enters this queue, so only the reader can notice this delay.
+//! The task sees the answer to a probe when that enters this queue, so only the reader can notice a delay in it.
+//!
+//! Whoever noticed a delay, a marked view gets no further `Stalled`, and gets `Synced` only while no other event waits.
+//! So a backlog costs the reader at most one mark for each view.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
@@ -12,7 +15,6 @@ use tokio::time::Instant;
 use torpor_api::v1::watch_event::Event;
 use torpor_api::v1::{WatchEvent, WatchStalled, WatchSynced};
 
-use crate::watch_delay::create_event;
 use crate::{Error, Key};
 
 #[derive(Default)]
@@ -22,6 +24,8 @@ pub struct EventBatch {
     pub events: Vec<WatchEvent>,
     /// The changes among `events` are late from then on.
     pub deadline: Option<Instant>,
+    /// A probe is overdue, so every view is late, even without `events`.
+    pub is_late: bool,
 }
 
 /// The deadline of the changes that the task has not queued yet.
@@ -42,6 +46,10 @@ impl SharedDeadline {
     }
 }
 
+fn create_event(prefix: &Key, event: Event) -> WatchEvent {
+    WatchEvent { prefix: prefix.clone(), event: Some(event) }
+}
+
 struct View {
     timestamp: u64,
     /// The last part of the transaction at `timestamp` has not been delivered.
@@ -53,11 +61,14 @@ pub struct EventReader {
     next_deadline: SharedDeadline,
     events: VecDeque<WatchEvent>,
     deadline: Option<Instant>,
+    is_late: bool,
     /// They precede `events`.
     added_events: VecDeque<WatchEvent>,
-    /// Both have views that are current according to the delivered events of the task.
+    /// Both have views that are current according to the processed events of the task.
     current_views: BTreeMap<Key, View>,
     marked_views: BTreeMap<Key, View>,
+    /// Marked views that wait for the store's `Synced`, or for a new snapshot.
+    stalled_prefixes: BTreeSet<Key>,
 }
 
 impl EventReader {
@@ -71,9 +82,11 @@ impl EventReader {
             next_deadline,
             events,
             deadline,
+            is_late: false,
             added_events,
             current_views,
             marked_views,
+            stalled_prefixes: BTreeSet::new(),
         }
     }
 
@@ -88,13 +101,16 @@ impl EventReader {
                 return Poll::Ready(Some(Ok(event)));
             }
             if let Some(event) = self.events.pop_front() {
-                self.record_event(&event);
-                return Poll::Ready(Some(Ok(event)));
+                if self.record_event(&event) {
+                    return Poll::Ready(Some(Ok(event)));
+                }
+                continue;
             }
             match self.receiver.poll_recv(context) {
                 Poll::Ready(Some(Ok(batch))) => {
                     batch.removed_prefixes.iter().for_each(|prefix| self.remove_view(prefix));
                     (self.events, self.deadline) = (batch.events.into(), batch.deadline);
+                    self.is_late = batch.is_late;
                 }
                 Poll::Ready(Some(Err(error))) => return Poll::Ready(Some(Err(error))),
                 Poll::Ready(None) => return Poll::Ready(None),
@@ -104,6 +120,7 @@ impl EventReader {
                         && self.receiver.is_empty()
                         && !self.next_deadline.has_passed(now, context.waker())
                     {
+                        self.is_late = false;
                         self.unmark_view();
                     }
                     if self.added_events.is_empty() {
@@ -117,9 +134,9 @@ impl EventReader {
     /// The changes of any view can wait behind a late row or change.
     fn mark_late_views(&mut self, now: Instant) {
         let next_event = self.events.front().and_then(|it| it.event.as_ref());
-        if matches!(next_event, Some(Event::Txn(_) | Event::Row(_)))
-            && self.deadline.is_some_and(|deadline| now >= deadline)
-        {
+        let has_late_data = matches!(next_event, Some(Event::Txn(_) | Event::Row(_)))
+            && self.deadline.is_some_and(|deadline| now >= deadline);
+        if self.is_late || has_late_data {
             for (prefix, view) in std::mem::take(&mut self.current_views) {
                 self.added_events.push_back(create_event(&prefix, Event::Stalled(WatchStalled {})));
                 self.marked_views.insert(prefix, view);
@@ -138,12 +155,24 @@ impl EventReader {
         }
     }
 
-    fn record_event(&mut self, WatchEvent { prefix, event }: &WatchEvent) {
+    /// Returns whether the reader gets the event.
+    fn record_event(&mut self, WatchEvent { prefix, event }: &WatchEvent) -> bool {
         match event {
             Some(Event::Synced(synced)) => {
-                self.marked_views.remove(prefix);
-                let view = View { timestamp: synced.ts, is_partial: false };
-                self.current_views.insert(prefix.clone(), view);
+                let is_marked =
+                    self.stalled_prefixes.remove(prefix) || self.marked_views.contains_key(prefix);
+                let views =
+                    if is_marked { &mut self.marked_views } else { &mut self.current_views };
+                views.insert(prefix.clone(), View { timestamp: synced.ts, is_partial: false });
+                return !is_marked;
+            }
+            Some(Event::Stalled(_)) => {
+                let is_marked = self.marked_views.remove(prefix).is_some()
+                    || self.stalled_prefixes.contains(prefix);
+                if is_marked || self.current_views.remove(prefix).is_some() {
+                    self.stalled_prefixes.insert(prefix.clone());
+                }
+                return !is_marked;
             }
             Some(Event::Txn(txn)) => {
                 let view = self.current_views.get_mut(prefix);
@@ -152,15 +181,15 @@ impl EventReader {
                 }
             }
             Some(Event::Row(_)) | None => {}
-            Some(Event::Started(_) | Event::Stalled(_) | Event::Failed(_)) => {
-                self.remove_view(prefix)
-            }
+            Some(Event::Started(_) | Event::Failed(_)) => self.remove_view(prefix),
         }
+        true
     }
 
     fn remove_view(&mut self, prefix: &Key) {
         self.current_views.remove(prefix);
         self.marked_views.remove(prefix);
+        self.stalled_prefixes.remove(prefix);
     }
 }
 
@@ -187,7 +216,12 @@ mod tests {
         let ((sender, receiver), next_deadline) = (mpsc::channel(1), SharedDeadline::default());
         let mut reader = EventReader::new(receiver, next_deadline.clone());
         let mut deliver_events = |removed_prefixes, events, read_time| {
-            let batch = EventBatch { removed_prefixes, events, deadline: Some(get_time(3)) };
+            let batch = EventBatch {
+                removed_prefixes,
+                events,
+                deadline: Some(get_time(3)),
+                is_late: false,
+            };
             assert!(sender.try_send(Ok(batch)).is_ok());
             let mut context = Context::from_waker(Waker::noop());
             Vec::from_iter(std::iter::from_fn(|| {
@@ -212,6 +246,79 @@ mod tests {
             deliver_events(vec![], vec![create_stall("b"), create_txn(3, false)], 4),
             [create_stall("b"), create_txn(3, false), create_sync("a", 3)]
         );
+    }
+
+    /// Queues `batches`, and returns the events that need no wait.
+    fn read_batches(
+        reader: &mut EventReader,
+        batches: impl IntoIterator<Item = EventBatch>,
+        now: Instant,
+    ) -> Vec<WatchEvent> {
+        let sender;
+        (sender, reader.receiver) = mpsc::channel(16);
+        batches.into_iter().for_each(|batch| assert!(sender.try_send(Ok(batch)).is_ok()));
+        let mut context = Context::from_waker(Waker::noop());
+        Vec::from_iter(std::iter::from_fn(|| match reader.poll_event(&mut context, now) {
+            Poll::Ready(result) => result.map(Result::unwrap),
+            Poll::Pending => None,
+        }))
+    }
+
+    fn create_events(event: Event) -> Vec<WatchEvent> {
+        Vec::from(["a", "b"].map(|prefix| create_event(&prefix.into(), event.clone())))
+    }
+
+    fn create_batch(events: &[WatchEvent]) -> EventBatch {
+        EventBatch { events: events.to_vec(), ..EventBatch::default() }
+    }
+
+    #[test]
+    fn backlog_costs_one_mark_for_each_view() {
+        let now = Instant::now();
+        let mut reader = EventReader::new(mpsc::channel(1).1, SharedDeadline::default());
+        let create_syncs = |ts| create_events(Event::Synced(WatchSynced { ts }));
+        let create_txns =
+            |commit_ts| create_events(Event::Txn(FeedTxn { commit_ts, ..Default::default() }));
+        let stalls = create_events(Event::Stalled(WatchStalled {}));
+        let batches = [
+            create_batch(&create_syncs(1)),
+            EventBatch { deadline: Some(now), ..create_batch(&create_txns(2)) },
+            create_batch(&stalls),
+            create_batch(&create_syncs(3)),
+            EventBatch { deadline: Some(now), ..create_batch(&create_txns(4)) },
+            create_batch(&stalls),
+            create_batch(&create_syncs(5)),
+            create_batch(&create_txns(6)),
+        ];
+        let txns = [2, 4, 6].map(create_txns).concat();
+        let expected = [create_syncs(1), stalls.clone(), txns, create_syncs(6)].concat();
+        assert_eq!(read_batches(&mut reader, batches, now), expected);
+
+        // Only the store ends its own stall, and a snapshot always gets its `Synced`.
+        assert_eq!(read_batches(&mut reader, [&stalls[..]; 2].map(create_batch), now), stalls);
+        let starts = create_events(Event::Started(Default::default()));
+        let events = [starts, create_syncs(7), create_txns(8)].concat();
+        assert_eq!(read_batches(&mut reader, [create_batch(&events)], now), events);
+    }
+
+    #[test]
+    fn overdue_probe_marks_each_view_once_until_a_prompt_answer() {
+        let (now, next_deadline) = (Instant::now(), SharedDeadline::default());
+        let mut reader = EventReader::new(mpsc::channel(1).1, next_deadline.clone());
+        let syncs = create_events(Event::Synced(WatchSynced { ts: 1 }));
+        let stalls = create_events(Event::Stalled(WatchStalled {}));
+        let create_late_batch = |events| EventBatch { is_late: true, ..create_batch(events) };
+        next_deadline.set_deadline(Some(now));
+        assert_eq!(
+            read_batches(&mut reader, [create_batch(&syncs[..1]), create_late_batch(&[])], now),
+            [&syncs[..1], &stalls[..1]].concat()
+        );
+        assert_eq!(
+            read_batches(&mut reader, [&syncs[1..], &[]].map(create_late_batch), now),
+            [&syncs[1..], &stalls[1..]].concat()
+        );
+        next_deadline.set_deadline(Some(now + Duration::from_secs(3)));
+        assert_eq!(read_batches(&mut reader, [], now), syncs);
     }
 
     #[test]
