@@ -87,6 +87,11 @@ impl Connection {
         self.send_time.is_none() && (self.sequence > 0 || now >= self.reconnect_time)
     }
 
+    /// Returns zero if no poll is in progress.
+    pub fn get_poll_age(&self, now: MonotonicTime) -> Duration {
+        self.send_time.map_or(Duration::ZERO, |send_time| now - send_time)
+    }
+
     pub fn has_subscription(&self) -> bool {
         self.sequence > 0
     }

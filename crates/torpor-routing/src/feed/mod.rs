@@ -126,6 +126,8 @@ pub struct Feed<N> {
     /// The latest generation of the placement service in which the gaps have been listed.
     generation: u32,
     connections: BTreeMap<NodeId, Connection>,
+    /// Until this time, the consumer's own link counts as the slow one.
+    slow_link_deadline: MonotonicTime,
     route_loads: RouteLoads,
     calls: FuturesUnordered<BoxFuture<'static, Completion>>,
     /// The results that have arrived while the consumer was not reading.
@@ -245,6 +247,7 @@ impl<N: Network> Feed<N> {
             gap_filter: GapFilter::new(delivery, accepted_gaps),
             generation: 0,
             connections: BTreeMap::new(),
+            slow_link_deadline: MonotonicTime::default(),
             route_loads: RouteLoads::default(),
             calls: FuturesUnordered::new(),
             deferred_completions: VecDeque::new(),
@@ -397,6 +400,7 @@ impl<N: Network> Feed<N> {
                 if !self.is_polling_paused() {
                     let cluster_ms = self.router.get_network().get_cluster_ms();
                     self.frontier.set_clock_ts(Timestamp::from_physical_ms(cluster_ms));
+                    self.detect_slow_frames();
                     self.frontier.handle_tick(self.get_ceiling());
                     self.order_buffer.handle_tick();
                     self.alignment.iter_mut().for_each(RegionAlignment::handle_tick);

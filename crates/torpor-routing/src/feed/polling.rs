@@ -1,5 +1,6 @@
 //! Sends a feed's polls to the stores, and handles their results.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -13,12 +14,14 @@ use super::connection::MAX_HANDSHAKE_TIMEOUT;
 use super::placeholders::defer_large_writes;
 use super::{Completion, Connection, Feed, ROUTE_LOAD_TIMEOUT};
 use crate::network::run_until;
-use crate::router::{MAX_TRANSFER_DURATION, Path};
+use crate::router::{MAX_TRANSFER_DURATION, Path, SLOW_LINK_LIFETIME};
 use crate::{CallError, Network, Router};
 
 const LIVE_STORE_GRACE: Duration = Duration::from_secs(1);
 /// A poll waits for a round, so a shorter one causes no ping.
 const NORMAL_POLL_DURATION: Duration = Duration::from_millis(250);
+/// A frame whose bytes have paused for this long no longer counts as arriving.
+const MAX_TRANSFER_GAP: Duration = Duration::from_millis(300);
 
 /// Waits past `deadline` while a slow transfer advances, and at a live store while that answers pings.
 /// A new subscription would add to the load of either.
@@ -115,6 +118,33 @@ defer_large_writes(writes, max_bytes as usize);
             }
             true
         });
+    }
+
+    /// Tells the frontier which frames are still arriving, if a hedge would only share their link.
+    pub(super) fn detect_slow_frames(&mut self) {
+        let network = self.router.get_network();
+        let now = network.now();
+        let is_sending = |(store, connection): &(&NodeId, &Connection)| {
+            let poll_age = connection.get_poll_age(now);
+            connection.is_direct()
+                && poll_age >= NORMAL_POLL_DURATION
+                && now < network.get_slow_transfer_time(**store) + MAX_TRANSFER_GAP.min(poll_age)
+        };
+        let stores = Vec::from_iter(self.connections.iter().filter(is_sending).map(|it| *it.0));
+        if stores.len() > 1 && !self.router.is_in_store() && self.covers_polled_zones(&stores) {
+            self.slow_link_deadline = now + SLOW_LINK_LIFETIME;
+        }
+        self.frontier.set_sending_stores(if now < self.slow_link_deadline { &stores } else { &[] });
+    }
+
+    /// Returns whether the feed polls several zones, and each has one of `slow_stores`. Otherwise
+    /// only their own links may be slow.
+    fn covers_polled_zones(&self, slow_stores: &[NodeId]) -> bool {
+        let topology = self.router.get_topology();
+        let find_zone = |store: &NodeId| topology.find_node(*store).map(|node| &node.zone);
+        let slow_zones = BTreeSet::from_iter(slow_stores.iter().map(find_zone));
+        let mut polled_stores = self.connections.iter().filter(|it| it.1.has_subscription());
+        slow_zones.len() > 1 && polled_stores.all(|it| slow_zones.contains(&find_zone(it.0)))
     }
 
     pub(super) fn handle_poll_result(

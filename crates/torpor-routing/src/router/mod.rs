@@ -70,7 +70,7 @@ use self::route_index::RouteIndex;
 use self::route_load::DirectoryOutage;
 pub(crate) use self::route_server::RouteServer;
 pub use self::scan::{Scan, ScanPage, ScanRow};
-pub(crate) use self::slow_links::MAX_TRANSFER_DURATION;
+pub(crate) use self::slow_links::{MAX_TRANSFER_DURATION, SLOW_LINK_LIFETIME};
 use crate::Network;
 use crate::route_page::Route;
 

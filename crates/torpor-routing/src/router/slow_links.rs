@@ -16,7 +16,7 @@ use crate::{Network, SLOW_TRANSFER_DURATION};
 /// The deadline of a call that ends when its transfer stalls.
 pub(crate) const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(3600);
 /// How long a client assumes that its own link is the slow one.
-const SLOW_LINK_LIFETIME: Duration = Duration::from_secs(60);
+pub(crate) const SLOW_LINK_LIFETIME: Duration = Duration::from_secs(60);
 /// A request for an unavailable region is sent again and again, which keeps a slow link busy too.
 const MAX_EXTENDED_TRIES: u8 = 8;
 const MAX_SATURATION_AGE: Duration = Duration::from_millis(500);

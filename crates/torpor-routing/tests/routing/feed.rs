@@ -254,6 +254,54 @@ fn lag_stays_low_when_a_store_freezes_and_the_feed_returns_to_its_zone() {
     }
 }
 
+/// Writes 60% of what the slow link carries, and after 2 s a burst that takes it 3 s.
+fn start_writer_with_burst(cluster: &Cluster) {
+    let writer_cluster = cluster.clone();
+    cluster.spawn(async move {
+        for step in 0.. {
+            writer_cluster.sleep(Duration::from_millis(100)).await;
+            let value = "v".repeat(2500).into();
+            for _ in 0..if step == 20 { 50 } else { 1 } {
+                commit_random_txn(&mut writer_cluster.lock().model, &value);
+            }
+        }
+    });
+}
+
+#[test]
+fn feed_catches_up_on_its_slow_link_and_still_leaves_a_frozen_store() {
+    for delivery in DELIVERIES {
+        run_test(0, 1, async move |cluster| {
+            cluster.lock().faults.behind_slow_link = (1..=6).map(NodeId).collect();
+            let options = FeedOptions { delivery, ..Default::default() };
+            let mut consumer = Consumer::subscribe(&cluster, options).await;
+            start_writer_with_burst(&cluster);
+            consumer.read_events(50 * SECOND).await;
+            let lag = consumer.read_events(5 * SECOND).await;
+            assert!(lag < SECOND, "{delivery:?}: {lag:?} after the burst");
+
+            cluster.lock().faults.frozen.insert(NodeId(1));
+            cluster.lock().model.replace_leader(NodeId(1));
+            let lag = consumer.read_events(10 * SECOND).await;
+            assert!(lag < 3 * SECOND, "{delivery:?}: {lag:?} after the freeze");
+        });
+    }
+}
+
+#[test]
+fn feed_leaves_stores_whose_own_links_are_slow() {
+    for slow_stores in [&[1][..], &[1, 4], &[1, 2, 4, 5]] {
+        run_test(0, REGION_COUNT, async move |cluster| {
+            cluster.lock().faults.behind_slow_link.extend(slow_stores.iter().copied().map(NodeId));
+            let mut consumer = Consumer::subscribe(&cluster, FeedOptions::default()).await;
+            start_writer_with_burst(&cluster);
+            start_writer_with_burst(&cluster);
+            let lag = consumer.read_events(20 * SECOND).await;
+            assert!(lag < 2 * SECOND, "{slow_stores:?}: {lag:?}");
+        });
+    }
+}
+
 #[test]
 fn feed_continues_through_a_proxy_when_every_replica_is_cut_from_the_consumer() {
     run_test(0, 1, async |cluster| {

@@ -25,7 +25,8 @@ const SILENCE_TICKS: u32 = 12;
 /// A needless hedge costs the consumer about 0.1 µs for each region. So the groups of a large
 /// subscription wait about as long as that would take.
 const SLOTS_PER_STALL_TICK: usize = 262_144;
-/// While its store's frames are full, a span waits up to 5 s for its turn.
+/// While its store's frames are full, or one is arriving on the consumer's slow link, a span waits
+/// up to 5 s for its turn.
 const BACKLOG_STALL_TICKS: u32 = 200;
 /// Full frames can also mean a slow disk. So a span that is less than `MAX_LIVE_LAG` behind, and
 /// thus not reading history, waits only 1.5 s.
@@ -63,6 +64,11 @@ fn get_election_ticks(stream: &Stream) -> u32 {
 
 fn get_group_stall_ticks(stream: &Stream) -> u32 {
     STALL_TICKS + (stream.active.len() / SLOTS_PER_STALL_TICK) as u32
+}
+
+fn get_backlog_ticks(resolved_ts: Timestamp, newest_ts: Timestamp) -> u32 {
+    let is_live = resolved_ts >= newest_ts.saturating_sub(MAX_LIVE_LAG);
+    if is_live { LIVE_BACKLOG_STALL_TICKS } else { BACKLOG_STALL_TICKS }
 }
 
 impl Frontier {
@@ -105,6 +111,13 @@ impl Frontier {
 
     pub fn set_clock_ts(&mut self, clock_ts: Timestamp) {
         self.clock_ts = clock_ts;
+    }
+
+    /// Marks exactly `stores` as sending a frame that only the consumer's own link delays.
+    pub fn set_sending_stores(&mut self, stores: &[NodeId]) {
+        for (store, stream) in &mut self.streams {
+            stream.is_sending = stores.contains(store);
+        }
     }
 
     /// Returns the timestamp that a replica must reach for its advance to count as progress.
@@ -317,7 +330,10 @@ impl Frontier {
                     true => lagging_stall_ticks,
                     false => stall_ticks,
                 };
-                if self.tick.count_since(group.election_progress.0) >= stall_ticks {
+                let is_awaited = stream.is_sending
+                    && self.tick.count_since(group.progress_tick)
+                        < get_backlog_ticks(group.resolved_ts, self.newest_ts.max(self.clock_ts));
+                if !is_awaited && self.tick.count_since(group.election_progress.0) >= stall_ticks {
                     group.is_stalled = true;
                     group.watched.insert_all(&group.members);
                     members.insert_all(&group.members);
@@ -358,12 +374,18 @@ impl Frontier {
         {
             return self.set_stall_timer(id, ELECTION_TICKS / 5);
         }
+        let is_sending = streams.clone().any(|stream| stream.is_sending);
         let has_backlog =
             streams.any(|stream| stream.backlog_tick.is_some_and(|tick| !self.is_overdue(tick)));
-        let is_live = span.own_ts >= self.newest_ts.saturating_sub(MAX_LIVE_LAG);
-        let backlog_ticks = if is_live { LIVE_BACKLOG_STALL_TICKS } else { BACKLOG_STALL_TICKS };
+        let idle_ticks = self.tick.count_since(span.progress_tick);
+        // `newest_ts` is as old as the latest frame, which was slow too.
+        if is_sending
+            && idle_ticks < get_backlog_ticks(span.own_ts, self.newest_ts.max(self.clock_ts))
+        {
+            return self.set_stall_timer(id, ELECTION_TICKS / 5);
+        }
         let remaining_ticks =
-            backlog_ticks.saturating_sub(self.tick.count_since(span.progress_tick));
+            get_backlog_ticks(span.own_ts, self.newest_ts).saturating_sub(idle_ticks);
         if has_backlog && remaining_ticks > 0 {
             return self.set_stall_timer(id, STALL_TICKS.min(remaining_ticks));
         }

@@ -4,10 +4,10 @@ use torpor_proto::cpu_cache::BATCH_LENGTH;
 use torpor_proto::feed::{FeedBatch, FeedFrame, GroupId};
 use torpor_proto::{Error, NodeId, RegionId, Timestamp};
 
-use super::Frontier;
 use super::failover::Advance;
 use super::span_set::SpanId;
 use super::state::{Group, Slot};
+use super::{Frontier, TICK_INTERVAL};
 use crate::FeedEvent;
 
 /// The frame that is being applied.
@@ -28,11 +28,14 @@ impl Frontier {
     ) -> Result<(), Error> {
         let tick = self.tick;
         let stream = self.get_stream_mut(store);
+        // The time on the consumer's link is not the replica's lag.
+        let transfer_ticks =
+            if std::mem::take(&mut stream.is_sending) { stream.silent_ticks } else { 0 };
         (stream.is_down, stream.silent_ticks, stream.is_isolated) = (false, 0, frame.is_isolated);
         if frame.has_more {
             stream.backlog_tick = Some(tick);
         }
-        let progress_ts = self.get_progress_ts();
+        let progress_ts = self.get_progress_ts().saturating_sub(TICK_INTERVAL * transfer_ticks);
         let batch_ts = if frame.has_more { Timestamp::ZERO } else { progress_ts.min(ceiling) };
         // If `ceiling` limits every batch, only this shows how far the feed is behind.
         self.newest_ts = self.newest_ts.max(frame.newest_ts);

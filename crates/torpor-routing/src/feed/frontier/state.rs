@@ -317,6 +317,8 @@ pub(super) struct Stream {
     pub is_isolated: bool,
     /// When a frame last left out changes for its size.
     pub backlog_tick: Option<Tick>,
+    /// Whether a frame is arriving that only the consumer's own link delays, as of the latest tick.
+    pub is_sending: bool,
     pub route_sample: RouteSample,
 }
 
