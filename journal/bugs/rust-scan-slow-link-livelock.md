@@ -23,7 +23,7 @@ A burst of Raft messages looks like a slow transfer too, so a store extends no t
 **Options that were rejected on paper.** Doubling the timeouts wastes one whole transfer for each step. A ping behind the reply proves a loss, but the client sends its
 pings ahead of queued requests. The existing transfer time advances with every ping, so a hung worker would never be left.
 
-**Cost.** A slow link still carries copies: two of a router's first large reply, up to three of a frame, and four or five of a commit. The caller's own timeout stays,
+**Cost.** A slow link still carries copies: two of a router's first large reply, up to three of [some frames](feed-never-catches-up-on-slow-link.md#open), and four or five of a commit. The caller's own timeout stays,
 so `export` needs a `--timeout` above twice a page's transfer time. A proxy still waits only 5 s for a store.
 
 **Tests.** `slow_links.rs` in `torpor-routing`, and `tests/processes/limits/rust_scan_slow_link_livelock.py`.

@@ -1,0 +1,46 @@
+# Overwrites of the longest keys take a store above its memory
+
+**Open.** Release 0.3.0 has it too.
+
+**Found by** a model's independent test of the feeds' memory.
+
+**How it shows.** Transactions of 10 puts overwrite 3,000 keys of 4,096 bytes, padded with zeros. A store with `--memory 256MB` (244 MiB) reaches 780 MiB after 1,500 of
+them, and 2,218 after 4,000. Keys padded with text reach 261 after 4,000. The same bytes in the values need 100.
+
+**Cause.** In a profile of the page faults, about 70% were in the index builders of RocksDB's compactions.
+
+1. Escaping doubles such a key to 8 KiB. That exceeds a data block and an index partition, so each version gets a block and a partition of its own.
+2. Versions of one row differ only in their last bytes, so their separators cannot be shortened.
+3. A table's builder keeps every separator uncompressed, and several times: with and without a sequence number, as its partition's key, and in the top-level index.
+4. Only compressed data blocks count toward the end of a file. Those keys compress so well that the largest file had 2.6 MB after 1,500 transactions.
+
+The top-level index of a finished table is then pinned in the block cache.
+
+## Attempts
+
+Each changes only RocksDB's options, and so no format. One run each, on a saturated machine.
+
+| Options | Transactions | Highest peak, MiB |
+| --- | --- | --- |
+| Unchanged, in the test that found it | 4,000 | 2,218 |
+| `block_size=9216` | 4,000 | 1,175 |
+| `block_size` and `metadata_block_size` of 16 KiB | 4,000 | 292 |
+| `target_file_size_is_upper_bound`, which counts the index toward a file's size | 4,000 | 352 |
+| That, with `block_size=9216` | 4,000 | 295 |
+| That option, without `pin_top_level_index_and_filter` | 4,000 | 199 |
+| The same | 10,000 | 495, and 9 refusals |
+| The same, with text keys | 6,000 | 161 |
+
+None was kept, since none bounds the memory, and each costs every store something:
+
+- Larger blocks enlarge every cold read, and only divide the growth.
+- Without pinning, every read of a table needs further cache lookups. That cost was not measured.
+- With the upper bound, RocksDB 11.8 logs a warning for each output file, and its `LOG` is rotated only at a start. Rotation by size keeps a closed logger if a full disk refuses
+  the new file. The level `Error` hides the write stalls, for which `full_disk.rs` waits.
+
+The peak at 10,000 transactions was not profiled. From RocksDB's source, the likely cause is a compaction within level 0. It is chosen while level 0 is below a twentieth of the
+base level, and never cuts its output. The table of a replica's snapshot is not cut either, and `reserve_memory` does not count its index.
+
+**What could fix it.** The upper bound with a logger that drops that warning, no pinning, and a limit on those two uncut tables.
+
+**Test.** `tests/processes/limits/long_keys_exceed_store_memory.py` is expected to fail.
