@@ -28,3 +28,6 @@ history, and ends the call with `too_old` if that is gone.
   after a restart. A mistake there skips changes, so it was not tried.
 - Such calls also keep the [permits for large frames](large-frames-exceed-small-store.md), so other replays of large transactions wait until they are ended
   (`paused_replays_of_many_regions_delay_a_replay.py`).
+- `every_stream_with_a_paused_reader.py` failed once beside heavy load, with no `Batch` stream ended: its client had not exhausted the memory within its sleep of 3 s. Delaying those requests by 5 s gave the same
+  result in 3 of 3 runs, so the script now also waits for the first refusal. With that delay, the `Feed` calls pause for about 16 s instead of 11 s, and about a dozen of the 120 initial scans of 1 MiB rows were ended in 9 of 12 runs (4 of 6 at 74f187dc).
+  So the script shows that such calls survive only for a pause of about 11 s. Without the delay it passed 20 of 20 runs.

@@ -175,9 +175,11 @@ def pause_above_the_budget(cluster, other, commit_ts):
     ]
     batches = [(open_batch(stub), check_results) for stub in stubs for _ in range(12)]
     time.sleep(3)
+    request = pb.MultiGetRequest(keys=ROW_KEYS * 3)
+    # On a busy machine, the client needs longer to send enough requests to exhaust the memory.
+    wait_until(lambda: get_outcome(other.MultiGet, request) == "overloaded", PAUSE_S)
     check_rows(open_scan(other, commit_ts))
     check_large_keys(other.Feed(large_keys, timeout=TIMEOUT_S))
-    request = pb.MultiGetRequest(keys=ROW_KEYS * 3)
     assert wait_until(lambda: get_outcome(other.MultiGet, request) == "ok", TIMEOUT_S), (
         "a read of 30 MB is refused"
     )
