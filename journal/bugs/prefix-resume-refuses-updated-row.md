@@ -11,8 +11,9 @@
 A later test found that a resumption still failed, with `conflict`, if a restored row between unwritten ones was updated every 100 ms. A batch reads the span from its first to its last key, so it now ends at each stored row.
 
 A third test found that a row which is put and deleted repeatedly did the same (`bulk/prefix_resume_fails_beside_deletes`), so a batch ends at deleted rows too.
-It also found a regression: the resumption took another restore's row for an update, and mixed two backups (`bulk/prefix_resume_accepts_other_restore`). It now fails before any write if the history has another restore's
-transaction after one of its own. Earlier ones cannot count, since a run of 0.3.0 has random IDs. So the resumption of such a run still accepts another restore of a part of its prefix, by the code.
+It also found a regression: the resumption took another restore's row for an update, and mixed two backups (`bulk/prefix_resume_accepts_other_restore`). It now fails before any write if the history since the prefix was empty has any transaction of
+another restore, and the run's own feed covers the rest. A run of 0.3.0 has random IDs, so it counts as another restore, and only that release resumes it. A first version exempted the transactions before
+the restore's own first one, which left the wrong answer for such runs.
 
 **Cost.** A second feed for a window with changed rows, and smaller batches between stored rows.
 

@@ -161,22 +161,20 @@ async fn find_resume_blocker(
     let mut feed = subscribe_to_range(client, range.clone(), empty_ts).await?;
     // Only the deletion of this key takes a scan.
     let mut existing_key = None;
-    // The runs of release 0.3.0 share no bytes of their IDs, so the first writes can be from this restore.
-    let mut has_own_write = false;
     loop {
         for event in read_feed_events(client, &mut feed).await? {
             match event {
+                FeedEvent::Txn(txn)
+                    if txn.header.origin == RESTORE_ORIGIN
+                        && !is_from_same_restore(id_prefix, &txn.header) =>
+                {
+                    return Ok(Some(format!(
+                        "another restore, or a run of release 0.3.0 that only that release can resume, \
+                         has written the key \"{}\"",
+                        txn.mutations[0].key().escape_ascii()
+                    )));
+                }
                 FeedEvent::Txn(txn) => {
-                    if txn.header.origin == RESTORE_ORIGIN {
-                        let is_own_write = is_from_same_restore(id_prefix, &txn.header);
-                        if has_own_write && !is_own_write {
-                            let key = txn.mutations[0].key().escape_ascii();
-                            return Ok(Some(format!(
-                                "another restore has written the key \"{key}\""
-                            )));
-                        }
-                        has_own_write = is_own_write;
-                    }
                     if let Some(put) = txn.mutations.iter().rfind(|it| it.value().is_some()) {
                         existing_key = Some(Key::copy_from_slice(put.key()));
                     } else if txn.mutations.iter().any(|it| Some(it.key()) == existing_key.as_ref())
