@@ -255,7 +255,7 @@ None of these runs lost a write or gave a wrong row. The goal of 2 in 20,000 is 
 | With the first four | At least 455 from 132000000 | 2 |
 | With all five | 1,000 from 133000000 | 0 |
 | cc8ccde6 | 1,200 from 134000000 | 1 |
-| With the fix for 134000083 | 500 from 135000000, and 188 of the profile `restores` from 135001000 | 0 |
+| With e1321bde, the reverted fix for 134000083 | 500 from 135000000, and 188 of the profile `restores` from 135001000 | 0 |
 
 Seeds 243, 302, 656, 1202, 96200483, 96300177 and 98100228 pass at 74f187dc. Their schedules have changed, so that shows no fix.
 
@@ -266,7 +266,6 @@ Seeds 243, 302, 656, 1202, 96200483, 96300177 and 98100228 pass at 74f187dc. The
 | 131001083 | [A long round hid an outage of the service](long-round-hides-service-outage.md) |
 | 129004052 | [One stall counted as a relapse](slow-verdict-after-stall.md#one-stall-counted-as-a-relapse) |
 | 110005840 | [A session reset started campaigns](session-reset-starts-campaigns.md) |
-| 134000083 | [A lagging member ignored a lost stamp of a new member](lagging-member-ignores-lost-stamp.md) |
 
 These remain open. The expected failures are in `known_gaps.rs`.
 
@@ -279,4 +278,5 @@ These remain open. The expected failures are in `known_gaps.rs`.
 | 98200091 | Without the third voter and the members, a merge's rollback could not commit for 6 s. Its commit notices followed the budget | The messages are needed. The checker was left as it is | `region_stays_silent_when_the_members_release_a_change_that_has_waited_for_seconds` |
 | 132000455 | A pull began 5.2 s after its offer. We infer that [its range waited for a checkpoint](snapshot-waits-for-late-worker.md) | | `idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds` |
 | 131001700 | A slow feed had just caught up when every node restarted again. Its digest began 25 s earlier, [beyond the hold of version 5](second-restart-ends-feed.md#open-before-the-finalization) | Members of 0.3.0 apply the same limit | `slow_feed_that_has_just_passed_an_outage_survives_a_second_restart` |
-| None since the fix for 134000083 | A member's first old disk supersedes another member, and its second one is refused before that one is replaced | [The superseded member may have diverged](lagging-member-ignores-lost-stamp.md#open) | `placement_service_keeps_a_majority_if_one_member_is_restored_twice` |
+| 134000083 | A lagging member ignores a lost stamp of a new member, and stops only when the service needs it | [Its fix stopped two current members](lagging-member-ignores-lost-stamp.md#a-failed-attempt), and was reverted | `member_that_saw_a_lost_stamp_of_a_successor_stops_although_its_topology_lacks_it`, in `torpor-witness` |
+| The end of 134000083 | A member's first old disk supersedes another member, and its second one is refused before that one is replaced | [The superseded member may have diverged](lagging-member-ignores-lost-stamp.md#open) | `placement_service_keeps_a_majority_if_one_member_is_restored_twice` |

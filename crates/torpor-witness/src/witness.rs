@@ -242,7 +242,7 @@ impl RollbackDetector {
             self.check_divergence(&Observation { node, stamp, ends: message.ends.clone() });
         }
         if can_supersede && let Body::Observations(observations) = &message.body {
-            observations.iter().for_each(|it| self.check_announcement(node, it));
+            observations.iter().for_each(|observation| self.check_divergence(observation));
         }
         message.sets.into_iter().for_each(|sets| self.adopt_sets(sets));
         let is_own_member =
@@ -400,7 +400,7 @@ impl RollbackDetector {
             self.check_own_stamp(origin, it).is_err() && !self.is_stamp_excluded(it)
         });
         let has_diverged = matches!(&message.body, Body::Observations(observations)
-            if observations.iter().any(|it| self.is_superseding_announcement(origin, it)));
+            if observations.iter().any(|it| self.proves_divergence(it)));
         is_behind || (has_diverged && self.can_be_superseded_by(&message))
     }
 

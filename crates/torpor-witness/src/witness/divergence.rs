@@ -61,33 +61,9 @@ impl RollbackDetector {
     }
 
     pub(super) fn proves_divergence(&self, observation: &Observation) -> bool {
-        self.has_same_role(observation.node) && self.lacks_remembered_stamp(observation)
-    }
-
-    /// Is [`Self::check_divergence`] for a lineage that `sender` has announced.
-    pub(super) fn check_announcement(&mut self, sender: NodeId, observation: &Observation) {
-        if self.is_superseding_announcement(sender, observation) {
-            self.become_stale(StaleReason::Superseded { peer: observation.node });
-        }
-    }
-
-    /// A member announces only the lineages of members. So one above every known ID has joined since this
-    /// member's topology, and can have sent it Raft messages.
-    pub(super) fn is_superseding_announcement(
-        &self,
-        sender: NodeId,
-        observation: &Observation,
-    ) -> bool {
-        let is_new_member = self.is_member()
-            && self.config.is_member(sender)
-            && observation.node > self.config.get_last_member();
-        (is_new_member || self.has_same_role(observation.node))
-            && self.lacks_remembered_stamp(observation)
-    }
-
-    fn lacks_remembered_stamp(&self, observation: &Observation) -> bool {
         let remembered = self.peers.get_remembered(observation.node);
-        remembered.is_some_and(|stamp| observation.contradicts_stamp(stamp))
+        self.has_same_role(observation.node)
+            && remembered.is_some_and(|stamp| observation.contradicts_stamp(stamp))
     }
 
     /// Precedes the first frame of `node` that this one handles. A diverged peer needs the frames of
