@@ -21,6 +21,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A store fails without a placement majority | `get_succeeds_without_placement_after_its_leader_has_failed` |
 | A pending write without a placement majority | `get_succeeds_without_placement_if_a_write_is_pending_and_a_voter_is_down` |
 | A bounded scan beside a region without a majority | `operations/bounded_scan_stalls_at_later_page` |
+| A bounded scan with a limit takes its timeout | `operations/bounded_scan_spends_timeout_on_replacement` |
 | A store starts without a placement majority | `store_starts_without_placement_while_another_store_is_down` |
 | The only witness of a zone fails | `feed_stays_fresh_if_a_zone_and_the_only_witness_of_another_fail_as_a_store_returns` |
 | A member and the stores of two zones are down | `dead_member_is_replaced_while_the_stores_of_two_zones_are_down` |

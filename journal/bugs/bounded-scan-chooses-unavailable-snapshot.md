@@ -21,6 +21,6 @@ scan timed out with 4 of 12 rows. A restarted page now fills for a quarter of th
 A later page cannot change the snapshot, since the caller has the first one's rows. So a scan still times out if its first page ends before the region without a majority. Choosing a snapshot that every region can serve would take a read
 of each before the first row. `get_many` also lets its first region choose, by the code.
 
-A restarted page that is not the last one is still [offered a later snapshot](bounded-scan-waits-for-its-timeout.md), by the code. That try can take the rest of the timeout before the page is returned.
+A restarted page that is not the last one is still [offered a later snapshot](bounded-scan-waits-for-its-timeout.md). That try can take the rest of the timeout, so a scan with a checkpoint fails, as a model's independent test showed. Skipping it after a restart was not tried. `operations/bounded_scan_spends_timeout_on_replacement` is expected to fail.
 
 **Test.** `operations/bounded_scan_stalls_at_later_page` is expected to fail.
