@@ -7,7 +7,7 @@ the region to that neighbor's stores. The short replica leads, so no complete on
 
 **Cause.** The steps were incomplete. A merge orders moves of its own, which `--balancing` does not control.
 
-**Fix.** The steps for the upgrade and for the repair also turn merging off. The product is unchanged.
+**Fix.** The steps for the upgrade and for the repair also turn merging off. By reading, the rebuild of a store that is down can replace a complete replica in the same way, so they raise `--store-down-timeout` too. The product is unchanged.
 
 **Rejected.** A merge could order no move while balancing is off. The first steps run under a leader of 0.3.0, which would still move, so they would need `--merging off` anyway. Most empty regions would also
 stay unmerged in a cluster that runs without balancing.
