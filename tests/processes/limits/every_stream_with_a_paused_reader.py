@@ -177,7 +177,7 @@ def pause_above_the_budget(cluster, other, commit_ts):
     time.sleep(3)
     request = pb.MultiGetRequest(keys=ROW_KEYS * 3)
     # On a busy machine, the client needs longer to send enough requests to exhaust the memory.
-    wait_until(lambda: get_outcome(other.MultiGet, request) == "overloaded", PAUSE_S)
+    assert wait_until(lambda: get_outcome(other.MultiGet, request) == "overloaded", PAUSE_S)
     check_rows(open_scan(other, commit_ts))
     check_large_keys(other.Feed(large_keys, timeout=TIMEOUT_S))
     assert wait_until(lambda: get_outcome(other.MultiGet, request) == "ok", TIMEOUT_S), (
