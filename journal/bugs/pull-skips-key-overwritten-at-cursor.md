@@ -3,7 +3,7 @@
 Fixed, unless the source runs release 0.3.0.
 
 **Found by** a model's independent test of the [pruning pull](catch-up-deletes-last-copy.md), by reading. A test of the engines then showed it for that pull and for a replacement.
-It was not shown on processes.
+A later test showed it on processes with sources of 0.3.0, in 3 of 8 interrupted replacements, and in none of 7 with the fix.
 
 **Symptom.** A retained copy loses a key that was never deleted. The key has been overwritten after the copy's `complete_ts`, so any later catch-up brings it back. But a recovery
 from that copy would lack the key, instead of having its old value.
