@@ -14,6 +14,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A snapshot of a store's last moments | `region_keeps_a_majority_if_both_peers_saw_a_lost_stamp` |
 | A member is restored twice | `placement_service_keeps_a_majority_if_one_member_is_restored_twice` |
 | A lagging member saw a lost stamp of a new one | `member_that_saw_a_lost_stamp_of_a_successor_stops_although_its_topology_lacks_it`, in `torpor-witness` |
+| A canceled learner starts from an old snapshot | `placement_service_keeps_a_majority_if_a_canceled_learner_is_restored` |
 | A member waits for its witnesses | `operations/member_restart_beside_failed_zone_and_store` |
 | A reservation ends before its commit | `transaction_passes_the_writers_of_its_keys_at_a_round_trip_of_200_ms`, `distant_zones/transaction_never_gets_its_turn` |
 | A store retires during a recovery | **None** |

@@ -27,6 +27,7 @@ member that still listed it. That member's handshake then stopped both current o
 disk, of a node that has never voted, and leaves only the lagging member. That is worse than this bug, so the change was reverted.
 
 `old_disk_of_a_canceled_learner_supersedes_no_member_whose_topology_lacks_it` has that schedule. It fails with e1321bde, and passes without it.
+[An older variant](canceled-learner-stops-current-members.md) remains.
 
 | Other option | Result |
 | --- | --- |

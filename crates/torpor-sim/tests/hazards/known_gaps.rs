@@ -500,3 +500,43 @@ fn placement_service_keeps_a_majority_if_one_member_is_restored_twice() {
     let serving_members = script.get_members() & script.get_serving_nodes();
     assert!(serving_members.count_nodes() > 1, "only one member serves");
 }
+
+/// The learner has the highest ID, so the topologies of the current members list it after its removal.
+#[test]
+#[should_panic(expected = "only one member serves")]
+fn placement_service_keeps_a_majority_if_a_canceled_learner_is_restored() {
+    assert_eq!(count_members_after_restart_of_canceled_learner(false), 3);
+    assert!(count_members_after_restart_of_canceled_learner(true) > 1, "only one member serves");
+}
+
+/// Returns how many of the three voters serve at the end.
+fn count_members_after_restart_of_canceled_learner(is_disk_old: bool) -> usize {
+    let script = &mut Script::new(create_config(3, 1));
+    let members = script.get_members();
+    let leader = script.get_placement_leader().unwrap();
+    let [replaced, lagging] = (members - leader).to_vec().try_into().unwrap();
+    let current = members - lagging;
+    let joining = script.start_member_replacement(replaced);
+    let learner = script.finish_member_join(joining);
+    script.hold_messages(members, learner, filters::MEMBER_MESSAGES);
+    script.wait_until(MAX_LAG, |it| it.get_serving_nodes().contains(learner));
+    script.advance(MAX_LAG);
+
+    script.cut_links(lagging, current);
+    let learner_cut = script.cut_links(learner, NodeSet::ALL - current - learner);
+    let old_disk = script.copy_disk(learner);
+    script.advance(MAX_LAG);
+    script.cut_links(learner, current);
+    script.operate(OperatorRequest::Remove(learner)).unwrap();
+
+    script.cut_links(current, script.get_stores());
+    let disk = if is_disk_old { old_disk } else { script.copy_disk(learner) };
+    script.replace_disk(learner, disk);
+    script.repair(learner_cut);
+    script.advance(2 * MAX_LAG);
+    assert!(script.get_serving_nodes().contains(learner));
+    script.repair_all();
+    script.cut_power(learner);
+    script.advance(2 * MAX_LAG);
+    (members & script.get_serving_nodes()).count_nodes()
+}
