@@ -187,6 +187,12 @@ impl Cluster {
         NodeSet::from_iter(old_nodes) | self.environment.restores.stopped_nodes
     }
 
+    /// A recovery has removed `stores`, so the checkers do not expect them to serve again.
+    pub fn record_lost_stores(&mut self, stores: impl Into<NodeSet>) {
+        let restores = &mut self.environment.restores;
+        restores.stopped_nodes = restores.stopped_nodes | stores.into();
+    }
+
     pub(crate) fn get_zone_servers(&self, zone_index: usize) -> NodeSet {
         let servers = (self.stores | self.get_members()).iter();
         servers
