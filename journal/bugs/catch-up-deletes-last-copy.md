@@ -202,12 +202,23 @@ which a tester saw. Some adapted scripts had become weaker:
 Each of those rules was removed to see its test fail. So were the rules of the fourth fix's three mutations, the check for a leader of 0.3.0, and the rewrite of an uncovered put. The two tests
 of a catch-up after a recovery fail on the previous `replacement.rs`.
 
+A second review found the scripts of `empty_voters.rs` still weaker than their predecessors:
+
+| What was lost | Now |
+| --- | --- |
+| The checkers, and both followers in each role | They run. The script tells the checkers which stores its recovery has removed |
+| The feed's lag during a flush of 3.1 s, also if the leader fails | A test of its own. Every script runs with a failed leader and with a failed follower |
+| A leftover row after a power loss, which the tombstone in the new log would hide | One row's deletion is collected, and another row is overwritten |
+| The mutations that release a retained copy before its pull | `offer_releases_retained_copy` and `offer_releases_replaceable_copy` |
+
+The script with a flush of 9 s and no restart skips the checker of silence, which fails 4.6 s into that flush, as in [the open bug](snapshot-waits-for-late-worker.md) of a replacement.
+
 Random seeds reach a pruning pull 3 times in 500. So a temporary build also isolated or crashed one store after another for 2 to 16 s, and kept its disk full for 2 to 16 s longer.
 Seeds 0 to 1799 then had 9,323 pruning pulls, and no violation of safety. Three failed for liveness, each with the same violation at the same microsecond on the store code from before the fix:
 
 | Seeds | Cause, read from the trace |
 | --- | --- |
-| 53, 792 | A zone and a store of another zone were unreachable, and the two members issued no timestamps. The store that ran beside the latter was or had just been draining. We infer that it was [no witness](../registration-and-witness-sets.md#a-running-store-that-is-no-witness) |
+| 53, 792 | A zone and a store of another zone were unreachable, and the two members issued no timestamps. The store that ran beside the latter was or had just been draining. We infer that it was [no witness](draining-store-is-no-witness.md) |
 | 858 | A removed replica answered a read's query that its link had delayed by 2.2 s, after the read's budget |
 
 The author's own such build had four liveness failures in 600 seeds. Its schedule was not kept, so those were not replayed.

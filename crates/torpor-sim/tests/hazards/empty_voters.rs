@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use torpor_proto::NodeId;
+use torpor_proto::{Key, NodeId};
 use torpor_routing::Freshness;
-use torpor_sim::{NodeSet, filters, get_key};
+use torpor_sim::{ConsumerOptions, NodeSet, Property, filters, get_key};
 
 use crate::disasters::recover_regions;
 use crate::fixture::*;
@@ -46,25 +46,77 @@ fn log_only_survivor_without_data_is_refused() {
     assert_eq!(script.read_value(voters[survivor_index], Freshness::Fresh), None);
 }
 
+/// A flush of over 3 s breaks the silence of an idle child, which is an expected failure in `known_gaps.rs`.
 #[test]
 fn child_that_needs_an_empty_voter_does_not_wait_for_the_deletion_of_its_range() {
-    check_log_only_child_before_deletion(None);
+    run_child_scripts(false, 3 * MAX_LAG, |mut script, missing| {
+        check_log_only_child(&mut script, missing, false, None);
+        script.run_checkers_except(&[Property::Silence]);
+    });
+}
+
+#[test]
+fn feed_stays_fresh_while_an_empty_voter_waits_for_the_deletion_of_its_range() {
+    run_child_scripts(false, 3100 * MILLISECOND, |mut script, _| {
+        let deletion_count = script.get_count("ranges_deleted");
+        let lag = script.measure_max_lag(MAX_LAG);
+        assert_eq!(script.get_count("ranges_deleted"), deletion_count, "the checkpoint has ended");
+        let lag = lag.max(script.measure_max_lag(MAX_LAG));
+        assert!(lag < MAX_LAG, "the feed has stalled for {lag:?}");
+        script.wait_until(4 * MAX_LAG, |it| it.get_count("ranges_deleted") > deletion_count);
+        script.run_checkers();
+    });
 }
 
 #[test]
 fn log_only_child_gets_all_rows_after_a_power_loss_before_the_deletion_of_its_range() {
     for crash_delay in [Duration::ZERO, 20 * MILLISECOND, SECOND] {
-        check_log_only_child_before_deletion(Some(crash_delay));
+        for has_missed_writes in [false, true] {
+            println!("crash_delay: {crash_delay:?}, has_missed_writes: {has_missed_writes}");
+            run_child_scripts(has_missed_writes, 3 * MAX_LAG, |mut script, missing| {
+                check_log_only_child(&mut script, missing, has_missed_writes, Some(crash_delay));
+                script.run_checkers();
+            });
+        }
     }
 }
 
-/// A restart interrupts the first pull, whose rows are deleted only after a checkpoint. The idle child offers
-/// the first state of the split. The voter restarts again `crash_delay` after it has acknowledged a put.
-fn check_log_only_child_before_deletion(crash_delay: Option<Duration>) {
-    let script = &mut create_script(0);
+fn list_child_keys() -> [Key; 5] {
+    [0, 1, 2, 3, 4].map(|offset| get_key(REGION, SPLIT_KEY_INDEX + offset))
+}
+
+/// Runs `steps` for each follower as the survivor, and for each kind of failed voter.
+fn run_child_scripts(
+    has_missed_writes: bool,
+    flush_duration: Duration,
+    steps: impl Fn(Script, NodeId),
+) {
+    for (rotation, is_leader_lost) in [(0, false), (0, true), (1, false), (1, true)] {
+        println!("rotation: {rotation}, is_leader_lost: {is_leader_lost}");
+        let mut script = create_script(0);
+        script.followers.rotate_left(rotation);
+        let missing = make_child_need_empty_voter(
+            &mut script,
+            is_leader_lost,
+            has_missed_writes,
+            flush_duration,
+        );
+        steps(script, missing);
+    }
+}
+
+/// Returns the voter. A restart interrupts its first pull, whose rows are deleted only after a checkpoint.
+/// With `has_missed_writes`, one of those rows is overwritten, and the deletion of another is collected.
+/// Otherwise the idle child offers the first state of the split.
+fn make_child_need_empty_voter(
+    script: &mut Script,
+    is_leader_lost: bool,
+    has_missed_writes: bool,
+    flush_duration: Duration,
+) -> NodeId {
     let survivor = script.followers[0];
-    let keys = [0, 1, 2].map(|offset| get_key(REGION, SPLIT_KEY_INDEX + offset));
-    let [deleted_key, unchanged_key, logged_key] = &keys;
+    let keys = list_child_keys();
+    let [_, collected_key, overwritten_key, ..] = &keys;
     keys.iter().for_each(|key| _ = script.put(key, "parent").unwrap());
     script.advance(SECOND);
     let missing = script.find_spare_store(script.leader);
@@ -72,23 +124,48 @@ fn check_log_only_child_before_deletion(crash_delay: Option<Duration>) {
     let lost = lose_other_voters(script);
     let offers = script.hold_messages(NodeSet::ALL, missing, filters::SNAPSHOT_OFFERS);
     recover_regions(script, &lost);
+    script.record_lost_stores(lost);
     let absence = script.cut_power(missing);
     script.repair(offers);
     script.advance(4 * MAX_LAG);
+    let (consumer, options) = (script.consumer, ConsumerOptions::default());
+    script.progress = options.progress.clone();
+    script.start_consumer(consumer, options);
     script.start_split();
     script.advance(MAX_LAG);
 
     script.repair(absence);
-    script.wait_until(3 * MAX_LAG, |it| it.read_engine(missing, deleted_key).is_some());
+    script.wait_until(3 * MAX_LAG, |it| it.read_engine(missing, overwritten_key).is_some());
     assert!(script.inspect_replica(CHILD, missing).is_none());
     let offers = script.hold_messages(NodeSet::ALL, missing, filters::SNAPSHOT_OFFERS);
     script.flush_engine(missing);
     script.restart_node(missing);
-    let deletion_count = script.get_count("ranges_deleted");
-    script.start_skewed_checkpoint(missing, 0, 3 * MAX_LAG);
-    script.cut_power(if script.find_leader(CHILD) == Some(other) { survivor } else { other });
+    if has_missed_writes {
+        script.put(overwritten_key, "child").unwrap();
+        script.delete_key(collected_key.clone());
+        script.collect_deletion();
+    }
+    for key in &keys[..3] {
+        assert_eq!(script.read_engine(missing, key), Some("parent".into()), "{key:?}");
+    }
+    script.start_skewed_checkpoint(missing, 0, flush_duration);
+    let leader = script.find_leader(CHILD).unwrap();
+    let follower = if leader == other { survivor } else { other };
+    script.cut_power(if is_leader_lost { leader } else { follower });
     script.repair(offers);
+    missing
+}
 
+/// The voter `missing` restarts again `crash_delay` after it has acknowledged a put.
+fn check_log_only_child(
+    script: &mut Script,
+    missing: NodeId,
+    has_missed_writes: bool,
+    crash_delay: Option<Duration>,
+) {
+    let keys = list_child_keys();
+    let [deleted_key, .., logged_key] = &keys;
+    let deletion_count = script.get_count("ranges_deleted");
     script.wait_until(MAX_LAG, |it| it.inspect_replica(CHILD, missing).is_some());
     script.delete_key(deleted_key.clone());
     script.put(logged_key, "logged").unwrap();
@@ -102,6 +179,10 @@ fn check_log_only_child_before_deletion(crash_delay: Option<Duration>) {
 
     script.wait_until(4 * MAX_LAG, |it| it.get_count("ranges_deleted") > deletion_count);
     script.advance(MAX_LAG);
-    let values = [deleted_key, unchanged_key, logged_key].map(|key| script.get(key, missing));
-    assert_eq!(values, [None, Some("parent"), Some("logged")].map(|it| Ok(it.map(Into::into))));
+    let expected = match has_missed_writes {
+        true => [None, None, Some("child"), Some("parent"), Some("logged")],
+        false => [None, Some("parent"), Some("parent"), Some("parent"), Some("logged")],
+    };
+    let values = keys.each_ref().map(|key| script.get(key, missing));
+    assert_eq!(values, expected.map(|it| Ok(it.map(Into::into))));
 }
