@@ -10,6 +10,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A topic is created again | `kafka/sink_leaves_resolved_record_in_new_topic` |
 | A restored sink misses a lost change | `kafka/old_sink_writes_after_restored_sink`, `kafka/twice_restored_sink_keeps_lost_changes`, for the first two triggers |
 | A copy of a refused feed creation | `copy_of_a_refused_create_stays_refused_after_a_failover` |
+| A watch's `stalled` comes late | `change_behind_a_delayed_answer_is_marked_after_3_s`, in `torpor-client` |
 | A signal at the return of `next` | `test_interruption_at_the_return_of_the_builtin_next_loses_no_event`, in the Python client |
 | A snapshot of a store's last moments | `region_keeps_a_majority_if_both_peers_saw_a_lost_stamp` |
 | A member is restored twice | `placement_service_keeps_a_majority_if_one_member_is_restored_twice` |
@@ -25,6 +26,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A bounded scan with a limit takes its timeout | `operations/bounded_scan_spends_timeout_on_replacement` |
 | A store starts without a placement majority | `store_starts_without_placement_while_another_store_is_down` |
 | The only witness of a zone fails | `feed_stays_fresh_if_a_zone_and_the_only_witness_of_another_fail_as_a_store_returns` |
+| The only witness fails beside a draining store | `feed_stays_fresh_if_a_zone_and_the_only_witness_of_another_fail_beside_a_draining_store` |
 | A member and the stores of two zones are down | `dead_member_is_replaced_while_the_stores_of_two_zones_are_down` |
 | Two clocks are corrected | `commit_that_a_correct_clock_dates_succeeds_after_a_corrected_clock_step` |
 | Another program fills a full disk | `limits/other_program_takes_released_reserve` |

@@ -35,3 +35,15 @@ Three cases with 12 to 25 ms recovered, and Python recovered in all four. Change
 | --- | --- |
 | The command waits for an empty pipe | It would print nothing more for a script that reads at the end, and would not see a second pipe or a socket |
 | Fewer `synced` a second after each new mark | A fast reader that pauses regularly would lose its current views |
+
+## Open: the deadline counts from the answer
+
+**Found by** the grid above, in which a change arrived 3.2 s after its commit without a mark.
+
+**Cause.** An answer is prompt if it arrives within 2 s of its probe, and the changes behind it are late 3 s after its arrival. The store can have sent both as the probe arrived. So a view that should be marked after 3 s
+can count as current for almost 5 s. That bound is from the code, and no run on processes has come near it.
+
+**Tried.** No fix, for lack of time to run the grid again: two earlier changes of these marks were regressions. The deadline could count from the probe's sending. The next probe must then leave earlier too, or
+a link with a round trip above 1 s would mark its views at each probe.
+
+**Test.** `change_behind_a_delayed_answer_is_marked_after_3_s` in `watch_queue.rs` is expected to fail. Its answer waits for 1.9 s, and the reader gets a change after 4.8 s without `stalled`.

@@ -200,6 +200,7 @@ mod tests {
     use torpor_api::v1::FeedTxn;
 
     use super::*;
+    use crate::watch_delay::DelayMonitor;
 
     #[test]
     fn views_are_stalled_from_a_late_change_until_the_reader_has_caught_up() {
@@ -319,6 +320,26 @@ mod tests {
         );
         next_deadline.set_deadline(Some(now + Duration::from_secs(3)));
         assert_eq!(read_batches(&mut reader, [], now), syncs);
+    }
+
+    /// An open bug. The store answers a probe at once and then sends the changes, but the answer waits for 1.9 s.
+    #[test]
+    #[should_panic(expected = "a change is 4.8 s late without a mark")]
+    fn change_behind_a_delayed_answer_is_marked_after_3_s() {
+        let start_time = Instant::now();
+        let get_time = |milliseconds| start_time + Duration::from_millis(milliseconds);
+        let mut reader = EventReader::new(mpsc::channel(1).1, SharedDeadline::default());
+        let syncs = create_events(Event::Synced(WatchSynced { ts: 1 }));
+        assert_eq!(read_batches(&mut reader, [create_batch(&syncs)], start_time), syncs);
+        let mut monitor = DelayMonitor::new(start_time);
+        let probe = monitor.take_probe(start_time).unwrap();
+        monitor.handle_response(probe.probe_id, get_time(1900));
+
+        let txns = create_events(Event::Txn(FeedTxn { commit_ts: 2, ..Default::default() }));
+        let batch = EventBatch { deadline: monitor.get_event_deadline(), ..create_batch(&txns) };
+        let events = read_batches(&mut reader, [batch], get_time(4800));
+        let stalls = create_events(Event::Stalled(WatchStalled {}));
+        assert!(events.starts_with(&stalls), "a change is 4.8 s late without a mark");
     }
 
     #[test]

@@ -89,6 +89,21 @@ fn feed_stays_fresh_if_a_zone_and_the_only_witness_of_another_fail_as_a_store_re
     assert!(script.measure_max_lag(3 * MAX_LAG) < MAX_LAG, "the feed has stalled");
 }
 
+/// The draining store keeps its replica, so the region has a majority.
+#[test]
+#[should_panic(expected = "the feed has stalled")]
+fn feed_stays_fresh_if_a_zone_and_the_only_witness_of_another_fail_beside_a_draining_store() {
+    let script = &mut Script::new(create_config(6, 1));
+    let [draining, failed] = script.followers;
+    let witness = (list_zone(script, draining) & script.get_stores()) - draining;
+    script.hold_messages(NodeSet::ALL, witness, filters::SNAPSHOT_OFFERS);
+    script.start_operation(OperatorRequest::Drain(draining), 20 * SECOND);
+    script.advance(6 * SECOND);
+    assert!(script.get_descriptor(REGION).voters.iter().any(|voter| voter.store == draining));
+    stop_nodes(script, list_zone(script, failed) | witness);
+    assert!(script.measure_max_lag(3 * MAX_LAG) < MAX_LAG, "the feed has stalled");
+}
+
 /// Without the predecessor, only the stores of two zones can certify an entry of the replacement.
 #[test]
 #[should_panic(expected = "the replacement waits")]
