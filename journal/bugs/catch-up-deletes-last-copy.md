@@ -202,13 +202,16 @@ which a tester saw. Some adapted scripts had become weaker:
 Each of those rules was removed to see its test fail. So were the rules of the fourth fix's three mutations, the check for a leader of 0.3.0, and the rewrite of an uncovered put. The two tests
 of a catch-up after a recovery fail on the previous `replacement.rs`.
 
-A second review found the scripts of `empty_voters.rs` still weaker than their predecessors:
+A second review found the scripts of `empty_voters.rs` and `outdated_holders.rs` still weaker than their predecessors:
 
 | What was lost | Now |
 | --- | --- |
 | The checkers, and both followers in each role | They run. The script tells the checkers which stores its recovery has removed |
 | The feed's lag during a flush of 3.1 s, also if the leader fails | A test of its own. Every script runs with a failed leader and with a failed follower |
 | A leftover row after a power loss, which the tombstone in the new log would hide | One row's deletion is collected, and another row is overwritten |
+| In `outdated_holders.rs`, a leftover row after a crash at or after the deletion, since the pull carried the tombstone | `keys_return_without_a_collected_row_despite_a_crash_after_any_step` collects that deletion first |
+| There, a release and a deletion on a full disk | The same test keeps the disk full until one or the other |
+| There, an import right after a crash at the retention or the release | The same test for the release, and `retained_keys_are_imported_at_once_after_a_crash` |
 | The mutations that release a retained copy before its pull | `offer_releases_retained_copy` and `offer_releases_replaceable_copy` |
 
 The script with a flush of 9 s and no restart skips the checker of silence, which fails 4.6 s into that flush, as in [the open bug](snapshot-waits-for-late-worker.md) of a replacement.

@@ -1,8 +1,8 @@
 //! A replica that has missed a change of its region still holds the keys of another one.
 
-use torpor_proto::NodeId;
 use torpor_proto::region::RegionAction;
-use torpor_sim::{Fault, NodeSet, filters, get_key};
+use torpor_proto::{Key, NodeId};
+use torpor_sim::{Fault, FaultId, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
@@ -64,47 +64,73 @@ fn frozen_source_vacates_the_range_of_its_later_child() {
     });
 }
 
+const HOLDER_STEPS: [&str; 6] = [
+    "ranges_retained",
+    "pruning_pulls",
+    "ranges_released",
+    "ranges_deleted",
+    "snapshot_chunks",
+    "replicas_created",
+];
+
+fn list_crash_cases(steps: &[&'static str]) -> Vec<(&'static str, u32)> {
+    steps.iter().flat_map(|step| [0, 1, 2, 3, 5].map(|delay_ms| (*step, delay_ms))).collect()
+}
+
+fn uses_tables(delay_ms: u32) -> bool {
+    delay_ms != 2
+}
+
+fn list_child_keys() -> [Key; 4] {
+    [0, 1, 2, 3].map(|offset| get_key(REGION, SPLIT_KEY_INDEX + offset))
+}
+
+/// The first follower also misses a put and a collected deletion. Returns its cut and its full disk.
+fn miss_split_on_full_disk(delay_ms: u32) -> (Script, FaultId, FaultId) {
+    let mut config = torpor_sim::ClusterConfig {
+        region_count: 1,
+        worker_counts: vec![2; 6],
+        seed: delay_ms.into(),
+        ..create_collection_config()
+    };
+    config.settings.is_balancing_enabled = false;
+    if uses_tables(delay_ms) {
+        config.store_tuning.min_table_bytes = 0;
+    }
+    config.store_tuning.snapshot_chunk_bytes = 1;
+    let mut script = Script::new(config);
+    let missing = script.followers[0];
+    let keys = list_child_keys();
+    keys.iter().for_each(|key| _ = script.put(key, "parent").unwrap());
+    script.advance(SECOND);
+    script.flush_engine(missing);
+    let cut = script.cut_links(missing, script.get_stores());
+    script.start_split();
+    script.advance(SECOND);
+    script.put(&keys[1], "child").unwrap();
+    script.delete_key(keys[2].clone());
+    script.advance(15 * SECOND);
+    let full_disk = script.inject(Fault::FillDisk(missing));
+    (script, cut, full_disk)
+}
+
+fn check_imported_keys(mut script: Script, last_value: Option<&'static str>) {
+    let missing = script.followers[0];
+    script.advance(MAX_LAG);
+    script.restart_node(missing);
+    assert_child_values(&mut script, missing, &[Some("parent"), Some("child"), None, last_value]);
+    script.run_checkers();
+}
+
 /// After a collected deletion, a full store's keys are retained and pruned. As their replica moves away and
 /// back, they are released, deleted and imported again. A leftover row would bring a deleted key back, and
 /// a repeated deletion would lose the others.
 #[test]
 fn keys_change_their_holder_despite_a_crash_after_any_step() {
-    let steps = [
-        "ranges_retained",
-        "pruning_pulls",
-        "ranges_released",
-        "ranges_deleted",
-        "snapshot_chunks",
-        "replicas_created",
-    ];
-    for (step, delay_ms) in
-        steps.into_iter().flat_map(|it| [0, 1, 2, 3, 5].map(|delay_ms| (it, delay_ms)))
-    {
-        let mut config = torpor_sim::ClusterConfig {
-            region_count: 1,
-            worker_counts: vec![2; 6],
-            seed: delay_ms.into(),
-            ..create_collection_config()
-        };
-        config.settings.is_balancing_enabled = false;
-        let uses_tables = delay_ms != 2;
-        if uses_tables {
-            config.store_tuning.min_table_bytes = 0;
-        }
-        config.store_tuning.snapshot_chunk_bytes = 1;
-        let mut script = Script::new(config);
-        let missing = script.followers[0];
-        let keys = [0, 1, 2, 3].map(|offset| get_key(REGION, SPLIT_KEY_INDEX + offset));
-        keys.iter().for_each(|key| _ = script.put(key, "parent").unwrap());
-        script.advance(SECOND);
-        script.flush_engine(missing);
-        let cut = script.cut_links(missing, script.get_stores());
-        script.start_split();
-        script.advance(SECOND);
-        script.put(&keys[1], "child").unwrap();
-        script.delete_key(keys[2].clone());
-        script.advance(15 * SECOND);
-        let full_disk = script.inject(Fault::FillDisk(missing));
+    let steps = HOLDER_STEPS;
+    for (step, delay_ms) in list_crash_cases(&steps) {
+        let (mut script, cut, full_disk) = miss_split_on_full_disk(delay_ms);
+        let (missing, keys) = (script.followers[0], list_child_keys());
         let mut initial_counts = steps.map(|it| script.get_count(it));
         script.repair(cut);
 
@@ -145,11 +171,81 @@ fn keys_change_their_holder_despite_a_crash_after_any_step() {
             }
         }
         script.wait_for_move(CHILD, missing);
-        script.advance(MAX_LAG);
+        assert_eq!(script.get_count("table_ingestions") > 0, uses_tables(delay_ms));
+        check_imported_keys(script, None);
+    }
+}
+
+/// The store is cut off until the deletion of its fourth key is collected, so no pull carries that deletion.
+/// The disk is full until the replica moves back, which it does right after `step_before_return`.
+#[test]
+fn keys_return_without_a_collected_row_despite_a_crash_after_any_step() {
+    for step_before_return in ["ranges_released", "ranges_deleted"] {
+        for (step, delay_ms) in list_crash_cases(&HOLDER_STEPS) {
+            println!("crash {delay_ms} ms after {step}, return after {step_before_return}");
+            let (mut script, cut, full_disk) = miss_split_on_full_disk(delay_ms);
+            let (missing, collected_key) = (script.followers[0], &list_child_keys()[3]);
+            let mut initial_counts = HOLDER_STEPS.map(|it| script.get_count(it));
+            script.repair(cut);
+
+            let (mut new_store, mut is_returning) = (missing, false);
+            for (index, next_step) in HOLDER_STEPS.into_iter().enumerate() {
+                // A crash can undo the release. The pull then replaces the rows, and no range is deleted.
+                if next_step == "ranges_deleted" && is_returning && step == "ranges_released" {
+                    continue;
+                }
+                let timeout = match next_step {
+                    "ranges_released" => 2 * MAX_LAG,
+                    // After a crash, the directory may have to release the copy again.
+                    "ranges_deleted" if !is_returning => 10 * SECOND + 2 * MAX_LAG,
+                    _ => MAX_LAG,
+                };
+                println!("waiting for {next_step}");
+                script.wait_until(timeout, |it| it.get_count(next_step) > initial_counts[index]);
+                if next_step == "ranges_released" {
+                    assert!(script.read_engine(missing, collected_key).is_some());
+                }
+                if next_step == step {
+                    script.advance(delay_ms * MILLISECOND);
+                    script.restart_node(missing);
+                }
+                if next_step == "pruning_pulls" {
+                    script.advance(MAX_LAG);
+                    let cut = script.cut_links(missing, NodeSet::ALL - missing);
+                    new_store = script.start_move(CHILD, missing);
+                    script.wait_for_move(CHILD, new_store);
+                    script.delete_key(collected_key.clone());
+                    script.advance(15 * SECOND);
+                    initial_counts = HOLDER_STEPS.map(|it| script.get_count(it));
+                    script.repair(cut);
+                } else if next_step == step_before_return {
+                    script.repair(full_disk);
+                    assert_eq!(script.start_move(CHILD, new_store), missing);
+                    is_returning = true;
+                }
+            }
+            script.wait_for_move(CHILD, missing);
+            assert_eq!(script.get_count("table_ingestions") > 0, uses_tables(delay_ms));
+            check_imported_keys(script, None);
+        }
+    }
+}
+
+/// The disk has space again right after the crash, so the replica does not move.
+#[test]
+fn retained_keys_are_imported_at_once_after_a_crash() {
+    for (step, delay_ms) in list_crash_cases(&HOLDER_STEPS[..2]) {
+        println!("crash {delay_ms} ms after {step}");
+        let (mut script, cut, full_disk) = miss_split_on_full_disk(delay_ms);
+        let missing = script.followers[0];
+        script.repair(cut);
+        script.wait_for_count(step, MAX_LAG);
+        script.advance(delay_ms * MILLISECOND);
         script.restart_node(missing);
-        assert_child_values(&mut script, missing, &[Some("parent"), Some("child"), None, None]);
-        assert_eq!(script.get_count("table_ingestions") > 0, uses_tables);
-        script.run_checkers();
+        script.repair(full_disk);
+        script.wait_until(MAX_LAG, |it| it.inspect_replica(CHILD, missing).is_some());
+        assert!(script.get_count("replacing_pulls") > 0);
+        check_imported_keys(script, Some("parent"));
     }
 }
 
