@@ -17,6 +17,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A lagging member saw a lost stamp of a new one | `member_that_saw_a_lost_stamp_of_a_successor_stops_although_its_topology_lacks_it`, in `torpor-witness` |
 | A canceled learner starts from an old snapshot | `placement_service_keeps_a_majority_if_a_canceled_learner_is_restored` |
 | A member waits for its witnesses | `operations/member_restart_beside_failed_zone_and_store` |
+| Polls of feeds with thousands of shards | `list_of_large_feeds_stays_out_of_the_interactive_lane`, in `torpor-placement`, for the size and the lane only |
 | A reservation ends before its commit | `transaction_passes_the_writers_of_its_keys_at_a_round_trip_of_200_ms`, `distant_zones/transaction_never_gets_its_turn` |
 | A store retires during a recovery | **None** |
 | A store fails under 256 shards | `hundreds_of_feeds_stay_fresh_if_a_store_with_one_worker_fails` |
@@ -52,6 +53,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A transaction in over 256 regions | `lock_of_a_live_large_attempt_ends_within_2_s` |
 | A replica waits for a flush | `blocked_snapshot_does_not_wait_for_a_late_worker`, `idle_child_stays_silent_while_its_range_waits_for_a_flush_of_5_seconds` |
 | A busy region moves or splits slowly | `region_with_cross_region_transactions_moves_promptly_between_distant_zones`, `region_with_many_cross_region_transactions_splits_promptly_between_distant_zones` |
+| Many operator commands at once | `directory_requests_of_hundreds_of_operators_are_answered`, in `torpor-placement` |
 | An idle region sends messages | `query_of_a_follower_that_arrives_long_after_the_repair_of_its_link_gets_no_answer`, `leadership_does_not_return_to_a_store_whose_syncs_take_60_ms`, `target_stays_silent_when_its_source_learns_of_a_rollback_late`, `region_stays_silent_when_the_members_release_a_change_that_has_waited_for_seconds` |
 | A store fails beside saturated ones | `saturated_stores_keep_half_of_their_rate_during_a_failover` |
 | An export lacks the role for a hold | `bulk/export_without_role_holds_no_history` |

@@ -39,6 +39,7 @@ With 12 stores, a TTL of 25 s, and every member down for 10 s, in one run each:
 ## Not changed
 
 - Each queue still serves its oldest request first. By calculation, lists fill theirs at about 2,500 a second for one member at 200 ms. That was not measured.
-- Directory requests keep four in flight, with a timeout of 3 s. They were not tested under such a load.
+- Directory requests kept four in flight, and [filled their queue](operator-requests-fill-directory-queue.md) in the same way.
+- The size of a list is not bounded, so [large ones saturate links](large-feed-lists-stop-cluster.md).
 - A store logs nothing when it pauses expiry.
 - When the members were killed just after the put, most keys expired late by about the outage. We infer that their leaders saw no later timestamp until it had ended.

@@ -271,7 +271,8 @@ impl Batcher {
             queues: [
                 Queue { max_in_flight_count, ..Queue::new(100, 1000) },
                 Queue { max_in_flight_count, ..Queue::new(250, 1000) },
-                Queue::new(500, 3000),
+                // The leader's queue holds these windows of all three members.
+                Queue { max_in_flight_count, ..Queue::new(500, 3000) },
                 Queue::new(250, 1000),
                 Queue::new_consumer_queue(MAX_FEED_UPDATES_IN_FLIGHT),
                 Queue { max_in_flight_count: 1, ..Queue::new(1000, 5000) },

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use torpor_placement::{
     Action, Counter, Input, MEMBER_IDS, Member, MemberConfig, Recovery, Token, Tuning,
 };
-use torpor_proto::message::NodeMessage;
+use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{
     BatchId, FromPlacement, NodeAddresses, NodeInfo, NodeRole, PlacementRequest, PlacementResponse,
     ToPlacement,
@@ -68,6 +68,8 @@ pub struct Cluster {
     pub routed_messages: Vec<(NodeId, Routed)>,
     /// The messages of one step of a member to one node share a frame.
     pub frame_counts: BTreeMap<NodeId, usize>,
+    /// Of the messages between members in the lane of votes and timestamps.
+    pub max_interactive_message_bytes: usize,
     pub replies: BTreeMap<Token, Reply>,
     pub deferred_read_count: usize,
     nodes: BTreeMap<NodeId, Node>,
@@ -93,6 +95,7 @@ impl Cluster {
             routed_messages: Vec::new(),
             store_messages: Vec::new(),
             frame_counts: BTreeMap::new(),
+            max_interactive_message_bytes: 0,
             replies: BTreeMap::new(),
             deferred_read_count: 0,
             nodes: Default::default(),
@@ -340,7 +343,11 @@ impl Cluster {
         let can_certify = self.can_certify;
         let node = self.get_node(from);
         match action {
-            Action::Send { to, message: NodeMessage::Member(payload), .. } => {
+            Action::Send { to, message: NodeMessage::Member(payload), lane } => {
+                if lane == Lane::Interactive {
+                    self.max_interactive_message_bytes =
+                        self.max_interactive_message_bytes.max(payload.len());
+                }
                 let is_affected = self.degraded_member.is_none_or(|id| id == from || id == to);
                 let (loss_probability, delay_us) = match is_affected {
                     true => (self.loss_probability, self.delay_us.clone()),

@@ -7,6 +7,7 @@ use torpor_proto::feed::ShardBy;
 use torpor_proto::named_feed::{
     ConsumeRequest, ConsumerId, FeedDefinition, FeedRequest, FeedUpdate, MAX_SHARDS,
 };
+use torpor_proto::operator::OperatorRequest;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::{Error, KeyRange, NodeId, Timestamp};
@@ -180,6 +181,55 @@ fn repeated_updates_of_dozens_of_operators_are_answered() {
     for member in [leader, follower] {
         check_steady_requests(&mut cluster, member, 5, |_| creation.clone());
     }
+}
+
+#[test]
+fn directory_requests_of_dozens_of_operators_are_answered() {
+    check_directory_requests(10);
+}
+
+/// An open bug: the queue has a fixed window, and merges no requests.
+#[test]
+#[should_panic(expected = "has waited for")]
+fn directory_requests_of_hundreds_of_operators_are_answered() {
+    check_directory_requests(2);
+}
+
+fn check_directory_requests(interval_ms: u64) {
+    let mut cluster = start_distant_cluster();
+    let [leader, follower, _] = cluster.get_roles();
+    for member in [leader, follower] {
+        check_steady_requests(&mut cluster, member, interval_ms, |index| {
+            PlacementRequest::Operate(match index % 2 {
+                0 => OperatorRequest::ListNodes,
+                _ => OperatorRequest::Locate(index.to_be_bytes().to_vec().into()),
+            })
+        });
+    }
+}
+
+/// An open bug: every store polls this list, and a slow link then delays timestamps and votes.
+#[test]
+#[should_panic(expected = "in the interactive lane")]
+fn list_of_large_feeds_stays_out_of_the_interactive_lane() {
+    let mut cluster = start_cluster(1);
+    let [leader, follower, _] = cluster.get_roles();
+    let (shard_count, shard_by) = (MAX_SHARDS, Some(ShardBy::Key));
+    let definition = FeedDefinition { shard_count, shard_by, ..Default::default() };
+    for index in 0..64 {
+        let request_ts = get_timestamp(&mut cluster, leader);
+        let (definition, start_ts) = (definition.clone().into(), request_ts);
+        let update =
+            FeedUpdate::Create { request_ts, definition, start_ts, allows_existing: false };
+        let (name, source) = (format!("feed-{index}"), Default::default());
+        let request = FeedRequest::Update { name, update, readable_ranges: None, source };
+        cluster.send_request(leader, PlacementRequest::Feed(request)).unwrap();
+    }
+    cluster.run_for_ms(100);
+    cluster.max_interactive_message_bytes = 0;
+    cluster.send_request(follower, PlacementRequest::Feed(FeedRequest::List)).unwrap();
+    let byte_count = cluster.max_interactive_message_bytes;
+    assert!(byte_count <= 64 << 10, "a list has put {byte_count} bytes in the interactive lane");
 }
 
 fn build_route_request() -> PlacementRequest {
