@@ -18,7 +18,7 @@ A member of 0.3.0 keeps its window until it is upgraded.
 The 64 of feed updates would be too many: the leader queues 64 directory requests of all three members, and drops further ones until they are sent again.
 
 With the fix, none of 464 calls of the 50 loops failed, and the `split` succeeded. That is one run on a saturated machine, in which a call took about 3 s on average.
-The joins were not measured again.
+With 120 loops none of 765 failed, at about 5 s each. Both durations are derived from the counts. The joins were not measured again.
 
 **Cost.** Five times as many results can be on their way to a member, and a list of nodes grows with the cluster. A request whose message is lost can be overtaken by more
 of the later ones.
