@@ -46,6 +46,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A full store lacks a replica of a leader of 0.3.0 | **None** |
 | An unread `Feed` call is ended | `limits/unread_feed_call_of_many_regions_is_ended` |
 | A `Watch` call is ended early | `watches/paused_watch_is_ended_early`, for `overloaded` only |
+| A busy reader's views stay `stalled` | `busy_reader_gets_synced_after_a_stall_of_its_store`, in `torpor-client` |
 | A backup lacks the record of the feeds | `change_log/restore_refuses_timestamp_of_backup` |
 | A log's writer is replaced late | `change_log/log_leaves_cut_store_late`, for the cut only |
 | A suspended import | `bulk/import_suspended_beyond_retention` |
@@ -67,6 +68,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | Slow consumers of different large transactions | `limits/slow_rust_feeds_of_distinct_transactions` |
 | Overwrites of the longest keys | `limits/long_keys_exceed_store_memory` |
 | Feeds on a slow link get copies | `limits/replays_on_slow_link_get_copies` |
+| A feed stays at a slow store | `feed_leaves_a_slow_store_soon_after_its_own_link_was_slow`, in `torpor-routing`, for a lag above 2 s only |
 | Paused replays delay others | `limits/paused_replays_of_many_regions_delay_a_replay` |
 | A slow consumer on a saturated store | **None** |
 | A backup beside other traffic | **None** |
@@ -74,6 +76,7 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A successor feed of 0.3.0 | `feeds/successor_of_old_release_refuses_checkpoint` |
 | A recovery revives a stopped log | `change_log/unfinalized_recovery_revives_stopped_log` |
 | A slow prefix restore beside updates | `operations/prefix_restore_fails_beside_updates` |
+| A prefix restore's resumption is refused | **None** |
 | An old resolved record covers an expiry | `kafka/restored_sink_refuses_earlier_expiry` |
 | A Kafka leader is silent | `kafka/sink_waits_for_silent_leader` |
 | Late records of a replaced sink or client | `kafka/killed_sink_appends_old_value_last`, `kafka/disconnected_request_appends_old_value_last` |
@@ -89,5 +92,6 @@ rows without one, and this table is the result. A name with a slash is a script 
   ratio of two rates on saturated cores, for which `many-keys` with `--consumer-pause` is [the benchmark](recorded-lags.md).
 - **A store's retirement during a recovery** must fall [between one check and the fences](bugs/member-retires-during-recovery.md#a-store-retires), and no test forces that interval.
 - **A full store beside a leader of 0.3.0** needs that release's binary, while the simulator runs only the current code. It was not tried.
+- **A [refused resumption](bugs/prefix-resume-refuses-updated-row.md#open-resumptions-that-are-refused)** of a prefix restore needs a process test, and none was written.
 
 Writing the tests also led to [one fix](bugs/stopped-feed-keeps-other-sizes.md), and corrected the lag [between distant zones](bugs/zone-loss-with-zone-delay.md#open) from 3.6 s to 3.1 s.

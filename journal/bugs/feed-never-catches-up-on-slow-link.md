@@ -8,7 +8,7 @@
 which delayed the next frame and sustained the hedges. A frame that had taken over 1.75 s also counted as the lag of its replica, so it cancelled no hedge.
 
 **Fix.** A feed takes its own link for the slow one, for a minute, once it has slow transfers from every zone that it polls, and from at least two. So the first hedge
-starts as before, and a store or a zone whose own link is slow is still left. After that:
+starts as before, and a store or a zone whose own link is slow is still left, [except in that minute](#open-a-feed-stays-at-a-slow-store). During it:
 
 - A frame that is arriving gets the limits of a store with a backlog: 1.5 s for a span within 3 s of the clock, and otherwise 5 s.
 - The duration of its transfer does not count as the replica's lag.
@@ -49,3 +49,21 @@ the whole limit instead of half. The attempt restored the half, with `max(total_
 
 The means fit that explanation, but the ranges overlap. With twelve such clusters on four cores, the four means were 2.5, 2.6, 2.6 and 2.8. The attempt was not kept: it refuses
 more frames, for a gain within the noise.
+
+## Open: a feed stays at a slow store
+
+**Found by** a model's independent test of this fix, of which it is a regression.
+
+**Symptom.** `torpor feed` took a burst of 1.5 MB on 8 Mbit/s, and caught up. Its link then became unlimited, and only the preferred store's link fell to 2.8 Mbit/s, under writes of 3.2 Mbit/s.
+The lag grew to 8.6 s in 40 s, in both runs. In a longer run it reached 10.1 s, and fell to 0.1 s when the minute ended. Without the fix, or without the burst, it stayed below 0.9 s.
+With 1 to 2.4 Mbit/s at the store it peaked at 2.3 to 3.0 s, and the feed then left the store.
+
+**Cause.** For a minute after the detection, `detect_slow_frames` takes any single store's slow frame for the consumer's link. The transfer does not count as lag, and a span that is 3 s behind waits 5 s.
+Nothing is hedged, so the feed cannot learn that the other stores are fast.
+
+**Why the fix stays.** This needs two faults within a minute, and ends by itself. The fixed bug needed one burst, and did not end.
+
+**Not tried.** Hedge one frame whenever the lag passes about 2 s and is growing, and clear `slow_link_deadline` when another zone's frame arrives fast.
+
+**Tests.** `feed_leaves_a_slow_store_soon_after_its_own_link_was_slow` is expected to fail, with a lag of 2.7 s. Its control, `feed_leaves_a_slow_store_over_a_minute_after_its_own_link_was_slow`, has 0.45 s.
+Their limit is the 2 s of `feed_leaves_stores_whose_own_links_are_slow`. The mock does not show the growth beyond 3 s: with writes of about 100 to 120% of the link, its lag peaked at 2.7 to 3.0 s.

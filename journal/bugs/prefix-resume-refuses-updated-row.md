@@ -34,3 +34,16 @@ The cost is fewer tries beside sporadic writes, which a higher `--timeout` gives
 | Require only that the row exists | Another restore's row satisfies that |
 
 **Tests.** `operations/prefix_restore_fails_beside_updates` is expected to fail. `bulk/slow_prefix_restore_names_other_writes` checks the error and the resumption.
+
+## Open: resumptions that are refused
+
+**Found by** a model's independent test of the refusal after another restore's write, of which both cases are regressions.
+
+**Symptom.** The command of release 0.3.0 was killed, and an application deleted a restored row. The current command refused to resume, in all three runs. As its error advises, 0.3.0 then resumed, and
+[wrote the deleted row again](prefix-restore-repeats-deleted-row.md), in both runs. Before the refusal existed, the current command resumed all three runs, and the row stayed deleted in the two that had one.
+
+In the second case, another restore wrote a key within the prefix that the interrupted restore does not have, and the operator deleted it again. Every resumption was refused, in both runs. Both resumed before.
+
+**Cause.** `find_resume_blocker` refuses at any transaction of another restore since the prefix was empty, whatever became of its rows. The random IDs of 0.3.0 look like another restore's.
+
+**Why the refusal stays.** It writes nothing, while the fixed bug mixed two backups. No other fix was tried, and no test is expected to fail.

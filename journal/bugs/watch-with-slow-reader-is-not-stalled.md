@@ -14,7 +14,7 @@ Now one view at a time gets it, and only while the queue is empty. `torpor watch
 
 **A second regression.** With 20 changes a second, the same test's changes stayed 15 to 19 s late. The marks filled the queue, so the probe was late, and its monitor still gave all views `synced` at once.
 Now only the reader's end of the queue keeps views. The monitor says that a response is late, and adds no event. A marked view gets no further `stalled`, also from the store, and the store's `synced` for it waits for an empty queue too.
-So a backlog costs one mark for each view. The `synced` of a snapshot never waits. That test's changes were then at most 0.3 s late.
+So a backlog costs one mark for each view, but [a reader that never idles](#open-a-busy-reader-gets-no-synced) keeps it. The `synced` of a snapshot never waits. That test's changes were then at most 0.3 s late.
 
 A grid had 1 to 20,000 prefixes, 0.3 to 50 ms for each event, and 1 to 100 changes a second, for 120 s. All 10 cases ended current and at most 0.3 s late, in Python and with `torpor watch`, also with a store paused for 6 s.
 Without the pause no run had more marks than prefixes. Python's latest unmarked change arrived 3.2 s after its commit: the deadline counts from a probe's answer, which can itself have waited.
@@ -47,3 +47,25 @@ can count as current for almost 5 s. That bound is from the code, and no run on 
 a link with a round trip above 1 s would mark its views at each probe.
 
 **Test.** `change_behind_a_delayed_answer_is_marked_after_3_s` in `watch_queue.rs` is expected to fail. Its answer waits for 1.9 s, and the reader gets a change after 4.8 s without `stalled`.
+
+## Open: a busy reader gets no `synced`
+
+**Found by** a model's independent test of the fix for the second regression. It is a regression of that fix.
+
+**Symptom.** A Python watch had 20 prefixes, its reader took 50 ms for each event, and the writer kept at most 15 changes unread. Two stores paused for 6 s. 30 s after they resumed, 17 to 19 views were still `stalled`,
+including idle ones, while every change was at most 0.7 s late. That happened in both runs, in one of two with two prefixes, and in neither of two before that fix. A reader that idles got its `synced`.
+
+**Cause.** `record_event` withholds the store's `synced` for a marked view, and `poll_event` unmarks a view only while the queue is empty. Such a reader's queue never is.
+
+**Why the fix stays.** This errs towards `stalled`, and needs a reader that never idles. The fixed bug made the changes themselves 15 s late.
+
+**Not tried.** Also unmark one view for each delivered batch whose deadline is still far away.
+
+**Test.** `busy_reader_gets_synced_after_a_stall_of_its_store` in `watch_queue.rs` is expected to fail.
+
+## Removed prefixes
+
+In the same independent test, 55 changes arrived over 4.5 s late without a mark. All were on prefixes that were being removed and added again, so they were probably in flight at the removal. That was not traced.
+
+The fix for the second regression left no unit test that an in-flight `synced` of a removed prefix gets no later mark. `in_flight_synced_of_a_removed_prefix_gets_no_later_mark` now checks the reader's part.
+No unit test checks that the task's `build_batch` reports that removal again, since it needs a client.

@@ -342,6 +342,54 @@ mod tests {
         assert!(events.starts_with(&stalls), "a change is 4.8 s late without a mark");
     }
 
+    /// An open bug. One prompt change always waits in the queue, so no view is unmarked.
+    #[test]
+    #[should_panic(expected = "0 of 2 views are synced after 30 s of prompt changes")]
+    fn busy_reader_gets_synced_after_a_stall_of_its_store() {
+        let (start_time, mut context) = (Instant::now(), Context::from_waker(Waker::noop()));
+        let mut reader = EventReader::new(mpsc::channel(1).1, SharedDeadline::default());
+        let create_syncs = |ts| create_events(Event::Synced(WatchSynced { ts }));
+        let events = [create_syncs(1), create_events(Event::Stalled(WatchStalled {}))].concat();
+        assert_eq!(read_batches(&mut reader, [create_batch(&events)], start_time), events);
+
+        let sender;
+        (sender, reader.receiver) = mpsc::channel(2);
+        assert!(sender.try_send(Ok(create_batch(&create_syncs(2)))).is_ok());
+        let mut synced_count = 0;
+        for step in 0..600 {
+            let now = start_time + Duration::from_millis(50 * step);
+            let txn = FeedTxn { commit_ts: 3 + step, ..Default::default() };
+            let batch = create_batch(&[create_event(&"a".into(), Event::Txn(txn))]);
+            let deadline = Some(now + Duration::from_secs(3));
+            if let Ok(permit) = sender.try_reserve() {
+                permit.send(Ok(EventBatch { deadline, ..batch }));
+            }
+            let Poll::Ready(Some(Ok(event))) = reader.poll_event(&mut context, now) else {
+                panic!("no event at step {step}");
+            };
+            synced_count += usize::from(matches!(event.event, Some(Event::Synced(_))));
+        }
+        assert!(
+            synced_count == 2,
+            "{synced_count} of 2 views are synced after 30 s of prompt changes"
+        );
+    }
+
+    /// The task reports the removal again in the batch that follows such a `Synced`.
+    #[test]
+    fn in_flight_synced_of_a_removed_prefix_gets_no_later_mark() {
+        let mut reader = EventReader::new(mpsc::channel(1).1, SharedDeadline::default());
+        let syncs = create_events(Event::Synced(WatchSynced { ts: 1 }));
+        let stalls = create_events(Event::Stalled(WatchStalled {}));
+        let batches = [
+            EventBatch { removed_prefixes: vec!["b".into()], ..create_batch(&syncs) },
+            EventBatch { removed_prefixes: vec!["b".into()], is_late: true, ..create_batch(&[]) },
+        ];
+        // The view of "a" gets `Synced` again, since the queue is then empty.
+        let expected = [&syncs[..], &stalls[..1], &syncs[..1]].concat();
+        assert_eq!(read_batches(&mut reader, batches, Instant::now()), expected);
+    }
+
     #[test]
     fn change_waits_behind_at_most_one_synced_event() {
         let (now, mut context) = (Instant::now(), Context::from_waker(Waker::noop()));

@@ -302,6 +302,44 @@ fn feed_leaves_stores_whose_own_links_are_slow() {
     }
 }
 
+/// Runs a burst on the consumer's slow link. After `delay` more, only the preferred store's link is
+/// slow, and the writes need 120% of it.
+fn check_lag_at_slow_store_after_slow_link(delay: Duration) {
+    run_test(0, 1, async move |cluster| {
+        cluster.lock().faults.behind_slow_link = (1..=6).map(NodeId).collect();
+        let mut consumer = Consumer::subscribe(&cluster, FeedOptions::default()).await;
+        start_writer_with_burst(&cluster);
+        consumer.read_events(5 * SECOND).await;
+        cluster.lock().faults.behind_slow_link.clear();
+        consumer.read_events(delay).await;
+        let lag = consumer.read_events(SECOND).await;
+        assert!(lag < SECOND, "the lag is {lag:?} on fast links");
+
+        cluster.lock().faults.behind_slow_link.insert(NodeId(1));
+        let writer_cluster = cluster.clone();
+        cluster.spawn(async move {
+            loop {
+                writer_cluster.sleep(Duration::from_millis(100)).await;
+                commit_random_txn(&mut writer_cluster.lock().model, &"v".repeat(2500).into());
+            }
+        });
+        let lag = consumer.read_events(40 * SECOND).await;
+        assert!(lag < 2 * SECOND, "the feed stays at the slow store: the lag is {lag:?}");
+    });
+}
+
+/// An open bug. For a minute, any store's slow frame counts as the consumer's slow link.
+#[test]
+#[should_panic(expected = "the feed stays at the slow store")]
+fn feed_leaves_a_slow_store_soon_after_its_own_link_was_slow() {
+    check_lag_at_slow_store_after_slow_link(5 * SECOND);
+}
+
+#[test]
+fn feed_leaves_a_slow_store_over_a_minute_after_its_own_link_was_slow() {
+    check_lag_at_slow_store_after_slow_link(70 * SECOND);
+}
+
 #[test]
 fn feed_continues_through_a_proxy_when_every_replica_is_cut_from_the_consumer() {
     run_test(0, 1, async |cluster| {
