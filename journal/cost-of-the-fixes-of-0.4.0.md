@@ -62,3 +62,15 @@ The same commands ran with 0.3.0 and be159fce, alternately. The host was not qui
 
 The median at saturation is 8% lower, and below the range of 0.3.0. An operation costs 6% more CPU time at 100,000/s. There 0.3.0 is cheaper than in both earlier tables, and be159fce is not dearer than its
 predecessors, so waiting CPUs may have given 0.3.0 larger batches. The difference at saturation was not examined.
+
+## After the pruning of full stores and the sharing of large writes
+
+The same commands ran with 0.3.0 and a7eff606, alternately. The host was quiet: the virtual CPUs waited for at most 5.3 s in a run. The output was cut, so the figures at 100,000/s are lost. No run at 550,000/s had a violation.
+
+| | 0.3.0 | a7eff606 |
+| --- | --- | --- |
+| At 550,000/s: served, 1,000/s (the mean of the ten seconds) | 378, 401, 418 | 378, 397, 409 |
+| Server CPU per operation, µs | 55, 59, 56 | 56, 55, 53 |
+| Worst resolved lag, s | 1.1, 1.4, 2.1 | 1.3, 1.3, 1.1 |
+
+The median at saturation is 1% lower, and inside the range of 0.3.0. So the 8% above did not recur.

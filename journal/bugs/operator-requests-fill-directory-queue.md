@@ -36,3 +36,7 @@ None of these was tried:
 - Give reads their own queue, so that they delay no change. A read could then overtake an earlier change.
 - Refuse a request with `overloaded` if the queue cannot serve it within its timeout. The window would then always carry requests whose callers still wait, in every queue.
   This is the general fix, but it needs an estimate of the rate that survives an election.
+
+That holds for reads. By reading, the leader commits one change at a time, about 5 a second at 190 ms. In a model's independent test, 30 loops of `split; sleep 1` failed 173 of 179 calls there (120 of 120 before the fix), and
+23 loops none of 46 (32 of 46 before). No test sends such changes. That test also left two leads untraced. Once in 1,273 checks, `region` still listed the old replica just after a `move` had succeeded. And
+with both builds, `move` could call a running store unhealthy while the placement leader was paused.
