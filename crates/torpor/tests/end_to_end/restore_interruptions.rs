@@ -4,7 +4,8 @@ use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use torpor_bulk::{PrefixOptions, Progress, RestoreOptions, restore_backup};
-use torpor_client::{Client, KeyRange, ScanOptions};
+use torpor_client::{Client, CommitRequest, KeyRange, Mutation, Outcome, ScanOptions};
+use torpor_proto::TxnId;
 use torpor_proto::named_feed::RESTORE_MARKER_KEY;
 
 use crate::bulk_support::advance_until;
@@ -13,6 +14,22 @@ use crate::harness::{TestCluster, limit_time, wait_until};
 async fn list_keys(client: &Client, prefix: &str) -> Vec<String> {
     let rows = client.scan(KeyRange::from_prefix(prefix.as_bytes()), ScanOptions::default()).await;
     rows.unwrap().iter().map(|row| row.key.escape_ascii().to_string()).collect()
+}
+
+/// Writes `key` as the only interrupted prefix restore would. Its hold's name has the first bytes of its IDs.
+async fn write_restored_row(client: &Client, key: &str) {
+    let feeds = client.list_feeds().await.unwrap();
+    let hash = feeds.iter().find_map(|it| it.name.strip_prefix("torpor-hold-prefix-")).unwrap();
+    let now_ts = client.get_timestamp().await.unwrap();
+    let id = u128::from_str_radix(&hash[..8], 16).unwrap() << 96 | u128::from(now_ts.0);
+    let request = CommitRequest {
+        mutations: vec![Mutation::Put { key: key.to_owned().into(), value: "saved".into() }],
+        origin: "restore".into(),
+        id: Some(TxnId(id.to_be_bytes())),
+        first_try_ms: Some(now_ts.physical_ms()),
+        ..CommitRequest::default()
+    };
+    assert!(matches!(client.commit_request(request).await.unwrap(), Outcome::Committed(_)));
 }
 
 /// Advances `run` by about one request at a time, until a feed's name begins with `prefix`.
@@ -91,9 +108,8 @@ async fn resumed_prefix_restore_repeats_no_deleted_row_unless_the_prefix_is_empt
         let start_run =
             || Box::pin(restore_backup(&client, &directory, options.clone(), &progress));
         advance_until(start_run().as_mut(), &progress, |it| it.stage == "Restoring").await;
-        // As if that run had written these rows.
         for index in 1..=2 {
-            cluster.run_json(&format!("put {target}{index} saved --origin restore")).await;
+            write_restored_row(&client, &format!("{target}{index}")).await;
         }
         for index in 1..=deleted_count {
             client.delete(format!("{target}{index}")).await.unwrap();
@@ -120,9 +136,8 @@ async fn prefix_restore_does_not_resume_once_its_prefix_has_been_emptied() {
         (RestoreOptions { prefix, ..Default::default() }, Progress::default());
     let start_run = || Box::pin(restore_backup(&client, &directory, options.clone(), &progress));
     advance_until(start_run().as_mut(), &progress, |it| it.stage == "Restoring").await;
-    // As if that run had written these rows.
     for key in ["b/1", "b/2"] {
-        cluster.run_json(&format!("put {key} saved --origin restore")).await;
+        write_restored_row(&client, key).await;
     }
     for key in ["b/2", "b/1"] {
         client.delete(key).await.unwrap();
@@ -131,6 +146,7 @@ async fn prefix_restore_does_not_resume_once_its_prefix_has_been_emptied() {
     cluster.run_json(&format!("restore {location} --prefix a/3 --into-prefix b/3")).await;
     let error = format!("{:#}", start_run().await.unwrap_err());
     assert!(error.contains("cannot resume") && error.contains("delete the prefix"), "{error}");
+    assert!(error.contains("all its rows were deleted"), "{error}");
     client.delete("b/3").await.unwrap();
     assert_eq!(start_run().await.unwrap().row_count, 3);
     assert_eq!(list_keys(&client, "b/").await, ["b/1", "b/2", "b/3"]);
