@@ -10,4 +10,4 @@ resources:
 images:
   - name: torpor
     newName: registry.example.com/torpor
-    newTag: 0.4.0
+    newTag: 0.5.0

@@ -29,8 +29,10 @@ impl Version {
     pub const FIRST: Self = Self(5);
     /// That of release 0.4.0.
     pub const V6: Self = Self(6);
+    /// That of release 0.5.0.
+    pub const V7: Self = Self(7);
     /// Changes a peer message, a log entry and a stored record, for `make upgrade-test`.
-    pub const TEST_NEXT: Self = Self(Self::V6.0 + 1);
+    pub const TEST_NEXT: Self = Self(Self::V7.0 + 1);
 }
 
 impl Default for Version {
@@ -56,7 +58,7 @@ impl VersionRange {
     /// The versions of this binary: its own, and that of the previous release.
     pub const SUPPORTED: Self = Self {
         min: Version::FIRST,
-        max: if cfg!(feature = "test-next-version") { Version::TEST_NEXT } else { Version::V6 },
+        max: if cfg!(feature = "test-next-version") { Version::TEST_NEXT } else { Version::V7 },
     };
 
     /// Returns the highest version in both ranges.

@@ -41,14 +41,16 @@ impl Schema {
 
     /// Panics unless the schema is the snapshot `name` of this binary's version, and extends the previous one.
     pub fn assert_snapshot(&self, name: &str) {
-        let VersionRange { min, max } = VersionRange::SUPPORTED;
+        let max = VersionRange::SUPPORTED.max;
+        let previous_version = Version(max.0 - 1);
         let path = get_snapshot_path(max, name);
         if std::env::var_os(UPDATE_VARIABLE).is_some() {
             fs::create_dir_all(path.parent().expect("it is in a directory")).unwrap();
             fs::write(&path, String::from_iter(self.lines.iter().flat_map(|it| [it, "\n"])))
                 .unwrap();
         }
-        let (previous, expected) = (read_lines(&get_snapshot_path(min, name)), read_lines(&path));
+        let previous = read_lines(&get_snapshot_path(previous_version, name));
+        let expected = read_lines(&path);
         let removed = Vec::from_iter(expected.difference(&self.lines));
         let added = Vec::from_iter(self.lines.difference(&expected));
         assert!(
@@ -61,7 +63,7 @@ impl Schema {
         let lost = Vec::from_iter(previous.difference(&self.lines));
         assert!(
             lost.is_empty(),
-            "version {max} must still decode these parts of version {min}: {lost:#?}"
+            "version {max} must still decode these parts of version {previous_version}: {lost:#?}"
         );
     }
 
