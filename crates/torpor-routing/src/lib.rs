@@ -4,6 +4,7 @@
 //! reaches the network, the clock and randomness only through [`Network`] and [`Host`].
 
 mod add;
+mod async_window;
 mod feed;
 mod gateway;
 mod network;
@@ -20,7 +21,8 @@ pub use feed::{
     FeedEvent, FeedOptions, FeedStart, FeedStatus, NamedShard, RegionMemory, RegionTable,
     SessionConfirmation, TxnReader, hash_value, is_placeholder, matches_placeholder,
 };
-pub use gateway::{AsyncPermit, AsyncWindow, Gateway, GatewayNetwork, Host};
+pub use async_window::{AsyncPermit, AsyncWindow};
+pub use gateway::{Gateway, GatewayNetwork, Host};
 pub use network::{CallError, Network, ProbeState, SLOW_TRANSFER_DURATION};
 pub use router::{
     BlockingRegion, ClusterChange, ClusterOverview, CommitRequest, Contention, DeletePrefixOptions,

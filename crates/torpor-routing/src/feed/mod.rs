@@ -25,6 +25,7 @@ mod restored;
 mod route_loads;
 mod seek_confirmation;
 mod session;
+mod snapshot_scan;
 mod status;
 mod timeline;
 mod txn_reader;

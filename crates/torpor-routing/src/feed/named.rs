@@ -20,7 +20,6 @@ use super::session::Session;
 use super::verification::FeedKeys;
 use super::{ChangeDigest, Checkpoint, FeedStart};
 use crate::network::{expect_response, run_until};
-use crate::request_ts::choose_request_ts;
 use crate::{Network, Router};
 
 const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -36,16 +35,6 @@ pub struct CreateFeedOptions {
 }
 
 impl<N: Network> Router<N> {
-    /// Returns the timestamp that identifies a request, and orders it among the others of its feed.
-    /// A caller that retries at several routers passes the same `request_ts` to each.
-    pub(crate) async fn resolve_request_ts(
-        &self,
-        request_ts: Option<Timestamp>,
-        timeout: Duration,
-    ) -> Result<Timestamp, Error> {
-        choose_request_ts(request_ts, self.get_timestamp(timeout).await?)
-    }
-
     /// Is [`Self::create_feed`] for a feed that continues `checkpoint`. Refuses a checkpoint that does
     /// not cover every change up to its timestamp, since the feed would skip the rest.
     pub async fn create_feed_from(

@@ -26,10 +26,11 @@ use torpor_proto::txn::{
 use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
 
 use super::parts::{Part, split_txn};
-use super::{AsyncPermit, Gateway, Host};
+use super::{Gateway, Host};
+use crate::AsyncPermit;
 use crate::network::expect_response;
 use crate::route_page::{Position, Route};
-use crate::router::{Retry, Target};
+use crate::router::{MAX_PARALLEL_PARTS, Retry, RetryPolicy, Target};
 
 /// No lock is waited for after this time, nor after the caller's timeout.
 const COORDINATION_TIMEOUT: Duration = Duration::from_secs(4);
@@ -43,7 +44,6 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_BEGIN_TS_AGE: Duration = Duration::from_millis(200);
 /// A shorter lack of timestamps is probably a placement election, which no other store can avoid either.
 const MAX_FAILOVER_DURATION: Duration = Duration::from_secs(2);
-pub(crate) const MAX_PARALLEL_PARTS: usize = 256;
 /// How long an attempt keeps its locks and its permit while one of its regions has no leader. It covers
 /// an ordinary failover, during which repeated attempts would add to the backlog.
 const STALL_TIMEOUT: Duration = Duration::from_millis(800);
@@ -470,17 +470,18 @@ impl<'a, H: Host> Coordinator<'a, H> {
             }
             request
         };
-        let mut retry = Retry::new(self.deadline);
-        retry.holds_keys = holds_other_keys;
-        retry.stall_deadline =
-            holds_other_keys.then(|| self.gateway.compute_stall_deadline(part.route.region));
+        let policy = match holds_other_keys {
+            true => RetryPolicy::for_lock_holder(self.gateway.compute_stall_deadline(part.route.region)),
+            false => RetryPolicy::default(),
+        };
+        let mut retry = Retry::with_policy(policy, self.deadline);
         let (router, key) = (self.gateway.get_router(), &part.range.start);
         let reply =
             router.call_region(key, part.route, Target::Leader, &mut retry, build_request).await;
-        self.has_unanswered_lock.fetch_or(retry.may_have_effect, Relaxed);
+        self.has_unanswered_lock.fetch_or(retry.may_have_effect(), Relaxed);
         match reply {
             // An unanswered copy of the request can still take the lock, so the part needs a release.
-            Err(error @ (Error::Busy(_) | Error::Contended(_))) if retry.may_have_effect => {
+            Err(error @ (Error::Busy(_) | Error::Contended(_))) if retry.may_have_effect() => {
                 Err(Error::Unavailable(error.to_string()))
             }
             reply => expect_response!(reply?, Response::Lock),
@@ -494,7 +495,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
         loop {
             let reason = match host.decide(DecisionRequest { attempt, intent }).await {
                 Some(Decision::Committed(commit_ts)) => {
-                    if !retry.may_have_effect {
+                    if !retry.may_have_effect() {
                         self.gateway.set_recent_timestamp(commit_ts);
                     }
                     return AttemptResult::Committed(commit_ts);
@@ -503,11 +504,11 @@ impl<'a, H: Host> Coordinator<'a, H> {
                 Some(Decision::Expired) => {
                     // If an unanswered request committed the attempt, all of its locks have been
                     // resolved. Then the release finds none, and the next attempt finds the record.
-                    self.may_have_committed |= retry.may_have_effect;
+                    self.may_have_committed |= retry.may_have_effect();
                     "the attempt expired"
                 }
                 None | Some(Decision::Undecided { .. }) => {
-                    retry.may_have_effect = true;
+                    retry.record_unanswered_try();
                     match self.gateway.get_router().back_off(&mut retry).await {
                         Ok(()) => continue,
                         Err(_) => return AttemptResult::Undecided,
@@ -533,20 +534,19 @@ impl<'a, H: Host> Coordinator<'a, H> {
         };
         let now = self.gateway.get_host().now();
         let deadline = now + timeout;
-        let list_unresolved = |indexes: Vec<usize>, stall_deadline| {
+        let list_unresolved = |indexes: Vec<usize>, policy| {
             let resolve = move |index| {
-                let mut retry = Retry::new(deadline);
-                retry.stall_deadline = stall_deadline;
+                let retry = Retry::with_policy(policy, deadline);
                 let result = self.resolve_part(attempt, commit_ts, &parts[index], retry);
                 result.map(move |result| result.is_err().then_some(index))
             };
             let results = stream::iter(indexes).map(resolve).buffer_unordered(MAX_PARALLEL_PARTS);
             results.filter_map(std::future::ready).collect::<Vec<_>>()
         };
-        let indexes = list_unresolved((0..parts.len()).collect(), Some(now)).await;
+        let indexes = list_unresolved((0..parts.len()).collect(), RetryPolicy::for_permit_holder(now)).await;
         // The wait for an unavailable region must not keep other transactions out.
         drop(permit);
-        list_unresolved(indexes, None).await.is_empty()
+        list_unresolved(indexes, RetryPolicy::default()).await.is_empty()
     }
 
     /// Resolves the lock in every region that holds a key of `part`, by the latest routes.
@@ -596,7 +596,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
         part: &Part,
         mut retry: Retry,
     ) -> Result<(), Error> {
-        let (deadline, mut resolved_routes) = (retry.deadline, BTreeSet::new());
+        let (deadline, mut resolved_routes) = (retry.get_deadline(), BTreeSet::new());
         loop {
             let result = async {
                 for current in split_txn(self.gateway.get_router(), &part.txn, deadline).await? {
@@ -630,7 +630,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
         let request =
             OutcomeRequest { key: self.key.clone(), content_hash: self.content_hash, outcome };
         loop {
-            let (route, _) = router.locate_region(Position::At(anchor_key), retry.deadline).await?;
+            let (route, _) = router.locate_region(Position::At(anchor_key), retry.get_deadline()).await?;
             let build_request = || {
                 let operation = RegionOperation::RecordOutcome(request.clone().into());
                 Request::Region(RegionRequest::new(route.region, operation))

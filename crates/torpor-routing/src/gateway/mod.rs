@@ -1,6 +1,5 @@
 //! The gateway: what a store does with each request that it receives.
 
-mod admission;
 mod coordinator;
 mod lease;
 mod parts;
@@ -23,13 +22,11 @@ use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, MonotonicTime, NodeId, RegionId, Timestamp, TxnId};
 
-pub use self::admission::{AsyncPermit, AsyncWindow};
-pub(crate) use self::coordinator::MAX_PARALLEL_PARTS;
 use self::registry::Registry;
 use self::topology_relay::TopologyRelay;
 use crate::network::{expect_response, run_until};
 use crate::router::{Location, RouteServer};
-use crate::{CallError, Network, Router};
+use crate::{AsyncWindow, CallError, Network, Router};
 
 /// How long a store waits for the node to which it forwards a request.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);

@@ -41,7 +41,7 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
         build_request: impl Fn() -> Request,
     ) -> Reply {
-        retry.is_refusable &= self.caller.timeout_after_refusal.is_none();
+        retry.policy.is_refusable &= self.caller.timeout_after_refusal.is_none();
         retry.is_write = matches!(target, Target::Leader | Target::Coordinator);
         let mut call = RegionCall { router: self, key, route, target, retry };
         // The failure handlers are boxed, so that they do not enlarge the future of every request.
@@ -58,7 +58,7 @@ impl<N: Network> Router<N> {
                 let reply = {
                     let request = build_request();
                     (shedder, cost) = self.shared.nodes.get_health(path.node).get_shedder(&request);
-                    if call.retry.is_refusable
+                    if call.retry.policy.is_refusable
                         && call.retry.is_sheddable()
                         && shedder.should_shed(self.caller.client, cost, now)
                     {
@@ -225,7 +225,7 @@ impl<N: Network> RegionCall<'_, N> {
     fn check_displacement(&self, store: NodeId, now: MonotonicTime) -> Result<(), Error> {
         let Self { router, retry, .. } = self;
         let is_new_write =
-            retry.is_write && retry.is_refusable && retry.is_first_try() && !retry.holds_keys;
+            retry.is_write && retry.policy.is_refusable && retry.is_first_try() && !retry.policy.holds_keys;
         let refusals = || &router.shared.nodes.get_health(store).refusals;
         match is_new_write && refusals().should_shed_write(router.caller.client, now) {
             true => Err(build_overload_error(store)),
@@ -236,11 +236,11 @@ impl<N: Network> RegionCall<'_, N> {
     async fn start_next_pass(&mut self) -> Result<(), Error> {
         let Self { router, key, route, target, retry } = self;
         let now = router.get_network().now();
-        if retry.stall_deadline.take_if(|it| *it <= now).is_some() {
+        if retry.policy.stall_deadline.take_if(|it| *it <= now).is_some() {
             let message = format!("region {} has no reachable leader", route.region);
             return Err(Error::Unavailable(message));
         }
-        if retry.is_refusable && !router.get_retry_budget().try_spend(Cost::default(), now) {
+        if retry.policy.is_refusable && !router.get_retry_budget().try_spend(Cost::default(), now) {
             retry.extend_backoff(*target == Target::Nearest);
         }
         router.back_off(retry).await?;
@@ -290,12 +290,12 @@ impl<N: Network> RegionCall<'_, N> {
         match error {
             Error::NotLeader { leader: Some(leader), .. } => self.follow_leader(leader, path).await,
             Error::StaleRoute(_) => router.invalidate_route(key, route, self.retry).await,
-            Error::Busy(_) if self.retry.holds_keys || self.retry.is_reservation => Err(error),
-            Error::Overloaded(_) if self.retry.holds_keys => Err(error),
+            Error::Busy(_) if self.retry.policy.holds_keys || self.retry.policy.is_reservation => Err(error),
+            Error::Overloaded(_) if self.retry.policy.holds_keys => Err(error),
             Error::Overloaded(_) => {
                 let now = router.get_network().now();
                 shedder.record_refusal(router.caller.client, cost, now);
-                if self.retry.is_refusable && !cost.is_bulk() {
+                if self.retry.policy.is_refusable && !cost.is_bulk() {
                     router
                         .shared
                         .nodes
@@ -329,7 +329,7 @@ impl<N: Network> RegionCall<'_, N> {
         match stores.find(|store| {
             nodes.get_health(*store).refusals.has_client(self.router.caller.client, now)
         }) {
-            Some(store) if self.retry.is_refusable && !self.retry.holds_keys => {
+            Some(store) if self.retry.policy.is_refusable && !self.retry.policy.holds_keys => {
                 self.handle_overload(build_overload_error(store), send_time, cost).await
             }
             _ => Ok(()),
@@ -365,11 +365,11 @@ impl<N: Network> RegionCall<'_, N> {
         }
         // After a try with an unknown outcome, only another try can tell the caller what happened.
         // A reservation just expires.
-        if retry.is_refusable
+        if retry.policy.is_refusable
             && (retry.overload_wait >= MAX_OVERLOAD_WAIT
                 || !router.get_retry_budget().try_spend(cost, now))
         {
-            if !retry.may_have_effect || !retry.is_write || retry.is_reservation {
+            if !retry.may_have_effect || !retry.is_write || retry.policy.is_reservation {
                 return Err(error);
             }
             router

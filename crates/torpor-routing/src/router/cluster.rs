@@ -6,7 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use torpor_proto::disaster::Gap;
 use torpor_proto::feed::Shard;
+use torpor_proto::inspection::Inspection;
+use torpor_proto::operator::{OperatorRequest, OperatorResponse};
 use torpor_proto::limits::check_range;
 use torpor_proto::placement::{
     ClusterStatus, NodeRole, PlacementRequest, PlacementResponse, Topology,
@@ -18,10 +21,10 @@ use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, RegionId, Timestamp};
 
 use super::health::SILENCE_TIMEOUT;
-use super::overview::get_step_timeout;
 use super::{Hedging, Path, Retry, Router};
 use crate::Network;
 use crate::network::expect_response;
+use crate::request_ts::choose_request_ts;
 
 /// While nodes are unreachable, a router asks this often whether their addresses have changed.
 const ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
@@ -32,6 +35,8 @@ const MAX_FALLBACK_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) const DISCOVERY_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a region's report waits for a replica that is down, or for a majority.
 const REGION_INFO_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a report waits for the placement service, and then for a store.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 const IDENTIFICATION_TIMEOUT: Duration = Duration::from_millis(750);
 /// The most nodes that one request tries when any store or any member can serve it.
 const MAX_CANDIDATES: usize = 5;
@@ -62,6 +67,55 @@ impl<N: Network> Router<N> {
         self.demote_slow_nodes(&mut stores);
         let response = self.call_any_node(&stores, &mut retry, || Request::GetTimestamp).await?;
         expect_response!(response, Response::Timestamp)
+    }
+
+    /// Unlike [`Self::get_timestamp`], it needs no running store.
+    pub(super) async fn fetch_member_timestamp(
+        &self,
+        retry: &mut Retry,
+    ) -> Result<Timestamp, Error> {
+        loop {
+            // The failed tries reload the topology, which can show that members were replaced.
+            let mut candidates = self.list_candidates(&PlacementRequest::GetStatus);
+            self.demote_slow_nodes(&mut candidates);
+            if let Some(response) =
+                self.run_pass(&candidates, retry, &|| Request::GetTimestamp).await?
+            {
+                return expect_response!(response, Response::Timestamp);
+            }
+        }
+    }
+
+    /// Returns the timestamp that identifies a request, and orders it among the others of its feed.
+    /// A caller that retries at several routers passes the same `request_ts` to each.
+    pub(crate) async fn resolve_request_ts(
+        &self,
+        request_ts: Option<Timestamp>,
+        timeout: Duration,
+    ) -> Result<Timestamp, Error> {
+        choose_request_ts(request_ts, self.get_timestamp(timeout).await?)
+    }
+
+    /// Returns the parts in `ranges` of every gap that was recorded before this call began.
+    pub(crate) async fn list_gaps(
+        &self,
+        ranges: &[KeyRange],
+        timeout: Duration,
+    ) -> Result<Vec<Gap>, Error> {
+        let request = PlacementRequest::Operate(OperatorRequest::ListGaps(ranges.to_vec()));
+        let response = self.call_placement(request, timeout).await?;
+        let response = expect_response!(response, PlacementResponse::Operator)?;
+        expect_response!(response, OperatorResponse::Gaps)
+    }
+
+    /// Returns `None` if `store` does not answer by `deadline`.
+    pub async fn inspect_store(
+        &self,
+        store: NodeId,
+        inspection: Inspection,
+        deadline: MonotonicTime,
+    ) -> Option<Response> {
+        self.get_network().call(store, Request::Inspect(inspection), deadline).await.ok()?.ok()
     }
 
     /// Sends `request` to the nearest placement member that answers.
@@ -444,4 +498,9 @@ impl<N: Network> Router<N> {
         let read = self.read_region(&key, &target, Consistency::FreshSnapshot, None, deadline);
         read.await.ok()?.read_ts
     }
+}
+
+/// A report has at most three steps that wait.
+pub fn get_step_timeout(timeout: Duration) -> Duration {
+    ANSWER_TIMEOUT.min(timeout / 3)
 }

@@ -219,7 +219,7 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
         mut permit: Option<AsyncPermit<'_>>,
     ) -> Result<Outcome, Error> {
-        retry.stall_deadline = permit.as_ref().map(|_| MonotonicTime::default());
+        retry.policy.stall_deadline = permit.as_ref().map(|_| MonotonicTime::default());
         let Some(anchor_key) = txn.get_anchor_key() else {
             return Err(txn.validate().expect_err("a valid transaction has an anchor key"));
         };

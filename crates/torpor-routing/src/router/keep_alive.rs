@@ -11,7 +11,9 @@ use torpor_proto::request::Request;
 
 use super::{Path, Router};
 use crate::Network;
-use crate::gateway::MAX_PARALLEL_PARTS;
+
+/// The most regions that a coordinator locks at once. A transaction with more has a lease.
+pub const MAX_PARALLEL_PARTS: usize = 256;
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(200);
 

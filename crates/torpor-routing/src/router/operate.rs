@@ -73,7 +73,7 @@ impl<N: Network> Router<N> {
             }
             let message = "the remaining nodes have not confirmed their majorities yet";
             retry.record_error(None, Error::Unavailable(message.into()));
-            let wake_time = self.compute_deadline(PROGRESS_INTERVAL / 2).min(retry.deadline);
+            let wake_time = self.compute_deadline(PROGRESS_INTERVAL / 2).min(retry.get_deadline());
             self.get_network().sleep_until(wake_time).await;
         }
     }

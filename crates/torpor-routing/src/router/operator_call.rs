@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use torpor_proto::operator::{OperatorRequest, OperatorResponse, RequestTime};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
-use torpor_proto::request::{Request, Response};
 use torpor_proto::{Error, MonotonicTime, Timestamp};
 
 use super::{Retry, Router};
@@ -54,7 +53,7 @@ impl<N: Network> OperatorCall<N> {
                     *self.issued.insert((issued_ts, network.now()))
                 }
             };
-            let deadline_ts = issued_ts.saturating_add(retry.deadline - issued_at);
+            let deadline_ts = issued_ts.saturating_add(retry.get_deadline() - issued_at);
             let timed_request = PlacementRequest::OperateAt(
                 request.clone(),
                 RequestTime { issued_ts, deadline_ts },
@@ -64,7 +63,7 @@ impl<N: Network> OperatorCall<N> {
                 result => expect_response!(result?, PlacementResponse::Operator)?,
             };
             self.may_have_begun |= request.is_region_change()
-                && (response != OperatorResponse::Expired || retry.may_have_effect);
+                && (response != OperatorResponse::Expired || retry.may_have_effect());
             match response {
                 OperatorResponse::Expired if router.caller.command_ts.is_some() => {
                     return Err(Error::Superseded(format!(
@@ -89,22 +88,5 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<OperatorResponse, Error> {
         OperatorCall::new(self, timeout).send_request(request).await
-    }
-
-    /// Unlike [`Self::get_timestamp`], it needs no running store.
-    pub(super) async fn fetch_member_timestamp(
-        &self,
-        retry: &mut Retry,
-    ) -> Result<Timestamp, Error> {
-        loop {
-            // The failed tries reload the topology, which can show that members were replaced.
-            let mut candidates = self.list_candidates(&PlacementRequest::GetStatus);
-            self.demote_slow_nodes(&mut candidates);
-            if let Some(response) =
-                self.run_pass(&candidates, retry, &|| Request::GetTimestamp).await?
-            {
-                return expect_response!(response, Response::Timestamp);
-            }
-        }
     }
 }

@@ -16,11 +16,9 @@ use torpor_proto::request::{Request, Response};
 use torpor_proto::version::ClusterVersion;
 use torpor_proto::{Error, MonotonicTime, NodeId, Timestamp};
 
-use super::Router;
+use super::{Router, get_step_timeout};
 use crate::Network;
 
-/// How long a report waits for the placement service, and then for a store.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A replica of a late region often has a busy worker, and the report does without its answer.
 const REPLICA_TIMEOUT: Duration = Duration::from_millis(100);
 /// The report does without the contended keys of a store that takes longer.
@@ -160,16 +158,6 @@ impl<N: Network> Router<N> {
         }
     }
 
-    /// Returns `None` if `store` does not answer by `deadline`.
-    pub async fn inspect_store(
-        &self,
-        store: NodeId,
-        inspection: Inspection,
-        deadline: MonotonicTime,
-    ) -> Option<Response> {
-        self.get_network().call(store, Request::Inspect(inspection), deadline).await.ok()?.ok()
-    }
-
     /// Returns `None` if no store answers. Only the directory knows the under-replicated regions.
     async fn collect_store_reports(&self, deadline: MonotonicTime) -> Option<ClusterStatus> {
         let topology = self.get_topology();
@@ -236,11 +224,6 @@ impl<N: Network> Router<N> {
 
 fn is_complete(status: &ClusterStatus) -> bool {
     status.placement_leader.is_some() && !status.nodes.iter().any(|node| node.is_unknown)
-}
-
-/// A report has at most three steps that wait.
-pub(super) fn get_step_timeout(timeout: Duration) -> Duration {
-    ANSWER_TIMEOUT.min(timeout / 3)
 }
 
 fn list_late_stores(status: &ClusterStatus) -> impl Iterator<Item = NodeId> {

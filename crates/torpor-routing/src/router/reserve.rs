@@ -288,7 +288,7 @@ impl<N: Network> Router<N> {
         deadline: MonotonicTime,
     ) -> Result<(Vec<Key>, Response), Error> {
         let mut retry = Retry::new_refusable(deadline);
-        (retry.is_reservation, retry.holds_keys) = (true, request.holds_other_keys);
+        (retry.policy.is_reservation, retry.policy.holds_keys) = (true, request.holds_other_keys);
         loop {
             let (route, range) = self.locate_region(Position::At(key), retry.deadline).await?;
             let mut part = request.clone();

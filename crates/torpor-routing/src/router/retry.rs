@@ -18,22 +18,40 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 /// A node, and whether it is reached through a proxy.
 type PathKind = (NodeId, bool);
 
-/// An operation proceeds in passes. A pass tries each path at most once, and ends with a backoff.
-pub(crate) struct Retry {
-    pub deadline: MonotonicTime,
-    /// Whether a try has ended in a way that does not rule out an effect.
-    pub may_have_effect: bool,
+/// Says which failures an operation returns to its caller before its deadline. By default, none.
+#[derive(Clone, Copy, Default)]
+pub struct RetryPolicy {
     /// From then on, a pass in which no replica serves the request returns `Unavailable` to the caller,
     /// which releases what other requests need before it waits for the region.
-    pub stall_deadline: Option<MonotonicTime>,
+    pub(super) stall_deadline: Option<MonotonicTime>,
     /// Returns `Overloaded` and `Busy` to the caller, which releases its keys before it waits.
-    pub holds_keys: bool,
+    pub(super) holds_keys: bool,
     /// Returns `Busy` to the caller, which resends the reservation without a backoff.
-    pub is_reservation: bool,
+    pub(super) is_reservation: bool,
     /// The caller can take an `Overloaded` error before its deadline.
-    pub is_refusable: bool,
+    pub(super) is_refusable: bool,
+}
+
+impl RetryPolicy {
+    /// For a caller that holds locks in other regions, and releases them before it waits for this one.
+    pub fn for_lock_holder(stall_deadline: MonotonicTime) -> Self {
+        Self { holds_keys: true, ..Self::for_permit_holder(stall_deadline) }
+    }
+
+    /// For a caller that releases its permit if the region has no leader at `stall_deadline`.
+    pub fn for_permit_holder(stall_deadline: MonotonicTime) -> Self {
+        Self { stall_deadline: Some(stall_deadline), ..Self::default() }
+    }
+}
+
+/// An operation proceeds in passes. A pass tries each path at most once, and ends with a backoff.
+pub struct Retry {
+    pub(super) policy: RetryPolicy,
+    pub(crate) deadline: MonotonicTime,
+    /// Whether a try has ended in a way that does not rule out an effect.
+    pub(crate) may_have_effect: bool,
     /// A read at a chosen store has looked its route up a second time.
-    pub is_route_reloaded: bool,
+    pub(super) is_route_reloaded: bool,
     /// When a store first answered that the route is stale.
     pub(super) stale_route_time: Option<MonotonicTime>,
     /// Some node has answered, so not all of them are slow.
@@ -60,13 +78,14 @@ pub(crate) struct Retry {
 
 impl Retry {
     pub fn new(deadline: MonotonicTime) -> Self {
+        Self::with_policy(RetryPolicy::default(), deadline)
+    }
+
+    pub fn with_policy(policy: RetryPolicy, deadline: MonotonicTime) -> Self {
         Self {
+            policy,
             deadline,
             may_have_effect: false,
-            stall_deadline: None,
-            holds_keys: false,
-            is_reservation: false,
-            is_refusable: false,
             is_route_reloaded: false,
             stale_route_time: None,
             has_reply: false,
@@ -85,8 +104,22 @@ impl Retry {
     }
 
     /// Is [`Self::new`] for an application's read or commit, which overload may refuse at once.
-    pub fn new_refusable(deadline: MonotonicTime) -> Self {
-        Self { is_refusable: true, ..Self::new(deadline) }
+    pub(super) fn new_refusable(deadline: MonotonicTime) -> Self {
+        Self::with_policy(RetryPolicy { is_refusable: true, ..RetryPolicy::default() }, deadline)
+    }
+
+    pub fn get_deadline(&self) -> MonotonicTime {
+        self.deadline
+    }
+
+    /// Returns whether a try has ended in a way that does not rule out an effect.
+    pub fn may_have_effect(&self) -> bool {
+        self.may_have_effect
+    }
+
+    /// Records a try that the caller has sent without the router, and whose effect is unknown.
+    pub fn record_unanswered_try(&mut self) {
+        self.may_have_effect = true;
     }
 
     pub(super) fn is_first_try(&self) -> bool {

@@ -33,7 +33,7 @@ impl<N: Network> Router<N> {
         if self.shared.nodes.is_in_store() {
             // A burst of Raft messages looks like a slow transfer too. It says nothing about the node
             // behind a proxy, and must not prolong a wait that holds resolved timestamps back.
-            return retry.interrupted_node.is_some() && path.proxy.is_none() && !retry.holds_keys;
+            return retry.interrupted_node.is_some() && path.proxy.is_none() && !retry.policy.holds_keys;
         }
         retry.interrupted_node.is_some()
             || now.0 < self.shared.slow_link_deadline.load(Relaxed)

@@ -281,7 +281,7 @@ impl<N: Network> Router<N> {
         }
         match reply {
             // Sending it again would only add to the key's excess, unless an earlier try's outcome is unknown.
-            Err(Error::Contended(_)) if !(retry.is_refusable && retry.may_have_effect) => {
+            Err(Error::Contended(_)) if !(retry.policy.is_refusable && retry.may_have_effect) => {
                 TryResult::Final(reply)
             }
             Err(error) if error.is_retryable() => {

@@ -137,17 +137,6 @@ impl<N: Network> Router<N> {
         }
     }
 
-    /// Returns the parts in `ranges` of every gap that was recorded before this call began.
-    pub(crate) async fn list_gaps(
-        &self,
-        ranges: &[KeyRange],
-        timeout: Duration,
-    ) -> Result<Vec<Gap>, Error> {
-        let response =
-            self.call_operator(OperatorRequest::ListGaps(ranges.to_vec()), timeout).await?;
-        expect_response!(response, OperatorResponse::Gaps)
-    }
-
     /// No region needs a recovery, so the stores leave by the ordinary rule, which loses nothing.
     async fn remove_remaining_stores(
         &self,
