@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use torpor_admin::ClusterChange;
 use torpor_proto::NodeId;
 use torpor_proto::check::Health;
 use torpor_proto::operator::{ClusterSettings, NodeList, NodeSummary, Progress, Setting};
 use torpor_proto::region::RegionDescriptor;
-use torpor_routing::ClusterChange;
 
 use crate::v1;
 

@@ -1,10 +1,11 @@
 //! Conversions of the cluster's status and of a region's description.
 
+use torpor_admin::{BlockingRegion, ClusterOverview, Problem};
 use torpor_proto::inspection::ContendedKey;
 use torpor_proto::placement::{NodeRole, NodeStatus};
 use torpor_proto::region::{ReplicaMove, ReplicaStatus};
 use torpor_proto::version::NodeVersion;
-use torpor_routing::{BlockingRegion, ClusterOverview, Problem, RegionInfo};
+use torpor_routing::RegionInfo;
 
 use crate::v1;
 

@@ -1,7 +1,7 @@
 //! Conversions of the messages about disaster recovery.
 
+use torpor_admin::{LostRegion, RecoveryReport};
 use torpor_proto::disaster::Gap;
-use torpor_routing::{LostRegion, RecoveryReport};
 
 use crate::v1;
 

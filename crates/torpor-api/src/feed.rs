@@ -6,14 +6,14 @@ use std::time::Duration;
 use futures::{Stream, StreamExt};
 use prost::bytes::Bytes;
 use tokio::time::{Instant, MissedTickBehavior};
+use torpor_feed::{
+    CheckpointTable, Delivery, FeedEvent, FeedOptions, FeedStart, NamedShard, RegionTable,
+};
 use torpor_proto::limits::check_limit;
 use torpor_proto::named_feed::check_feed_end;
 use torpor_proto::read::Row;
 use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_proto::{Error, KeyRange, Timestamp};
-use torpor_routing::{
-    CheckpointTable, Delivery, FeedEvent, FeedOptions, FeedStart, NamedShard, RegionTable,
-};
 
 use crate::error::invalid_argument;
 use crate::parse_request_ts;
@@ -243,8 +243,8 @@ fn convert_row(Row { key, value, commit_ts, expires_at_ms }: Row) -> Event {
 #[cfg(test)]
 mod tests {
     use futures::{TryStreamExt, stream};
+    use torpor_feed::Checkpoint;
     use torpor_proto::{ClusterId, RegionId};
-    use torpor_routing::Checkpoint;
 
     use super::*;
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt};
 use tokio::task::JoinSet;
+use torpor_feed::{Checkpoint, FeedClient};
 use torpor_proto::Error;
-use torpor_routing::{Checkpoint, Network, Router};
+use torpor_routing::{Network, Router};
 
 use crate::v1::feed_event::Event;
 
@@ -47,8 +48,7 @@ pub fn record_delivery<N: Network, S: Stream<Item = Result<Vec<Event>, Error>>>(
             && recorder.is_auto_ack
         {
             // A failure only repeats changes, and must not hide the gap.
-            _ = recorder
-                .router
+            _ = FeedClient::new(&recorder.router)
                 .acknowledge_feed(&recorder.name, checkpoint, recorder.timeout)
                 .await;
         }
@@ -74,7 +74,9 @@ impl<N: Network> DeliveryRecorder<N> {
     ) -> impl Future<Output = Result<(), Error>> + use<N> {
         let (router, name) = (self.router.clone(), self.name.clone());
         async move {
-            let result = router.acknowledge_feed(&name, &checkpoint, AUTO_ACK_TIMEOUT).await;
+            let result = FeedClient::new(&router)
+                .acknowledge_feed(&name, &checkpoint, AUTO_ACK_TIMEOUT)
+                .await;
             result.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })?;
             tokio::time::sleep(AUTO_ACK_INTERVAL).await;
             Ok(())
@@ -84,9 +86,12 @@ impl<N: Network> DeliveryRecorder<N> {
     async fn record_end(self, checkpoint: Checkpoint) -> Result<(), Error> {
         let Self { router, name, is_auto_ack, timeout } = self;
         if is_auto_ack {
-            router.acknowledge_feed(&name, &checkpoint, timeout).await?;
+            FeedClient::new(&router).acknowledge_feed(&name, &checkpoint, timeout).await?;
         }
-        match router.report_feed_progress(&name, &checkpoint, LAST_REPORT_TIMEOUT).await {
+        match FeedClient::new(&router)
+            .report_feed_progress(&name, &checkpoint, LAST_REPORT_TIMEOUT)
+            .await
+        {
             Err(error) if !error.is_retryable() => Err(error),
             _ => Ok(()),
         }

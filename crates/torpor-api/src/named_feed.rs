@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use torpor_feed::{Checkpoint, CreateFeedOptions, FeedStart, FeedStatus};
 use torpor_proto::feed::ShardBy;
 use torpor_proto::named_feed::{ConsumerProgress, FeedDefinition, NamedFeed, ShardState};
 use torpor_proto::{Error, Timestamp};
-use torpor_routing::{Checkpoint, CreateFeedOptions, FeedStart, FeedStatus, RegionInfo};
+use torpor_routing::RegionInfo;
 
 use crate::error::invalid_argument;
 use crate::feed::join_ranges;

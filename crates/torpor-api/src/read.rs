@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use prost::bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use torpor_feed::Checkpoint;
 use torpor_proto::limits::{MAX_READ_KEYS, check_limit};
 use torpor_proto::read::Row;
 use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp, codec};
-use torpor_routing::{Checkpoint, Freshness, GetResult, ReadOptions, Scan, ScanPage};
+use torpor_routing::{Freshness, GetResult, ReadOptions, Scan, ScanPage};
 
 use crate::error::invalid_argument;
 use crate::v1;

@@ -1,7 +1,7 @@
 //! Conversions of the messages about the verification of replicas.
 
+use torpor_admin::{Divergence, DivergentKey, UncheckedReplica, VerifyOptions, VerifyReport};
 use torpor_proto::Error;
-use torpor_routing::{Divergence, DivergentKey, UncheckedReplica, VerifyOptions, VerifyReport};
 
 use crate::read::build_scan_range;
 use crate::v1;

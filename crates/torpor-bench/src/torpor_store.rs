@@ -7,11 +7,12 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::{Stream, TryStreamExt};
 use torpor_client::{Client, ClientConfig};
+use torpor_feed::{FeedEvent, FeedOptions, FeedStart};
 use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::read::Row;
 use torpor_proto::txn::Mutation;
 use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp};
-use torpor_routing::{FeedEvent, FeedOptions, FeedStart, Freshness, ReadOptions};
+use torpor_routing::{Freshness, ReadOptions};
 
 use crate::store::{Cluster, FeedItem, Locality, Modify, ReadResult, Scan, Store};
 

@@ -93,7 +93,10 @@ async fn write_snapshot(
     let HistoryPosition { timeline, bound_ts, .. } =
         client.get_router().extend_history(position, client.get_timeout()).await?;
     summary.checkpoint = Checkpoint { timeline, bound_ts, ..summary.checkpoint };
-    (client.get_router().check_snapshot(range, read_ts, start_ts, client.get_timeout()).await)
+    (client
+        .get_admin_client()
+        .check_snapshot(range, read_ts, start_ts, client.get_timeout())
+        .await)
         .context("the export is not one snapshot; discard it, and export again")?;
     output.flush().await.context(WRITE_ERROR)?;
     Ok(summary)

@@ -132,7 +132,7 @@ pub(crate) async fn split_before(client: &Client, rows: &[impl Borrow<Mutation> 
         // `Split` of an existing boundary would exempt it from automatic merges.
         while !is_region_start(client, key).await? {
             let request = OperatorRequest::Split(key.clone());
-            client.get_router().send_operator_command(&request, SPLIT_TIMEOUT).await?;
+            client.get_admin_client().send_operator_command(&request, SPLIT_TIMEOUT).await?;
             tokio::time::sleep(SPLIT_POLL_INTERVAL).await;
         }
         Ok::<_, Error>(())

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
+use torpor_admin::AdminClient;
+use torpor_feed::FeedClient;
 use torpor_proto::limits::MAX_READ_KEYS;
 use torpor_proto::txn::TryKind;
 use torpor_routing::{DeletePrefixOptions, DeletionCounts, Router};
@@ -141,7 +143,7 @@ impl Client {
                 let page_limit = row_limit.min(MAX_READ_KEYS as u64) as u32;
                 let scan = Scan { range, is_reverse: options.is_reverse, row_limit: page_limit };
                 let (page, checkpoint) = if needs_checkpoint {
-                    let call = self.router.scan_with_checkpoint(
+                    let call = FeedClient::new(&self.router).scan_with_checkpoint(
                         scan,
                         read,
                         previous.as_ref(),
@@ -313,7 +315,10 @@ impl Client {
 
     /// Starts a change feed. The timeout covers only the start: the feed outlasts any outage.
     pub async fn subscribe(&self, options: FeedOptions) -> Result<Feed, Error> {
-        Ok(Feed::spawn(self.router.subscribe(options, self.timeout).await?, &self.router))
+        Ok(Feed::spawn(
+            FeedClient::new(&self.router).subscribe(options, self.timeout).await?,
+            &self.router,
+        ))
     }
 
     /// Returns a timestamp above that of every acknowledged write.
@@ -327,8 +332,8 @@ impl Client {
 
     /// Returns the status and the region that holds the resolved timestamp back. Without the
     /// placement service, it returns the stores' own state.
-    pub async fn get_overview(&self) -> Result<torpor_routing::ClusterOverview, Error> {
-        self.router.get_overview(self.timeout).await
+    pub async fn get_overview(&self) -> Result<torpor_admin::ClusterOverview, Error> {
+        AdminClient::new(&self.router).get_overview(self.timeout).await
     }
 
     /// Describes the region that holds `key`, without waking it.
@@ -339,6 +344,16 @@ impl Client {
     /// Returns the nodes as this client last learned them.
     pub fn get_topology(&self) -> Arc<Topology> {
         self.router.get_topology()
+    }
+
+    /// Returns the underlying client of feeds, which takes a timeout in each call.
+    pub fn get_feed_client(&self) -> FeedClient<'_, DirectNetwork> {
+        FeedClient::new(&self.router)
+    }
+
+    /// Returns the underlying client of an operator's requests, which takes a timeout in each call.
+    pub fn get_admin_client(&self) -> AdminClient<'_, DirectNetwork> {
+        AdminClient::new(&self.router)
     }
 
     /// Returns the underlying router, which takes a timeout in each call.

@@ -10,7 +10,8 @@ use futures::Stream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Sleep, sleep};
 use tokio_util::task::AbortOnDropHandle;
-use torpor_routing::{CheckpointTable, Network, Router, SessionConfirmation};
+use torpor_feed::{CheckpointTable, SessionConfirmation};
+use torpor_routing::{Network, Router};
 
 use crate::{
     Checkpoint, Client, DirectNetwork, Error, FeedEvent, HistoryPosition, TimelineId, Timestamp,
@@ -67,13 +68,13 @@ impl Client {
     /// history that a rollback of every node may have abandoned.
     pub async fn check_history(&self, position: HistoryPosition) -> Result<TimelineId, Error> {
         let checkpoint = Checkpoint::from_position(self.get_topology().cluster, position);
-        self.get_router().verify_snapshot(&checkpoint, self.get_timeout()).await
+        self.get_feed_client().verify_snapshot(&checkpoint, self.get_timeout()).await
     }
 }
 
 impl Feed {
     pub(crate) fn spawn(
-        consumer: torpor_routing::Feed<DirectNetwork>,
+        consumer: torpor_feed::Feed<DirectNetwork>,
         router: &Router<DirectNetwork>,
     ) -> Self {
         let report_error = Arc::<OnceLock<Error>>::default();
@@ -157,7 +158,7 @@ impl Stream for Feed {
 }
 
 async fn poll_stores(
-    mut consumer: torpor_routing::Feed<DirectNetwork>,
+    mut consumer: torpor_feed::Feed<DirectNetwork>,
     sender: mpsc::UnboundedSender<BufferedEvents>,
     report_error: Arc<OnceLock<Error>>,
 ) {

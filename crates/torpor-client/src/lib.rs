@@ -34,8 +34,17 @@ pub use client::{Client, ScanOptions, Transaction};
 pub use config::ClientConfig;
 pub use feed::Feed;
 pub use network::{DirectNetwork, count_dials, count_pings};
+pub use torpor_admin::Traffic;
+pub use torpor_admin::{
+    BlockingRegion, ClusterChange, ClusterOverview, Divergence, DivergentKey, LostRegion,
+    RecoveryReport, UncheckedReplica, VerifyOptions, VerifyReport,
+};
 pub use torpor_api::v1::WatchEvent;
 pub use torpor_api::v1::watch_event::Event as WatchUpdate;
+pub use torpor_feed::{
+    Checkpoint, CreateFeedOptions, Delivery, FeedEvent, FeedOptions, FeedStart, FeedStatus,
+    NamedShard, RegionTable,
+};
 pub use torpor_proto::add::{AddFailure, Increment};
 pub use torpor_proto::checksum::RowDigest;
 pub use torpor_proto::disaster::{Gap, GapSpan, SurvivingReplica};
@@ -54,13 +63,9 @@ pub use torpor_proto::version::{ClusterVersion, NodeVersion, Release, Version};
 pub use torpor_proto::{
     ClusterId, Error, ErrorCode, Key, KeyRange, NodeId, RegionId, Timestamp, TxnId, Value,
 };
-pub use torpor_routing::Traffic;
 pub use torpor_routing::{
-    AddOutcome, BlockingRegion, Checkpoint, ClusterChange, ClusterOverview, CommitRequest,
-    CreateFeedOptions, DeletionCounts, Delivery, Divergence, DivergentKey, FeedEvent, FeedOptions,
-    FeedStart, FeedStatus, Freshness, GetResult, LostRegion, MultiGetResult, NamedShard,
-    ReadOptions, RecoveryReport, RegionInfo, RegionTable, Scan, ScanPage, ScanRow,
-    UncheckedReplica, VerifyOptions, VerifyReport,
+    AddOutcome, CommitRequest, DeletionCounts, Freshness, GetResult, MultiGetResult, ReadOptions,
+    RegionInfo, Scan, ScanPage, ScanRow,
 };
 pub use torpor_tls::{Credentials, DestinationRole, SocketWrites, TrafficKind, list_socket_writes};
 pub use watch::{Watch, WatchedPrefixes};

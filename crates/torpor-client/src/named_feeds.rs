@@ -31,7 +31,7 @@ impl Client {
         name: &str,
         options: CreateFeedOptions,
     ) -> Result<NamedFeed, Error> {
-        self.get_router().create_feed(name, options, None, self.get_timeout()).await
+        self.get_feed_client().create_feed(name, options, None, self.get_timeout()).await
     }
 
     /// Creates a feed that continues `checkpoint`, in place of `options.start_ts`.
@@ -41,25 +41,25 @@ impl Client {
         options: CreateFeedOptions,
         checkpoint: &Checkpoint,
     ) -> Result<NamedFeed, Error> {
-        self.get_router()
+        self.get_feed_client()
             .create_feed_from(name, options, checkpoint, None, self.get_timeout())
             .await
     }
 
     pub async fn list_feeds(&self) -> Result<Vec<NamedFeed>, Error> {
-        self.get_router().list_feeds(self.get_timeout()).await
+        self.get_feed_client().list_feeds(self.get_timeout()).await
     }
 
     /// Measures how far the cluster and each consumer are. It takes a few seconds if a region of the
     /// feed has stalled.
     pub async fn get_feed_status(&self, name: &str) -> Result<FeedStatus, Error> {
-        self.get_router().get_feed_status(name, None, self.get_timeout()).await
+        self.get_feed_client().get_feed_status(name, None, self.get_timeout()).await
     }
 
     /// Durably records that everything up to `checkpoint` has been processed. Gives
     /// [`Error::Fenced`] if the consumer that received the checkpoint has been replaced.
     pub async fn acknowledge_feed(&self, name: &str, checkpoint: &Checkpoint) -> Result<(), Error> {
-        self.get_router().acknowledge_feed(name, checkpoint, self.get_timeout()).await
+        self.get_feed_client().acknowledge_feed(name, checkpoint, self.get_timeout()).await
     }
 
     /// Moves the acknowledged checkpoint of one shard, or of all, and fences their consumers.
@@ -69,11 +69,11 @@ impl Client {
         shard_index: Option<u32>,
         target: FeedStart,
     ) -> Result<NamedFeed, Error> {
-        self.get_router().seek_feed(name, shard_index, target, None, self.get_timeout()).await
+        self.get_feed_client().seek_feed(name, shard_index, target, None, self.get_timeout()).await
     }
 
     /// Deletes the feed, which ends its consumers and releases its history.
     pub async fn drop_feed(&self, name: &str) -> Result<(), Error> {
-        self.get_router().drop_feed(name, None, self.get_timeout()).await
+        self.get_feed_client().drop_feed(name, None, self.get_timeout()).await
     }
 }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures::{Stream, TryStreamExt};
+use torpor_admin::{Traffic, collect_traffic};
 use torpor_proto::operator::BulkCommand;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::traffic::Grouping;
-use torpor_routing::{Traffic, collect_traffic};
 
 use crate::{
     Client, ClusterChange, ClusterSettings, Error, Gap, LostRegion, NodeId, NodeList, Progress,
@@ -36,18 +36,18 @@ impl Client {
     }
 
     pub async fn list_nodes(&self) -> Result<NodeList, Error> {
-        self.get_router().list_nodes(self.timeout).await
+        self.get_admin_client().list_nodes(self.timeout).await
     }
 
     /// Returns the reasons not to stop `nodes` together. Without any, every region and the
     /// placement service keep their majorities.
     pub async fn check_stop(&self, nodes: Vec<NodeId>) -> Result<Vec<String>, Error> {
-        self.get_router().check_stop(nodes, self.timeout).await
+        self.get_admin_client().check_stop(nodes, self.timeout).await
     }
 
     /// Applies `changes`, of which there may be none, and returns all settings.
     pub async fn update_settings(&self, changes: Vec<Setting>) -> Result<ClusterSettings, Error> {
-        self.get_router().update_settings(changes, self.timeout).await
+        self.get_admin_client().update_settings(changes, self.timeout).await
     }
 
     /// Starts `change`, and yields its progress until that is complete. The timeout applies to each
@@ -56,29 +56,29 @@ impl Client {
         &self,
         change: ClusterChange,
     ) -> impl Stream<Item = Result<Progress, Error>> + Send + use<> {
-        self.get_router().follow_change(change, self.timeout)
+        self.get_admin_client().follow_change(change, self.timeout)
     }
 
     /// Lists the regions that have no majority without the `lost` stores, and what a recovery may
     /// lose in each. It changes nothing.
     pub async fn plan_recovery(&self, lost: &[NodeId]) -> Result<Vec<LostRegion>, Error> {
-        self.get_router().plan_recovery(lost, self.timeout).await
+        self.get_admin_client().plan_recovery(lost, self.timeout).await
     }
 
     /// Lists the gaps that an earlier or failed recovery of the `lost` stores can have recorded.
     pub async fn list_earlier_gaps(&self, lost: &[NodeId]) -> Result<Vec<Gap>, Error> {
-        self.get_router().list_earlier_gaps(lost, self.timeout).await
+        self.get_admin_client().list_earlier_gaps(lost, self.timeout).await
     }
 
     /// Lists the stores that a recovery adds to `lost`, because they are down during their removal.
     pub async fn list_added_lost_stores(&self, lost: &[NodeId]) -> Result<Vec<NodeId>, Error> {
-        self.get_router().list_added_lost_stores(lost, self.timeout).await
+        self.get_admin_client().list_added_lost_stores(lost, self.timeout).await
     }
 
     /// Removes the `lost` stores permanently, and rebuilds those regions from their last replicas.
     /// **It can lose acknowledged writes.** The timeout applies to each step.
     pub async fn recover_regions(&self, lost: &[NodeId]) -> Result<RecoveryReport, Error> {
-        self.get_router().recover_regions(lost, self.timeout).await
+        self.get_admin_client().recover_regions(lost, self.timeout).await
     }
 
     /// Compares the replicas of every region in `options.range`, and yields the progress and the new
@@ -87,13 +87,13 @@ impl Client {
         &self,
         options: VerifyOptions,
     ) -> impl Stream<Item = Result<VerifyReport, Error>> + Send + use<> {
-        self.get_router().follow_verification(options, self.timeout)
+        self.get_admin_client().follow_verification(options, self.timeout)
     }
 
     /// Runs [`Self::follow_verification`] to its end. A difference is a result, not an error, so check
     /// [`VerifyReport::is_verified`].
     pub async fn verify_replicas(&self, options: VerifyOptions) -> Result<VerifyReport, Error> {
-        self.get_router().verify_replicas(options, self.timeout).await
+        self.get_admin_client().verify_replicas(options, self.timeout).await
     }
 
     /// Returns once `change` is complete, however long that takes.

@@ -4,10 +4,10 @@ use bytes::{Bytes, BytesMut};
 use serde::de::DeserializeOwned;
 use torpor_api::read::parse_scan_request;
 use torpor_api::{direct, v1};
+use torpor_feed::Checkpoint;
 use torpor_proto::codec::{DecodeError, check_encoding};
 use torpor_proto::message::SnapshotPull;
 use torpor_proto::request::{Reply, Request};
-use torpor_routing::Checkpoint;
 use torpor_server::frame::{self, Frame, MAX_PAYLOAD_BYTES};
 
 use crate::snapshot::{ChunkInput, export_chunk, import_chunk, offer_state};

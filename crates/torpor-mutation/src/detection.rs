@@ -52,6 +52,11 @@ impl Detection<'_> {
 
     fn search_other_scenarios(&self) -> Result<Option<Failure>> {
         let packages = self.mutation.edits.iter().filter_map(|edit| edit.file.split('/').next());
+        // The mock cluster in the tests of `torpor-routing` runs the feed and the gateway too.
+        let packages = packages.flat_map(|package| match package {
+            "torpor-feed" | "torpor-gateway" => vec![package, "torpor-routing"],
+            _ => vec![package],
+        });
         for package in [SIMULATOR_PACKAGE].into_iter().chain(BTreeSet::from_iter(packages)) {
             if let Some(failure) = self.search_tests(package, "")? {
                 return Ok(Some(failure));

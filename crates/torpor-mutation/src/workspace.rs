@@ -11,8 +11,9 @@ use walkdir::WalkDir;
 
 pub const SIMULATOR_PACKAGE: &str = "torpor-sim";
 /// The packages whose own tests also run for the mutations of their code.
-pub const TESTED_PACKAGES: [&str; 9] = [
+pub const TESTED_PACKAGES: [&str; 10] = [
     "torpor-engine",
+    "torpor-feed",
     "torpor-flow",
     "torpor-log",
     "torpor-node",

@@ -6,6 +6,7 @@ use pyo3::prelude::*;
 use torpor_api::read::{build_scan_response, parse_scan_request};
 use torpor_api::v1;
 use torpor_client::ReadOptions;
+use torpor_feed::FeedClient;
 
 use crate::call::Call;
 use crate::connection::Connection;
@@ -44,7 +45,12 @@ impl Scanner {
             let options = first_options.unwrap_or(options);
             let (router, timeout) = (client.get_router(), client.get_timeout());
             let (page, checkpoint) = if request.needs_checkpoint {
-                let call = router.scan_with_checkpoint(scan, options, previous.as_ref(), timeout);
+                let call = FeedClient::new(router).scan_with_checkpoint(
+                    scan,
+                    options,
+                    previous.as_ref(),
+                    timeout,
+                );
                 call.await.map(|(page, checkpoint)| (page, Some(checkpoint)))?
             } else {
                 (router.scan(scan, options, timeout).await?, None)

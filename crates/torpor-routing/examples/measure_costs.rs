@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use torpor_feed::{Delivery, Feed, FeedClient, FeedOptions};
 use torpor_proto::feed::{FeedBatch, FeedFrame, FeedPoll, GroupId};
 use torpor_proto::placement::{NodeInfo, NodeRole, PlacementRequest, PlacementResponse, Topology};
 use torpor_proto::read::ReadResponse;
@@ -25,9 +26,7 @@ use torpor_proto::txn::{CommittedWrite, Mutation, Outcome};
 use torpor_proto::{
     ClusterId, Epoch, Key, KeyRange, MonotonicTime, NodeId, RegionId, ReplicaId, Timestamp,
 };
-use torpor_routing::{
-    CallError, CommitRequest, Delivery, Feed, FeedOptions, Network, ReadOptions, Router,
-};
+use torpor_routing::{CallError, CommitRequest, Network, ReadOptions, Router};
 
 const STORES_PER_ZONE: u64 = 100;
 const GROUPS_PER_STORE: u64 = 16;
@@ -264,7 +263,8 @@ impl Wake for WakeFlag {
 fn measure_feed(region_count: u64, delivery: Delivery) {
     let router = SyntheticCluster::create_router(region_count);
     let options = FeedOptions { delivery, ..FeedOptions::default() };
-    let mut feed = router.subscribe(options, TIMEOUT).now_or_never().unwrap().unwrap();
+    let mut feed =
+        FeedClient::new(&router).subscribe(options, TIMEOUT).now_or_never().unwrap().unwrap();
     let start_duration = run_feed(&router, &mut feed, 8);
     assert!(feed.get_resolved_ts() > feed.get_start_ts());
     println!(

@@ -1,36 +1,28 @@
-//! Torpor's client-side logic: routing, retries, reads, commits and the feed consumer.
+//! Torpor's client-side logic: routing, retries, reads, commits and transactions.
 //!
 //! The Rust client, every store and the simulator run this code. It is async but free of I/O: it
-//! reaches the network, the clock and randomness only through [`Network`] and [`Host`].
+//! reaches the network, the clock and randomness only through [`Network`].
+//!
+//! `torpor-feed`, `torpor-admin` and `torpor-gateway` build on it, and not on each other.
 
 mod add;
 mod async_window;
-mod feed;
-mod gateway;
 mod network;
-mod ranges;
+pub mod ranges;
 mod request_ts;
 mod router;
-mod traffic;
 mod transaction;
-mod verify;
 
 pub use add::AddOutcome;
-pub use feed::{
-    ChangeDigest, Checkpoint, CheckpointTable, CreateFeedOptions, DeliveredSpan, Delivery, Feed,
-    FeedEvent, FeedOptions, FeedStart, FeedStatus, NamedShard, RegionMemory, RegionTable,
-    SessionConfirmation, TxnReader, hash_value, is_placeholder, matches_placeholder,
-};
 pub use async_window::{AsyncPermit, AsyncWindow};
-pub use gateway::{Gateway, GatewayNetwork, Host};
-pub use network::{CallError, Network, ProbeState, SLOW_TRANSFER_DURATION};
+pub use network::{CallError, Network, ProbeState, SLOW_TRANSFER_DURATION, run_until};
+pub use request_ts::choose_request_ts;
 pub use router::{
-    BlockingRegion, ClusterChange, ClusterOverview, CommitRequest, Contention, DeletePrefixOptions,
-    DeletionCounts, Freshness, GetResult, LostRegion, MAX_FEED_LAG_MS, MAX_PING_DELAY,
-    MIN_DEFERRED_PING_DELAY, MultiGetResult, PingBudget, Problem, ReadOptions, RecoveryReport,
-    RegionInfo, Reservation, ReservedWriter, Router, Scan, ScanPage, ScanRow,
+    CommitRequest, DISCOVERY_INTERVAL, DeletePrefixOptions, DeletionCounts, Freshness, GetResult,
+    Location, MAX_PARALLEL_PARTS, MAX_PING_DELAY, MAX_TRANSFER_DURATION, MIN_DEFERRED_PING_DELAY,
+    MultiGetResult, Path, PeerCalls, PingBudget, ReadOptions, RegionInfo, Reservation,
+    ReservedWriter, Retry, RetryPolicy, RouteServer, Router, Routes, SLOW_LINK_LIFETIME, Scan,
+    ScanPage, ScanRow, Target, get_step_timeout,
 };
 use torpor_proto::route_page;
-pub use traffic::{Traffic, collect_traffic};
 pub use transaction::Transaction;
-pub use verify::{Divergence, DivergentKey, UncheckedReplica, VerifyOptions, VerifyReport};

@@ -111,7 +111,7 @@ pub trait Network: Send + Sync + 'static {
 }
 
 /// Returns the output of `future`, or `None` at `deadline`.
-pub(crate) async fn run_until<F: Future>(
+pub async fn run_until<F: Future>(
     network: &impl Network,
     deadline: MonotonicTime,
     future: F,
@@ -123,6 +123,7 @@ pub(crate) async fn run_until<F: Future>(
 }
 
 /// Unwraps the `Response` variant that the request is documented to give.
+#[macro_export]
 macro_rules! expect_response {
     ($response:expr, $variant:path) => {
         match $response {
@@ -133,4 +134,3 @@ macro_rules! expect_response {
         }
     };
 }
-pub(crate) use expect_response;

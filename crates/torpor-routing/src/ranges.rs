@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-pub(crate) use torpor_proto::keys::merge_ranges;
+pub use torpor_proto::keys::merge_ranges;
 use torpor_proto::{Key, KeyRange};
 
 /// Yields the parts of `range` below and above `removed`, which overlaps it.
-pub(crate) fn subtract_range(
+pub fn subtract_range(
     range: &KeyRange,
     removed: &KeyRange,
 ) -> impl Iterator<Item = KeyRange> + use<> {
@@ -18,7 +18,7 @@ pub(crate) fn subtract_range(
 }
 
 /// Yields the values that overlap `range`. They have disjoint ranges, and are keyed by the start.
-pub(crate) fn find_overlapping<'a, T>(
+pub fn find_overlapping<'a, T>(
     values: &'a BTreeMap<Key, T>,
     range: &'a KeyRange,
     get_range: impl Fn(&T) -> &KeyRange,

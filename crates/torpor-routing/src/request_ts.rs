@@ -7,7 +7,7 @@ use torpor_proto::{Error, Timestamp};
 
 /// Returns `request_ts`, by default `fresh_ts`. A request from the future would supersede later ones, and
 /// the placement leader compares it only with a bound, which is ahead of the present.
-pub(crate) fn choose_request_ts(
+pub fn choose_request_ts(
     request_ts: Option<Timestamp>,
     fresh_ts: Timestamp,
 ) -> Result<Timestamp, Error> {

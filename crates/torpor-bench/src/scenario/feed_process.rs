@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{ChildStdout, Command};
 use tokio::time::timeout;
+use torpor_feed::Delivery;
 use torpor_proto::Timestamp;
-use torpor_routing::Delivery;
 
 use super::ClusterShape;
 use super::process_usage::{read_peak_resident_bytes, read_process_usage};

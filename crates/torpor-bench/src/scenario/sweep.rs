@@ -10,8 +10,9 @@ use rand::{Rng, SeedableRng};
 use serde::Serialize;
 use tempfile::NamedTempFile;
 use torpor_client::Client;
+use torpor_feed::{Delivery, FeedEvent, FeedOptions};
 use torpor_proto::{Error, Key, NodeId, Timestamp};
-use torpor_routing::{Delivery, FeedEvent, FeedOptions, ReadOptions};
+use torpor_routing::ReadOptions;
 
 use super::feed_process::{ConsumerCost, measure_consumer};
 use super::idle::{IdleReport, attach_feed, measure_idle};

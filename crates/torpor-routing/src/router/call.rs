@@ -20,7 +20,7 @@ const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(900);
 
 /// Which replica of a region should get a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Target {
+pub enum Target {
     Leader,
     /// Any store can serve the request, and the leader is preferred.
     Coordinator,
@@ -33,7 +33,7 @@ impl<N: Network> Router<N> {
     ///
     /// `StaleRoute` means that the route has been invalidated, and that the caller should look it
     /// up again and call this with the same `retry`. Every other error is final.
-    pub(crate) async fn call_region(
+    pub async fn call_region(
         &self,
         key: &[u8],
         route: Route,
@@ -123,7 +123,7 @@ impl<N: Network> Router<N> {
     }
 
     /// Sleeps before the next try. Fails if the deadline passes first.
-    pub(crate) async fn back_off(&self, retry: &mut Retry) -> Result<(), Error> {
+    pub async fn back_off(&self, retry: &mut Retry) -> Result<(), Error> {
         let network = self.get_network();
         let wake_time = network.now() + retry.draw_backoff(network);
         // Boxed, so that the timer does not enlarge the future of every request.
@@ -224,8 +224,10 @@ impl<N: Network> RegionCall<'_, N> {
     /// Fails a new write if the repetition of an earlier one has taken its turn at `store`.
     fn check_displacement(&self, store: NodeId, now: MonotonicTime) -> Result<(), Error> {
         let Self { router, retry, .. } = self;
-        let is_new_write =
-            retry.is_write && retry.policy.is_refusable && retry.is_first_try() && !retry.policy.holds_keys;
+        let is_new_write = retry.is_write
+            && retry.policy.is_refusable
+            && retry.is_first_try()
+            && !retry.policy.holds_keys;
         let refusals = || &router.shared.nodes.get_health(store).refusals;
         match is_new_write && refusals().should_shed_write(router.caller.client, now) {
             true => Err(build_overload_error(store)),
@@ -290,7 +292,9 @@ impl<N: Network> RegionCall<'_, N> {
         match error {
             Error::NotLeader { leader: Some(leader), .. } => self.follow_leader(leader, path).await,
             Error::StaleRoute(_) => router.invalidate_route(key, route, self.retry).await,
-            Error::Busy(_) if self.retry.policy.holds_keys || self.retry.policy.is_reservation => Err(error),
+            Error::Busy(_) if self.retry.policy.holds_keys || self.retry.policy.is_reservation => {
+                Err(error)
+            }
             Error::Overloaded(_) if self.retry.policy.holds_keys => Err(error),
             Error::Overloaded(_) => {
                 let now = router.get_network().now();

@@ -71,6 +71,11 @@ impl<N: Network> Router<N> {
         router
     }
 
+    /// Returns the timestamp that [`Self::with_command_ts`] has set.
+    pub fn get_command_ts(&self) -> Option<Timestamp> {
+        self.caller.command_ts
+    }
+
     /// Returns a router whose scans, which must be forward, are
     /// [`ScanWithPartitionHashes`](torpor_proto::read::ReadTarget::ScanWithPartitionHashes).
     pub fn with_partition_hashes(&self) -> Self {

@@ -9,8 +9,8 @@ use futures::future::{join, join_all};
 use torpor_proto::disaster::Gap;
 use torpor_proto::feed::Shard;
 use torpor_proto::inspection::Inspection;
-use torpor_proto::operator::{OperatorRequest, OperatorResponse};
 use torpor_proto::limits::check_range;
+use torpor_proto::operator::{OperatorRequest, OperatorResponse};
 use torpor_proto::placement::{
     ClusterStatus, NodeRole, PlacementRequest, PlacementResponse, Topology,
 };
@@ -23,7 +23,7 @@ use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, RegionId, Timest
 use super::health::SILENCE_TIMEOUT;
 use super::{Hedging, Path, Retry, Router};
 use crate::Network;
-use crate::network::expect_response;
+use crate::expect_response;
 use crate::request_ts::choose_request_ts;
 
 /// While nodes are unreachable, a router asks this often whether their addresses have changed.
@@ -32,7 +32,7 @@ const ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const FALLBACK_INTERVAL_PER_NODE: Duration = Duration::from_millis(50);
 const MAX_FALLBACK_INTERVAL: Duration = Duration::from_secs(5);
 /// How often a feed asks whether nodes have joined.
-pub(crate) const DISCOVERY_INTERVAL: Duration = Duration::from_millis(200);
+pub const DISCOVERY_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a region's report waits for a replica that is down, or for a majority.
 const REGION_INFO_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a report waits for the placement service, and then for a store.
@@ -70,10 +70,7 @@ impl<N: Network> Router<N> {
     }
 
     /// Unlike [`Self::get_timestamp`], it needs no running store.
-    pub(super) async fn fetch_member_timestamp(
-        &self,
-        retry: &mut Retry,
-    ) -> Result<Timestamp, Error> {
+    pub async fn fetch_member_timestamp(&self, retry: &mut Retry) -> Result<Timestamp, Error> {
         loop {
             // The failed tries reload the topology, which can show that members were replaced.
             let mut candidates = self.list_candidates(&PlacementRequest::GetStatus);
@@ -88,7 +85,7 @@ impl<N: Network> Router<N> {
 
     /// Returns the timestamp that identifies a request, and orders it among the others of its feed.
     /// A caller that retries at several routers passes the same `request_ts` to each.
-    pub(crate) async fn resolve_request_ts(
+    pub async fn resolve_request_ts(
         &self,
         request_ts: Option<Timestamp>,
         timeout: Duration,
@@ -97,7 +94,7 @@ impl<N: Network> Router<N> {
     }
 
     /// Returns the parts in `ranges` of every gap that was recorded before this call began.
-    pub(crate) async fn list_gaps(
+    pub async fn list_gaps(
         &self,
         ranges: &[KeyRange],
         timeout: Duration,
@@ -142,7 +139,7 @@ impl<N: Network> Router<N> {
     }
 
     /// Returns a status with a `bound_ts`, which takes one commit of the placement service.
-    pub(crate) async fn raise_bound(
+    pub async fn raise_bound(
         &self,
         held_ts: Option<Timestamp>,
         timeout: Duration,
@@ -189,7 +186,7 @@ impl<N: Network> Router<N> {
         Ok(HistoryPosition { timeline, bound_ts, ..position })
     }
 
-    pub(crate) fn is_in_store(&self) -> bool {
+    pub fn is_in_store(&self) -> bool {
         self.shared.nodes.is_in_store()
     }
 
@@ -243,7 +240,7 @@ impl<N: Network> Router<N> {
         self.get_replica_status(region, store, self.compute_deadline(timeout)).await
     }
 
-    pub(super) async fn call_member(
+    pub async fn call_member(
         &self,
         request: &PlacementRequest,
         retry: &mut Retry,
@@ -472,7 +469,7 @@ impl<N: Network> Router<N> {
         candidates
     }
 
-    pub(super) async fn get_replica_status(
+    pub async fn get_replica_status(
         &self,
         region: RegionId,
         store: NodeId,

@@ -12,7 +12,7 @@ use torpor_proto::txn::{
 use torpor_proto::{Error, ErrorCode, Key, MonotonicTime, TxnId};
 
 use super::{Retry, Router, Target};
-use crate::network::expect_response;
+use crate::expect_response;
 use crate::route_page::{Position, RoutePage};
 use crate::{AsyncPermit, Network};
 

@@ -29,20 +29,20 @@ const ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(2);
 
 /// A way to reach a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Path {
+pub struct Path {
     pub node: NodeId,
     /// The store that forwards the request.
     pub proxy: Option<NodeId>,
 }
 
 impl Path {
-    pub(crate) fn get_first_hop(self) -> NodeId {
+    pub fn get_first_hop(self) -> NodeId {
         self.proxy.unwrap_or(self.node)
     }
 
     /// Returns the request for the first hop.
     #[inline]
-    pub(crate) fn wrap_request(self, request: Request) -> Request {
+    pub fn wrap_request(self, request: Request) -> Request {
         match self.proxy {
             None => request,
             Some(_) => Request::Forward { store: self.node, request: request.into() },

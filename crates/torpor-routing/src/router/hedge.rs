@@ -17,7 +17,7 @@ use super::health::SILENCE_TIMEOUT;
 use super::nodes::Distance;
 use super::{Retry, Router};
 use crate::Network;
-use crate::network::expect_response;
+use crate::expect_response;
 
 /// An unanswered read is sent to twice as many nodes in each such interval.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(150);
@@ -63,7 +63,7 @@ impl<N: Network> Router<N> {
     /// Sends `request` about a named feed. A store's own tries pass at most one proxy, and a
     /// relay adds another hop. The hedges start only once a retry is due, and the leader treats both
     /// alike. A client's own tries already include a relay.
-    pub(crate) async fn send_feed_request(
+    pub async fn send_feed_request(
         &self,
         request: &PlacementRequest,
         deadline: MonotonicTime,

@@ -13,8 +13,8 @@ use super::health::SILENCE_TIMEOUT;
 use super::route_load::RouteLoad;
 use super::{Hedging, Retry, Router};
 use crate::Network;
-use crate::network::{expect_response, run_until};
 use crate::route_page::{Position, Route, RoutePage};
+use crate::{expect_response, run_until};
 
 /// The most route pages that one router loads at a time.
 pub(super) const MAX_ROUTE_LOADS: usize = 16;

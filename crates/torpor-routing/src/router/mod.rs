@@ -8,20 +8,15 @@ mod cluster;
 mod commit;
 mod contended_keys;
 mod delete_prefix;
-mod disaster;
 mod health;
 mod hedge;
 mod isolation;
 mod keep_alive;
 mod locate;
 mod nodes;
-mod operate;
-mod operator_call;
-mod overview;
 mod page_search;
 mod pings;
 mod preference;
-mod problems;
 mod read;
 mod reserve;
 mod reserved_writer;
@@ -33,6 +28,7 @@ mod scan;
 mod slow_links;
 mod store_routes;
 mod tries;
+mod views;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -45,33 +41,30 @@ use torpor_proto::placement::Topology;
 use torpor_proto::{Key, MonotonicTime, NodeId};
 
 use self::cache::RouteCache;
-pub(crate) use self::call::Target;
+pub use self::call::Target;
 use self::caller::CallerSettings;
-pub(crate) use self::cluster::DISCOVERY_INTERVAL;
+pub use self::cluster::DISCOVERY_INTERVAL;
 pub use self::cluster::{RegionInfo, get_step_timeout};
 pub use self::commit::CommitRequest;
 use self::contended_keys::ContendedKeys;
 pub use self::delete_prefix::{DeletePrefixOptions, DeletionCounts};
-pub use self::disaster::{LostRegion, RecoveryReport};
-pub(crate) use self::health::Path;
+pub use self::health::Path;
 use self::hedge::Hedging;
 pub use self::keep_alive::MAX_PARALLEL_PARTS;
 use self::locate::MAX_ROUTE_LOADS;
-pub(crate) use self::nodes::Location;
+pub use self::nodes::Location;
 use self::nodes::NodeTable;
-pub use self::operate::ClusterChange;
-pub use self::overview::{BlockingRegion, ClusterOverview, Contention};
 pub use self::pings::{MAX_PING_DELAY, MIN_DEFERRED_PING_DELAY, PingBudget};
-pub use self::problems::{MAX_FEED_LAG_MS, Problem};
 pub use self::read::{Freshness, GetResult, MultiGetResult, ReadOptions};
 pub(crate) use self::reserve::{MAX_RESERVED_KEYS, ReservationGuard};
 pub use self::reserved_writer::{Reservation, ReservedWriter};
 pub use self::retry::{Retry, RetryPolicy};
 use self::route_index::RouteIndex;
 use self::route_load::DirectoryOutage;
-pub(crate) use self::route_server::RouteServer;
+pub use self::route_server::RouteServer;
 pub use self::scan::{Scan, ScanPage, ScanRow};
-pub(crate) use self::slow_links::{MAX_TRANSFER_DURATION, SLOW_LINK_LIFETIME};
+pub use self::slow_links::{MAX_TRANSFER_DURATION, SLOW_LINK_LIFETIME};
+pub use self::views::{PeerCalls, Routes};
 use crate::Network;
 use crate::route_page::Route;
 
@@ -130,7 +123,7 @@ impl<N: Network> Router<N> {
         Self::with_location(network, Location { zone, store: None }, topology)
     }
 
-    pub(crate) fn with_location(network: N, location: Location, topology: Topology) -> Self {
+    pub fn with_location(network: N, location: Location, topology: Topology) -> Self {
         network.learn_topology(&topology);
         let shared = Shared {
             nodes: NodeTable::new(topology, location),
@@ -191,7 +184,7 @@ impl<N: Network> Router<N> {
         self.shared.nodes.get_health(store).record_contact(self.get_network().now());
     }
 
-    pub(crate) fn compute_deadline(&self, timeout: Duration) -> MonotonicTime {
+    pub fn compute_deadline(&self, timeout: Duration) -> MonotonicTime {
         self.get_network().now() + timeout
     }
 }

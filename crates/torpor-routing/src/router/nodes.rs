@@ -20,7 +20,7 @@ pub(super) enum Distance {
 }
 
 /// Where the router runs.
-pub(crate) struct Location {
+pub struct Location {
     pub zone: Option<String>,
     pub store: Option<NodeId>,
 }

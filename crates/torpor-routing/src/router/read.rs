@@ -14,7 +14,7 @@ use torpor_proto::{Epoch, Error, Key, MonotonicTime, NodeId, Timestamp, Value};
 
 use super::{Retry, Router, Target};
 use crate::Network;
-use crate::network::expect_response;
+use crate::expect_response;
 use crate::route_page::{Position, Route, RoutePage};
 
 /// The most regions that one operation reads at a time.
@@ -160,7 +160,7 @@ impl<N: Network> Router<N> {
     }
 
     /// Returns the values of the first of the ascending `keys`: as many as one response holds.
-    pub(crate) async fn get_first_values(
+    pub async fn get_first_values(
         &self,
         keys: &[Key],
         read_ts: Timestamp,

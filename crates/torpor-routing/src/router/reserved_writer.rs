@@ -14,7 +14,7 @@ use torpor_proto::{Error, Key, MonotonicTime, TxnId};
 
 use super::{CommitRequest, Router};
 use crate::Network;
-use crate::network::expect_response;
+use crate::expect_response;
 
 /// A larger commit would be bulk work, which can wait long for its admission while the keys are reserved.
 const MAX_GROUP_KEYS: usize = 64;

@@ -13,7 +13,7 @@ use super::cache::Invalidation;
 use super::route_index::is_directory_divided;
 use super::{Hedging, Retry, Router};
 use crate::Network;
-use crate::network::expect_response;
+use crate::expect_response;
 use crate::route_page::RoutePage;
 
 /// By then a store of each zone has waited for the directory.

@@ -40,7 +40,7 @@ const ROUTE_LIFETIME_US_PER_REGION: u64 = 20;
 type LoadLock = Arc<Mutex<MonotonicTime>>;
 
 /// Its locks are not the router's, which are held during requests to the servers of other stores.
-pub(crate) struct RouteServer {
+pub struct RouteServer {
     store: NodeId,
     index_lock: LoadLock,
     page_locks: [LoadLock; MAX_ROUTE_LOADS],

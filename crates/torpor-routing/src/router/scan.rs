@@ -14,8 +14,8 @@ use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp};
 
 use super::read::{MAX_PARALLEL_READS, count_row_bytes, get_read_ts};
 use super::{Freshness, ReadOptions, Retry, Router};
-use crate::route_page::Position;
 use crate::Network;
+use crate::route_page::Position;
 
 /// The bound of the resolved timestamp's lag.
 const MAX_UNSTALLED_AGE_MS: u64 = 3000;
@@ -219,7 +219,7 @@ impl<N: Network> Router<N> {
     /// Like [`Router::scan`], for the rows in `selected_ranges` whose visible version was written by
     /// `shard`. The scan ends with the last of them, and a reverse one has only one. The page is
     /// extended only for `fill_duration`. Also returns the range of its last read.
-    pub(crate) async fn scan_ranges(
+    pub async fn scan_ranges(
         &self,
         scan: Scan,
         selected_ranges: &[KeyRange],

@@ -14,9 +14,9 @@ use super::{Path, Retry, Router};
 use crate::{Network, SLOW_TRANSFER_DURATION};
 
 /// The deadline of a call that ends when its transfer stalls.
-pub(crate) const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(3600);
+pub const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(3600);
 /// How long a client assumes that its own link is the slow one.
-pub(crate) const SLOW_LINK_LIFETIME: Duration = Duration::from_secs(60);
+pub const SLOW_LINK_LIFETIME: Duration = Duration::from_secs(60);
 /// A request for an unavailable region is sent again and again, which keeps a slow link busy too.
 const MAX_EXTENDED_TRIES: u8 = 8;
 const MAX_SATURATION_AGE: Duration = Duration::from_millis(500);
@@ -33,7 +33,9 @@ impl<N: Network> Router<N> {
         if self.shared.nodes.is_in_store() {
             // A burst of Raft messages looks like a slow transfer too. It says nothing about the node
             // behind a proxy, and must not prolong a wait that holds resolved timestamps back.
-            return retry.interrupted_node.is_some() && path.proxy.is_none() && !retry.policy.holds_keys;
+            return retry.interrupted_node.is_some()
+                && path.proxy.is_none()
+                && !retry.policy.holds_keys;
         }
         retry.interrupted_node.is_some()
             || now.0 < self.shared.slow_link_deadline.load(Relaxed)

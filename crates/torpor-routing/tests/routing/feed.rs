@@ -7,11 +7,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Either, select};
 use rand::Rng;
+use torpor_feed::{
+    Checkpoint, Delivery, Feed, FeedClient, FeedEvent, FeedOptions, FeedStart, RegionTable,
+};
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::Request;
 use torpor_proto::txn::{Mutation, Txn};
 use torpor_proto::{ClusterId, Error, ErrorCode, Key, KeyRange, NodeId, Timestamp, Value};
-use torpor_routing::{Checkpoint, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, RegionTable};
 
 use crate::mock::{Cluster, MockNode, Model, TIMEOUT, make_commit, make_key, make_put, run_test};
 
@@ -41,7 +43,10 @@ struct Consumer {
 
 impl Consumer {
     async fn subscribe(cluster: &Cluster, options: FeedOptions) -> Self {
-        let feed = cluster.create_router("a").subscribe(options.clone(), TIMEOUT).await.unwrap();
+        let feed = FeedClient::new(&cluster.create_router("a"))
+            .subscribe(options.clone(), TIMEOUT)
+            .await
+            .unwrap();
         let ranges =
             if options.ranges.is_empty() { vec![KeyRange::default()] } else { options.ranges };
         let keys =
@@ -451,7 +456,8 @@ fn per_region_feed_reaches_until_ts_although_a_region_stalls_above_it() {
             until_ts: Some(until_ts),
             ..Default::default()
         };
-        let mut feed = cluster.create_router("a").subscribe(options, TIMEOUT).await.unwrap();
+        let mut feed =
+            FeedClient::new(&cluster.create_router("a")).subscribe(options, TIMEOUT).await.unwrap();
         let deadline = cluster.now() + 6 * SECOND;
         while feed.get_resolved_ts() < until_ts {
             feed.read_events().await.unwrap();
@@ -575,12 +581,12 @@ fn invalid_start_or_range_is_refused_and_a_collected_start_ends_the_feed() {
             with_start(FeedStart::Checkpoint(foreign)),
             FeedOptions { ranges: vec![KeyRange::new("b", "a")], ..Default::default() },
         ] {
-            let error = router.subscribe(options, TIMEOUT).await.err();
+            let error = FeedClient::new(&router).subscribe(options, TIMEOUT).await.err();
             assert!(matches!(error, Some(Error::InvalidArgument(_))), "{error:?}");
         }
         cluster.lock().model.feed.collection_ts = timestamp;
         let options = with_start(FeedStart::After(timestamp.previous()));
-        let mut feed = router.subscribe(options, TIMEOUT).await.unwrap();
+        let mut feed = FeedClient::new(&router).subscribe(options, TIMEOUT).await.unwrap();
         for _ in 0..2 {
             assert!(matches!(feed.read_events().await, Err(Error::TooOld(_))));
         }
@@ -607,7 +613,8 @@ fn feed_with_10_000_ranges_starts_within_a_second_at_20_ms_per_call() {
         cluster.lock().model.max_response_rows = usize::MAX;
         let ranges = (0..10_000).map(|it| KeyRange::new(make_key(20 * it), make_key(20 * it + 1)));
         let options = FeedOptions { ranges: ranges.collect(), ..Default::default() };
-        let mut feed = cluster.create_router("a").subscribe(options, TIMEOUT).await.unwrap();
+        let mut feed =
+            FeedClient::new(&cluster.create_router("a")).subscribe(options, TIMEOUT).await.unwrap();
         let (events, duration) = cluster.measure(feed.read_events()).await;
         assert!(matches!(events.unwrap()[..], [FeedEvent::Resolved(_), ..]));
         println!("first resolved timestamp after {duration:?}");
@@ -621,8 +628,7 @@ fn feed_fails_only_if_every_store_of_a_region_is_full() {
         run_test(0, 1, async move |cluster| {
             cluster.lock().model.feed.full_stores =
                 full_stores.iter().copied().map(NodeId).collect();
-            let mut feed = cluster
-                .create_router("a")
+            let mut feed = FeedClient::new(&cluster.create_router("a"))
                 .subscribe(FeedOptions::default(), TIMEOUT)
                 .await
                 .unwrap();
@@ -644,7 +650,7 @@ fn paused_feed_blocks_no_route_load_of_its_router() {
     run_test(0, REGION_COUNT, async |cluster| {
         let router = cluster.create_router("a");
         let options = FeedOptions { has_initial_scan: true, ..Default::default() };
-        let mut feed = router.subscribe(options, TIMEOUT).await.unwrap();
+        let mut feed = FeedClient::new(&router).subscribe(options, TIMEOUT).await.unwrap();
         // The first page now waits for its route, with the lock of the empty cache.
         assert!(feed.read_events().now_or_never().is_none());
         let get = router.get(make_key(0), Default::default(), SECOND);
@@ -692,7 +698,8 @@ fn initial_scan_reads_small_ranges_in_parallel_and_resumes_between_them() {
             };
             let mut keys = Vec::new();
             loop {
-                let mut feed = router.subscribe(options.clone(), TIMEOUT).await.unwrap();
+                let mut feed =
+                    FeedClient::new(&router).subscribe(options.clone(), TIMEOUT).await.unwrap();
                 let ((new_keys, checkpoint), duration) =
                     cluster.measure(read_scan_pages(&mut feed, page_limit)).await;
                 assert!(duration < SECOND, "the scan took {duration:?}");
@@ -713,7 +720,8 @@ fn new_feed_does_not_wait_for_a_store_that_its_router_suspects() {
         let router = cluster.create_router("b");
         cluster.lock().faults.frozen.insert(NodeId(2));
         router.get(make_key(0), Default::default(), TIMEOUT).await.unwrap();
-        let mut feed = router.subscribe(FeedOptions::default(), TIMEOUT).await.unwrap();
+        let mut feed =
+            FeedClient::new(&router).subscribe(FeedOptions::default(), TIMEOUT).await.unwrap();
         let (events, duration) = cluster.measure(feed.read_events()).await;
         assert!(matches!(events.unwrap()[..], [FeedEvent::Resolved(_), ..]));
         assert!(duration < SECOND / 4, "the first event took {duration:?}");
@@ -728,7 +736,7 @@ fn feed_that_starts_in_the_past_holds_its_start_before_its_first_event() {
         for (delay, expected_count) in [(Duration::ZERO, 0), (5 * SECOND, 1)] {
             cluster.sleep(delay).await;
             let options = FeedOptions { start: FeedStart::After(start_ts), ..Default::default() };
-            router.subscribe(options, TIMEOUT).await.unwrap();
+            FeedClient::new(&router).subscribe(options, TIMEOUT).await.unwrap();
             let hold_count = cluster.take_call_count(|_, request| {
                 matches!(request, Request::Placement(it) if matches!(**it, PlacementRequest::RaiseBound(ts) if ts == start_ts))
             });

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use torpor_feed::{FeedClient, FeedEvent, FeedOptions, FeedStart};
 use torpor_proto::{Error, KeyRange, NodeId, Timestamp};
-use torpor_routing::{FeedEvent, FeedOptions, FeedStart, ReadOptions, Router};
+use torpor_routing::{ReadOptions, Router};
 
 use crate::feed::read_scan_pages;
 use crate::mock::{Cluster, MockNode, TIMEOUT, make_commit, make_key, run_test};
@@ -68,7 +69,7 @@ fn feed_passes_a_large_page_and_a_large_frame() {
         put_large_values(&router, &[2, 3, 4, 5]).await;
         limit_client_link(&cluster);
         let options = FeedOptions { start, has_initial_scan: true, ..Default::default() };
-        let mut feed = router.subscribe(options, TIMEOUT).await.unwrap();
+        let mut feed = FeedClient::new(&router).subscribe(options, TIMEOUT).await.unwrap();
         let start_time = cluster.now();
         assert_eq!(read_scan_pages(&mut feed, usize::MAX).await.0, [0, 1].map(make_key));
         while !feed.read_events().await.unwrap().iter().any(|it| matches!(it, FeedEvent::Txn(_))) {}
@@ -93,7 +94,10 @@ fn feed_starts_with_many_ranges_and_routes() {
                 )
             });
             let options = FeedOptions { ranges: ranges.collect(), ..Default::default() };
-            let mut feed = cluster.create_router("a").subscribe(options, TIMEOUT).await.unwrap();
+            let mut feed = FeedClient::new(&cluster.create_router("a"))
+                .subscribe(options, TIMEOUT)
+                .await
+                .unwrap();
             let (events, duration) = cluster.measure(feed.read_events()).await;
             assert!(matches!(events.unwrap()[0], FeedEvent::Resolved(_)));
             assert!(duration < LONG_TIMEOUT / 2, "{duration:?}");
@@ -137,7 +141,10 @@ fn feed_starts_with_a_round_trip_above_the_handshake_timeout() {
         run_test(0, 1, async move |cluster| {
             cluster.lock().faults.extra_latency = Duration::from_millis(round_trip_ms);
             let router = cluster.create_router("a");
-            let mut feed = router.subscribe(FeedOptions::default(), LONG_TIMEOUT).await.unwrap();
+            let mut feed = FeedClient::new(&router)
+                .subscribe(FeedOptions::default(), LONG_TIMEOUT)
+                .await
+                .unwrap();
             let (events, duration) = cluster.measure(feed.read_events()).await;
             assert!(matches!(events.unwrap()[0], FeedEvent::Resolved(_)));
             assert!(duration < 2 * TIMEOUT, "{duration:?} with round_trip_ms {round_trip_ms}");

@@ -3,11 +3,12 @@
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status};
+use torpor_admin::{AdminClient, ClusterChange};
 use torpor_api::error::to_status;
 use torpor_api::v1::admin_server::Admin;
 use torpor_api::{parse_request_ts, v1};
 use torpor_proto::{Error, NodeId};
-use torpor_routing::{ClusterChange, Network};
+use torpor_routing::Network;
 
 use super::operations::Operations;
 use super::{GrpcResult, PublicService, build_response};
@@ -39,7 +40,7 @@ impl<N: Network> PublicService<N> {
     ) -> GrpcResult<ProgressStream> {
         let (Operations { router, timeout, .. }, request) =
             self.begin_command(request, request_ts, true)?;
-        let progress = router.follow_change(request.into(), timeout);
+        let progress = AdminClient::new(&router).follow_change(request.into(), timeout);
         Ok(Response::new(progress.map_ok(Into::into).map_err(to_status).boxed()))
     }
 }
@@ -51,7 +52,7 @@ impl<N: Network> Admin for PublicService<N> {
         request: Request<v1::ListNodesRequest>,
     ) -> GrpcResult<v1::ListNodesResponse> {
         let (Operations { router, timeout, .. }, _) = self.begin_call(request);
-        build_response(router.list_nodes(timeout).await.map(Into::into))
+        build_response(AdminClient::new(&router).list_nodes(timeout).await.map(Into::into))
     }
 
     async fn check_stop(
@@ -60,7 +61,7 @@ impl<N: Network> Admin for PublicService<N> {
     ) -> GrpcResult<v1::CheckStopResponse> {
         let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         let nodes = request.node_ids.into_iter().map(NodeId).collect();
-        let reasons = router.check_stop(nodes, timeout).await;
+        let reasons = AdminClient::new(&router).check_stop(nodes, timeout).await;
         build_response(
             reasons.map(|reasons| v1::CheckStopResponse { ok: reasons.is_empty(), reasons }),
         )
@@ -145,11 +146,11 @@ impl<N: Network> Admin for PublicService<N> {
             self.begin_command(request, request_ts, confirm)?;
         let lost = Vec::from_iter(request.lost_store_ids.into_iter().map(NodeId));
         build_response(match request.confirm {
-            true => router.recover_regions(&lost, timeout).await.map(Into::into),
+            true => AdminClient::new(&router).recover_regions(&lost, timeout).await.map(Into::into),
             false => futures::try_join!(
-                router.list_earlier_gaps(&lost, timeout),
-                router.plan_recovery(&lost, timeout),
-                router.list_added_lost_stores(&lost, timeout)
+                AdminClient::new(&router).list_earlier_gaps(&lost, timeout),
+                AdminClient::new(&router).plan_recovery(&lost, timeout),
+                AdminClient::new(&router).list_added_lost_stores(&lost, timeout)
             )
             .map(|(gaps, regions, added_stores)| v1::RecoverRegionsResponse {
                 added_lost_store_ids: added_stores.into_iter().map(|store| store.0).collect(),
@@ -165,7 +166,8 @@ impl<N: Network> Admin for PublicService<N> {
         request: Request<v1::VerifyReplicasRequest>,
     ) -> GrpcResult<Self::VerifyReplicasStream> {
         let (Operations { router, timeout, .. }, request) = self.begin_call(request);
-        let reports = router.follow_verification(request.try_into().map_err(to_status)?, timeout);
+        let reports = AdminClient::new(&router)
+            .follow_verification(request.try_into().map_err(to_status)?, timeout);
         Ok(Response::new(reports.map_ok(Into::into).map_err(to_status).boxed()))
     }
 
@@ -173,6 +175,8 @@ impl<N: Network> Admin for PublicService<N> {
         let (request_ts, changes) = (request.get_ref().request_ts, Vec::from(*request.get_ref()));
         let (Operations { router, timeout, .. }, _) =
             self.begin_command(request, request_ts, !changes.is_empty())?;
-        build_response(router.update_settings(changes, timeout).await.map(Into::into))
+        build_response(
+            AdminClient::new(&router).update_settings(changes, timeout).await.map(Into::into),
+        )
     }
 }

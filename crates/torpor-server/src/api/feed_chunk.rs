@@ -13,8 +13,9 @@ use prost::Message;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 use torpor_api::v1::{self, feed_event::Event};
+use torpor_feed::{FeedClient, is_placeholder, matches_placeholder};
 use torpor_proto::{Error, Key, Timestamp, Value};
-use torpor_routing::{Network, is_placeholder, matches_placeholder};
+use torpor_routing::Network;
 
 use super::feed_encoding::FeedEncoder;
 use super::feed_source::hold_until_stall;
@@ -109,7 +110,7 @@ impl<N: Network> FeedEncoder<N> {
         for mut unread in Vec::from_iter(placeholders.chunk_by_mut(is_same_read)) {
             while let Some(next_ts) = unread.first().map(|it| it.next_ts) {
                 let keys = Vec::from_iter(unread.iter().map(|it| it.key.clone()));
-                let read = self.router.read_old_values(&keys, next_ts);
+                let read = FeedClient::new(&self.router).read_old_values(&keys, next_ts);
                 for value in run_unless_isolated(None, read).await? {
                     let placeholder = unread.split_off_first_mut().expect("each value has a key");
                     // Only a disaster recovery changes a snapshot. The resumed feed reports its gap.

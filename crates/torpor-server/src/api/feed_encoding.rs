@@ -9,8 +9,9 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint};
 use torpor_api::v1::{self, feed_event::Event};
+use torpor_feed::TxnReader;
 use torpor_proto::{Error, Timestamp};
-use torpor_routing::{Network, Router, TxnReader};
+use torpor_routing::{Network, Router};
 
 use super::feed_chunk::Chunk;
 use super::feed_source::MAX_MINIMAL_EVENT_BYTES;

@@ -10,10 +10,11 @@ use futures::{Stream, stream};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
+use torpor_feed::{Feed, FeedEvent};
 use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::Error;
 use torpor_proto::limits::{MAX_READ_BYTES, MAX_RESOLVED_LAG_MS, MAX_VALUE_BYTES};
-use torpor_routing::{Feed, FeedEvent, Network};
+use torpor_routing::Network;
 
 use super::feed_sessions::SessionCall;
 use super::frame_memory::FrameMemory;

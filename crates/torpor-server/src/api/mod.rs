@@ -20,15 +20,17 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream};
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
+use torpor_admin::AdminClient;
 use torpor_api::error::{WriteError, to_status};
 use torpor_api::named_feed::{parse_seek_target, parse_start_checkpoint};
 use torpor_api::v1::admin_server::AdminServer;
 use torpor_api::v1::torpor_server::{Torpor, TorporServer};
 use torpor_api::write::get_try_kind;
 use torpor_api::{MAX_MESSAGE_BYTES, parse_request_ts, v1};
+use torpor_feed::{FeedClient, RegionMemory};
 use torpor_flow::MemoryCharge;
 use torpor_proto::{Error, Timestamp};
-use torpor_routing::{Network, RegionMemory, Router};
+use torpor_routing::{Network, Router};
 
 pub(crate) use self::feed_sessions::FeedSessions;
 use self::isolation::call_placement_unless_isolated;
@@ -225,12 +227,14 @@ impl<N: Network> Torpor for PublicService<N> {
         let name = request.name.clone();
         let request_ts = Some(parse_request_ts(request.request_ts).map_err(to_status)?);
         let checkpoint = parse_start_checkpoint(&request).map_err(to_status)?;
-        let options = torpor_routing::CreateFeedOptions::try_from(request).map_err(to_status)?;
+        let options = torpor_feed::CreateFeedOptions::try_from(request).map_err(to_status)?;
         let feed = match checkpoint {
             Some(start) => {
-                router.create_feed_from(&name, options, &start, request_ts, timeout).await
+                FeedClient::new(&router)
+                    .create_feed_from(&name, options, &start, request_ts, timeout)
+                    .await
             }
-            None => router.create_feed(&name, options, request_ts, timeout).await,
+            None => FeedClient::new(&router).create_feed(&name, options, request_ts, timeout).await,
         };
         build_response(feed.map(Into::into))
     }
@@ -240,7 +244,7 @@ impl<N: Network> Torpor for PublicService<N> {
         request: Request<v1::ListFeedsRequest>,
     ) -> GrpcResult<v1::ListFeedsResponse> {
         let (Operations { router, timeout, .. }, _) = self.begin_call(request);
-        let feeds = router.list_feeds(timeout).await.map_err(to_status)?;
+        let feeds = FeedClient::new(&router).list_feeds(timeout).await.map_err(to_status)?;
         Ok(Response::new(v1::ListFeedsResponse {
             feeds: feeds.into_iter().map(Into::into).collect(),
         }))
@@ -252,7 +256,8 @@ impl<N: Network> Torpor for PublicService<N> {
     ) -> GrpcResult<v1::GetFeedStatusResponse> {
         let (Operations { router, timeout, client, .. }, request) = self.begin_call(request);
         let memory = RegionMemory::new(client.limits.feed_status_region_memory.create_charge(0));
-        let status = router.get_feed_status(&request.name, Some(memory), timeout).await;
+        let status =
+            FeedClient::new(&router).get_feed_status(&request.name, Some(memory), timeout).await;
         build_response(status.map(Into::into))
     }
 
@@ -264,7 +269,12 @@ impl<N: Network> Torpor for PublicService<N> {
         caller.authorize_consumer_change("acknowledge", &request.name).map_err(to_status)?;
         let checkpoint = request.checkpoint.parse().map_err(to_status)?;
         let ranges = caller.get_ranges().map(Vec::from);
-        let call = router.acknowledge_feed_within(&request.name, &checkpoint, ranges, timeout);
+        let call = FeedClient::new(&router).acknowledge_feed_within(
+            &request.name,
+            &checkpoint,
+            ranges,
+            timeout,
+        );
         let result = call_placement_unless_isolated(&router, call)
             .await
             .inspect_err(|error| caller.audit_feed_error(error));
@@ -278,8 +288,9 @@ impl<N: Network> Torpor for PublicService<N> {
             .map_err(to_status)?;
         let target = parse_seek_target(request.to).map_err(to_status)?;
         let request_ts = Some(parse_request_ts(request.request_ts).map_err(to_status)?);
-        let result =
-            router.seek_feed(&request.name, request.shard, target, request_ts, timeout).await;
+        let result = FeedClient::new(&router)
+            .seek_feed(&request.name, request.shard, target, request_ts, timeout)
+            .await;
         build_response(result.map(Into::into))
     }
 
@@ -292,7 +303,7 @@ impl<N: Network> Torpor for PublicService<N> {
             .authorize_feed_change("drop", &request.name, Timestamp(request.request_ts))
             .map_err(to_status)?;
         let request_ts = Some(parse_request_ts(request.request_ts).map_err(to_status)?);
-        let result = router.drop_feed(&request.name, request_ts, timeout).await;
+        let result = FeedClient::new(&router).drop_feed(&request.name, request_ts, timeout).await;
         build_response(result.map(|()| v1::DropFeedResponse {}))
     }
 
@@ -311,7 +322,7 @@ impl<N: Network> Torpor for PublicService<N> {
         request: Request<v1::GetStatusRequest>,
     ) -> GrpcResult<v1::GetStatusResponse> {
         let (Operations { router, timeout, caller, .. }, _) = self.begin_call(request);
-        build_response(router.get_overview(timeout).await.map(|mut overview| {
+        build_response(AdminClient::new(&router).get_overview(timeout).await.map(|mut overview| {
             if let Some(region) = &mut overview.blocking_region {
                 caller.mask_region_range(&mut region.descriptor.range);
             }

@@ -10,6 +10,7 @@ use torpor_api::v1;
 use torpor_api::v1::operation::Request;
 use torpor_api::v1::operation_result::Response;
 use torpor_api::write::{get_try_kind, parse_identity};
+use torpor_feed::FeedClient;
 use torpor_flow::{MemoryCharge, estimate_coordination_cost};
 use torpor_proto::limits::{MAX_READ_KEYS, MAX_TXN_KEYS, check_limit};
 use torpor_proto::txn::{Outcome, TryKind, Txn};
@@ -129,8 +130,12 @@ impl<N: Network> Operations<N> {
         }
         let is_reverse = scan.is_reverse;
         if needs_checkpoint || previous.is_some() {
-            let read =
-                self.router.scan_with_checkpoint(scan, options, previous.as_ref(), self.timeout);
+            let read = FeedClient::new(&self.router).scan_with_checkpoint(
+                scan,
+                options,
+                previous.as_ref(),
+                self.timeout,
+            );
             let (page, checkpoint) = Box::pin(read).await?;
             return Ok(build_scan_response(page, is_reverse, Some(checkpoint)));
         }

@@ -13,11 +13,10 @@ use torpor_api::error::to_status;
 use torpor_api::feed::{convert_feed, parse_feed_request};
 use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
 use torpor_api::{parse_request_ts, v1};
+use torpor_feed::{FeedClient, FeedOptions, FeedStart, RegionMemory};
 use torpor_proto::Error;
 use torpor_proto::limits::{MAX_READ_KEYS, check_feed_bounds};
-use torpor_routing::{
-    DeletePrefixOptions, DeletionCounts, FeedOptions, FeedStart, Network, RegionMemory,
-};
+use torpor_routing::{DeletePrefixOptions, DeletionCounts, Network};
 
 use super::feed_encoding::FeedEncoder;
 use super::feed_source::FeedSource;
@@ -68,10 +67,18 @@ pub async fn serve_feed<N: Network>(
         RegionMemory::new(client.limits.create_feed_region_charge(name.is_some()));
     region_memory.is_replacement = is_replacement;
     if let Some(name) = &name {
-        let reserve = Box::pin(router.reserve_feed_regions(name, &mut region_memory, timeout));
+        let reserve = Box::pin(FeedClient::new(&router).reserve_feed_regions(
+            name,
+            &mut region_memory,
+            timeout,
+        ));
         call_placement_unless_isolated(&router, reserve).await?;
     }
-    let subscribe = router.subscribe_within(options, caller.get_ranges().map(Vec::from), timeout);
+    let subscribe = FeedClient::new(&router).subscribe_within(
+        options,
+        caller.get_ranges().map(Vec::from),
+        timeout,
+    );
     let mut feed = call_placement_unless_isolated(&router, subscribe)
         .await
         .inspect_err(|error| caller.audit_feed_error(error))?;

@@ -14,10 +14,11 @@ use parking_lot::Mutex;
 use prost::Message;
 use torpor_api::feed::convert_txn;
 use torpor_api::v1::Change;
+use torpor_feed::{RegionMemory, hash_value, is_placeholder};
 use torpor_proto::keys::get_successor;
 use torpor_proto::txn::Mutation;
 use torpor_proto::{Error, Key, KeyRange, Timestamp, Value};
-use torpor_routing::{Network, RegionMemory, hash_value, is_placeholder};
+use torpor_routing::Network;
 
 use super::feed_encoding::FeedEncoder;
 use super::feed_source::{Admission, admit_read, hold_until_stall};

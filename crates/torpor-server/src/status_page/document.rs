@@ -1,12 +1,12 @@
 //! The nodes and feeds in `/status.json`.
 
 use serde_json::{Value, json};
+use torpor_admin::{ClusterOverview, MAX_FEED_LAG_MS, Traffic};
 use torpor_proto::named_feed::{NamedFeed, is_hold_name};
 use torpor_proto::operator::{NodeState, NodeSummary};
 use torpor_proto::placement::NodeStatus;
 use torpor_proto::traffic::{Subject, TrafficEntry};
 use torpor_proto::{Error, KeyRange};
-use torpor_routing::{ClusterOverview, MAX_FEED_LAG_MS, Traffic};
 
 const MAX_SHOWN_KEY_BYTES: usize = 96;
 

@@ -17,6 +17,8 @@ use axum::routing::get;
 use bytes::Bytes;
 use futures::future::{join_all, join5};
 use tokio::sync::Mutex;
+use torpor_admin::{AdminClient, collect_traffic};
+use torpor_feed::FeedClient;
 use torpor_proto::inspection::{Inspection, RegionSpan};
 use torpor_proto::limits::MAX_RESOLVED_LAG_MS;
 use torpor_proto::operator::{OperatorRequest, OperatorResponse};
@@ -25,7 +27,7 @@ use torpor_proto::placement::{
 };
 use torpor_proto::traffic::Grouping;
 use torpor_proto::{Error, NodeId, request};
-use torpor_routing::{Router, collect_traffic};
+use torpor_routing::Router;
 
 use self::activity::{ActivityHistory, TimedActivity};
 use self::network::PeerNetwork;
@@ -107,7 +109,7 @@ impl PageState {
             Router::new(PeerNetwork(process.clone()), Some(zone), topology.clone())
         });
         router.merge_topology(&topology);
-        let overview = router.get_overview(OVERVIEW_TIMEOUT).await?;
+        let overview = AdminClient::new(router).get_overview(OVERVIEW_TIMEOUT).await?;
         let collect_busiest =
             |(grouping, limit)| collect_traffic(router, grouping, limit, DETAIL_TIMEOUT / 2);
         let groupings = [
@@ -118,7 +120,7 @@ impl PageState {
         let (activities, spans, feeds, traffic, node_list) = join5(
             collect_activities(router, &overview.status),
             router.call_placement(PlacementRequest::GetRegionSpans, DETAIL_TIMEOUT),
-            router.list_feeds(DETAIL_TIMEOUT),
+            FeedClient::new(router).list_feeds(DETAIL_TIMEOUT),
             join_all(groupings.map(collect_busiest)),
             router.call_placement(
                 PlacementRequest::Operate(OperatorRequest::ListNodes),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep_until, timeout};
+use torpor_feed::FeedClient;
 use torpor_proto::named_feed::{
     NamedFeed, RESTORE_MARKER_KEY, get_feed_poll_interval, is_restore_hold,
 };
@@ -52,7 +53,7 @@ impl Store {
         loop {
             let start_time = Instant::now();
             let poll = async {
-                let feeds = router.list_feeds(POLL_TIMEOUT).await.ok()?;
+                let feeds = FeedClient::new(&router).list_feeds(POLL_TIMEOUT).await.ok()?;
                 self.backup_service.handle_feeds(&feeds, self.control.get_newest_timestamp());
                 Some(is_restore_unfinished(&router, &feeds).await)
             };

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
+use torpor_gateway::Gateway;
 use torpor_node::{
     AppendPosition, Destination, RequestDestination, WorkerBacklogs, route_message, route_request,
 };
@@ -14,7 +15,6 @@ use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{Request, Response};
 use torpor_proto::stamp::CertificationRequest;
 use torpor_proto::{Error, MonotonicTime, NodeId, Timestamp};
-use torpor_routing::Gateway;
 use torpor_store::{ControlInput, WorkerInput};
 
 use super::Store;

@@ -6,13 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
+use torpor_gateway::Host;
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::inspection::Inspection;
 use torpor_proto::placement::{Decision, DecisionRequest, Topology};
 use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
-use torpor_routing::{CallError, Host, Network};
+use torpor_routing::{CallError, Network};
 use torpor_store::ControlInput;
 
 use super::Store;

@@ -8,12 +8,12 @@ use anyhow::{Context, Result, bail, ensure};
 use torpor_engine::Engine;
 use torpor_files::Volume;
 use torpor_flow::MemoryBudget;
+use torpor_gateway::Gateway;
 use torpor_proto::placement::{
     NodeRole, PlacementRequest, PlacementResponse, UNREPORTED_REGION_CAUSE,
 };
 use torpor_proto::{Error, KeyRange};
 use torpor_rocksdb::RocksEngine;
-use torpor_routing::Gateway;
 use torpor_store::{Recovery, StoreConfig, UnownedDataFinder, Worker};
 
 use super::checkpoint::Checkpointer;

@@ -69,7 +69,7 @@ impl Cluster {
     pub fn execute_at_store<T: 'static>(
         &mut self,
         store: NodeId,
-        task: impl AsyncFnOnce(Session<torpor_routing::GatewayNetwork<Runtime>>) -> T + 'static,
+        task: impl AsyncFnOnce(Session<torpor_gateway::GatewayNetwork<Runtime>>) -> T + 'static,
     ) -> T {
         let Some(AnySession::Store(session)) = self.create_session(store) else {
             panic!("node {store} is not a running store")

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use futures::future::LocalBoxFuture;
+use torpor_gateway::GatewayNetwork;
 use torpor_log::{Log, Stream};
 use torpor_node::{FrameAdmission, LogCommand, LogEvent, PeerAdmission};
 use torpor_placement::Input;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::{Error, MonotonicTime, NodeId, Term};
-use torpor_routing::{CallError, GatewayNetwork, Router};
+use torpor_routing::{CallError, Router};
 
 use torpor_witness::{Action, RollbackDetectorConfig, StaleReason, Stamp, Status, ZoneId};
 

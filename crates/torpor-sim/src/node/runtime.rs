@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, LocalBoxFuture};
 use parking_lot::Mutex;
+use torpor_gateway::Host;
 use torpor_proto::disaster::SurvivingReplica;
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::inspection::{Inspection, KeySearch};
@@ -16,7 +17,7 @@ use torpor_proto::region::RegionDescriptor;
 use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, Key, MonotonicTime, NodeId, RegionId, Timestamp};
-use torpor_routing::{CallError, Host, Network};
+use torpor_routing::{CallError, Network};
 use torpor_store::{Cost, StoreConfig};
 
 use super::LocalEvent;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_engine::Engine;
+use torpor_gateway::Gateway;
 use torpor_node::{
     AppendPosition, Destination, QueueKind, RequestDestination, estimate_request_bytes,
     route_message, route_request,
@@ -15,7 +16,7 @@ use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::stamp::CertificationRequest;
 use torpor_proto::{NodeId, RegionId, codec};
-use torpor_routing::{Gateway, Network};
+use torpor_routing::Network;
 use torpor_store::{
     Control, ControlAction, ControlInput, Counter, Recovery, StoreConfig, Task, TaskOutput, Worker,
     WorkerAction, WorkerInput,

@@ -9,11 +9,12 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::try_join;
 use rustc_hash::FxHashMap;
+use torpor_feed::{
+    CreateFeedOptions, Delivery, Feed, FeedClient, FeedEvent, FeedOptions, FeedStart, NamedShard,
+};
 use torpor_proto::named_feed::FeedDefinition;
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
-use torpor_routing::{
-    CreateFeedOptions, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, NamedShard, Network,
-};
+use torpor_routing::Network;
 
 use super::Session;
 use crate::history::{FeedRecord, Recorder, SubscriptionRecord};
@@ -114,7 +115,9 @@ impl<N: Network> Session<N> {
         let acknowledge_checkpoints = async {
             let mut batches = checkpoints.ready_chunks(MAX_SKIPPED_CHECKPOINTS);
             while let Some((name, checkpoint)) = batches.next().await.and_then(|mut it| it.pop()) {
-                self.router.acknowledge_feed(name, &checkpoint, self.timeout).await?;
+                FeedClient::new(&self.router)
+                    .acknowledge_feed(name, &checkpoint, self.timeout)
+                    .await?;
                 progress.0.set(Some(checkpoint.timestamp));
             }
             Ok(())
@@ -131,16 +134,16 @@ impl<N: Network> Session<N> {
                 delivery: if options.is_ordered { Delivery::Ordered } else { Delivery::PerRegion },
                 ..FeedOptions::default()
             };
-            return self.router.subscribe(feed_options, self.timeout).await;
+            return FeedClient::new(&self.router).subscribe(feed_options, self.timeout).await;
         };
         if resolved_ts.is_none() {
             let definition = FeedDefinition { ranges, ..FeedDefinition::default() };
             let creation = CreateFeedOptions { definition, start_ts: None, allows_existing: true };
-            self.router.create_feed(name, creation, None, self.timeout).await?;
+            FeedClient::new(&self.router).create_feed(name, creation, None, self.timeout).await?;
         }
         let named = Some(NamedShard { name: name.into(), shard_index: None });
         let feed_options = FeedOptions { named, ..FeedOptions::default() };
-        let result = self.router.subscribe(feed_options, self.timeout).await;
+        let result = FeedClient::new(&self.router).subscribe(feed_options, self.timeout).await;
         result.inspect_err(|error| assert!(error.is_retryable(), "feed {name} is lost: {error}"))
     }
 }

@@ -12,6 +12,8 @@ use torpor_routing::{Network, Router};
 
 use crate::history::Recorder;
 pub use consumer::{ConsumerOptions, FeedProgress};
+use torpor_admin::AdminClient;
+use torpor_feed::FeedClient;
 pub use txns::TxnDraft;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,6 +39,14 @@ impl<N: Network> Session<N> {
     /// Returns the router, for calls that the history need not hold.
     pub fn get_router(&self) -> &Router<N> {
         &self.router
+    }
+
+    pub fn get_feed_client(&self) -> FeedClient<'_, N> {
+        FeedClient::new(&self.router)
+    }
+
+    pub fn get_admin_client(&self) -> AdminClient<'_, N> {
+        AdminClient::new(&self.router)
     }
 
     pub async fn sleep(&self, duration: Duration) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use torpor_admin::{AdminClient, LostRegion, RecoveryReport};
 use torpor_proto::inspection::Inspection;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::operator::{NodeState, OperatorRequest};
@@ -13,7 +14,7 @@ use torpor_proto::region::{RegionAction, RegionDescriptor};
 use torpor_proto::request::{Request, Response};
 use torpor_proto::txn::{Outcome, ReadSet};
 use torpor_proto::{Key, KeyRange, NodeId, RegionId, Timestamp};
-use torpor_routing::{LostRegion, Network, RecoveryReport};
+use torpor_routing::Network;
 use torpor_sim::{ClusterConfig, Fault, FaultId, MessageFilter, TxnDraft, get_key};
 
 use crate::fixture::*;
@@ -59,12 +60,12 @@ pub fn recover_regions(script: &mut Script, lost: &[NodeId]) -> (Vec<LostRegion>
     let (lost, client) = (lost.to_vec(), script.get_clients()[0]);
     script.execute(client, async move |session| {
         let (router, timeout) = (session.get_router(), 5 * SECOND);
-        let plan = router.plan_recovery(&lost, timeout).await.unwrap();
+        let plan = AdminClient::new(router).plan_recovery(&lost, timeout).await.unwrap();
         assert!(plan.iter().all(|region| region.survivor.is_ok()), "{plan:?}");
-        let report = router.recover_regions(&lost, timeout).await.unwrap();
+        let report = AdminClient::new(router).recover_regions(&lost, timeout).await.unwrap();
         assert_eq!(report.refused_regions, []);
         assert_eq!(report.gaps.len(), plan.len().min(1));
-        assert_eq!(router.recover_regions(&lost, timeout).await.unwrap(), report);
+        assert_eq!(AdminClient::new(router).recover_regions(&lost, timeout).await.unwrap(), report);
         (plan, report)
     })
 }
@@ -489,7 +490,7 @@ fn recovery_is_repeatable_after_a_power_loss_of_the_survivor_before_its_sync() {
     script.advance(LOSS_DURATION);
     let client = script.get_clients()[0];
     let first_run = script.spawn(client, async move |session| {
-        session.get_router().recover_regions(&lost, 5 * SECOND).await
+        session.get_admin_client().recover_regions(&lost, 5 * SECOND).await
     });
     let stall = script.inject(Fault::HangDisk(survivor));
     script.wait_until(MAX_LAG, |it| {
@@ -528,7 +529,7 @@ fn delayed_step_of_an_abandoned_recovery_removes_no_store() {
     script.advance(LOSS_DURATION);
     let hold = script.hold_all_messages(removals);
     let result = script.execute(client, async move |session| {
-        session.get_router().recover_regions(&lost, SECOND).await
+        session.get_admin_client().recover_regions(&lost, SECOND).await
     });
     assert!(result.is_err());
     script.advance(SECOND);
@@ -536,7 +537,7 @@ fn delayed_step_of_an_abandoned_recovery_removes_no_store() {
     script.advance(SECOND);
 
     let nodes =
-        script.execute(client, async |session| session.get_router().list_nodes(SECOND).await);
+        script.execute(client, async |session| session.get_admin_client().list_nodes(SECOND).await);
     assert!(nodes.unwrap().nodes.iter().all(|node| node.state == NodeState::Active));
 }
 
@@ -576,8 +577,9 @@ fn recovery_waits_for_a_survivor_that_is_restarting() {
     lost.into_iter().for_each(|store| _ = script.cut_power(store));
     script.advance(LOSS_DURATION);
     let (outage, client) = (script.cut_power(survivor), script.get_clients()[0]);
-    let plan = script
-        .spawn(client, async move |it| it.get_router().plan_recovery(&lost, 5 * SECOND).await);
+    let plan = script.spawn(client, async move |it| {
+        it.get_admin_client().plan_recovery(&lost, 5 * SECOND).await
+    });
     script.advance(500 * MILLISECOND);
     script.repair(outage);
     let plan = script.wait_for_task(plan).unwrap().unwrap();
@@ -641,7 +643,7 @@ fn region_is_refused_if_its_survivor_is_lost_before_a_successor_has_its_data() {
     script.advance(LOSS_DURATION);
     let plan = script
         .execute(client, async move |it| {
-            it.get_router().plan_recovery(&[survivor], 5 * SECOND).await
+            it.get_admin_client().plan_recovery(&[survivor], 5 * SECOND).await
         })
         .unwrap();
     let region = plan.iter().find(|region| region.id == REGION);
@@ -657,8 +659,9 @@ fn recovery_fails_with_the_reason_while_a_removal_is_blocked() {
     script.cut_links(first, second);
     script.advance(MAX_LAG);
     let client = script.get_clients()[0];
-    let recovery = script
-        .spawn(client, async move |it| it.get_router().recover_regions(&[lost], 3 * SECOND).await);
+    let recovery = script.spawn(client, async move |it| {
+        it.get_admin_client().recover_regions(&[lost], 3 * SECOND).await
+    });
     let error = script.wait_for_task(recovery).unwrap().unwrap_err();
     assert!(error.to_string().contains("is not complete"), "{error}");
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use torpor_admin::ClusterChange;
 use torpor_proto::{NodeId, RegionId};
-use torpor_routing::ClusterChange;
 use torpor_sim::{ClusterConfig, ConsumerOptions, Fault, Links, NodeSet, filters, get_key};
 
 use crate::fixture::*;
@@ -226,7 +226,11 @@ fn region_with_many_cross_region_transactions_splits_promptly_between_distant_zo
         script.advance(9 * SECOND);
         let (client, change) = (script.consumer, ClusterChange::Split(get_key(RegionId(3), 30)));
         let _split = script.spawn(client, async move |session| {
-            session.get_router().follow_change(change, 10 * SECOND).try_collect::<Vec<_>>().await
+            session
+                .get_admin_client()
+                .follow_change(change, 10 * SECOND)
+                .try_collect::<Vec<_>>()
+                .await
         });
         script.advance(10 * SECOND);
         assert!(

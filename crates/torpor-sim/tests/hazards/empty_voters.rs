@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use torpor_admin::AdminClient;
 use torpor_proto::{Key, NodeId};
 use torpor_routing::Freshness;
 use torpor_sim::{ConsumerOptions, NodeSet, Property, filters, get_key};
@@ -37,8 +38,8 @@ fn log_only_survivor_without_data_is_refused() {
 
     let (plan, report) = script.execute(client, async move |session| {
         let (router, timeout) = (session.get_router(), 10 * SECOND);
-        let plan = router.plan_recovery(&lost, timeout).await.unwrap();
-        (plan, router.recover_regions(&lost, timeout).await)
+        let plan = AdminClient::new(router).plan_recovery(&lost, timeout).await.unwrap();
+        (plan, AdminClient::new(router).recover_regions(&lost, timeout).await)
     });
     assert!(plan.iter().all(|region| region.survivor.is_err()), "{plan:?}");
     let report = report.unwrap();

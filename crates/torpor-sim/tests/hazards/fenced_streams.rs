@@ -1,10 +1,10 @@
 //! The consumer of a named feed gets its frames, but cannot learn whether it is fenced.
 
+use torpor_feed::FeedStart;
 use torpor_proto::Error;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::Request;
-use torpor_routing::FeedStart;
 use torpor_sim::{MessageFilter, NodeSet};
 
 use crate::fixture::*;
@@ -35,7 +35,7 @@ fn consumer_delivers_nothing_while_it_cannot_confirm_its_session() {
             let client = script.get_clients()[0];
             script
                 .execute(client, async |it| {
-                    it.get_router().subscribe(options, MAX_LAG).await.map(drop)
+                    it.get_feed_client().subscribe(options, MAX_LAG).await.map(drop)
                 })
                 .unwrap();
         }

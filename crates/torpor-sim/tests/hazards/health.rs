@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use torpor_admin::ClusterOverview;
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::{NodeId, RegionId};
-use torpor_routing::ClusterOverview;
 use torpor_sim::{filters, get_key};
 
 use crate::fixture::*;
@@ -19,7 +19,8 @@ fn sample_overviews(script: &mut Script, duration: Duration) -> Vec<ClusterOverv
         (script.get_clients()[0], duration.div_duration_f32(SAMPLE_INTERVAL));
     let take_sample = |_| {
         script.advance(SAMPLE_INTERVAL);
-        script.execute(client, async |it| it.get_router().get_overview(MAX_LAG).await.unwrap())
+        script
+            .execute(client, async |it| it.get_admin_client().get_overview(MAX_LAG).await.unwrap())
     };
     (0..sample_count as usize).map(take_sample).collect()
 }

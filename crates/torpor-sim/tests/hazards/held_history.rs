@@ -1,6 +1,6 @@
 //! The limit of a named feed's hold also runs while the placement service is down.
 
-use torpor_routing::CreateFeedOptions;
+use torpor_feed::CreateFeedOptions;
 use torpor_sim::{Fault, NodeSet};
 
 use crate::fixture::*;
@@ -11,7 +11,7 @@ fn has_shard_failed_after(outage_s: u32, step_s: i64) -> bool {
     let (client, mut options) = (script.consumer, CreateFeedOptions::default());
     options.definition.max_hold = Some(90 * SECOND);
     let creation = script.execute(client, async |session| {
-        session.get_router().create_feed("billing", options, None, SECOND).await
+        session.get_feed_client().create_feed("billing", options, None, SECOND).await
     });
     creation.unwrap();
     script.advance(5 * SECOND);
@@ -22,7 +22,7 @@ fn has_shard_failed_after(outage_s: u32, step_s: i64) -> bool {
     script.advance(outage_s * SECOND);
     crashes.into_iter().for_each(|crash| script.repair(crash));
     script.advance(4 * SECOND);
-    let feeds = script.execute(client, async |it| it.get_router().list_feeds(MAX_LAG).await);
+    let feeds = script.execute(client, async |it| it.get_feed_client().list_feeds(MAX_LAG).await);
     feeds.unwrap()[0].shards[0].failed_ts.is_some()
 }
 

@@ -1,6 +1,7 @@
 //! Scripts that the product does not pass yet. Each test expects its failure, and so fails once the gap
 //! is closed. Then remove `should_panic`, and move the script to the file of its topic.
 
+use torpor_feed::FeedClient;
 use torpor_proto::RegionId;
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::txn::Mutation;
@@ -405,12 +406,14 @@ fn copy_of_a_refused_create_stays_refused_after_a_failover() {
     let create_feed = |script: &mut Script, index: usize| {
         script.execute(client, async move |session| {
             let (router, name) = (session.get_router(), format!("feed-{index}"));
-            router.create_feed(&name, Default::default(), Some(request_ts), 10 * SECOND).await
+            FeedClient::new(router)
+                .create_feed(&name, Default::default(), Some(request_ts), 10 * SECOND)
+                .await
         })
     };
     let refused_index = (0..).find(|index| create_feed(script, *index).is_err()).unwrap();
     let drop_feed = script.execute(client, async |session| {
-        session.get_router().drop_feed("feed-0", None, MAX_LAG).await
+        session.get_feed_client().drop_feed("feed-0", None, MAX_LAG).await
     });
     drop_feed.unwrap();
     let leader = script.get_placement_leader().unwrap();

@@ -1,10 +1,11 @@
 //! Elections of hibernated regions, which build no Raft group.
 
 use futures::TryStreamExt;
+use torpor_admin::ClusterChange;
 use torpor_proto::NodeId;
 use torpor_proto::election::ElectionStep;
 use torpor_proto::message::NodeMessage;
-use torpor_routing::{ClusterChange, Freshness};
+use torpor_routing::Freshness;
 use torpor_sim::{
     ClusterConfig, ConsumerOptions, Fault, FaultId, FeedProgress, Links, MessageFilter, NodeSet,
     filters,
@@ -306,7 +307,7 @@ fn slow_disk_delays_a_requested_transfer_by_5_s_at_most() {
         script.inject(Fault::SlowDisk { node, max_latency: 300 * MILLISECOND });
         let change = ClusterChange::TransferLeader { key, to: node };
         script.spawn(client, async move |session| {
-            session.get_router().follow_change(change, MAX_LAG).try_collect::<Vec<_>>().await
+            session.get_admin_client().follow_change(change, MAX_LAG).try_collect::<Vec<_>>().await
         });
         script.wait_until(7 * SECOND, |script| script.find_leader(REGION) == Some(node));
     });

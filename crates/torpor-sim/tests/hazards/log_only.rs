@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use torpor_admin::{RecoveryReport, VerifyOptions};
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::{NodeId, RegionId, Timestamp};
-use torpor_routing::{Freshness, RecoveryReport, VerifyOptions};
+use torpor_routing::Freshness;
 use torpor_sim::{ClusterConfig, Fault, FaultId, MessageFilter, NodeSet, filters, get_key};
 
 use crate::fixture::*;
@@ -614,7 +615,7 @@ pub fn recover_from_first_follower(script: &mut Script) -> RecoveryReport {
     script.restart_node(script.consumer);
     script.advance(17 * SECOND);
     script.execute(client, async move |session| {
-        session.get_router().recover_regions(&lost, 10 * SECOND).await.unwrap()
+        session.get_admin_client().recover_regions(&lost, 10 * SECOND).await.unwrap()
     })
 }
 

@@ -1,8 +1,8 @@
 //! A pull lasts longer than the history retention, and its receiver then is the only survivor.
 
+use torpor_feed::CreateFeedOptions;
 use torpor_proto::txn::Mutation;
 use torpor_proto::{KeyRange, Timestamp};
-use torpor_routing::CreateFeedOptions;
 use torpor_sim::{ClusterConfig, FaultId, NodeSet, filters, get_key};
 
 use crate::fixture::*;
@@ -101,7 +101,7 @@ fn gap_covers_a_write_that_was_collected_by_a_range_safe_point() {
     let (client, mut options) = (pull.script.consumer, CreateFeedOptions::default());
     options.definition.ranges = vec![KeyRange::from_key(&get_key(NEXT_REGION, 0))];
     let creation = pull.script.execute(client, async |session| {
-        session.get_router().create_feed("late", options, None, SECOND).await
+        session.get_feed_client().create_feed("late", options, None, SECOND).await
     });
     creation.unwrap();
     pull.accept_offer();

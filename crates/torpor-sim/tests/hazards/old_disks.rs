@@ -1,10 +1,11 @@
 //! A node starts from a disk that lacks only its last write, while the other node with it is down.
 
 use futures::TryStreamExt;
+use torpor_admin::ClusterChange;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::operator::{OperatorRequest, Setting};
 use torpor_proto::placement::ToPlacement;
-use torpor_routing::{ClusterChange, Freshness};
+use torpor_routing::Freshness;
 use torpor_sim::{ClusterConfig, Fault, MessageFilter, NodeSet, Session, filters, get_key};
 
 use crate::fixture::*;
@@ -211,7 +212,7 @@ fn replicas_agree_if_an_append_arrives_after_an_old_disk_has_voted_again() {
     let transfer = script.hold_all_messages(filters::TRANSFERS);
     let change = ClusterChange::TransferLeader { key: script.key.clone(), to: first_leader };
     script.spawn(clients[0], async move |session| {
-        session.get_router().follow_change(change, MAX_LAG).try_collect::<Vec<_>>().await
+        session.get_admin_client().follow_change(change, MAX_LAG).try_collect::<Vec<_>>().await
     });
     script.expect_message(filters::TRANSFERS);
 

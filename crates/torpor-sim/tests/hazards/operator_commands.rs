@@ -1,9 +1,9 @@
 //! An operator's commands act only on evidence, and are complete only when the requested state holds.
 
 use futures::TryStreamExt;
+use torpor_admin::{AdminClient, ClusterChange};
 use torpor_proto::operator::{OperatorRequest, Progress};
 use torpor_proto::{ErrorCode, NodeId};
-use torpor_routing::ClusterChange;
 use torpor_sim::{Fault, Links, filters, get_key};
 
 use crate::fixture::*;
@@ -12,7 +12,7 @@ use crate::fixture::*;
 fn follow_change(script: &mut Script, change: ClusterChange) -> Vec<Progress> {
     let client = script.consumer;
     let updates = script.execute(client, async move |session| {
-        let updates = session.get_router().follow_change(change, MAX_LAG);
+        let updates = session.get_admin_client().follow_change(change, MAX_LAG);
         futures::StreamExt::take(updates, 60).try_collect().await
     });
     updates.unwrap()
@@ -25,7 +25,7 @@ fn is_change_complete(script: &mut Script, change: ClusterChange) -> bool {
 pub fn can_stop(script: &mut Script, store: NodeId) -> bool {
     let client = script.consumer;
     let reasons = script.execute(client, async move |session| {
-        session.get_router().check_stop(vec![store], MAX_LAG).await
+        session.get_admin_client().check_stop(vec![store], MAX_LAG).await
     });
     reasons.unwrap().is_empty()
 }
@@ -158,7 +158,7 @@ fn superseded_move_that_has_begun_has_an_unknown_outcome() {
         let [earlier, later] =
             [to, from].map(|to| ClusterChange::Move { key: key.clone(), from: None, to });
         let task = script.spawn(client, async move |session| {
-            session.get_router().follow_change(earlier, MAX_LAG).try_collect::<Vec<_>>().await
+            session.get_admin_client().follow_change(earlier, MAX_LAG).try_collect::<Vec<_>>().await
         });
         script.advance(SECOND);
         follow_change(script, later);
@@ -319,7 +319,10 @@ fn relayed_command_never_gets_a_new_timestamp() {
             let result = script.execute(client, async move |session| {
                 let change = ClusterChange::RemoveBoundary(get_key(NEXT_REGION, 0));
                 let router = session.get_router().with_command_ts(request_ts);
-                router.follow_change(change, MAX_LAG).try_collect::<Vec<_>>().await
+                AdminClient::new(&router)
+                    .follow_change(change, MAX_LAG)
+                    .try_collect::<Vec<_>>()
+                    .await
             });
             assert_eq!(result.unwrap_err().get_code(), expected_code);
         }
@@ -335,8 +338,8 @@ fn relayed_command_continues_under_the_next_placement_leader() {
         let hold = script.hold_all_messages(filters::COMMANDS);
         let split = script.spawn(client, async move |session| {
             let router = session.get_router().with_command_ts(request_ts);
-            let updates =
-                router.follow_change(ClusterChange::Split(get_key(REGION, 5)), 10 * SECOND);
+            let updates = AdminClient::new(&router)
+                .follow_change(ClusterChange::Split(get_key(REGION, 5)), 10 * SECOND);
             updates.try_collect::<Vec<_>>().await
         });
         script.advance(SECOND);
@@ -382,7 +385,10 @@ fn status_omits_a_store_whose_join_is_not_certified() {
         let client = script.get_clients()[0];
         script.execute(client, async |it| {
             let status = it.get_router().get_status(MAX_LAG).await.unwrap();
-            [status.nodes.len(), it.get_router().list_nodes(MAX_LAG).await.unwrap().nodes.len()]
+            [
+                status.nodes.len(),
+                it.get_admin_client().list_nodes(MAX_LAG).await.unwrap().nodes.len(),
+            ]
         })
     };
     assert_eq!(count_nodes(script), [6; 2], "an old disk can lose the listed store");

@@ -5,11 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use torpor_feed::{FeedEvent, FeedOptions, FeedStart};
 use torpor_proto::message::NodeMessage;
 use torpor_proto::request::{RegionOperation, Request};
 use torpor_proto::txn::Mutation;
 use torpor_proto::{Error, Key, Timestamp};
-use torpor_routing::{DeletePrefixOptions, DeletionCounts, FeedEvent, FeedOptions, FeedStart};
+use torpor_routing::{DeletePrefixOptions, DeletionCounts};
 use torpor_sim::{ClusterConfig, Fault, Links, MessageFilter, Pending, TxnDraft};
 
 use crate::disasters::{create_script_with_config, recover_regions};
@@ -56,7 +57,7 @@ pub fn list_deleted_keys(script: &mut Script, start_ts: Timestamp) -> Vec<Key> {
     let (client, end_ts) = (script.consumer, script.fetch_timestamp());
     script.execute(client, async move |session| {
         let options = FeedOptions { start: FeedStart::After(start_ts), ..FeedOptions::default() };
-        let mut feed = session.get_router().subscribe(options, MAX_LAG).await.unwrap();
+        let mut feed = session.get_feed_client().subscribe(options, MAX_LAG).await.unwrap();
         let mut keys = Vec::new();
         while feed.get_resolved_ts() < end_ts {
             for event in feed.read_events().await.unwrap() {

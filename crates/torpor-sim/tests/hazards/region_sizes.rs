@@ -1,10 +1,10 @@
 //! The directory learns that a region's large rows were deleted, whichever leader has applied that.
 
+use torpor_feed::CreateFeedOptions;
 use torpor_proto::KeyRange;
 use torpor_proto::operator::{OperatorRequest, OperatorResponse};
 use torpor_proto::region::RegionAction;
 use torpor_proto::txn::Mutation;
-use torpor_routing::CreateFeedOptions;
 use torpor_sim::{TxnDraft, get_key};
 
 use crate::fixture::*;
@@ -75,7 +75,7 @@ fn create_stopped_feed(script: &mut Script, range: KeyRange) {
     let (client, mut options) = (script.consumer, CreateFeedOptions::default());
     options.definition.ranges = vec![range];
     let creation = script.execute(client, async |session| {
-        session.get_router().create_feed("billing", options, None, SECOND).await
+        session.get_feed_client().create_feed("billing", options, None, SECOND).await
     });
     creation.unwrap();
 }
@@ -102,8 +102,9 @@ fn size_falls_only_after_the_drop_of_a_feed_that_holds_a_part_of_its_region() {
         assert!(size_bytes > ((ROW_COUNT - 1) * ROW_BYTES) as u64, "the size is {size_bytes}");
 
         let client = script.consumer;
-        let result = script
-            .execute(client, async |it| it.get_router().drop_feed("billing", None, SECOND).await);
+        let result = script.execute(client, async |it| {
+            it.get_feed_client().drop_feed("billing", None, SECOND).await
+        });
         result.unwrap();
         script.advance(MAX_LAG);
         let size_bytes = get_store_bytes(script);

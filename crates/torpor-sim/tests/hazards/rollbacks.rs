@@ -6,9 +6,10 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use torpor_feed::{Checkpoint, Delivery, FeedEvent, FeedOptions, FeedStart, NamedShard};
 use torpor_proto::timeline::BOUND_LEAD;
 use torpor_proto::{Error, KeyRange, NodeId, Timestamp};
-use torpor_routing::{Checkpoint, Delivery, FeedEvent, FeedOptions, FeedStart, NamedShard, Scan};
+use torpor_routing::Scan;
 use torpor_sim::{ClusterConfig, FaultId, NodeSet, Pending, Storage, get_key};
 
 use crate::fixture::*;
@@ -30,7 +31,7 @@ impl Consumer {
         let task = script.spawn(client, async move |session| {
             let result: Result<(), Error> = async {
                 let mut feed = session
-                    .get_router()
+                    .get_feed_client()
                     .subscribe(FeedOptions { start, ..options }, TIMEOUT)
                     .await?;
                 loop {
@@ -77,7 +78,7 @@ pub fn create_named_feed(script: &mut Script) -> FeedOptions {
     let client = script.consumer;
     script
         .execute(client, async |it| {
-            it.get_router().create_feed(FEED_NAME, Default::default(), None, TIMEOUT).await
+            it.get_feed_client().create_feed(FEED_NAME, Default::default(), None, TIMEOUT).await
         })
         .unwrap();
     let named = Some(NamedShard { name: FEED_NAME.into(), shard_index: None });
@@ -103,7 +104,7 @@ fn start_acknowledgement(
 ) -> Pending<Result<(), Error>> {
     let (client, checkpoint) = (script.consumer, checkpoint.clone());
     script.spawn(client, async move |it| {
-        it.get_router().acknowledge_feed(FEED_NAME, &checkpoint, 2 * TIMEOUT).await
+        it.get_feed_client().acknowledge_feed(FEED_NAME, &checkpoint, 2 * TIMEOUT).await
     })
 }
 
@@ -185,7 +186,7 @@ fn rows_from_just_after_a_copy_are_continued_only_after_a_crash() {
             Consumer::start(script, options, FeedStart::Now).wait_for_checkpoint(script, commit_ts);
         let scan = Scan { range: KeyRange::default(), is_reverse: false, row_limit: 10 };
         let page = script.execute(client, async |it| {
-            it.get_router().scan_with_checkpoint(scan, Default::default(), None, TIMEOUT).await
+            it.get_feed_client().scan_with_checkpoint(scan, Default::default(), None, TIMEOUT).await
         });
         restart_every_node(script, is_rollback.then_some(disks), NodeSet::default());
         for checkpoint in [initial_scan.unwrap(), page.unwrap().1] {
@@ -207,7 +208,7 @@ fn initial_scan_in_small_pages_waits_for_one_bound_in_each_region() {
     let client = script.consumer;
     let bounds = script.execute(client, async |session| {
         let options = FeedOptions { has_initial_scan: true, ..FeedOptions::default() };
-        let mut feed = session.get_router().subscribe(options, TIMEOUT).await.unwrap();
+        let mut feed = session.get_feed_client().subscribe(options, TIMEOUT).await.unwrap();
         feed.limit_reads(Some(1));
         let mut bounds = Vec::new();
         while feed.is_scanning() {
@@ -266,7 +267,8 @@ fn acknowledgement_that_is_repeated_across_a_rollback_stores_nothing() {
         let acknowledgement = start_acknowledgement(script, &later);
         restart_every_node(script, is_rollback.then_some(disks), NodeSet::default());
         assert_refused_if(is_rollback, script.wait_for_task(acknowledgement).unwrap());
-        let feeds = script.execute(client, async |it| it.get_router().list_feeds(TIMEOUT).await);
+        let feeds =
+            script.execute(client, async |it| it.get_feed_client().list_feeds(TIMEOUT).await);
         assert_eq!(feeds.unwrap()[0].shards[0].acknowledged.timestamp < commit_ts, is_rollback);
     }
 }
@@ -305,7 +307,9 @@ fn feed_resumes_from_the_checkpoint_of_its_creation_without_earlier_history() {
     consumer.task.cancel();
     let start = checkpoint.clone();
     let creation = script.execute(client, async move |it| {
-        it.get_router().create_feed_from(FEED_NAME, Default::default(), &start, None, TIMEOUT).await
+        it.get_feed_client()
+            .create_feed_from(FEED_NAME, Default::default(), &start, None, TIMEOUT)
+            .await
     });
     creation.unwrap();
     restart_every_node(script, None, NodeSet::default());

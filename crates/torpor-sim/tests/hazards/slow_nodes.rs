@@ -180,7 +180,7 @@ pub fn check_stop(script: &mut Script, store: NodeId) -> Vec<String> {
     let client = script.consumer;
     script
         .execute(client, async move |session| {
-            session.get_router().check_stop(vec![store], SECOND).await
+            session.get_admin_client().check_stop(vec![store], SECOND).await
         })
         .unwrap()
 }

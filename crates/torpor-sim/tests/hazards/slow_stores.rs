@@ -11,8 +11,8 @@ use crate::slow_nodes::{measure_max_latency, start_zone_reader};
 
 fn describe_state(script: &mut Script, store: NodeId) -> String {
     let client = script.find_client(script.followers[0]);
-    let overview =
-        script.execute(client, async |it| it.get_router().get_overview(MAX_LAG).await.unwrap());
+    let overview = script
+        .execute(client, async |it| it.get_admin_client().get_overview(MAX_LAG).await.unwrap());
     overview.status.nodes.iter().find(|node| node.info.id == store).unwrap().describe_state()
 }
 

@@ -2,10 +2,10 @@
 
 use std::cell::Cell;
 
+use torpor_admin::{VerifyOptions, VerifyReport};
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::txn::Mutation;
 use torpor_proto::{Key, KeyRange, NodeId, RegionId, Timestamp};
-use torpor_routing::{VerifyOptions, VerifyReport};
 use torpor_sim::{Fault, Pending, filters, get_key};
 
 use crate::fixture::*;
@@ -19,7 +19,7 @@ impl Script {
     fn start_verification(&mut self, options: VerifyOptions) -> Pending<VerifyReport> {
         let client = self.get_clients()[0];
         self.spawn(client, async |session| {
-            session.get_router().verify_replicas(options, 2 * MAX_LAG).await.unwrap()
+            session.get_admin_client().verify_replicas(options, 2 * MAX_LAG).await.unwrap()
         })
     }
 

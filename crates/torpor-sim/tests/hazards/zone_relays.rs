@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use torpor_feed::FeedClient;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::ToPlacement;
 use torpor_proto::request::{Request, Response};
@@ -114,11 +115,16 @@ fn feed_is_managed_at_a_store_that_reaches_the_members_only_through_two_others()
     script.advance(MAX_LAG);
     let feed_counts = script.execute_at_store(first, async |session| {
         let (router, timeout) = (session.get_router(), 10 * SECOND);
-        router.create_feed("billing", Default::default(), None, timeout).await?;
-        let created_count = router.list_feeds(timeout).await?.len();
-        router.seek_feed("billing", None, torpor_routing::FeedStart::Now, None, timeout).await?;
-        router.drop_feed("billing", None, timeout).await?;
-        Ok::<_, torpor_proto::Error>([created_count, router.list_feeds(timeout).await?.len()])
+        FeedClient::new(router).create_feed("billing", Default::default(), None, timeout).await?;
+        let created_count = FeedClient::new(router).list_feeds(timeout).await?.len();
+        FeedClient::new(router)
+            .seek_feed("billing", None, torpor_feed::FeedStart::Now, None, timeout)
+            .await?;
+        FeedClient::new(router).drop_feed("billing", None, timeout).await?;
+        Ok::<_, torpor_proto::Error>([
+            created_count,
+            FeedClient::new(router).list_feeds(timeout).await?.len(),
+        ])
     });
     assert_eq!(feed_counts, Ok([1, 0]));
 }

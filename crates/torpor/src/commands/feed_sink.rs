@@ -70,7 +70,7 @@ async fn deliver_feed(args: Args) -> Result<()> {
     let client = args.client.connect().await?;
     // Before the subscription, so that a sink that is refused fences no running consumer.
     let timeout = client.get_timeout();
-    let definition = client.get_router().fetch_feed_definition(&args.name, timeout).await?;
+    let definition = client.get_feed_client().fetch_feed_definition(&args.name, timeout).await?;
     check_shard_mode(&args.name, definition.get_shard(0))?;
     let producer = Producer::connect(config, args.url.topic, timeout).await?;
     let restored = match &definition.purpose {
@@ -100,7 +100,8 @@ async fn deliver_feed(args: Args) -> Result<()> {
         search.check_resolved_ts(skipped_origins.clone(), old_records).await
     };
     if restored.is_some()
-        && let Some(feed) = client.get_router().fetch_feed_state(&args.name, None, timeout).await?
+        && let Some(feed) =
+            client.get_feed_client().fetch_feed_state(&args.name, None, timeout).await?
         && let Some(state) = feed.shards.get(args.shard.unwrap_or(0) as usize)
         && let Some(search) = search.take_if(|_| state.acknowledged.timestamp <= replay_end_ts)
     {

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use torpor_client::{Checkpoint, Client, Error, Timestamp};
+use torpor_feed::FeedClient;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -54,8 +55,11 @@ impl Session {
         loop {
             if self.get_confirmation_age() >= REPORT_INTERVAL {
                 checkpoint.timestamp = Timestamp(self.received_ts.load(Relaxed));
-                let report =
-                    router.report_feed_progress(&self.feed_name, &checkpoint, REPORT_TIMEOUT);
+                let report = FeedClient::new(router).report_feed_progress(
+                    &self.feed_name,
+                    &checkpoint,
+                    REPORT_TIMEOUT,
+                );
                 match self.confirm_with(report).await {
                     Err(error) if !error.is_retryable() => return Err(error),
                     _ => {}

@@ -6,6 +6,7 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use futures::{FutureExt, TryStreamExt, stream};
 use tokio::task::JoinHandle;
+use torpor_admin::AdminClient;
 use torpor_client::{Client, FeedEvent, FeedOptions, FeedStart, KeyRange, Timestamp};
 use torpor_proto::keys::subtract_ranges;
 
@@ -84,7 +85,7 @@ impl<'a> LayerWriter<'a> {
         manifest.get_last_layer_mut().extend_history(client).await?;
         let (router, timestamp) =
             (client.get_router(), manifest.layers[self.layer_index].timestamp);
-        Ok(router
+        Ok(AdminClient::new(router)
             .check_snapshot(KeyRange::default(), timestamp, timestamp, client.get_timeout())
             .await?)
     }

@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use torpor_admin::AdminClient;
 use torpor_client::{Checkpoint, Client, Error, Key, KeyRange, TimelineId, Timestamp};
 
 use self::holds::BackupHolds;
@@ -310,7 +311,8 @@ impl Backup {
             Some(layer) => (layer.build_checkpoint(cluster)?, Cursor::Timestamp(layer.timestamp)),
             None => (Checkpoint::new(cluster, Timestamp::ZERO), Cursor::Key(Key::new())),
         };
-        let verification = client.get_router().verify_snapshot(&checkpoint, client.get_timeout());
+        let verification =
+            client.get_feed_client().verify_snapshot(&checkpoint, client.get_timeout());
         let TimelineId(timeline) = match verification.await {
             Err(error @ (Error::InvalidArgument(_) | Error::TooOld(_))) => {
                 Err(error).context(BackupGap)?
@@ -349,7 +351,7 @@ impl Backup {
         starts.sort();
         for timestamp in starts {
             let (router, timeout) = (client.get_router(), client.get_timeout());
-            if router
+            if AdminClient::new(router)
                 .check_snapshot(KeyRange::default(), layer.timestamp, timestamp, timeout)
                 .await
                 .is_ok()

@@ -4,9 +4,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
+use torpor_admin::AdminClient;
 use torpor_client::{
     Checkpoint, Client, Error, HistoryPosition, KeyRange, NodeRole, TimelineId, Timestamp,
 };
+use torpor_feed::FeedClient;
 use torpor_proto::named_feed::MAX_SHARDS;
 
 use super::ChangeLog;
@@ -32,8 +34,10 @@ pub(super) async fn verify_ends(
 ) -> Result<TimelineId, Error> {
     let (router, timeout) = (client.get_router(), client.get_timeout());
     let verify_end = async |end: &HistoryPosition| {
-        router.check_snapshot(KeyRange::default(), Timestamp::MAX, end.timestamp, timeout).await?;
-        router
+        AdminClient::new(router)
+            .check_snapshot(KeyRange::default(), Timestamp::MAX, end.timestamp, timeout)
+            .await?;
+        FeedClient::new(router)
             .verify_snapshot(
                 &Checkpoint::from_position(client.get_topology().cluster, *end),
                 timeout,

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use torpor_client::{
     Client, CreateFeedOptions, Error, FeedDefinition, NamedFeed, ShardBy, Timestamp,
 };
+use torpor_feed::FeedClient;
 use torpor_proto::named_feed::{CHANGE_LOG_NAME_PREFIX, FeedPurpose};
 
 use super::ChangeLog;
@@ -114,7 +115,7 @@ impl LogFeeds {
         match &self.list_feeds().await?[..] {
             [other, _, ..] => {
                 let (router, timeout) = (self.client.get_router(), self.client.get_timeout());
-                router.drop_feed(&other.name, Some(request_ts), timeout).await?;
+                FeedClient::new(router).drop_feed(&other.name, Some(request_ts), timeout).await?;
             }
             [feed] if feed.name != self.name && is_working(feed) => {
                 let start_ts = feed.shards.iter().map(|it| it.acknowledged.timestamp).min();

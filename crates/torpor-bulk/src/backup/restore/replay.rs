@@ -13,11 +13,13 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
+use torpor_admin::AdminClient;
 use torpor_client::{
     Checkpoint, Client, ClusterId, CommitRequest, CommittedWrite, Condition, CreateFeedOptions,
     Error, Expected, FeedDefinition, FeedEvent, FeedOptions, FeedStart, HistoryPosition, Key,
     KeyRange, Mutation, Outcome, Timestamp,
 };
+use torpor_feed::FeedClient;
 use torpor_proto::limits::MAX_TXN_BYTES;
 use torpor_proto::named_feed::{FeedPurpose, RestoredFeed, get_original_ts, set_original_ts};
 
@@ -98,7 +100,7 @@ pub(super) async fn restore_catalog(
         let (settings, timeout) = (&plan.catalog.settings, client.get_timeout());
         let update_settings = |request_ts| async move {
             let router = client.get_router().with_command_ts(request_ts);
-            router.update_settings(settings.clone(), timeout).await
+            AdminClient::new(&router).update_settings(settings.clone(), timeout).await
         };
         marker.get_run().send_fenced_request(update_settings).await?;
     }
@@ -242,11 +244,16 @@ impl Replay<'_> {
             .iter()
             .any(|it| it.name == feed.name && *it.definition != definition)
         {
-            self.run.send_fenced_request(|ts| router.drop_feed(name, Some(ts), timeout)).await?;
+            self.run
+                .send_fenced_request(|ts| {
+                    FeedClient::new(router).drop_feed(name, Some(ts), timeout)
+                })
+                .await?;
         }
         let start_ts = Some(map_timestamp(feed.get_min_ts()));
         let options = CreateFeedOptions { definition, start_ts, allows_existing: true };
-        let create_feed = |ts| router.create_feed(name, options.clone(), Some(ts), timeout);
+        let create_feed =
+            |ts| FeedClient::new(router).create_feed(name, options.clone(), Some(ts), timeout);
         self.run.send_fenced_request(create_feed).await?;
         let timeline = client.check_history(HistoryPosition::default()).await?;
         for (shard_index, position) in (0..).zip(&feed.positions) {
@@ -261,8 +268,15 @@ impl Replay<'_> {
                 checkpoint.set_stored_total(&options.definition, shard_index, total.total_hash)?;
             }
             let target = FeedStart::Checkpoint(checkpoint);
-            let seek_shard =
-                |ts| router.seek_feed(name, Some(shard_index), target.clone(), Some(ts), timeout);
+            let seek_shard = |ts| {
+                FeedClient::new(router).seek_feed(
+                    name,
+                    Some(shard_index),
+                    target.clone(),
+                    Some(ts),
+                    timeout,
+                )
+            };
             self.run.send_fenced_request(seek_shard).await?;
         }
         Ok(())

@@ -14,15 +14,14 @@ use futures::future::{BoxFuture, Either, pending, select};
 use futures::task::LocalSpawnExt;
 use parking_lot::{Mutex, MutexGuard};
 use rand::Rng;
+use torpor_gateway::{Gateway, Host};
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::inspection::{Inspection, KeySearch};
 use torpor_proto::placement::{Decision, DecisionRequest};
 use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::{AttemptId, Mutation};
 use torpor_proto::{Error, Key, MonotonicTime, NodeId, RegionId, Timestamp, codec};
-use torpor_routing::{
-    CallError, CommitRequest, Gateway, Host, Network, Router, SLOW_TRANSFER_DURATION,
-};
+use torpor_routing::{CallError, CommitRequest, Network, Router, SLOW_TRANSFER_DURATION};
 
 pub use self::store::{DecisionFault, Model};
 

@@ -9,8 +9,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
+use torpor_feed::{FeedClient, FeedEvent, FeedOptions, FeedStart};
 use torpor_proto::{Error, ErrorCode, Key, Timestamp};
-use torpor_routing::{FeedEvent, FeedOptions, FeedStart, Network, Router};
+use torpor_routing::{Network, Router};
 
 use super::groups::{FeedPlan, NoticeSender, WatchGroups, WatchId};
 use super::snapshot::SnapshotReader;
@@ -107,7 +108,10 @@ impl<N: Network> WatchHub<N> {
         // A merge restarts the feed, which must not end its watches during an outage.
         let subscribe = async {
             loop {
-                match self.router.subscribe(options.clone(), DEFAULT_TIMEOUT).await {
+                match FeedClient::new(&self.router)
+                    .subscribe(options.clone(), DEFAULT_TIMEOUT)
+                    .await
+                {
                     Err(error) if is_transient(&error) => sleep(SUBSCRIBE_RETRY_DELAY).await,
                     result => return result,
                 }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use torpor_feed::CreateFeedOptions;
 use torpor_proto::txn::{Outcome, ReadSet};
 use torpor_proto::{Error, Key, KeyRange, RegionId, TxnId};
+use torpor_routing::CommitRequest;
 use torpor_routing::Freshness::At;
-use torpor_routing::{CommitRequest, CreateFeedOptions};
 use torpor_sim::{
     ClusterConfig, ConsumerOptions, FaultId, FeedProgress, NodeSet, TxnDraft, filters, get_key,
 };
@@ -189,7 +190,7 @@ fn assert_collected_change_conflicts(row_count: usize) {
         options.definition.ranges = ranges;
         script
             .execute(client, async |it| {
-                it.get_router().create_feed("late", options, None, SECOND).await
+                it.get_feed_client().create_feed("late", options, None, SECOND).await
             })
             .unwrap();
         let create_key = |index: usize| [&script.key[..], &index.to_be_bytes()].concat().into();
