@@ -59,6 +59,7 @@ schemas: prerequisites
 	TORPOR_UPDATE_SCHEMAS=1 $(CARGO) test --release --locked --workspace --lib schema_is_frozen
 
 lint: prerequisites
+	scripts/check-structure.py
 	cargo fmt --all --check
 	$(CARGO) clippy --release --locked --workspace --all-targets --all-features -- -D warnings
 	$(MAKE) python-lint
