@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use crate::load::Load;
+use crate::measurements::INTERVAL;
 use crate::workload::Workload;
 
 const MIN_DEFAULT_RANGE_COUNT: u64 = 1000;
@@ -28,6 +29,8 @@ pub struct RunOptions {
     pub run_id: Option<String>,
     pub process_index: u16,
     pub process_count: u16,
+    /// How often each of several processes shows that it runs, and looks for the failure of another.
+    pub heartbeat_interval: Duration,
     /// Each process follows only its partition of the keys, and writes only the shipments there.
     pub is_feed_partitioned: bool,
     /// The clients connect only when a period of load starts, so they have no connection and no route.
@@ -47,6 +50,7 @@ impl RunOptions {
             run_id: None,
             process_index: 0,
             process_count: 1,
+            heartbeat_interval: INTERVAL,
             is_feed_partitioned: false,
             is_cold_start: false,
         }

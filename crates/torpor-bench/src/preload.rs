@@ -20,7 +20,7 @@ const MAX_BATCH_ROWS: usize = 250;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// The rows that one shard has in flight.
 const PRELOAD_WINDOW_ROWS: usize = 8000;
-const READ_BACK_CONCURRENCY: usize = 128;
+const READ_BACK_CONCURRENCY: usize = 512;
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(50);
 
 /// Part `index` of `count` equal parts of some work.

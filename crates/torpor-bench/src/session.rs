@@ -37,6 +37,7 @@ use crate::value::{ValueEncoder, WriteId};
 const PRELOAD_PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// For each load thread. More would make the thread slow enough to look like a silent endpoint.
 const MAX_CONNECTING_CLIENTS: usize = 16;
+const ACCOUNT_SCAN_CONCURRENCY: usize = 32;
 
 /// What a session is doing, for display.
 pub enum Progress<'a> {
@@ -60,9 +61,7 @@ pub struct Session<S: Store> {
     cluster: Cluster<S::Config>,
     options: RunOptions,
     context: Arc<RunContext>,
-    group: ProcessGroup,
-    /// For everything but the load and the feed.
-    client: S,
+    group: Rc<ProcessGroup<S>>,
     shards: Vec<LocalThread<Shard<S>>>,
     /// The consumer's, then each shard's.
     recorders: Vec<Arc<Mutex<Recorder>>>,
@@ -73,8 +72,33 @@ pub struct Session<S: Store> {
 }
 
 impl<S: Store> Session<S> {
-    /// Connects, preloads and attaches the feed. Returns when every process of the run is ready.
+    /// Connects, preloads and attaches the feed, for a run with one process.
     pub async fn start(
+        cluster: Cluster<S::Config>,
+        options: RunOptions,
+        on_progress: ProgressCallback,
+    ) -> Result<Self> {
+        let mut session = Self::join(cluster, options, on_progress).await?;
+        session.prepare().await.map(|()| session)
+    }
+
+    /// Calls `use_session` when every process of the run is ready. If one of them fails, all do.
+    pub async fn run<T>(
+        cluster: Cluster<S::Config>,
+        options: RunOptions,
+        on_progress: ProgressCallback,
+        use_session: impl AsyncFnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let mut session = Self::join(cluster, options, on_progress).await?;
+        let group = session.group.clone();
+        let work = async {
+            session.prepare().await?;
+            use_session(&mut session).await
+        };
+        group.supervise(work).await
+    }
+
+    async fn join(
         cluster: Cluster<S::Config>,
         options: RunOptions,
         on_progress: ProgressCallback,
@@ -103,13 +127,12 @@ impl<S: Store> Session<S> {
             is_load_stopped: AtomicBool::new(false),
             key_space: key_space.clone(),
         });
-        let mut session = Self {
-            client: S::connect(&cluster.client_config, &cluster.zones[0]).await?,
-            group: ProcessGroup {
-                key_space,
-                process_index: *process_index,
-                process_count: *process_count,
-            },
+        on_progress(Progress::Stage("Joining the run"));
+        let settings =
+            format!("{workload:?} {key_space:?} {process_count} {}", options.is_feed_partitioned);
+        let client = S::connect(&cluster.client_config, &cluster.zones[0]).await?;
+        Ok(Self {
+            group: Rc::new(ProcessGroup::join(client, key_space, &options, &settings).await?),
             shards: Vec::new(),
             recorders: (0..=*thread_count).map(|_| Arc::default()).collect(),
             consumer: None,
@@ -118,19 +141,11 @@ impl<S: Store> Session<S> {
             options,
             context,
             on_progress,
-        };
-        session.prepare().await?;
-        Ok(session)
+        })
     }
 
     async fn prepare(&mut self) -> Result<()> {
-        let RunOptions { workload, process_count, is_feed_partitioned, .. } = &self.options;
-        (self.on_progress)(Progress::Stage("Joining the run"));
-        let settings = format!(
-            "{workload:?} {:?} {process_count} {is_feed_partitioned}",
-            self.context.key_space
-        );
-        self.group.join(&self.client, settings).await?;
+        self.group.compare_settings().await?;
         self.shards =
             try_join_all((0..self.options.thread_count).map(|index| self.start_shard(index)))
                 .await?;
@@ -139,10 +154,10 @@ impl<S: Store> Session<S> {
             self.preload(PreloadKind::ColdRows).await?;
         }
         self.preload(PreloadKind::HotRows).await?;
-        self.group.synchronize(&self.client, "preloaded").await?;
+        self.group.synchronize("preloaded").await?;
 
         (self.on_progress)(Progress::Stage("Attaching the feed"));
-        self.start_ts = self.client.get_timestamp().await?;
+        self.start_ts = self.group.get_client().get_timestamp().await?;
         let zone =
             &self.cluster.zones[usize::from(self.options.process_index) % self.cluster.zones.len()];
         let target = (self.cluster.client_config.clone(), zone.clone());
@@ -151,7 +166,7 @@ impl<S: Store> Session<S> {
         // The first wait covers the subscription, and the second the lag that built up meanwhile.
         self.wait_for_feed().await?;
         self.wait_for_feed().await?;
-        self.group.synchronize(&self.client, "subscribed").await
+        self.group.synchronize("subscribed").await
     }
 
     /// Fills the clients' route caches, and runs `load` without measuring it.
@@ -234,7 +249,7 @@ impl<S: Store> Session<S> {
 
     /// Returns once the feed has delivered every write that has committed so far.
     pub async fn wait_for_feed(&mut self) -> Result<()> {
-        let timestamp = self.client.get_timestamp().await?;
+        let timestamp = self.group.get_client().get_timestamp().await?;
         self.consumer
             .as_mut()
             .expect("prepare starts the consumer")
@@ -251,16 +266,20 @@ impl<S: Store> Session<S> {
             }
             load => load,
         };
-        // Only the first process reports the servers' CPU time. In a cluster that is large enough
-        // for a partitioned feed, the scrape would start that process later than the others.
+        // Only the first process reports the servers' CPU time. A cluster that is large enough for a
+        // partitioned feed has its own sampler on each machine.
         let is_scraping = process_index == 0 && !self.options.is_feed_partitioned;
         let addresses = if is_scraping { &self.cluster.metrics_addresses[..] } else { &[] };
         let credentials = self.cluster.metrics_credentials.clone();
         let metrics_before = ClusterMetrics::scrape(addresses, credentials.as_ref()).await;
+        let start_time = self.group.agree_on_start_time().await?;
+        if start_time > Instant::now() {
+            tokio::time::sleep_until(start_time.into()).await;
+        }
         self.take_interval();
-        let (start_time, cpu_before) = (Instant::now(), get_process_cpu());
+        let cpu_before = get_process_cpu();
         let traffic_before = ClientTraffic::measure_since(ClientTraffic::default());
-        let start_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        let start_unix_ms = (UNIX_EPOCH.elapsed()? - start_time.elapsed()).as_millis() as u64;
         let schedule = Schedule { load, burst: self.options.workload.burst, start_time, duration };
         let (cluster, options) = (self.cluster.clone(), self.options.clone());
         let mut shards =
@@ -336,20 +355,15 @@ impl<S: Store> Session<S> {
     pub async fn finish(&mut self, mut measurements: Measurements) -> Result<Report> {
         (self.on_progress)(Progress::Stage("Reading the written rows back"));
         let mut findings = self.run_final_checks().await;
-        if self.options.process_index == 0 {
-            for process_index in 1..self.options.process_count {
-                (self.on_progress)(Progress::Stage("Merging the results"));
-                let message = self.group.receive(&self.client, "finished", process_index).await?;
-                let (other_measurements, other_findings) = postcard::from_bytes(&message)
-                    .with_context(|| {
-                        format!("cannot decode the results of process {process_index}")
-                    })?;
+        if self.options.process_count > 1 {
+            (self.on_progress)(Progress::Stage("Merging the results"));
+            let own_results = postcard::to_stdvec(&(&measurements, &findings))?;
+            for (index, results) in (1..).zip(self.group.exchange_results(&own_results).await?) {
+                let (other_measurements, other_findings) = postcard::from_bytes(&results)
+                    .with_context(|| format!("cannot decode the results of process {index}"))?;
                 measurements.merge(&other_measurements, self.options.is_feed_partitioned);
                 findings.merge(other_findings);
             }
-        } else {
-            let message = postcard::to_stdvec(&(&measurements, &findings))?;
-            self.group.publish(&self.client, "finished", &message).await?;
         }
         Ok(Report::new(&measurements, findings, self.context.key_space.range_count))
     }
@@ -389,17 +403,14 @@ impl<S: Store> Session<S> {
             return Ok(());
         }
         let key_space = &self.context.key_space;
-        let read_ts = Some(self.client.get_timestamp().await?);
-        let mut accounts = Vec::new();
-        for rank in 0..key_space.account_range_count {
-            let scan = Scan {
-                range: key_space.build_run_range(rank),
-                is_reverse: false,
-                row_limit: u32::MAX,
-                read_ts,
-            };
-            accounts.extend(self.client.scan(scan).await?.data);
-        }
+        let read_ts = Some(self.group.get_client().get_timestamp().await?);
+        let scan_range = async |rank| {
+            let range = key_space.build_run_range(rank);
+            let scan = Scan { range, is_reverse: false, row_limit: u32::MAX, read_ts };
+            self.group.get_client().scan(scan).await.map(|result| result.data)
+        };
+        let scans = stream::iter(0..key_space.account_range_count).map(scan_range);
+        let accounts = scans.buffer_unordered(ACCOUNT_SCAN_CONCURRENCY).try_concat().await?;
         self.context.checker.check_accounts(&accounts);
         Ok(())
     }

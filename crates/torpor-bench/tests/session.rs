@@ -4,9 +4,10 @@ mod memory_store;
 
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
+use futures::future::{join_all, pending};
 use memory_store::{Fault, MemoryStore, State};
 use parking_lot::Mutex;
 use torpor_bench::store::Cluster;
@@ -23,12 +24,29 @@ fn create_options() -> RunOptions {
     RunOptions { thread_count: 2, timeout: Duration::from_secs(600), ..RunOptions::new(workload) }
 }
 
+fn create_group_options(process_index: u16, process_count: u16) -> RunOptions {
+    RunOptions { run_id: Some("shared".into()), process_index, process_count, ..create_options() }
+}
+
 async fn run_session(
     state: &Arc<Mutex<State>>,
     options: RunOptions,
     load: Load,
     fault: Fault,
 ) -> Result<Report> {
+    let use_session = async |session: &mut Session<MemoryStore>| {
+        state.lock().fault = fault;
+        let measurements = session.run_load(load, DURATION).await?;
+        session.finish(measurements).await
+    };
+    run_process(state, options, use_session).await
+}
+
+async fn run_process<T>(
+    state: &Arc<Mutex<State>>,
+    options: RunOptions,
+    use_session: impl AsyncFnOnce(&mut Session<MemoryStore>) -> Result<T>,
+) -> Result<T> {
     let zones = vec!["a".into(), "b".into()];
     let cluster = Cluster {
         client_config: state.clone(),
@@ -37,10 +55,7 @@ async fn run_session(
         metrics_addresses: Vec::new(),
         metrics_credentials: None,
     };
-    let mut session = Session::<MemoryStore>::start(cluster, options, Rc::new(|_| {})).await?;
-    state.lock().fault = fault;
-    let measurements = session.run_load(load, DURATION).await?;
-    session.finish(measurements).await
+    Session::run(cluster, options, Rc::new(|_| {}), use_session).await
 }
 
 #[tokio::test]
@@ -83,15 +98,8 @@ async fn injected_bugs_are_violations() {
 async fn first_process_reports_the_merged_results() {
     let state = Arc::default();
     let run_process = async |process_index: u16| {
-        let run_id = Some("shared".into());
         let thread_count = usize::from(process_index) + 1;
-        let options = RunOptions {
-            run_id,
-            process_index,
-            process_count: 2,
-            thread_count,
-            ..create_options()
-        };
+        let options = RunOptions { thread_count, ..create_group_options(process_index, 2) };
         run_session(&state, options, LOAD, Fault::None).await
     };
     let (merged, second) = tokio::try_join!(run_process(0), run_process(1)).unwrap();
@@ -111,13 +119,8 @@ async fn processes_with_a_partitioned_feed_find_injected_bugs() {
     ] {
         let state = Arc::default();
         let run_process = async |process_index: u16| {
-            let options = RunOptions {
-                run_id: Some("shared".into()),
-                process_index,
-                process_count: 2,
-                is_feed_partitioned: true,
-                ..create_options()
-            };
+            let options =
+                RunOptions { is_feed_partitioned: true, ..create_group_options(process_index, 2) };
             run_session(&state, options, LOAD, fault).await
         };
         let (merged, _) = tokio::try_join!(run_process(0), run_process(1)).unwrap();
@@ -130,5 +133,87 @@ async fn processes_with_a_partitioned_feed_find_injected_bugs() {
                 );
             }
         }
+    }
+}
+
+#[tokio::test]
+async fn no_process_starts_its_load_before_the_last_one_is_ready() {
+    let state = Arc::default();
+    let run_after_delay = async |process_index: u16| {
+        let use_session = async |session: &mut Session<MemoryStore>| {
+            tokio::time::sleep(DURATION * process_index.into()).await;
+            let ready_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+            Ok((ready_unix_ms, session.run_load(LOAD, DURATION / 10).await?.start_unix_ms))
+        };
+        run_process(&state, create_group_options(process_index, 3), use_session).await.unwrap()
+    };
+    let times = join_all([0, 1, 2].map(run_after_delay)).await;
+    let last_ready_unix_ms = times.iter().map(|(ready_unix_ms, _)| *ready_unix_ms).max().unwrap();
+    assert!(
+        times.iter().all(|(_, start_unix_ms)| *start_unix_ms >= last_ready_unix_ms),
+        "{times:?}"
+    );
+}
+
+#[tokio::test]
+async fn error_of_one_process_ends_the_load_of_all() {
+    let state = Arc::default();
+    let run_until_failure = async |process_index: u16| {
+        let use_session = async |session: &mut Session<MemoryStore>| -> Result<()> {
+            let load = session.run_load(Load::Open { rate: 300.0 }, Duration::from_secs(3600));
+            if process_index != 1 {
+                return load.await.map(drop);
+            }
+            let _ = tokio::time::timeout(2 * DURATION, load).await;
+            bail!("injected error")
+        };
+        let result = run_process(&state, create_group_options(process_index, 3), use_session).await;
+        result.unwrap_err().to_string()
+    };
+    let expected = "process 1 has ended the run: injected error";
+    assert_eq!(
+        join_all([0, 1, 2].map(run_until_failure)).await,
+        [expected, "injected error", expected]
+    );
+}
+
+#[tokio::test]
+async fn killed_process_ends_the_others() {
+    for killed_index in [0, 2] {
+        let state = Arc::default();
+        let run_until_failure = async |process_index: u16| {
+            let heartbeat_interval = Duration::from_millis(10);
+            let options =
+                RunOptions { heartbeat_interval, ..create_group_options(process_index, 3) };
+            let (ready_sender, ready_receiver) = tokio::sync::oneshot::channel();
+            let use_session = async |_: &mut Session<MemoryStore>| -> Result<()> {
+                ready_sender.send(()).unwrap_or_default();
+                pending().await
+            };
+            tokio::select! {
+                result = run_process(&state, options, use_session) => result.err(),
+                Ok(()) = ready_receiver, if process_index == killed_index => None,
+            }
+        };
+        let errors = join_all([0, 1, 2].map(run_until_failure)).await;
+        let messages = Vec::from_iter(errors.iter().flatten().map(ToString::to_string));
+        let expected = format!("process {killed_index} has sent no heartbeat");
+        assert!(
+            messages.len() == 2 && messages.iter().all(|it| it.contains(&expected)),
+            "{messages:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn different_settings_end_every_process() {
+    let state = Arc::default();
+    let run_with_own_preload = async |process_index: u16| {
+        let preload_bytes = u64::from(process_index / 2) << 20;
+        let options = RunOptions { preload_bytes, ..create_group_options(process_index, 3) };
+        run_session(&state, options, LOAD, Fault::None).await.unwrap_err().to_string()
+    };
+    for message in join_all([0, 1, 2].map(run_with_own_preload)).await {
+        assert!(message.contains("give all processes the same"), "{message}");
     }
 }

@@ -178,6 +178,9 @@ struct TuningTable {
     /// The log entries per second at which a region splits
     #[arg(long, env = "TORPOR_SPLIT_WRITE_RATE", value_name = "COUNT")]
     split_write_rate: Option<NonZeroU32>,
+    /// The most stores in a zone that reach the placement service without relays
+    #[arg(long, env = "TORPOR_MAX_DIRECT_STORES", value_name = "COUNT", hide = true)]
+    max_direct_stores: Option<usize>,
 }
 
 impl NodeArgs {
@@ -212,6 +215,7 @@ impl TuningTable {
                 .or(file.rebalance_bytes_per_second),
             split_bytes: self.split_bytes.or(file.split_bytes),
             split_write_rate: self.split_write_rate.or(file.split_write_rate),
+            max_direct_stores: self.max_direct_stores.or(file.max_direct_stores),
         }
     }
 }
@@ -296,6 +300,7 @@ impl NodeSettings {
                 .map_or(defaults.rebalance_bytes_per_second, |size| size.as_u64()),
             split_bytes: self.get_split_bytes(),
             split_write_rate: table.split_write_rate.map_or(defaults.split_write_rate, u32::from),
+            max_direct_stores: table.max_direct_stores.unwrap_or(defaults.max_direct_stores),
             ..defaults
         };
         ensure!(

@@ -220,33 +220,37 @@ async fn run_plan<S: Store>(
 ) -> Result<()> {
     if plan.is_capacity_search || !plan.rates.is_empty() {
         let capacity = run_with_progress(plan.is_verbose, async |on_progress| {
-            let mut session = Session::<S>::start(cluster, options, on_progress).await?;
-            if let Some(warm_up) = plan.warm_up {
-                session.warm_up(plan.load, warm_up).await?;
-            }
-            let step_duration = plan.duration.unwrap_or(DEFAULT_CAPACITY_STEP_DURATION);
-            if plan.is_capacity_search {
-                find_capacity(&mut session, plan.rate, step_duration).await
-            } else {
-                measure_rates(&mut session, &plan.rates, step_duration).await
-            }
+            Session::<S>::run(cluster, options, on_progress, async |session| {
+                if let Some(warm_up) = plan.warm_up {
+                    session.warm_up(plan.load, warm_up).await?;
+                }
+                let step_duration = plan.duration.unwrap_or(DEFAULT_CAPACITY_STEP_DURATION);
+                if plan.is_capacity_search {
+                    find_capacity(session, plan.rate, step_duration).await
+                } else {
+                    measure_rates(session, &plan.rates, step_duration).await
+                }
+            })
+            .await
         })
         .await?;
         let print_result = print_report(&capacity, is_json);
         return capacity.report.ensure_correct().and(print_result);
     }
     let report = run_with_progress(plan.is_verbose, async |on_progress| {
-        let mut session = Session::<S>::start(cluster, options, on_progress).await?;
-        if let Some(idle) = plan.idle {
-            session.show_stage("Idle");
-            tokio::time::sleep(idle).await;
-        }
-        if let Some(warm_up) = plan.warm_up {
-            session.warm_up(plan.load, warm_up).await?;
-        }
-        let measurements =
-            session.run_load(plan.load, plan.duration.unwrap_or(DEFAULT_DURATION)).await?;
-        session.finish(measurements).await
+        Session::<S>::run(cluster, options, on_progress, async |session| {
+            if let Some(idle) = plan.idle {
+                session.show_stage("Idle");
+                tokio::time::sleep(idle).await;
+            }
+            if let Some(warm_up) = plan.warm_up {
+                session.warm_up(plan.load, warm_up).await?;
+            }
+            let measurements =
+                session.run_load(plan.load, plan.duration.unwrap_or(DEFAULT_DURATION)).await?;
+            session.finish(measurements).await
+        })
+        .await
     })
     .await?;
     // A violation decides the exit status even if standard output is closed.
