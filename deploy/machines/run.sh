@@ -10,7 +10,9 @@
 #   client COMMAND [ARGUMENT...]   run a client command of `torpor` against the cluster
 #   pause SECONDS                  stop this machine's node with SIGSTOP, then resume it
 #   kill-leader SECONDS [FLAG...]  kill this machine's node if it is the placement leader, then restart it
-#   mark NAME                      record an event, such as a partition, that starts a period of the summary
+#   isolate-zone ZONE SECONDS      drop the traffic between the nodes of ZONE and all other machines; needs nft
+#   at UNIX_TIME ACTION [ARG...]   do ACTION at that time, so that a fault begins on every machine at once
+#   mark NAME                      record an event that starts a period of the summary
 #   stop                           kill the node and the sampler, and compress their output
 #
 #   MACHINES_FILE      one line per machine: ROLE ZONE ADDRESS, where ROLE is placement, store or load
@@ -19,6 +21,7 @@
 #   OUTPUT_DIRECTORY   logs, samples and reports. Give summarize.py those of all machines
 #   TORPOR             the binary (default: target/release/torpor)
 #   TORPOR_FAULTS      the recorder's binary (default: torpor-faults beside TORPOR)
+#   NFT                the firewall's command (default: nft)
 #
 # The nodes listen on ports 7400 to 7402 without TLS, so use it only on a private test network.
 set -euo pipefail
@@ -121,6 +124,38 @@ kill-leader)
     start_node "$@"
     record_event leader-restarted
     ;;
+isolate-zone)
+    [[ $zone == "$1" && $role != load ]] || exit 0
+    peers=$(awk -v zone="$1" '$2 != zone || $1 == "load" { print $3 }' "$MACHINES_FILE" |
+        xargs getent ahostsv4 | awk '{ print $1 }' | sort -u | paste -s -d ,)
+    "${NFT:-nft}" -f - <<RULES
+table ip torpor_isolation {
+    chain input {
+        type filter hook input priority 0
+        ip saddr { $peers } tcp dport 7400-7401 drop
+        ip saddr { $peers } tcp sport 7400-7401 drop
+    }
+    chain output {
+        type filter hook output priority 0
+        ip daddr { $peers } tcp dport 7400-7401 drop
+        ip daddr { $peers } tcp sport 7400-7401 drop
+    }
+}
+RULES
+    trap '"${NFT:-nft}" delete table ip torpor_isolation; record_event zone-returned' EXIT
+    record_event zone-isolated
+    sleep "$2"
+    ;;
+at)
+    delay=$(awk -v start="$1" -v now="$(date +%s.%N)" 'BEGIN { printf "%.3f", start - now }')
+    if [[ $delay == -* ]]; then
+        echo "the time $1 passed ${delay#-} s ago on $ADDRESS" >&2
+        exit 1
+    fi
+    sleep "$delay"
+    shift
+    exec "$0" "$@"
+    ;;
 mark)
     record_event "$1"
     ;;
@@ -132,7 +167,7 @@ stop)
     find "$OUTPUT_DIRECTORY" \( -name '*.jsonl' -o -name '*.log' \) -size +0 -exec gzip -f {} +
     ;;
 *)
-    echo "unknown action \"$action\"; give start, init, bench, record, client, pause, kill-leader, mark or stop" >&2
+    echo "unknown action \"$action\"; give start, init, bench, record, client, pause, kill-leader, isolate-zone, at, mark or stop" >&2
     exit 2
     ;;
 esac

@@ -11,13 +11,12 @@ are cumulative. With --is-leader, the exit status says whether the node is the p
 
 import fcntl
 import json
-import os
 import re
 import socket
 import sys
 import time
 import urllib.request
-from collections import Counter
+from collections import defaultdict
 from pathlib import Path
 
 METRICS_URL = "http://127.0.0.1:7402/metrics"
@@ -28,7 +27,6 @@ TRAFFIC_COUNTERS = ["tx_bytes", "tx_packets", "rx_bytes", "rx_packets"]
 TCP_COUNTERS = ["OutSegs", "TCPOrigDataSent", "RetransSegs", "ActiveOpens", "PassiveOpens"]
 # Metrics are summed over the other labels.
 KEPT_LABELS = re.compile(r'\b(?:kind|destination_role|code)="([^"]*)"')
-TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
 
 def find_interface(address: str) -> str:
@@ -46,8 +44,8 @@ def find_interface(address: str) -> str:
 
 def read_machine_counters(interface: str) -> dict[str, float]:
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-    # Waiting for a disk is not busy.
-    values = {"busy_ticks_total": sum(ticks) - ticks[3] - ticks[4], "all_ticks_total": sum(ticks)}
+    values: dict[str, float] = {"all_ticks_total": sum(ticks), "idle_ticks_total": ticks[3]}
+    values |= {"disk_wait_ticks_total": ticks[4], "stolen_ticks_total": ticks[7]}
     for name in TRAFFIC_COUNTERS:
         path = Path("/sys/class/net", interface, "statistics", name)
         values[f"{name}_total"] = int(path.read_text())
@@ -59,16 +57,25 @@ def read_machine_counters(interface: str) -> dict[str, float]:
     return values
 
 
-def read_thread_cpu_seconds(pid_file: Path) -> dict[str, float]:
-    """Sums the threads whose names differ only in a number."""
-    ticks: Counter[str] = Counter()
+def read_process_times(pid_file: Path) -> dict[str, float]:
+    """Returns the node's ticks, and the seconds for which its threads have run and have waited.
+
+    Threads whose names differ only in a number are summed.
+    """
+    values: dict[str, float] = defaultdict(float)
     try:
-        for path in Path("/proc", pid_file.read_text().strip(), "task").iterdir():
-            name, _, fields = (path / "stat").read_text().partition("(")[2].rpartition(")")
-            ticks[name.rstrip("-0123456789")] += sum(map(int, fields.split()[11:13]))
+        directory = Path("/proc", pid_file.read_text().strip())
+        fields = (directory / "stat").read_text().rpartition(")")[2].split()
+        values["computing_ticks_total"] = int(fields[11])
+        values["system_call_ticks_total"] = int(fields[12])
+        for path in (directory / "task").iterdir():
+            name = (path / "comm").read_text().rstrip("-0123456789\n")
+            run_ns, queue_ns, _ = map(int, (path / "schedstat").read_text().split())
+            values[f"thread_cpu/{name}_total"] += run_ns / 1e9
+            values[f"thread_wait_for_core/{name}_total"] += queue_ns / 1e9
     except OSError:
         return {}
-    return {f"thread_cpu/{name}_total": count / TICKS_PER_SECOND for name, count in ticks.items()}
+    return {name: round(value, 3) for name, value in values.items()}
 
 
 def measure_round_trip(peer_address: str) -> dict[str, float]:
@@ -109,7 +116,7 @@ def main() -> None:
     previous: dict[str, float] = {}
     while True:
         values = {"time": round(time.time(), 3), **read_machine_counters(interface)}
-        values |= read_metrics() | read_thread_cpu_seconds(Path(sys.argv[3]))
+        values |= read_metrics() | read_process_times(Path(sys.argv[3]))
         values |= measure_round_trip(peer_address)
         changes = {name: value for name, value in values.items() if previous.get(name, 0) != value}
         print(json.dumps(changes, separators=(",", ":")), flush=True)

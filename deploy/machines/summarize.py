@@ -2,7 +2,7 @@
 """Summarizes a run of run.sh, from the output directories of all its machines.
 
 Each event starts a period. A period's latencies are the medians of its seconds' percentiles. Its
-machine figures are the median and the maximum of each role, and counters become rates per second.
+machine figures are those of half, 90% and all of a role's machines, and counters become rates.
 """
 
 import argparse
@@ -16,7 +16,8 @@ from itertools import pairwise
 from pathlib import Path
 
 ROLES = ("store", "placement", "load")
-MAIN_FIGURES = r"machine_cpu|process_cpu|[rt]x_packets|^socket_writes/|^tick_seconds"
+MAIN_FIGURES = r"^time/|process_cpu|/worker/s|[rt]x_packets|^socket_writes/|^tick_seconds"
+TIME_SHARES = ("computing", "system_call", "disk_wait", "stolen", "idle")
 LATENCIES = ("read_p50_ms", "read_p99_ms", "txn_p50_ms", "txn_p99_ms")
 # The clients connect and load their routes in this first period.
 START_DURATION_S = 10
@@ -50,9 +51,12 @@ class Machine:
                     sums[name] += value * step
         if not duration:
             return {}
-        busy_fraction = sums.pop("busy_ticks/s") / sums.pop("all_ticks/s")
+        all_ticks = sums.pop("all_ticks/s")
+        shares = {name: 100 * sums.pop(f"{name}_ticks/s", 0) / all_ticks for name in TIME_SHARES}
+        # The time outside the node is that of the packets, on a machine that runs nothing else.
+        shares["outside_node"] = 100 - sum(shares.values())
         figures = {name: value / duration for name, value in sums.items()}
-        return {"machine_cpu_percent": 100 * busy_fraction, **figures}
+        return {f"time/{name}_percent": share for name, share in shares.items()} | figures
 
 
 def read_machines(directories: list[Path]) -> list[Machine]:
@@ -69,7 +73,9 @@ def read_events(directories: list[Path], start: float) -> list[tuple[int, str]]:
     """Returns each event's second of the load, and its name."""
     paths = [path for directory in directories for path in directory.glob("events.txt")]
     rows = [line.split() for path in paths for line in path.read_text().splitlines()]
-    return [(int(float(time) - start), name) for time, name in rows]
+    # Every machine of a zone records its isolation.
+    events = {(int(float(time) - start), name) for time, name in rows}
+    return [(second, name) for second, name in events if (second - 1, name) not in events]
 
 
 def describe_seconds(seconds: list[dict]) -> str:
@@ -103,8 +109,9 @@ def print_machine_figures(machines: list[Machine], start: float, end: float, pat
             column = {machine: values.get(name, 0) for machine, values in figures.items()}
             highest = max(column, key=column.__getitem__)
             if re.search(pattern, name) and column[highest]:
-                median = statistics.median(column.values())
-                print(f"  {role:10}{name:48}{median:14.4f}{column[highest]:16.4f}  {highest}")
+                values = sorted(column.values())
+                cells = (statistics.median(values), values[len(values) * 9 // 10], values[-1])
+                print(f"  {role:10}{name:48}", *(f"{cell:14.4f}" for cell in cells), highest)
 
 
 def main() -> None:
