@@ -7,7 +7,7 @@ use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::txn::{RecordedOutcome, RetryKey};
 use torpor_proto::{Key, KeyRange, Timestamp};
 
-use crate::{CacheMiss, Engine, FlushBacklog, Version, WriteBatch};
+use crate::{CacheMiss, Engine, FlushBacklog, Version, VersionRef, WriteBatch};
 
 /// A worker's only handle of the engine. Each method is that of [`Engine`], and only [`Self::flush_removals`]
 /// can wait for the disk.
@@ -32,6 +32,14 @@ impl CachedEngine {
 
     pub fn get_cached(&self, key: &[u8], read_ts: Timestamp) -> Result<Option<Version>, CacheMiss> {
         self.0.get_cached(key, read_ts)
+    }
+
+    pub fn visit_newest_rows(
+        &self,
+        keys: &[&[u8]],
+        visit: &mut dyn FnMut(usize, Option<VersionRef>),
+    ) {
+        self.0.visit_newest_rows(keys, visit);
     }
 
     pub fn scan_cached(

@@ -37,12 +37,33 @@ pub struct Version {
     pub expiry: Option<Expiry>,
 }
 
+/// A [`Version`] whose value is borrowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VersionRef<'a> {
+    pub commit_ts: Timestamp,
+    /// `None` is a deletion.
+    pub value: Option<&'a [u8]>,
+    pub expiry: Option<Expiry>,
+}
+
 /// Names an immutable page of Raft entries that a replica keeps outside its memory. It is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogPageId(pub u128);
+
 impl Version {
     pub fn from_mutation(mutation: &Mutation, commit_ts: Timestamp) -> Self {
         Self { commit_ts, value: mutation.value().cloned(), expiry: mutation.get_expiry() }
+    }
+
+    pub fn as_ref(&self) -> VersionRef<'_> {
+        VersionRef { commit_ts: self.commit_ts, value: self.value.as_deref(), expiry: self.expiry }
+    }
+}
+
+impl VersionRef<'_> {
+    pub fn to_version(self) -> Version {
+        let Self { commit_ts, value, expiry } = self;
+        Version { commit_ts, value: value.map(Value::copy_from_slice), expiry }
     }
 }
 
@@ -177,6 +198,16 @@ pub trait Engine: Send + Sync {
     /// Is [`Self::get`] without disk I/O.
     fn get_cached(&self, key: &[u8], read_ts: Timestamp) -> Result<Option<Version>, CacheMiss>;
 
+    /// Visits, in order, the index and the newest version of those `keys` that need no search. It allocates
+    /// nothing, and overlaps the misses in the CPU's cache. `visit` must not read or write rows.
+    fn visit_newest_rows(&self, keys: &[&[u8]], visit: &mut dyn FnMut(usize, Option<VersionRef>)) {
+        for (index, key) in keys.iter().enumerate() {
+            if let Ok(version) = self.get_cached(key, Timestamp::MAX) {
+                visit(index, version.as_ref().map(Version::as_ref));
+            }
+        }
+    }
+
     /// Returns [`Self::get`] at `read_ts`, for several keys that probably have newer versions. It may
     /// miss writes that follow this call.
     fn open_history_reader(&self, read_ts: Timestamp) -> HistoryReader<'_> {
@@ -187,7 +218,7 @@ pub trait Engine: Send + Sync {
     fn prefetch_keys(&self, _keys: &mut dyn Iterator<Item = &[u8]>) {}
 
     /// Visits, in key order or its reverse, the newest version at or below `read_ts` of each key in
-    /// `range`, deletions included, until `visit` returns `false`.
+    /// `range`, deletions included, until `visit` returns `false`. It caches only a short scan that is repeated.
     fn scan(
         &self,
         range: &KeyRange,
@@ -196,7 +227,8 @@ pub trait Engine: Send + Sync {
         visit: &mut dyn FnMut(Key, Version) -> bool,
     );
 
-    /// Is [`Self::scan`], but can omit any deletion. It skips long runs of deleted keys without visiting them.
+    /// Is [`Self::scan`], but can omit any deletion. It skips long runs of deleted keys without visiting them,
+    /// and caches the first rows.
     fn scan_live_rows(
         &self,
         range: &KeyRange,
@@ -204,6 +236,21 @@ pub trait Engine: Send + Sync {
         is_reverse: bool,
         visit: &mut dyn FnMut(Key, Version) -> bool,
     );
+
+    /// Is [`Self::scan_live_rows`] for rows that may be read only once, so it caches as [`Self::scan`] does.
+    /// `visit` also takes [`Self::get_partition_hash`] of the version.
+    fn scan_snapshot(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version, u32) -> bool,
+    ) {
+        self.scan_live_rows(range, read_ts, is_reverse, &mut |key, version| {
+            let hash = self.get_partition_hash(&key, version.commit_ts).unwrap_or_default();
+            visit(key, version, hash)
+        });
+    }
 
     /// Is [`Self::scan_live_rows`] without disk I/O. It also misses after a few hundred keys, visible or
     /// not. After a miss, the caller discards the rows that it has visited.

@@ -1,6 +1,7 @@
 //! Drives the engine as one store of three does under the Remora mix, checks every read, and prints
-//! the CPU time of each kind of call.
+//! the CPU time of each kind of call, and its share of one operation of the mix on all three stores.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -27,9 +28,14 @@ const THREAD_COUNT: usize = 4;
 const RANGE_COUNT: usize = 2_000_000;
 const HOT_RANGE_COUNT: usize = 3000;
 const ROWS_PER_RANGE: usize = 1000;
+/// As with `--preload 2GB`.
+const COLD_ROWS_PER_RANGE: usize = 4;
+const COLD_ROW_COUNT: usize = RANGE_COUNT * COLD_ROWS_PER_RANGE;
 const ROWS_PER_THREAD: usize = HOT_RANGE_COUNT * ROWS_PER_RANGE / THREAD_COUNT;
 /// One step is 45 transactions and 40 reads, which is one store's share of the mix.
 const TXNS_PER_STEP: usize = 45;
+/// Three stores apply each transaction, and 150 of the mix's 550 operations are transactions.
+const STORE_TXNS_PER_OPERATION: f64 = 3.0 * 150.0 / 550.0;
 const CALL_NAMES: [&str; 6] = ["write", "get_outcome", "validate", "hot_get", "cold_get", "scan"];
 
 #[derive(Parser)]
@@ -39,10 +45,11 @@ struct Arguments {
     /// The run takes longer if the engine falls behind `txn_per_s`.
     #[arg(long, default_value_t = 60)]
     duration_s: u64,
-    #[arg(long, default_value_t = 4096)]
+    /// The engine's share of `--memory 10GiB`.
+    #[arg(long, default_value_t = 6400)]
     memory_mib: usize,
-    /// The keys and values written between two calls of `flush`.
-    #[arg(long, default_value_t = 256)]
+    /// The keys and values written between two calls of `flush`, about those of one checkpoint.
+    #[arg(long, default_value_t = 200)]
     flush_mib: usize,
 }
 
@@ -75,8 +82,9 @@ fn read_clock(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().unwrap()
 }
 
-fn format_cold_key(range_index: usize) -> Key {
-    format!("bench/{range_index:010}/cold").into()
+fn format_cold_key(index: usize) -> Key {
+    let (range_index, row_index) = (index / COLD_ROWS_PER_RANGE, index % COLD_ROWS_PER_RANGE);
+    format!("bench/{range_index:010}/cold/{row_index:08x}").into()
 }
 
 /// Returns the version, and whether `get_cached` missed.
@@ -92,7 +100,7 @@ impl Worker<'_> {
         let hot_index = row_index / ROWS_PER_RANGE * THREAD_COUNT + self.index;
         let range_index = hot_index * 1_299_709 % RANGE_COUNT;
         let shipment = row_index * 387 % ROWS_PER_RANGE;
-        format!("bench/{range_index:010}/shipment/{shipment:06}/{suffix}").into()
+        format!("bench/{range_index:010}/5e1f0a7c/{shipment:08x}{suffix}").into()
     }
 
     fn pick_row(&mut self, exponent: f64) -> usize {
@@ -117,7 +125,7 @@ impl Worker<'_> {
 
     fn update_row(&mut self, row_index: usize) -> Key {
         self.rows[row_index].commit_ts = self.last_ts;
-        self.format_row_key(row_index, "status")
+        self.format_row_key(row_index, "")
     }
 
     /// Adds a transaction at the last issued timestamp.
@@ -143,7 +151,7 @@ impl Worker<'_> {
     }
 
     fn preload(&mut self) {
-        let cold_count = RANGE_COUNT / THREAD_COUNT;
+        let cold_count = COLD_ROW_COUNT / THREAD_COUNT;
         let split_into_txns = |count| (0..count).step_by(100).map(|start| start..start + 100);
         let mut load = |indexes: Range<usize>, get_key: fn(&mut Self, usize) -> Key| {
             self.issue_timestamp();
@@ -154,7 +162,9 @@ impl Worker<'_> {
         };
         split_into_txns(ROWS_PER_THREAD).for_each(|indexes| load(indexes, Self::update_row));
         for indexes in split_into_txns(cold_count) {
-            load(indexes, |worker, index| format_cold_key(index * THREAD_COUNT + worker.index));
+            load(indexes, |worker, index| {
+                format_cold_key(index + worker.index * (COLD_ROW_COUNT / THREAD_COUNT))
+            });
         }
     }
 
@@ -167,7 +177,7 @@ impl Worker<'_> {
             match self.rng.random_range(0..10) {
                 0..7 => {
                     self.rows[row_index].event_count += 1;
-                    let suffix = format!("event/{:08}", self.rows[row_index].event_count);
+                    let suffix = format!("/{:08x}0000", self.rows[row_index].event_count);
                     keys.push(self.format_row_key(row_index, &suffix));
                 }
                 7..9 => {}
@@ -194,31 +204,40 @@ impl Worker<'_> {
     fn measure_row_reads(&mut self, name: &str, count: usize, exponent: f64) {
         let mut pick_read = || {
             let row_index = self.pick_row(exponent);
-            (self.format_row_key(row_index, "status"), self.rows[row_index].commit_ts)
+            (self.format_row_key(row_index, ""), self.rows[row_index].commit_ts)
         };
         let reads: Vec<_> = (0..count).map(|_| pick_read()).collect();
+        let keys = Vec::from_iter(reads.iter().map(|(key, _)| &key[..]));
         self.measure(name, count, |engine| {
+            let mut is_missing = [true; 32];
+            engine.visit_newest_rows(&keys, &mut |index, version| {
+                assert_eq!(version.unwrap().commit_ts, reads[index].1);
+                is_missing[index] = false;
+            });
             let check_read = |(key, expected_ts): &&(Key, Timestamp)| {
                 let (version, is_miss) = read_newest(engine, key);
                 assert_eq!(version.unwrap().commit_ts, *expected_ts);
                 is_miss
             };
-            reads.iter().filter(check_read).count()
+            let missing = reads.iter().zip(is_missing).filter(|it| it.1).map(|it| it.0);
+            missing.filter(check_read).count()
         });
     }
 
     fn measure_scan(&mut self) {
         let row_index = self.pick_row(0.99);
-        let range = KeyRange::from_prefix(&self.format_row_key(row_index, "event/"));
+        let range = KeyRange::from_prefix(&self.format_row_key(row_index, "/"));
         let expected_count = self.rows[row_index].event_count.min(10);
         self.measure("scan", 1, |engine| {
-            let mut row_count = 0;
-            engine.scan(&range, Timestamp::MAX, true, &mut |_, _| {
-                row_count += 1;
-                row_count < 10
-            });
-            assert_eq!(row_count, expected_count);
-            0
+            let row_count = Cell::new(0);
+            let mut visit = |_, _| row_count.replace(row_count.get() + 1) < 9;
+            let is_miss = engine.scan_cached(&range, Timestamp::MAX, true, &mut visit).is_err();
+            if is_miss {
+                row_count.set(0);
+                engine.scan_live_rows(&range, Timestamp::MAX, true, &mut visit);
+            }
+            assert_eq!(row_count.get(), expected_count);
+            is_miss.into()
         });
     }
 
@@ -237,7 +256,7 @@ impl Worker<'_> {
         });
         self.measure_row_reads("validate", 6, 0.6);
         self.measure_row_reads("hot_get", 32, 0.99);
-        let keys = [(); 6].map(|()| format_cold_key(self.rng.random_range(0..RANGE_COUNT)));
+        let keys = [(); 6].map(|()| format_cold_key(self.rng.random_range(0..COLD_ROW_COUNT)));
         self.measure("cold_get", keys.len(), |engine| {
             let reads = keys.iter().map(|key| read_newest(engine, key));
             reads.inspect(|(version, _)| assert!(version.is_some())).filter(|read| read.1).count()
@@ -307,8 +326,9 @@ fn print_report(
 ) {
     let txn_count: usize = workers.iter().map(|worker| worker.statistics[0].count).sum();
     let divide_us = |time: Duration, count: usize| time.as_secs_f64() * 1e6 / count as f64;
+    let operation_count = (txn_count as f64 / STORE_TXNS_PER_OPERATION) as usize;
     let mut total_time = background_time;
-    println!("call         µs/call  µs/txn  cache misses  slowest step");
+    println!("call         µs/call   µs/op  cache misses  slowest step");
     for (index, name) in CALL_NAMES.iter().enumerate() {
         let calls = || workers.iter().map(|worker| worker.statistics[index]);
         let count: usize = calls().map(|call| call.count).sum();
@@ -317,17 +337,17 @@ fn print_report(
         println!(
             "{name:12} {:7.2} {:7.2} {:12}% {:10} ms",
             divide_us(cpu_time, count),
-            divide_us(cpu_time, txn_count),
+            divide_us(cpu_time, operation_count),
             calls().map(|call| call.cache_miss_count).sum::<usize>() * 100 / count,
             calls().map(|call| call.slowest_step.as_millis()).max().unwrap()
         );
     }
-    println!("{:20} {:7.2}", "background", divide_us(background_time, txn_count));
+    println!("{:20} {:7.2}", "background", divide_us(background_time, operation_count));
     println!(
-        "{:.2} µs/txn in total, {} txn/s, {} bytes/txn written, {} MiB peak memory",
-        divide_us(total_time, txn_count),
+        "{:.2} µs/op on three stores, {} txn/s, {} bytes/op written, {} MiB peak memory",
+        divide_us(total_time, operation_count),
         txn_count * 1000 / elapsed.as_millis() as usize,
-        written_bytes / txn_count,
+        written_bytes / operation_count,
         read_process_counter("status", "VmHWM:") >> 10
     );
 }

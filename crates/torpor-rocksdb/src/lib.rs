@@ -56,7 +56,7 @@ use parking_lot::Mutex;
 use rocksdb::ReadTier;
 use torpor_engine::{
     CacheMiss, ChangePage, Engine, FlushBacklog, HistoryReader, LogPageId, StaleItems, TableWriter,
-    Version, WriteBatch,
+    Version, VersionRef, WriteBatch,
 };
 use torpor_files::Volume;
 use torpor_proto::feed::Shard;
@@ -73,8 +73,7 @@ pub use crate::error::OpenError;
 use crate::format::{Bounds, VERSION_SPACE, encode_retry_key, encode_version_key};
 use crate::ingestion::RocksTableWriter;
 pub use crate::marker::read_flush_number;
-use crate::options::MemoryBudget;
-pub use crate::options::compute_max_open_files;
+pub use crate::options::{MemoryBudget, compute_max_open_files};
 use crate::read_tracker::ReadTracker;
 use crate::scan::{Scan, ScanMode};
 pub use crate::scrubber::Scrubber;
@@ -100,21 +99,25 @@ pub struct RocksEngine {
 impl RocksEngine {
     /// Opens or creates the engine in `directory`. Buffers and caches share `memory_bytes`.
     pub fn open(directory: &Path, memory_bytes: usize) -> Result<Self, OpenError> {
+        Self::open_with_budget(directory, MemoryBudget::new(memory_bytes))
+    }
+
+    pub fn open_with_budget(directory: &Path, budget: MemoryBudget) -> Result<Self, OpenError> {
         quota_errors::enable_quota_conversion();
         // The engine's threads, and those of RocksDB, inherit the priority.
         let open = || {
             lower_thread_priority();
-            Self::start_threads(directory, memory_bytes)
+            Self::start_threads(directory, budget)
         };
         thread::scope(|scope| scope.spawn(open).join())
             .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
-    fn start_threads(directory: &Path, memory_bytes: usize) -> Result<Self, OpenError> {
+    fn start_threads(directory: &Path, budget: MemoryBudget) -> Result<Self, OpenError> {
         let convert_error = |source| OpenError::Io { path: directory.to_owned(), source };
         torpor_files::create_directory(directory).map_err(convert_error)?;
         let volume = Volume::measure(directory).map_err(convert_error)?;
-        let budget = MemoryBudget::new(memory_bytes).limit_to_volume(volume.get_total_bytes());
+        let budget = budget.limit_to_volume(volume.get_total_bytes());
         let storage = Arc::new(Storage::open(directory, budget)?);
         let flushed_storage = storage.clone();
         let flush = move || flushed_storage.run_flusher(budget.buffer_bytes);
@@ -315,6 +318,10 @@ impl Engine for RocksEngine {
 
     fn get_cached(&self, key: &[u8], read_ts: Timestamp) -> Result<Option<Version>, CacheMiss> {
         self.read_version(key, read_ts, ReadTier::BlockCache)
+    }
+
+    fn visit_newest_rows(&self, keys: &[&[u8]], visit: &mut dyn FnMut(usize, Option<VersionRef>)) {
+        self.storage.row_cache.visit_rows(keys, visit);
     }
 
     fn open_history_reader(&self, read_ts: Timestamp) -> HistoryReader<'_> {

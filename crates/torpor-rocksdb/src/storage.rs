@@ -10,9 +10,9 @@ use std::{iter, thread};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rocksdb::BottommostLevelCompaction;
-use torpor_engine::WriteBatch;
+use torpor_engine::{VersionRef, WriteBatch};
 use torpor_proto::range_safe_points::RangeSafePoints;
-use torpor_proto::{Key, KeyRange, Timestamp, cpu_cache};
+use torpor_proto::{Key, KeyRange, Timestamp};
 
 use crate::OpenError;
 use crate::buffer::WriteBuffer;
@@ -26,7 +26,7 @@ use crate::marker::{Marker, write_marker};
 use crate::options::MemoryBudget;
 use crate::pack::{get_first_live_bucket, remove_entries};
 use crate::range_safe_points::SharedRangeSafePoints;
-use crate::row_cache::RowCache;
+use crate::row_cache::{RowCache, WrittenRow};
 use crate::scrubber::ScrubProgress;
 use crate::view::View;
 
@@ -142,16 +142,14 @@ impl Storage {
         // receive a version after its removal.
         let _referenced_layers = layers.clone();
         drop(layers);
-        for writes in batch.writes.chunks(cpu_cache::BATCH_LENGTH) {
-            let mutations = writes.iter().flat_map(|write| &write.mutations);
-            self.row_cache.prefetch_rows(mutations.map(|mutation| &mutation.key()[..]));
-            for write in writes {
-                let is_bulk = write.mutations.len() >= MIN_BULK_KEYS;
-                for mutation in &write.mutations {
-                    self.row_cache.record_write(mutation, write.commit_ts, is_bulk);
-                }
-            }
-        }
+        self.row_cache.record_writes(batch.writes.iter().flat_map(|write| {
+            let (commit_ts, is_bulk) = (write.commit_ts, write.mutations.len() >= MIN_BULK_KEYS);
+            write.mutations.iter().map(move |mutation| {
+                let (value, expiry) = (mutation.value().map(|it| &it[..]), mutation.get_expiry());
+                let version = VersionRef { commit_ts, value, expiry };
+                WrittenRow { key: mutation.key(), version, is_bulk }
+            })
+        }));
     }
 
     /// Is [`Engine::write_unless_collected`](torpor_engine::Engine::write_unless_collected) on any disk.

@@ -121,7 +121,7 @@ impl Database {
             *(if file.level == 0 { &mut first_level_bytes } else { &mut other_bytes }) +=
                 file.size as u64;
         }
-        (first_level_bytes + other_bytes.min(self.budget.get_base_level_bytes()))
+        (first_level_bytes + other_bytes.min(self.budget.base_level_bytes))
             .max(other_bytes.min(self.budget.get_max_compaction_bytes()))
     }
 

@@ -8,6 +8,7 @@ use rocksdb::{BottommostLevelCompaction, LiveFile};
 use torpor_proto::Timestamp;
 
 use super::{KeyedSample, is_collectable, run_survey_step};
+use crate::buffer::WriteBuffer;
 use crate::database::Family;
 use crate::format::{Bounds, VERSION_SPACE, append_timestamp, get_row_prefix};
 use crate::range_safe_points::VersionPoints;
@@ -18,6 +19,13 @@ use crate::storage::Storage;
 const BUSY_GARBAGE_FACTOR: u64 = 4;
 /// The same while the store has no write within the history retention.
 const IDLE_GARBAGE_FACTOR: u64 = 32;
+/// The same for a range that is still written, while the store has little garbage. Such a range gains
+/// garbage again within minutes, so its compactions would rewrite its live rows continuously.
+const WRITTEN_RANGE_GARBAGE_FACTOR: u64 = 1;
+/// A store has little garbage while its uncompressed garbage times this is below its table bytes.
+const STORE_GARBAGE_FACTOR: u64 = 5;
+/// A range counts as written if the write buffer has this many of its rows.
+const MIN_BUFFERED_ROWS: usize = 16;
 /// The table bytes that compactions and surveys read, unless the disk is full.
 const BYTES_PER_SECOND: f64 = 32e6;
 /// Passes start about this often, so one pass may use the budget of this long.
@@ -47,6 +55,8 @@ struct Pass<'a> {
     storage: &'a Storage,
     points: &'a VersionPoints,
     garbage_factor: u64,
+    /// Whether `WRITTEN_RANGE_GARBAGE_FACTOR` applies.
+    spares_written_ranges: bool,
 }
 
 fn sum_sample_bytes(samples: &[KeyedSample]) -> u64 {
@@ -108,12 +118,19 @@ impl GarbageCompactor {
             let table_bytes = storage.database.get_table_bytes(Family::Versions);
             [garbage_bytes, table_bytes, select_garbage_factor(storage, points, garbage_bytes)]
         };
-        let state @ [.., garbage_factor] = get_state();
+        let state @ [garbage_bytes, table_bytes, garbage_factor] = get_state();
         if self.finished_state == state {
             return true;
         }
-        let pass = Pass { storage, points, garbage_factor };
+        let spares_written_ranges = garbage_factor == BUSY_GARBAGE_FACTOR
+            && garbage_bytes * STORE_GARBAGE_FACTOR < table_bytes;
+        let pass = Pass { storage, points, garbage_factor, spares_written_ranges };
+        let mut has_spared_range = false;
         for candidate in pass.list_candidates() {
+            if pass.should_spare(&candidate) {
+                has_spared_range = true;
+                continue;
+            }
             if !self.has_budget(pass_start) && storage.full_disk_bytes.lock().is_none() {
                 return true;
             }
@@ -122,7 +139,8 @@ impl GarbageCompactor {
             self.budget_time.take_if(|_| garbage_factor == u64::MAX);
         }
         // A range deletion can add samples at any time, so only a pass without a change is the last.
-        self.finished_state = if get_state() == state { state } else { [0; 3] };
+        let is_finished = get_state() == state && !has_spared_range;
+        self.finished_state = if is_finished { state } else { [0; 3] };
         true
     }
 }
@@ -135,6 +153,28 @@ impl Pass<'_> {
 
     fn is_worth_compacting(&self, garbage_bytes: u64, table_bytes: u64) -> bool {
         garbage_bytes.saturating_mul(self.garbage_factor) > table_bytes
+    }
+
+    /// Returns whether the range is still written, and has too little garbage for such a range.
+    fn should_spare(&self, Candidate { bounds, garbage_bytes, .. }: &Candidate) -> bool {
+        let Storage { garbage, database, .. } = self.storage;
+        let has_retained_garbage = || {
+            let is_retained = |key: &[u8], sample: &_| !is_collectable(key, sample, self.points);
+            !garbage.list_samples(&bounds.start, &bounds.end, is_retained).is_empty()
+        };
+        let has_buffered_rows = |buffer: &WriteBuffer| {
+            let mut row_count = 0;
+            buffer.take_rows(&mut bounds.clone(), Timestamp::MAX, false, |_| {
+                row_count += 1;
+                row_count < MIN_BUFFERED_ROWS
+            });
+            row_count == MIN_BUFFERED_ROWS
+        };
+        self.spares_written_ranges
+            && (has_retained_garbage()
+                || self.storage.open_view().iterate_buffers().any(has_buffered_rows))
+            && garbage_bytes * WRITTEN_RANGE_GARBAGE_FACTOR
+                <= database.estimate_range_bytes(Family::Versions, &bounds.start, &bounds.end)
     }
 
     fn remove_samples(&self, samples: &[KeyedSample]) {

@@ -64,7 +64,7 @@ pub struct Sampler {
 impl Sampler {
     pub fn for_versions(database: &Database) -> Self {
         let interval_bytes = (database.get_table_bytes(Family::Versions) / SAMPLES_PER_STORE)
-            .min(database.budget.get_file_bytes() / SAMPLES_PER_FILE)
+            .min(database.budget.file_bytes / SAMPLES_PER_FILE)
             .max(MIN_SAMPLE_BYTES);
         // The interval rarely changes, so a repeated survey finds the same samples.
         Self { interval_bytes: 1 << interval_bytes.ilog2(), seed: 0 }

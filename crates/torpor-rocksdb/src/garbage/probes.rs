@@ -37,8 +37,7 @@ impl ProbeWriter {
             .clamp(MIN_PROBE_COUNT, MAX_PROBE_COUNT);
         let interval_bytes = (buffer_bytes / probe_count + 1) as u64;
         // Behind a slow flush, a buffer can grow to many files' size.
-        let interval_bytes =
-            interval_bytes.min(database.budget.get_file_bytes() / MIN_PROBES_PER_FILE);
+        let interval_bytes = interval_bytes.min(database.budget.file_bytes / MIN_PROBES_PER_FILE);
         Self { sampler: Sampler { interval_bytes, seed: 1 }, probes: Vec::new() }
     }
 

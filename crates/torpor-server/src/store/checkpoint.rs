@@ -11,8 +11,9 @@ use torpor_store::WorkerInput;
 use super::Store;
 use crate::fatal;
 
-/// A log of this age is truncated below `checkpoint_bytes` too, so that a restart replays little.
-const MAX_LOG_AGE: Duration = Duration::from_secs(20);
+/// A log of this age is truncated below `checkpoint_bytes` too. Each truncation flushes the engine, and
+/// small flushes multiply its compactions, so `checkpoint_bytes` is what bounds a restart's replay.
+const MAX_LOG_AGE: Duration = Duration::from_secs(300);
 /// The log that a store has replayed is already old. Its truncation waits only for the elections.
 const FIRST_CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
 /// A smaller log replays in milliseconds, so an idle store does not flush its engine for it.
