@@ -1,6 +1,8 @@
 //! Fixed-width numbers in keys and values. `format!` would cost more than the rest of an operation.
 
-pub fn append_digits<const RADIX: u64>(buffer: &mut Vec<u8>, mut number: u64, width: usize) {
+use bytes::BytesMut;
+
+pub fn append_digits<const RADIX: u64>(buffer: &mut BytesMut, mut number: u64, width: usize) {
     let start = buffer.len();
     buffer.resize(start + width, 0);
     for digit in buffer[start..].iter_mut().rev() {
@@ -9,7 +11,7 @@ pub fn append_digits<const RADIX: u64>(buffer: &mut Vec<u8>, mut number: u64, wi
     }
 }
 
-pub fn append_hex(buffer: &mut Vec<u8>, number: u64, width: usize) {
+pub fn append_hex(buffer: &mut BytesMut, number: u64, width: usize) {
     append_digits::<16>(buffer, number, width);
 }
 

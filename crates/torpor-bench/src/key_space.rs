@@ -13,12 +13,16 @@
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
+use bytes::{BufMut, BytesMut};
 use torpor_proto::{Key, KeyRange};
 
+use crate::byte_arena::build_bytes;
 use crate::digits::{append_digits, append_hex, take_hex};
 use crate::workload::Workload;
 
 const RANGE_DIGITS: usize = 10;
+/// That of an event's key.
+const MAX_SUFFIX_BYTES: usize = 21;
 /// Bounds the memory of the checks, which keep a record for each row.
 const MAX_ROW_COUNT: u64 = 100_000_000;
 
@@ -159,16 +163,15 @@ impl KeySpace {
 
     pub fn build_key(&self, target: Target) -> Key {
         let row = target.get_row();
-        let suffix_bytes = if matches!(target, Target::Row(_)) { 8 } else { 21 };
         let range_index = self.get_range_index(self.get_rank(row));
-        let mut key = self.start_key(range_index, &self.run_infix, suffix_bytes);
-        append_hex(&mut key, row.0.into(), 8);
-        if let Target::Event(_, event) = target {
-            key.push(b'/');
-            append_hex(&mut key, event.number.into(), 8);
-            append_hex(&mut key, event.process_index.into(), 4);
-        }
-        key.into()
+        self.assemble_key(range_index, &self.run_infix, |key| {
+            append_hex(key, row.0.into(), 8);
+            if let Target::Event(_, event) = target {
+                key.put_u8(b'/');
+                append_hex(key, event.number.into(), 8);
+                append_hex(key, event.process_index.into(), 4);
+            }
+        })
     }
 
     /// Returns the position of the range with `rank` in key order.
@@ -177,7 +180,7 @@ impl KeySpace {
     }
 
     pub fn build_range_start(&self, range_index: u32) -> Key {
-        self.start_key(range_index, "", 0).into()
+        self.assemble_key(range_index, "", |_| {})
     }
 
     pub fn build_cold_key(&self, rank: u32, index: u64) -> Key {
@@ -185,9 +188,7 @@ impl KeySpace {
     }
 
     pub fn build_cold_key_at(&self, range_index: u32, index: u64) -> Key {
-        let mut key = self.start_key(range_index, &self.cold_infix, 10);
-        append_hex(&mut key, index, 10);
-        key.into()
+        self.assemble_key(range_index, &self.cold_infix, |key| append_hex(key, index, 10))
     }
 
     pub fn build_coordination_key(&self, name: &str) -> Key {
@@ -201,7 +202,11 @@ impl KeySpace {
 
     /// Returns the keys of this run in the range with `rank`.
     pub fn build_run_range(&self, rank: u32) -> KeyRange {
-        KeyRange::from_prefix(&self.start_key(self.get_range_index(rank), &self.run_infix, 0))
+        KeyRange::from_prefix(&self.assemble_key(
+            self.get_range_index(rank),
+            &self.run_infix,
+            |_| {},
+        ))
     }
 
     /// Inverts `build_key`. Returns `None` for a key of another run or application.
@@ -221,14 +226,18 @@ impl KeySpace {
         suffix.is_empty().then_some(Target::Event(row, EventId { number, process_index }))
     }
 
-    /// The capacity is exact, because `Bytes` then adopts the vector without an allocation.
-    fn start_key(&self, range_index: u32, infix: &str, suffix_bytes: usize) -> Vec<u8> {
-        let mut key =
-            Vec::with_capacity(self.prefix.len() + RANGE_DIGITS + infix.len() + suffix_bytes);
-        key.extend_from_slice(self.prefix.as_bytes());
-        append_digits::<10>(&mut key, range_index.into(), RANGE_DIGITS);
-        key.extend_from_slice(infix.as_bytes());
-        key
+    fn assemble_key(
+        &self,
+        range_index: u32,
+        infix: &str,
+        append_suffix: impl FnOnce(&mut BytesMut),
+    ) -> Key {
+        build_bytes(self.prefix.len() + RANGE_DIGITS + infix.len() + MAX_SUFFIX_BYTES, |key| {
+            key.extend_from_slice(self.prefix.as_bytes());
+            append_digits::<10>(key, range_index.into(), RANGE_DIGITS);
+            key.extend_from_slice(infix.as_bytes());
+            append_suffix(key);
+        })
     }
 }
 

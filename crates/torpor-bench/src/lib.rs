@@ -3,12 +3,14 @@
 //! A [`Session`] drives a [`Store`] from several threads, each a shard with its own clients, and
 //! checks every answer while the load runs. [`scenario`] adds a temporary cluster and faults.
 
+mod byte_arena;
 mod capacity;
 mod check;
 mod consumer;
 mod digits;
 #[cfg(feature = "etcd")]
 mod etcd_store;
+mod future_pool;
 mod generator;
 mod key_partition;
 mod key_space;
@@ -29,7 +31,6 @@ mod timer;
 mod torpor_store;
 mod unary_store;
 mod value;
-mod worker_pool;
 pub mod workload;
 
 pub use capacity::{CapacityReport, find_capacity, measure_rates};

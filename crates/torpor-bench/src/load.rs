@@ -8,12 +8,13 @@ use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand_distr::Exp1;
-use tokio::task::JoinSet;
+use torpor_proto::cpu_cache;
 
+use crate::future_pool::FuturePool;
+use crate::generator::Operation;
 use crate::shard::Shard;
 use crate::store::Store;
 use crate::timer::PreciseTimer;
-use crate::worker_pool::{Arrival, WorkerPool};
 use crate::workload::Burst;
 
 /// Bounds a shard's memory when the store stalls. Further arrivals count as errors.
@@ -57,86 +58,133 @@ pub struct Schedule {
     pub duration: Duration,
 }
 
+/// An operation that is due.
+struct Arrival {
+    client_index: usize,
+    operation: Operation,
+    scheduled_time: Instant,
+}
+
+/// Starts a shard's operations in batches, so that the cache misses of their rows overlap.
+struct Launcher<'a, S, F, C> {
+    shard: &'a Shard<S>,
+    pool: FuturePool<F>,
+    create_future: C,
+    batch: Vec<Arrival>,
+    arrival_count: usize,
+}
+
+impl<S: Store, F: Future<Output = ()>, C: Fn(Arrival) -> F> Launcher<'_, S, F, C> {
+    /// Draws the operation that is due at `offset` from the start of the load.
+    fn draw_operation(&self, offset: Duration) -> Operation {
+        let Shard { context, operation_rng, .. } = self.shard;
+        context.generator.draw_operation(offset, &mut operation_rng.borrow_mut())
+    }
+
+    fn add_operation(&mut self, operation: Operation, scheduled_time: Instant) {
+        if let Some(row) = operation.find_row() {
+            self.shard.context.checker.prefetch_row(row);
+        }
+        self.batch.push(Arrival { client_index: self.arrival_count, operation, scheduled_time });
+        self.arrival_count += 1;
+        if self.batch.len() == cpu_cache::BATCH_LENGTH {
+            self.start_batch();
+        }
+    }
+
+    fn start_batch(&mut self) {
+        for arrival in self.batch.drain(..) {
+            if self.pool.count_pending() < MAX_IN_FLIGHT_COUNT as usize {
+                self.pool.start_future(|| (self.create_future)(arrival));
+            } else {
+                let message =
+                    format_args!("a load thread has {MAX_IN_FLIGHT_COUNT} operations in flight");
+                self.shard.recorder.lock().record_error("not_sent".into(), &message);
+            }
+        }
+    }
+
+    async fn run_open_loop(&mut self, schedule: Schedule, rate: f64) -> Result<()> {
+        let (Schedule { start_time, duration, burst, .. }, shard) = (schedule, self.shard);
+        let draw_next =
+            |previous| draw_arrival(previous, rate, burst, &mut shard.operation_rng.borrow_mut());
+        let (mut timer, mut arrival) = (PreciseTimer::new()?, draw_next(Duration::ZERO));
+        let wake_interval = if rate < BUSY_RATE { MIN_WAKE_INTERVAL } else { BUSY_WAKE_INTERVAL };
+        let (mut wake_offset, mut late_wake_count) = (Duration::ZERO, 0);
+        while arrival < duration {
+            if shard.context.is_load_stopped.load(Ordering::Relaxed) {
+                return Ok(());
+            }
+            let wake_time = start_time + arrival.max(wake_offset + wake_interval);
+            self.pool.run_until(timer.sleep_until(wake_time)).await?;
+            wake_offset = start_time.elapsed();
+            // Every due arrival starts or is refused now. With a limit per wake-up, a saturated thread
+            // would fall behind its schedule and offer less than `rate`.
+            let is_late =
+                |arrival| wake_offset.saturating_sub(arrival).as_secs_f64() * rate > MAX_DUE_COUNT;
+            late_wake_count = if is_late(arrival) { late_wake_count + 1 } else { 0 };
+            let mut due_count = 0;
+            while arrival < wake_offset.min(duration) {
+                let operation = self.draw_operation(arrival);
+                if late_wake_count >= SATURATED_WAKE_COUNT && is_late(arrival) {
+                    let message = "a load thread is saturated; raise --threads";
+                    shard.recorder.lock().record_error("not_sent".into(), &message);
+                } else {
+                    self.add_operation(operation, start_time + arrival);
+                }
+                due_count += 1;
+                arrival = draw_next(arrival);
+            }
+            self.start_batch();
+            shard.recorder.lock().counts.arrivals += due_count;
+        }
+        Ok(self.pool.run_until(timer.sleep_until(start_time + duration)).await?)
+    }
+
+    async fn run_closed_loop(&mut self, schedule: Schedule, concurrency: usize) {
+        while let elapsed = schedule.start_time.elapsed()
+            && elapsed < schedule.duration
+            && concurrency > 0
+        {
+            for _ in self.pool.count_pending()..concurrency {
+                self.add_operation(self.draw_operation(elapsed), schedule.start_time + elapsed);
+            }
+            self.start_batch();
+            // Operations that fail without waiting must not starve the thread.
+            tokio::task::coop::consume_budget().await;
+            if self.pool.count_pending() == concurrency {
+                self.pool.poll_woken().await;
+            }
+        }
+    }
+}
+
 /// Returns when every operation has finished, with the time from the start until the last was sent.
 pub async fn run_schedule<S: Store>(shard: Rc<Shard<S>>, schedule: Schedule) -> Result<Duration> {
-    match schedule.load {
+    let (shard, clients) = (&*shard, &*shard.get_clients());
+    let create_future = |Arrival { client_index, operation, scheduled_time }| {
+        shard.execute(&clients[client_index % clients.len()], operation, scheduled_time)
+    };
+    let (pool, batch) = (FuturePool::new(), Vec::new());
+    let mut launcher = Launcher { shard, pool, create_future, batch, arrival_count: 0 };
+    let sending_duration = match schedule.load {
         Load::Open { rate } => {
-            let mut pool = WorkerPool::new(shard.clone());
-            start_arrivals(&shard, &mut pool, schedule, rate).await?;
-            let sending_duration = schedule.start_time.elapsed();
-            pool.finish_operations().await.map(|()| sending_duration)
+            launcher.run_open_loop(schedule, rate).await?;
+            schedule.start_time.elapsed()
         }
         Load::Closed { concurrency } => {
             ensure!(
                 concurrency <= MAX_IN_FLIGHT_COUNT as usize,
                 "a load thread would have {concurrency} callers, above the limit of {MAX_IN_FLIGHT_COUNT}; raise --threads"
             );
-            let mut callers = JoinSet::new();
-            for caller_index in 0..concurrency {
-                callers.spawn_local(run_caller(shard.clone(), schedule, caller_index));
-            }
-            callers.join_all().await;
-            Ok(schedule.duration)
+            launcher.run_closed_loop(schedule, concurrency).await;
+            schedule.duration
         }
+    };
+    while launcher.pool.count_pending() > 0 {
+        launcher.pool.poll_woken().await;
     }
-}
-
-async fn start_arrivals<S: Store>(
-    shard: &Shard<S>,
-    pool: &mut WorkerPool<S>,
-    schedule: Schedule,
-    rate: f64,
-) -> Result<()> {
-    let Schedule { start_time, duration, burst, .. } = schedule;
-    let mut timer = PreciseTimer::new()?;
-    let mut arrival =
-        draw_arrival(Duration::ZERO, rate, burst, &mut shard.operation_rng.borrow_mut());
-    let wake_interval = if rate < BUSY_RATE { MIN_WAKE_INTERVAL } else { BUSY_WAKE_INTERVAL };
-    let mut wake_offset = Duration::ZERO;
-    let (mut client_index, mut late_wake_count) = (0, 0);
-    while arrival < duration {
-        if shard.context.is_load_stopped.load(Ordering::Relaxed) {
-            return Ok(());
-        }
-        timer.sleep_until(start_time + arrival.max(wake_offset + wake_interval)).await?;
-        wake_offset = start_time.elapsed();
-        let rng = &mut *shard.operation_rng.borrow_mut();
-        // Every due arrival starts or is refused now. With a limit per wake-up, a saturated thread
-        // would fall behind its schedule and offer less than `rate`.
-        let is_late =
-            |arrival| wake_offset.saturating_sub(arrival).as_secs_f64() * rate > MAX_DUE_COUNT;
-        late_wake_count = if is_late(arrival) { late_wake_count + 1 } else { 0 };
-        let first_client_index = client_index;
-        while arrival < wake_offset.min(duration) {
-            let operation = shard.context.generator.draw_operation(arrival, rng);
-            let scheduled_time = start_time + arrival;
-            if late_wake_count >= SATURATED_WAKE_COUNT && is_late(arrival) {
-                let message = "a load thread is saturated; raise --threads";
-                shard.recorder.lock().record_error("not_sent".into(), &message);
-            } else {
-                if let Some(row) = operation.find_row() {
-                    shard.context.checker.prefetch_row(row);
-                }
-                pool.start_operation(Arrival { client_index, operation, scheduled_time });
-            }
-            client_index += 1;
-            arrival = draw_arrival(arrival, rate, burst, rng);
-        }
-        shard.recorder.lock().counts.arrivals += (client_index - first_client_index) as u64;
-    }
-    Ok(timer.sleep_until(start_time + duration).await?)
-}
-
-async fn run_caller<S: Store>(shard: Rc<Shard<S>>, schedule: Schedule, caller_index: usize) {
-    while let elapsed = schedule.start_time.elapsed()
-        && elapsed < schedule.duration
-    {
-        let operation =
-            shard.context.generator.draw_operation(elapsed, &mut shard.operation_rng.borrow_mut());
-        shard.execute(caller_index, operation, schedule.start_time + elapsed).await;
-        // An operation that fails without waiting must not starve the thread.
-        tokio::task::coop::consume_budget().await;
-    }
+    Ok(sending_duration)
 }
 
 /// Returns the arrival after `previous`. Bursts use thinning: candidates arrive at the burst rate,

@@ -51,15 +51,8 @@ impl<S: Store> Shard<S> {
     }
 
     /// Executes `operation`, checks its result, and records its latency from `scheduled_time`.
-    pub async fn execute(
-        &self,
-        client_index: usize,
-        operation: Operation,
-        scheduled_time: Instant,
-    ) {
-        let clients = self.get_clients();
-        let client = &clients[client_index % clients.len()];
-        // The futures of scans and updates are boxed, so that every task stays small.
+    pub async fn execute(&self, client: &S, operation: Operation, scheduled_time: Instant) {
+        // The futures of scans and updates are boxed, so that every future stays small.
         let result = match operation {
             Operation::Get(row) => self.get_row(client, row).await.map(Some),
             Operation::GetCold { rank, index } => {

@@ -8,6 +8,7 @@ use rand_distr::Exp1;
 use torpor_proto::Value;
 use torpor_proto::limits::MAX_VALUE_BYTES;
 
+use crate::byte_arena::build_bytes;
 use crate::digits::{append_hex, take_hex};
 use crate::workload::Values;
 
@@ -85,21 +86,23 @@ impl ValueEncoder {
         let Values { min_bytes, mean_bytes, max_bytes, compression_ratio } = self.shape;
         let extra_bytes = rng.sample::<f64, _>(Exp1) * (mean_bytes - min_bytes) as f64;
         let value_bytes = (min_bytes + extra_bytes as usize).min(max_bytes);
-        let mut value = Vec::with_capacity(value_bytes);
-        append_hex(&mut value, header.write.process_index.into(), 4);
-        append_hex(&mut value, header.write.shard_index.into(), 4);
-        append_hex(&mut value, header.write.sequence, 12);
-        append_hex(&mut value, header.predecessor.0.into(), 8);
-        append_hex(&mut value, header.balance as u64, 16);
+        let mut checksum = Checksum::NONE;
+        let value = build_bytes(value_bytes, |value| {
+            append_hex(value, header.write.process_index.into(), 4);
+            append_hex(value, header.write.shard_index.into(), 4);
+            append_hex(value, header.write.sequence, 12);
+            append_hex(value, header.predecessor.0.into(), 8);
+            append_hex(value, header.balance as u64, 16);
 
-        let random_bytes = ((value_bytes - HEADER_BYTES) as f64 / compression_ratio) as usize;
-        let offset = rng.random_range(0..self.entropy_pool.len() - random_bytes);
-        value.extend_from_slice(&self.entropy_pool[offset..][..random_bytes]);
-        value.resize(value_bytes - CHECKSUM_DIGITS, b'.');
+            let random_bytes = ((value_bytes - HEADER_BYTES) as f64 / compression_ratio) as usize;
+            let offset = rng.random_range(0..self.entropy_pool.len() - random_bytes);
+            value.extend_from_slice(&self.entropy_pool[offset..][..random_bytes]);
+            value.resize(value_bytes - CHECKSUM_DIGITS, b'.');
 
-        let checksum = compute_checksum(key, &value);
-        append_hex(&mut value, checksum.0.into(), CHECKSUM_DIGITS);
-        (value.into(), checksum)
+            checksum = compute_checksum(key, value);
+            append_hex(value, checksum.0.into(), CHECKSUM_DIGITS);
+        });
+        (value, checksum)
     }
 }
 
