@@ -5,7 +5,8 @@ use serde::de::DeserializeOwned;
 use torpor_api::read::parse_scan_request;
 use torpor_api::{direct, v1};
 use torpor_feed::Checkpoint;
-use torpor_proto::codec::{DecodeError, check_encoding};
+use torpor_proto::batch::MessageBatch;
+use torpor_proto::codec::{self, DecodeError, check_encoding};
 use torpor_proto::message::SnapshotPull;
 use torpor_proto::request::{Reply, Request};
 use torpor_server::frame::{self, Frame, MAX_PAYLOAD_BYTES};
@@ -16,6 +17,7 @@ use crate::{DecodeResult, Target};
 pub fn list_targets() -> Vec<Target> {
     let mut targets = vec![
         Target::new("peer frame", decode_frame),
+        Target::new("message batch", decode_message_batch),
         Target::new("Direct requests", decode_batch::<Request>),
         Target::new("Direct replies", decode_batch::<Reply>),
         Target {
@@ -50,6 +52,12 @@ fn decode_frame(input: &[u8]) -> Result<Frame, DecodeError> {
     frame::append_frame(&mut framed, &(), input);
     let payload = frame::take_payload(&mut framed[..].into(), MAX_PAYLOAD_BYTES);
     Frame::decode(&payload.expect("the frame is valid").expect("the frame is complete"))
+}
+
+fn decode_message_batch(input: &[u8]) -> Result<(), DecodeError> {
+    let batch: MessageBatch = codec::decode(input)?;
+    assert!(batch.interval.list_overlapping_workers(7).end <= 7, "{:?}", batch.interval);
+    batch.decode_messages().try_for_each(|message| message.map(drop))
 }
 
 fn decode_batch<T: DeserializeOwned>(input: &[u8]) -> Result<(), DecodeError> {

@@ -1,6 +1,9 @@
 //! Selects the part of a store that handles a received message or request.
 
+use std::ops::Range;
+
 use torpor_proto::NodeId;
+use torpor_proto::batch::MessageBatch;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::{RegionRequest, Request};
@@ -11,6 +14,12 @@ pub enum Destination {
     Worker {
         worker_index: usize,
         input: WorkerInput,
+    },
+    /// Each of these workers gets a [`WorkerInput::Batch`]. There are several only if the sender has another
+    /// worker count.
+    Workers {
+        worker_indexes: Range<usize>,
+        batch: MessageBatch,
     },
     Control(ControlInput),
     /// A request or a reply, or a message for the witness or a placement member.
@@ -26,6 +35,10 @@ pub fn route_message(config: &StoreConfig, from: NodeId, message: NodeMessage) -
                 worker_index,
                 input: WorkerInput::Message { from, message },
             };
+        }
+        NodeMessage::Batch(batch) => {
+            let worker_indexes = batch.interval.list_overlapping_workers(config.worker_count);
+            return Destination::Workers { worker_indexes, batch };
         }
         NodeMessage::Elections(list) => ControlInput::Elections { from, list },
         NodeMessage::Routed(routed) => match (routed.origin, routed.payload) {

@@ -22,8 +22,8 @@ impl Backlog {
         self.item_count >= limit.item_count || self.bytes >= limit.bytes
     }
 
-    pub(crate) fn add_item(&mut self, bytes: usize) {
-        self.item_count += 1;
+    pub(crate) fn add_item(&mut self, item: &impl QueueItem, bytes: usize) {
+        self.item_count += item.count_items();
         self.bytes += bytes;
     }
 }
@@ -33,12 +33,17 @@ pub trait QueueItem {
     fn get_queue_index(&self) -> usize {
         0
     }
+
+    /// Returns the number of items that this one counts as, toward the limits.
+    fn count_items(&self) -> usize {
+        1
+    }
 }
 
 struct Queue<T> {
     /// Each with its size and its arrival time.
     items: VecDeque<(T, usize, MonotonicTime)>,
-    bytes: usize,
+    backlog: Backlog,
 }
 
 /// It accepts every item. A sender whose items may be refused checks [`Self::get_backlogs`] first.
@@ -46,7 +51,7 @@ pub struct QueueSet<T, const QUEUE_COUNT: usize>([Queue<T>; QUEUE_COUNT]);
 
 impl<T, const QUEUE_COUNT: usize> Default for QueueSet<T, QUEUE_COUNT> {
     fn default() -> Self {
-        Self([const { Queue { items: VecDeque::new(), bytes: 0 } }; QUEUE_COUNT])
+        Self(std::array::from_fn(|_| Queue { items: VecDeque::new(), backlog: Backlog::default() }))
     }
 }
 
@@ -56,7 +61,7 @@ impl<T: QueueItem, const QUEUE_COUNT: usize> QueueSet<T, QUEUE_COUNT> {
     }
 
     pub fn get_backlogs(&self) -> [Backlog; QUEUE_COUNT] {
-        self.0.each_ref().map(|it| Backlog { item_count: it.items.len(), bytes: it.bytes })
+        self.0.each_ref().map(|queue| queue.backlog)
     }
 
     /// Returns how long the first item of a queue has waited.
@@ -66,8 +71,8 @@ impl<T: QueueItem, const QUEUE_COUNT: usize> QueueSet<T, QUEUE_COUNT> {
 
     pub fn push_item(&mut self, now: MonotonicTime, item: T, bytes: usize) {
         let queue = &mut self.0[item.get_queue_index()];
+        queue.backlog.add_item(&item, bytes);
         queue.items.push_back((item, bytes, now));
-        queue.bytes += bytes;
     }
 
     /// Appends to `batch` the items of each queue in turn, until they reach that queue's limit.
@@ -75,10 +80,11 @@ impl<T: QueueItem, const QUEUE_COUNT: usize> QueueSet<T, QUEUE_COUNT> {
         for (queue, limit) in self.0.iter_mut().zip(limits) {
             let mut taken = Backlog::default();
             while let Some((item, bytes, _)) = queue.items.pop_front_if(|_| !taken.reaches(limit)) {
-                taken.add_item(bytes);
+                taken.add_item(&item, bytes);
                 batch.push(item);
             }
-            queue.bytes -= taken.bytes;
+            queue.backlog.item_count -= taken.item_count;
+            queue.backlog.bytes -= taken.bytes;
             if queue.items.is_empty() {
                 // The next items start at the buffer's beginning, which is still in the CPU's cache.
                 queue.items.clear();

@@ -46,7 +46,7 @@ impl QueueKind {
     #[inline]
     pub fn from_input(input: &WorkerInput) -> Self {
         match input {
-            WorkerInput::Message { .. } => Self::Message,
+            WorkerInput::Message { .. } | WorkerInput::Batch { .. } => Self::Message,
             WorkerInput::Request { request, .. } => Self::from_request(&request.operation, false),
             _ => Self::Control,
         }
@@ -115,7 +115,7 @@ impl QueueLimits {
         let queue_index = item.get_queue_index();
         let has_space = !backlogs[queue_index].reaches(self.capacities[queue_index]);
         if has_space {
-            backlogs[queue_index].add_item(bytes);
+            backlogs[queue_index].add_item(item, bytes);
         }
         has_space
     }
@@ -127,6 +127,19 @@ pub fn estimate_request_bytes(operation: &RegionOperation) -> usize {
         RegionOperation::Commit(txn) => txn.count_bytes(),
         RegionOperation::Lock(lock) => lock.part.count_bytes(),
         _ => 0,
+    }
+}
+
+impl QueueItem for WorkerInput {
+    fn get_queue_index(&self) -> usize {
+        QueueKind::from_input(self).get_queue_index()
+    }
+
+    fn count_items(&self) -> usize {
+        match self {
+            Self::Batch { batch, .. } => usize::from(batch.message_count).max(1),
+            _ => 1,
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 pub mod add;
 pub mod audit;
+pub mod batch;
 pub mod catalog_change;
 pub mod check;
 pub mod checksum;

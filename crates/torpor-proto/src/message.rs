@@ -5,12 +5,13 @@ use std::num::NonZeroU32;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::batch::MessageBatch;
 use crate::check::CheckMessage;
 use crate::election::ElectionList;
 use crate::limits::{MAX_ORIGIN_BYTES, check_key};
 use crate::measured_size::{MeasuredSize, saturate_to_u32};
 use crate::placement::{FromPlacement, GcSafePoint, ToPlacement, is_statistics_batch};
-use crate::raft::{Entry, LogPosition, RaftMessage, WonElection};
+use crate::raft::{Entry, LogPosition, RaftBody, RaftMessage, WonElection};
 use crate::range_safe_points::RangeSafePoints;
 use crate::request::{Reply, Request};
 use crate::routed::Routed;
@@ -51,6 +52,8 @@ pub enum NodeMessage {
     Elections(ElectionList),
     /// Between any nodes.
     Routed(Box<Routed>),
+    /// From version 7 on. Between stores, for the workers that own its regions.
+    Batch(MessageBatch),
     /// Replaces `Check`. It stays the last variant.
     #[cfg(feature = "test-next-version")]
     NextVersionCheck(Box<CheckMessage>),
@@ -368,6 +371,16 @@ impl ToPlacement {
 }
 
 impl RegionBody {
+    pub fn is_for_read(&self) -> bool {
+        matches!(
+            self,
+            Self::ReadIndexRequest { .. }
+                | Self::ReadIndexReply { .. }
+                | Self::TermRequest { .. }
+                | Self::TermReply { .. }
+        )
+    }
+
     pub fn is_snapshot_data(&self) -> bool {
         matches!(
             self,
@@ -383,6 +396,18 @@ impl RegionBody {
 impl RegionMessage {
     pub fn new(region: RegionId, from: ReplicaId, to: ReplicaId, body: RegionBody) -> Self {
         Self { region, from, to, election: None, body }
+    }
+
+    /// Lists the appended entries whose copy would cost more than a separate socket write.
+    pub fn list_large_entries(&self) -> impl Iterator<Item = &Bytes> {
+        const MIN_LARGE_ENTRY_BYTES: usize = 256 << 10;
+        let entries = match &self.body {
+            RegionBody::Raft(RaftMessage { body: RaftBody::Append { entries, .. }, .. }) => {
+                &entries[..]
+            }
+            _ => &[],
+        };
+        entries.iter().map(|entry| &entry.data).filter(|data| data.len() >= MIN_LARGE_ENTRY_BYTES)
     }
 
     pub fn get_lane(&self) -> Lane {

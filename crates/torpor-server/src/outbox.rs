@@ -7,9 +7,9 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::sync::oneshot;
 use torpor_flow::{MemoryAccount, MemoryCharge, measure_response};
+use torpor_proto::batch::MessageBatch;
 use torpor_proto::limits::check_limit;
-use torpor_proto::message::{Lane, NodeMessage, RegionBody, RegionMessage};
-use torpor_proto::raft::{RaftBody, RaftMessage};
+use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::request::{ClientId, Reply, Response};
 use torpor_proto::{Error, NodeId, codec};
 
@@ -24,8 +24,6 @@ pub const MAX_REPLY_BYTES: usize = torpor_api::MAX_MESSAGE_BYTES - (4 << 20);
 const INITIAL_BUFFER_BYTES: usize = 8 << 10;
 /// The total capacity of the emptied buffers that an outbox keeps.
 const MAX_SPARE_BYTES: usize = 1 << 20;
-/// Copying a log entry of this size costs more than a separate socket write.
-const MIN_SHARED_ENTRY_BYTES: usize = 256 << 10;
 
 /// The queues refuse requests long before a table has this many.
 const SLOT_BITS: u32 = 26;
@@ -147,11 +145,23 @@ impl Outbox {
     }
 
     pub fn add_message(&mut self, to: NodeId, lane: Lane, message: &NodeMessage) {
-        let large_entries = list_large_entries(message);
+        let large_entries = match message {
+            NodeMessage::Region(message) => message.list_large_entries().collect(),
+            _ => Vec::new(),
+        };
         if large_entries.is_empty() {
             return codec::encode_into(message, self.get_peer_buffer(to, lane));
         }
         self.add_shared_message(to, lane, SendQueue::encode_shared(message, &large_entries));
+    }
+
+    /// Before version 7, the receiver gets the same messages without the batch's header.
+    pub fn add_batch(&mut self, to: NodeId, lane: Lane, batch: MessageBatch, is_v7_active: bool) {
+        let buffer = self.get_peer_buffer(to, lane);
+        match is_v7_active {
+            true => codec::encode_into(&NodeMessage::Batch(batch), buffer),
+            false => buffer.extend_from_slice(&batch.messages),
+        }
     }
 
     fn add_shared_message(&mut self, to: NodeId, lane: Lane, message: SendQueue) {
@@ -219,14 +229,6 @@ impl Outbox {
     pub fn send_output(&mut self) {
         self.enqueue_output().flush();
     }
-}
-
-fn list_large_entries(message: &NodeMessage) -> Vec<&Bytes> {
-    let NodeMessage::Region(RegionMessage { body, .. }) = message else { return Vec::new() };
-    let RegionBody::Raft(RaftMessage { body: RaftBody::Append { entries, .. }, .. }) = body else {
-        return Vec::new();
-    };
-    entries.iter().map(|it| &it.data).filter(|data| data.len() >= MIN_SHARED_ENTRY_BYTES).collect()
 }
 
 fn charge_reply(reply: Reply, memory: &Arc<MemoryAccount>) -> (Reply, Option<MemoryCharge>) {

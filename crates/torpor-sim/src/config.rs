@@ -58,7 +58,12 @@ impl Default for ClusterConfig {
             worker_counts: vec![2; 3],
             region_count: 3,
             // Many scripts are about the snapshot that a follower needs once its leader has hibernated.
-            store_tuning: torpor_store::Tuning { max_stored_log_bytes: 0, ..Default::default() },
+            store_tuning: torpor_store::Tuning {
+                max_stored_log_bytes: 0,
+                // A script can act between any two messages. The random scenarios draw larger batches.
+                max_batch_messages: 1,
+                ..Default::default()
+            },
             member_tuning: Default::default(),
             settings: ClusterSettings {
                 is_balancing_enabled: false,
@@ -146,12 +151,13 @@ impl ClusterConfig {
     }
 
     /// Keeps no entry on disk, a few pages, or as many as the default does. Half of the clusters
-    /// create every replica from a table file.
+    /// create every replica from a table file, and half have small batches of messages.
     fn with_drawn_storage_limits(mut self) -> Self {
         let budgets = [0, 10_000, self.store_tuning.max_stored_log_bytes];
         self.store_tuning.max_stored_log_bytes = budgets[(self.seed % 3) as usize];
         let sizes = [0, self.store_tuning.min_table_bytes];
         self.store_tuning.min_table_bytes = sizes[(self.seed / 3 % 2) as usize];
+        self.store_tuning.max_batch_messages = [256, 256, 3, 1][(self.seed / 6 % 4) as usize];
         self
     }
 
@@ -268,6 +274,7 @@ fn redraw_store_tuning(random: &mut Random, tuning: torpor_store::Tuning) -> tor
         hibernation_delay: random.draw_log_uniform_ms(50, 1000),
         leader_return_delay: random.draw_log_uniform_ms(1000, 5000),
         round_slice_length: random.draw_log_uniform(1, 32) as usize,
+        max_batch_messages: tuning.max_batch_messages,
         snapshot_bytes_per_second: random.draw_log_uniform(8 << 20, 256 << 20),
         // A move then lasts for several rounds, during which the GC safe point rises.
         rebalance_bytes_per_second: random.draw_log_uniform(4000, 32_000),

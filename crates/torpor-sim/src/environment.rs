@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use torpor_proto::batch::MessageBatch;
 use torpor_proto::election::ElectionStep;
 use torpor_proto::message::{NodeMessage, RegionBody};
 use torpor_proto::placement::{FromPlacement, ToPlacement, Topology};
@@ -195,6 +196,10 @@ impl Environment {
 
     pub fn observe_message(&mut self, from: NodeId, to: NodeId, message: &NodeMessage) {
         match message {
+            NodeMessage::Batch(batch) => {
+                return list_batched_messages(batch)
+                    .for_each(|it| self.observe_message(from, to, &it));
+            }
             NodeMessage::Region(message) => {
                 self.record_traffic(message.region, from, classify_message(&message.body));
             }
@@ -229,8 +234,13 @@ impl Environment {
     }
 }
 
+pub(crate) fn list_batched_messages(batch: &MessageBatch) -> impl Iterator<Item = NodeMessage> {
+    batch.decode_messages().map(|it| NodeMessage::Region(it.expect("a worker has encoded it")))
+}
+
 fn format_message(message: &NodeMessage) -> String {
     match message {
+        NodeMessage::Batch(batch) => format!("{:?}", Vec::from_iter(list_batched_messages(batch))),
         NodeMessage::Member(payload) => torpor_placement::format_member_message(payload),
         message => format!("{message:?}"),
     }
@@ -269,6 +279,9 @@ fn classify_message(body: &RegionBody) -> TrafficKind {
 fn find_topic(message: &NodeMessage) -> Topic {
     match message {
         NodeMessage::Region(message) => Topic::Regions(vec![message.region]),
+        NodeMessage::Batch(batch) => {
+            Topic::Regions(batch.decode_messages().flatten().map(|it| it.region).collect())
+        }
         NodeMessage::Elections(list) => {
             Topic::Regions(list.items.iter().map(|item| item.region).collect())
         }

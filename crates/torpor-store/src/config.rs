@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torpor_flow::Cost;
+use torpor_proto::batch::WorkerInterval;
 use torpor_proto::placement::PLACEMENT_FRAME_COST;
 use torpor_proto::version::LocalVersion;
 use torpor_proto::{NodeId, RegionId};
@@ -37,9 +38,11 @@ impl StoreConfig {
 
     /// Returns the index of the worker that owns `region`.
     pub fn get_worker_index(&self, region: RegionId) -> usize {
-        // Placement assigns consecutive IDs in a cycle, so the remainder alone would be skewed.
-        let hash = region.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        ((hash * self.worker_count as u64) >> 32) as usize
+        WorkerInterval::get_owner_index(region, self.worker_count)
+    }
+
+    pub fn get_worker_interval(&self, worker_index: usize) -> WorkerInterval {
+        WorkerInterval { index: worker_index as u16, count: self.worker_count as u16 }
     }
 }
 
@@ -59,6 +62,8 @@ pub struct Tuning {
     pub max_claims_per_round: usize,
     /// The claims or replicas that a round handles before the worker serves requests again.
     pub round_slice_length: usize,
+    /// The most messages in a batch to another store, which handles them without interruption.
+    pub max_batch_messages: u16,
     /// The cost of the requests of one class that one worker has in progress.
     pub admission_window: Cost,
     /// The cost of those that wait for admission, which bounds their memory.
@@ -121,6 +126,7 @@ impl Default for Tuning {
             max_campaigns: 8192,
             max_claims_per_round: 16_384,
             round_slice_length: 128,
+            max_batch_messages: 256,
             admission_window: Cost::of_gets(1024),
             max_queued_cost: Cost::of_gets(16_384),
             max_log_tail_bytes: 256 << 20,

@@ -27,6 +27,8 @@ pub enum Counter {
     RegionMessages,
     /// Messages sent to confirm reads.
     ReadMessages,
+    /// Received message batches that could not be decoded to their end.
+    MalformedBatches,
     /// Appends sent again after a follower made no progress.
     Retransmissions,
     /// Check rounds run.

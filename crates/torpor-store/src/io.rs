@@ -4,6 +4,7 @@
 //! deliver what one of them sends to another in order and without loss.
 
 use std::time::Duration;
+use torpor_proto::batch::MessageBatch;
 use torpor_proto::check::{CheckMessage, DiskState, Health};
 use torpor_proto::election::ElectionList;
 use torpor_proto::feed::FeedPoll;
@@ -39,6 +40,11 @@ pub enum WorkerInput {
     Message {
         from: NodeId,
         message: RegionMessage,
+    },
+    /// For each worker whose regions overlap the batch's interval.
+    Batch {
+        from: NodeId,
+        batch: MessageBatch,
     },
     /// Every worker gets every poll, with `added` and `removed` narrowed to its own regions. The
     /// frames are merged into one.
@@ -83,9 +89,15 @@ pub enum WorkerInput {
 
 #[derive(Debug)]
 pub enum WorkerAction {
+    /// A message that no batch takes: snapshot data, or an append with a large entry.
     Send {
         to: NodeId,
         message: RegionMessage,
+    },
+    /// Until version 7 is active, the driver sends the batch's messages without its header.
+    SendBatch {
+        to: NodeId,
+        batch: MessageBatch,
     },
     Reply {
         token: Token,

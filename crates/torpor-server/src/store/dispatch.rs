@@ -185,6 +185,13 @@ impl Core for StoreCore {
                 Destination::Worker { worker_index, input } => {
                     dispatch.add_item(worker_index, WorkerItem::Input(input), encoded_bytes);
                 }
+                Destination::Workers { worker_indexes, batch } => {
+                    let batches = std::iter::repeat_n(batch, worker_indexes.len());
+                    for (worker_index, batch) in worker_indexes.zip(batches) {
+                        let item = WorkerItem::Input(WorkerInput::Batch { from, batch });
+                        dispatch.add_item(worker_index, item, encoded_bytes);
+                    }
+                }
                 Destination::Control(input) => control_inputs.push(input),
                 Destination::Driver(_) => {
                     tracing::debug!(%from, "ignoring a message for a placement member")

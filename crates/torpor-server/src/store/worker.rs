@@ -6,8 +6,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use torpor_node::{AppendPosition, FlushPolicy, QueueItem, QueueKind, QueueLimits};
 use torpor_proto::feed::FeedPoll;
-use torpor_proto::message::{Lane, NodeMessage, RegionBody, RegionMessage};
+use torpor_proto::message::{Lane, NodeMessage, RegionMessage};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply};
+use torpor_proto::version::Version;
 use torpor_proto::{MonotonicTime, NodeId, RegionId, cpu_cache};
 use torpor_store::{ControlInput, PrefetchDepth, Token, Worker, WorkerAction, WorkerInput};
 
@@ -49,6 +50,13 @@ impl QueueItem for WorkerItem {
         };
         kind.get_queue_index()
     }
+
+    fn count_items(&self) -> usize {
+        match self {
+            Self::Input(input) => input.count_items(),
+            _ => 1,
+        }
+    }
 }
 
 impl WorkerItem {
@@ -68,23 +76,16 @@ impl WorkerItem {
 
     /// Returns the region that the item is for, and how much of its replica it uses.
     fn get_region_use(&self) -> Option<(RegionId, PrefetchDepth)> {
-        let (region, is_read) = match self {
-            Self::Request { request, .. } => {
-                (request.region, matches!(request.operation, RegionOperation::Read(_)))
-            }
+        match self {
+            Self::Request { request, .. } => Some(match request.operation {
+                RegionOperation::Read(_) => (request.region, PrefetchDepth::State),
+                _ => (request.region, PrefetchDepth::Queues),
+            }),
             Self::Input(WorkerInput::Message { message, .. }) => {
-                let is_read = matches!(
-                    message.body,
-                    RegionBody::ReadIndexRequest { .. }
-                        | RegionBody::ReadIndexReply { .. }
-                        | RegionBody::TermRequest { .. }
-                        | RegionBody::TermReply { .. }
-                );
-                (message.region, is_read)
+                Some((message.region, PrefetchDepth::from_message(message)))
             }
-            _ => return None,
-        };
-        Some((region, if is_read { PrefetchDepth::State } else { PrefetchDepth::Queues }))
+            _ => None,
+        }
     }
 }
 
@@ -260,6 +261,10 @@ impl WorkerDriver {
             match action {
                 WorkerAction::Send { to, message } => {
                     add_message(&mut self.outbox, self.index, to, message)
+                }
+                WorkerAction::SendBatch { to, batch } => {
+                    let is_v7_active = store.config.version.is_active(Version::V7);
+                    self.outbox.add_batch(to, Lane::Worker(self.index as u8), batch, is_v7_active)
                 }
                 WorkerAction::Reply { token, reply } => {
                     let PendingReply { target, arrival, trace } =

@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use torpor_node::{AppendPosition, LogCommand, PeerAdmission};
+use torpor_proto::batch::MessageBatch;
 use torpor_proto::cluster_clock::ClusterClock;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::routed::RoutedPayload;
@@ -13,7 +14,7 @@ use torpor_witness::RollbackDetector;
 use super::load_monitor::LoadMonitor;
 use super::log_writer::LogWriter;
 use super::{Conditions, LocalEvent, StoreStep};
-use crate::environment::{Environment, Event};
+use crate::environment::{Environment, Event, list_batched_messages};
 use crate::members::Members;
 use crate::network::Payload;
 use crate::node_set::is_client;
@@ -102,6 +103,15 @@ impl Context<'_> {
             self.environment.config.latencies.disk + self.machine.conditions.extra_disk_latency;
         let latency = self.environment.random.draw_duration(max_latency);
         self.schedule_after(latency, event);
+    }
+
+    /// A link with a fault holds, drops and delays each message by itself.
+    pub fn send_batch(&mut self, to: NodeId, batch: MessageBatch, is_v7_active: bool) {
+        if is_v7_active && !self.environment.network.has_fault(self.machine.node, to) {
+            self.environment.count_branch("batches");
+            return self.send_message(to, NodeMessage::Batch(batch));
+        }
+        list_batched_messages(&batch).for_each(|message| self.send_message(to, message));
     }
 
     pub fn send_message(&mut self, to: NodeId, message: NodeMessage) {

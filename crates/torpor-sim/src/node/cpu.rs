@@ -33,6 +33,11 @@ impl CpuTime {
         self.add_input();
         match input {
             WorkerInput::Message { .. } => self.add_packet(bytes),
+            WorkerInput::Batch { batch, .. } => {
+                // A batch costs as much as its messages.
+                self.0 += (INPUT_NS + PACKET_NS) * u64::from(batch.message_count - 1);
+                self.add_packet(batch.messages.len())
+            }
             WorkerInput::PollFeed { .. } | WorkerInput::Request { .. } => self.add_packet(0),
             _ => {}
         }
@@ -45,6 +50,11 @@ impl CpuTime {
     pub fn add_worker_action(&mut self, action: &WorkerAction) {
         match action {
             WorkerAction::Send { message, .. } => self.add_packet(codec::encode(message).len()),
+            WorkerAction::SendBatch { batch, .. } => {
+                for message in batch.decode_messages().flatten() {
+                    self.add_packet(codec::count_encoded_bytes(&message))
+                }
+            }
             WorkerAction::Reply { reply, .. } => self.add_packet(codec::encode(reply).len()),
             WorkerAction::AppendLog { record, .. } => self.add_packet(record.len()),
             _ => {}

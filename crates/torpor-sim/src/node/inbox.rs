@@ -27,6 +27,10 @@ impl QueueItem for QueuedInput {
     fn get_queue_index(&self) -> usize {
         self.kind.get_queue_index()
     }
+
+    fn count_items(&self) -> usize {
+        self.input.count_items()
+    }
 }
 
 pub(super) struct WorkerInbox {
@@ -60,6 +64,15 @@ impl WorkerInbox {
         self.push_item(context, QueuedInput::new(input, 0));
     }
 
+    /// Queues a peer's message or batch, unless the queue is full.
+    pub fn push_message(&mut self, context: &mut Context<'_>, input: WorkerInput, bytes: usize) {
+        let item = QueuedInput::new(input, bytes);
+        match self.has_space(context, item.kind) {
+            true => self.push_item(context, item),
+            false => context.environment.count_branch("full_inbox_drops"),
+        }
+    }
+
     pub fn push_item(&mut self, context: &mut Context<'_>, item: QueuedInput) {
         let bytes = item.bytes;
         self.queue.push_item(context.get_now(), item, bytes);
@@ -84,7 +97,7 @@ impl WorkerInbox {
     /// The actions of one batch share one write to each destination.
     pub fn record_action(&mut self, context: &Context<'_>, action: &WorkerAction) {
         let destination = match action {
-            WorkerAction::Send { to, .. } => Some(*to),
+            WorkerAction::Send { to, .. } | WorkerAction::SendBatch { to, .. } => Some(*to),
             WorkerAction::AppendLog { .. } => None,
             _ => return,
         };

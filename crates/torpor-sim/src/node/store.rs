@@ -15,6 +15,7 @@ use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::stamp::CertificationRequest;
+use torpor_proto::version::Version;
 use torpor_proto::{NodeId, RegionId, codec};
 use torpor_routing::Network;
 use torpor_store::{
@@ -167,15 +168,22 @@ impl StoreDriver {
         from: NodeId,
         message: NodeMessage,
     ) {
-        let is_queued = matches!(message, NodeMessage::Region(_) | NodeMessage::Request { .. });
+        let is_queued = matches!(
+            message,
+            NodeMessage::Region(_) | NodeMessage::Batch(_) | NodeMessage::Request { .. }
+        );
         let bytes = if is_queued { codec::count_encoded_bytes(&message) } else { 0 };
         match route_message(&self.config, from, message) {
             Destination::Worker { worker_index, input } => {
-                let (inbox, item) =
-                    (&mut self.worker_threads[worker_index], QueuedInput::new(input, bytes));
-                match inbox.has_space(context, item.kind) {
-                    true => inbox.push_item(context, item),
-                    false => context.environment.count_branch("full_inbox_drops"),
+                self.worker_threads[worker_index].push_message(context, input, bytes)
+            }
+            Destination::Workers { worker_indexes, batch } => {
+                if worker_indexes.len() > 1 {
+                    context.environment.count_branch("shared_batches");
+                }
+                for inbox in &mut self.worker_threads[worker_indexes] {
+                    let input = WorkerInput::Batch { from, batch: batch.clone() };
+                    inbox.push_message(context, input, bytes);
                 }
             }
             Destination::Control(input) => self.control_thread.push_input(context, input),
@@ -422,6 +430,9 @@ impl StoreDriver {
             match action {
                 WorkerAction::Send { to, message } => {
                     context.send_message(to, NodeMessage::Region(message));
+                }
+                WorkerAction::SendBatch { to, batch } => {
+                    context.send_batch(to, batch, self.config.version.is_active(Version::V7))
                 }
                 WorkerAction::Reply { token, reply } => {
                     self.callers.send_reply(context, token, reply)

@@ -12,6 +12,7 @@ mod held_replies;
 mod inspection;
 mod key_index;
 mod leader_wait;
+mod link_batches;
 mod log_writer;
 mod output;
 mod prefetch;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::inspection::KeySearch;
+use torpor_proto::message::RegionMessage;
 use torpor_proto::region::{RegionDescriptor, ReplicaStatus};
 use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
 
@@ -37,6 +39,7 @@ use self::held_appends::HeldAppends;
 use self::inspection::SlowestSearch;
 use self::key_index::KeyIndex;
 use self::leader_wait::{LeaderWaits, MAX_LEADER_WAIT};
+use self::link_batches::BatchDecoder;
 pub(crate) use self::output::{Output, TimestampRequestId, TimestampRequester};
 pub use self::prefetch::PrefetchDepth;
 use self::region_costs::RegionCosts;
@@ -67,6 +70,8 @@ pub struct Worker {
     pub(crate) range_release_request: RangeReleaseRequest,
     pub(crate) checkpoints: Checkpoints,
     deferred_messages: DeferredMessages,
+    /// Empty between inputs.
+    decoded_messages: Vec<RegionMessage>,
     held_appends: HeldAppends,
     leader_waits: LeaderWaits,
     region_costs: RegionCosts,
@@ -89,6 +94,7 @@ impl Worker {
             range_release_request: RangeReleaseRequest::default(),
             checkpoints: Checkpoints::default(),
             deferred_messages: DeferredMessages::new(),
+            decoded_messages: Vec::new(),
             held_appends: HeldAppends::default(),
             leader_waits: LeaderWaits::default(),
             region_costs: RegionCosts::default(),
@@ -169,6 +175,24 @@ impl Worker {
             WorkerInput::Message { from, message } => {
                 self.receive_message(from, PeerMessage::Region(message))
             }
+            WorkerInput::Batch { from, batch } => {
+                let Context { env, output, .. } = &self.context;
+                let interval = env.config.get_worker_interval(output.worker_index);
+                let mut decoder = BatchDecoder::new(interval, batch.decode_messages());
+                let mut messages = std::mem::take(&mut self.decoded_messages);
+                while decoder.decode_group(&mut messages) {
+                    self.prefetch_replicas(
+                        messages.iter().map(|it| (it.region, PrefetchDepth::from_message(it))),
+                    );
+                    for message in messages.drain(..) {
+                        self.receive_message(from, PeerMessage::Region(message));
+                    }
+                }
+                self.decoded_messages = messages;
+                if decoder.is_malformed() {
+                    self.context.output.counters.increment(Counter::MalformedBatches);
+                }
+            }
             WorkerInput::PollFeed { token, poll } => self.handle_feed_poll(token, *poll),
             WorkerInput::FromControl(message) => self.handle_control_event(message.0),
             WorkerInput::LogSynced { sequence } => self.handle_log_synced(sequence),
@@ -241,6 +265,7 @@ impl Worker {
 
     pub fn drain_actions(&mut self) -> impl Iterator<Item = WorkerAction> {
         self.context.reads.mark_requests_sent();
+        self.context.output.close_batches();
         self.context.output.actions.drain(..)
     }
 
@@ -296,6 +321,7 @@ impl Worker {
                     });
                 },
             );
+            self.context.output.close_batches();
             self.context.output.actions.append(&mut after_sync.actions);
             if let Some(records) = after_sync.checkpoint {
                 self.handle_synced_records(records);

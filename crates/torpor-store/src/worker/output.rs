@@ -13,6 +13,7 @@ use torpor_proto::{MonotonicTime, NodeId, RegionId};
 
 use super::admission::AdmissionControl;
 use super::held_replies::HeldReplies;
+use super::link_batches::LinkBatches;
 use super::log_writer::LogWriter;
 use super::speed_meter::SpeedMeter;
 use crate::internal::{ControlEvent, DecisionRequester, LocalMessage, ToControl};
@@ -68,6 +69,9 @@ pub(crate) struct Output {
     pub task_guard: Arc<()>,
     pub actions: Vec<WorkerAction>,
     pub worker_index: usize,
+    batches: LinkBatches,
+    /// They join the actions that wait for the next log record.
+    batches_after_sync: LinkBatches,
     decision_requests: Vec<(DecisionRequester, DecisionRequest)>,
     worker_count: usize,
     last_query_id: QueryId,
@@ -87,6 +91,8 @@ impl Output {
             admission: AdmissionControl::new(&config.tuning),
             task_guard: Arc::default(),
             actions: Vec::new(),
+            batches: LinkBatches::new(config, worker_index),
+            batches_after_sync: LinkBatches::new(config, worker_index),
             decision_requests: Vec::new(),
             worker_index,
             worker_count: config.worker_count,
@@ -105,19 +111,24 @@ impl Output {
 
     pub fn send(&mut self, to: NodeId, message: RegionMessage) {
         self.counters.increment(Counter::RegionMessages);
-        self.actions.push(WorkerAction::Send { to, message });
+        self.batches.add_message(to, message, &mut self.actions);
     }
 
     /// A read's messages have their own counter, since they do not break a region's silence.
     pub fn send_for_read(&mut self, to: NodeId, message: RegionMessage) {
         self.counters.increment(Counter::ReadMessages);
-        self.actions.push(WorkerAction::Send { to, message });
+        self.batches.add_message(to, message, &mut self.actions);
     }
 
     /// Sends `message` once everything that this worker has logged so far is durable.
     pub fn send_after_sync(&mut self, to: NodeId, message: RegionMessage) {
         self.counters.increment(Counter::RegionMessages);
-        self.log.after_sync.actions.push(WorkerAction::Send { to, message });
+        self.batches_after_sync.add_message(to, message, &mut self.log.after_sync.actions);
+    }
+
+    /// Turns the messages sent so far into actions, which then precede every later action.
+    pub(super) fn close_batches(&mut self) {
+        self.batches.close_batches(&mut self.actions);
     }
 
     /// Sends `message` to this store's replica of `region`, after the same sync.
@@ -181,6 +192,8 @@ impl Output {
 
     /// Turns the log items and the requests to the control into actions.
     pub(super) fn flush(&mut self, now: MonotonicTime, running_time: Duration) {
+        self.close_batches();
+        self.batches_after_sync.close_batches(&mut self.log.after_sync.actions);
         let action_count = self.actions.len();
         self.log.flush(running_time, &mut self.actions);
         for action in &self.actions[action_count..] {
