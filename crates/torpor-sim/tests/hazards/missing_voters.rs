@@ -43,9 +43,11 @@ fn parent_without_a_leader_vacates_the_range_of_a_child_that_needs_the_voter() {
         let parent_messages = script.hold_all_messages(MESSAGES_OF_REGION);
         restart_leader_behind_cut(script, missing, other);
 
-        script.wait_until(MAX_LAG, |script| script.find_leader(CHILD).is_some());
+        // The store can vote for the child before it has vacated the range.
+        script.wait_until(MAX_LAG, |script| {
+            script.find_leader(CHILD).is_some() && script.inspect_replica(REGION, missing).is_none()
+        });
         assert_eq!(script.find_leader(REGION), None);
-        assert!(script.inspect_replica(REGION, missing).is_none());
 
         script.repair(parent_messages);
         script.wait_until(MAX_LAG, |script| script.find_leader(REGION).is_some());
