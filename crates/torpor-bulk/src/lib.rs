@@ -29,9 +29,9 @@ mod snapshot;
 mod writer;
 
 pub use backup::{
-    BackupAgent, BackupGap, BackupKind, BackupOptions, BackupSummary, FeedOutcome, PrefixOptions,
-    RestoreOptions, RestoreSummary, check_backup_location, create_backup, restore_backup,
-    start_continuous_backup, stop_continuous_backup, verify_backup,
+    BackupAgent, BackupGap, BackupKind, BackupOptions, BackupSummary, FeedOutcome, IngestionPlan,
+    PrefixOptions, RestoreOptions, RestoreSummary, check_backup_location, create_backup,
+    load_replicas, restore_backup, start_continuous_backup, stop_continuous_backup, verify_backup,
 };
 pub use export::{ExportOptions, ExportSummary, export_rows};
 pub use format::{CsvOptions, FieldOptions, Format, InputOptions};

@@ -8,6 +8,7 @@ mod cached;
 mod memory;
 mod pruning;
 mod replacement;
+mod restore;
 mod table;
 
 use std::collections::BTreeSet;
@@ -27,6 +28,7 @@ pub use self::cached::{CachedEngine, HistoryBounds};
 pub use self::memory::MemoryEngine;
 pub use self::pruning::{DeletedRowRemover, retain_shrinking_writes};
 pub use self::replacement::{Replacement, ReplacementStep};
+pub use self::restore::{LoadLimits, RestoreTarget};
 pub use self::table::{ItemCounts, TableWriter};
 
 #[derive(Clone, Debug, PartialEq, Eq)]

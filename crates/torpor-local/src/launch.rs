@@ -1,11 +1,13 @@
 //! Creates or reopens a local cluster, and waits until it serves.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use torpor_client::{Client, ClusterStatus};
 
 use crate::manifest::{DirectoryLock, MANIFEST_FILE, Manifest};
@@ -71,6 +73,11 @@ impl LocalCluster {
         let lock = DirectoryLock::acquire(&directory)?;
         let existing_manifest = Manifest::read(&directory)?;
         let is_new = existing_manifest.is_none();
+        ensure!(
+            is_new || options.restore_arguments.is_empty(),
+            "{} already has a cluster; omit --restore to reopen it, or choose another --data-dir",
+            directory.display()
+        );
         let (mut manifest, port_reservation) = match existing_manifest {
             Some(manifest) => check_can_reopen(&directory, &manifest).map(|()| (manifest, None))?,
             None => plan_cluster(&directory, options)?,
@@ -150,9 +157,19 @@ impl LocalCluster {
                 .args(["--regions", &options.region_count.to_string()])
                 .arg(format!("--split-prefix={}", options.split_prefix)),
         };
-        let output = command.output().await.context("cannot run `torpor init`")?;
-        let message = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "`torpor init` failed:\n{}", message.trim_end());
+        command.args(&options.restore_arguments).envs(options.environment.iter().cloned());
+        let mut child = (command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn())
+            .context("cannot run `torpor init`")?;
+        let mut lines = BufReader::new(child.stderr.take().expect("it is piped")).lines();
+        let mut message = String::new();
+        while let Some(line) = lines.next_line().await? {
+            // The progress and the warnings of a restore precede any error.
+            match message.is_empty() && !line.starts_with("error") {
+                true => _ = writeln!(std::io::stderr(), "{line}"),
+                false => message += &format!("\n{line}"),
+            }
+        }
+        ensure!(child.wait().await?.success(), "`torpor init` failed:{message}");
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! What a caller can choose about a local cluster, and the defaults for this machine.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 
 use procfs::{Current, Meminfo};
@@ -13,12 +14,14 @@ pub struct ClusterOptions {
     /// The `torpor` binary.
     pub binary: PathBuf,
     pub data_directory: PathBuf,
-    /// This field and the four after it are read only when the cluster is created.
+    /// This field and the five after it are read only when the cluster is created.
     pub store_count: usize,
     pub region_count: u64,
     pub split_prefix: String,
     /// Overrides `region_count` and `split_prefix`.
     pub split_keys_file: Option<PathBuf>,
+    /// `--restore` and its flags, as `torpor init` takes them. An existing cluster refuses them.
+    pub restore_arguments: Vec<OsString>,
     /// The first of the consecutive ports that the nodes use. `None` picks free ones.
     pub base_port: Option<u16>,
     /// Each store's `--memory`. For this field and the two after it, `None` keeps the value of an
@@ -45,6 +48,7 @@ impl ClusterOptions {
             region_count: 1,
             split_prefix: "bench/".into(),
             split_keys_file: None,
+            restore_arguments: Vec::new(),
             base_port: None,
             memory: None,
             worker_count: None,

@@ -23,6 +23,7 @@ mod message;
 mod pacing;
 mod rebuild;
 mod recovery;
+mod restore;
 mod scheduler;
 #[cfg(test)]
 mod schema;

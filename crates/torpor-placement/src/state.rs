@@ -27,6 +27,7 @@ use crate::directory::{
     Directory, DirectoryCommand, DirectoryHeader, KeyPage, ManualMerge, Page, PageId, RequestRecord,
 };
 use crate::feeds::{ChangeTotals, FeedTable, FeedUsage, History, LazyRangeSafePoints};
+use crate::restore::{RestoreRecord, add_initial_feeds};
 use crate::timelines::Timelines;
 use crate::witnesses::WitnessChange;
 
@@ -158,6 +159,8 @@ pub(crate) enum Chunk {
     Version(ClusterVersion),
     /// From version 6 on.
     CatalogChanges(CatalogChanges),
+    /// From version 7 on.
+    Restore(Arc<RestoreRecord>),
 }
 
 pub(crate) struct State {
@@ -232,6 +235,10 @@ impl State {
                 }
             }
             Command::Directory(command) => {
+                if let DirectoryCommand::CreateRestoredRegions { cluster, .. } = &command {
+                    self.store_gc_safe_point.history_ts = cluster.source.get_history_ts();
+                    add_initial_feeds(&mut self.feeds, cluster);
+                }
                 let had_catalog_history = self.has_catalog_history();
                 self.directory.apply_command(command);
                 if self.has_catalog_history() && !had_catalog_history {
@@ -326,6 +333,7 @@ impl State {
             current_ts: self.timestamp_bound,
             elapsed_time: self.elapsed_time.clone(),
             version: self.directory.version.active,
+            restore: self.directory.get_restore_record().cloned(),
         }
     }
 
@@ -364,6 +372,7 @@ impl State {
         chunks.push_back(Chunk::Restarts(self.timelines.restarts.clone()));
         chunks.push_back(Chunk::DigestHolds(self.digest_holds.clone()));
         chunks.push_back(Chunk::Version(self.directory.version));
+        chunks.extend(self.directory.get_restore_record().cloned().map(Chunk::Restore));
         let (feed_table, feeds) = self.feeds.split_table();
         chunks.push_back(Chunk::Feeds(feed_table));
         chunks.extend(feeds.map(|(feed, usage)| Chunk::Feed(feed, usage)));
@@ -406,6 +415,9 @@ impl State {
             Chunk::DigestHolds(holds) => self.digest_holds = holds,
             Chunk::Version(version) => self.directory.version = version,
             Chunk::CatalogChanges(part) => self.catalog_history.load_changes(part),
+            Chunk::Restore(record) => {
+                self.directory.apply_command(DirectoryCommand::UpdateRestore(record));
+            }
             Chunk::Feeds(feeds) => self.feeds = feeds,
             Chunk::Feed(feed, usage) => self.feeds.load_feed(feed, usage),
             Chunk::Stamps(stamps) => self.stamps.record_observations(stamps),

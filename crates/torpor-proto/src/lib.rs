@@ -33,6 +33,7 @@ pub mod read;
 pub mod recovery_hold;
 pub mod region;
 pub mod request;
+pub mod restore;
 mod retry_record;
 pub mod route_page;
 pub mod route_request;

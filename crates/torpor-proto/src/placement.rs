@@ -14,6 +14,7 @@ use crate::named_feed::{FeedRequest, FeedResponse};
 use crate::operator::{BulkCommand, OperatorRequest, OperatorResponse, RequestTime};
 use crate::range_safe_points::RangeSafePoints;
 use crate::region::{RegionCommand, RegionDescriptor};
+use crate::restore::{RestoreDescription, RestoreRequest, RestoreSource};
 use crate::route_page::RoutePage;
 use crate::route_request::RouteQuery;
 use crate::slowness::Slowness;
@@ -361,6 +362,7 @@ pub enum PlacementRequest {
     Announce(BulkCommand),
     /// Gives `Excerpt`, which can be stale. Needs version 6.
     GetExcerpt,
+    Restore(RestoreRequest),
 }
 
 pub fn hash_split_keys(keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> u64 {
@@ -404,6 +406,9 @@ pub enum PlacementResponse {
     /// This store has waited for the directory in vain.
     RoutesPending(NodeId),
     Excerpt(PlacementExcerpt),
+    Restore(Box<RestoreDescription>),
+    /// Replaces `Regions` in each answer to `GetInitialRegions`, if the cluster is created from a backup.
+    RestoredRegions(Vec<RegionDescriptor>, Box<RestoreSource>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]

@@ -170,6 +170,11 @@ impl RocksEngine {
         self.budget.max_buffer_bytes.max(MIN_BLOCKING_BYTES)
     }
 
+    /// Returns what all unfinished tables together may keep for their indexes.
+    pub fn get_table_index_bytes(&self) -> usize {
+        self.budget.get_table_index_bytes()
+    }
+
     pub fn get_space_use(&self) -> SpaceUse {
         self.storage.get_space_use()
     }

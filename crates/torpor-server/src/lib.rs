@@ -60,12 +60,15 @@ pub use access::audit::AUDIT_TARGET;
 pub use bootstrap::disaster::{
     Attestation, MajorityLoss, PlacementRecovery, PlacementRecoveryOptions, attest_zones,
 };
-pub use bootstrap::init::{InitOptions, InitProgress, init_cluster};
+pub use bootstrap::init::{InitOptions, InitProgress, RestoreBuilder, init_cluster};
+pub use bootstrap::restore::{
+    RestoreOutcome, UnconfirmedRestore, find_unconfirmed_restore, wait_for_restore,
+};
 pub use log_output::start_log_output;
 pub use options::{Advertise, DiskLimit, NodeOptions, StoreOptions};
 pub use page_purge::enable_page_purges;
 pub use placement::run_placement;
-pub use store::{BackupService, StoreEndpoint, run_store};
+pub use store::{BackupLoader, BackupService, StoreEndpoint, run_store};
 pub use torpor_placement::{InDoubtTxn, RebuildReport};
 pub use torpor_store::Tuning;
 pub use transport::frame;

@@ -12,6 +12,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Notify, watch};
 use torpor_proto::ClusterId;
 use torpor_proto::placement::{NodeAddresses, NodeRole};
+use torpor_proto::restore::LoadProgress;
 use torpor_proto::version::{ClusterVersion, LocalVersion, VersionRange};
 use torpor_tls::Credentials;
 
@@ -48,6 +49,8 @@ pub enum StartupPhase {
     Joining,
     #[error("the store is waiting for `torpor init` to create the regions")]
     AwaitingRegions,
+    #[error("the store is loading its regions from a backup: {0}")]
+    LoadingBackup(LoadProgress),
     #[error("the node is replaying its log")]
     Recovering,
     #[error("the node is waiting for the placement service to confirm that its disk is current")]
@@ -275,6 +278,11 @@ impl Process {
 
     pub fn enter_phase(&self, phase: StartupPhase) {
         tracing::info!("{phase}");
+        self.update_phase(phase);
+    }
+
+    /// Is [`Self::enter_phase`] without a line in the log.
+    pub fn update_phase(&self, phase: StartupPhase) {
         *self.phase.lock() = phase;
     }
 

@@ -37,7 +37,9 @@ pub use internal::{ToControl, ToWorker};
 pub use inventory::find_commits;
 pub use io::{ControlAction, ControlInput, Token, WorkerAction, WorkerInput};
 pub use ownership::{UnownedDataFinder, list_foreign_parts};
-pub use recovery::{RecordVisitor, Recovery, RecoveryError, create_replicas};
+pub use recovery::{
+    RecordVisitor, Recovery, RecoveryError, create_replicas, create_restored_replicas,
+};
 pub use task::{Task, TaskOutput, TaskResult};
 pub use torpor_flow::Cost;
 pub use worker::{PrefetchDepth, Worker};

@@ -37,6 +37,11 @@ pub(super) struct Bucket {
     url: Arc<str>,
 }
 
+/// The bucket was unreachable or has failed, so a later request can succeed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct TransientFailure(String);
+
 /// The ETag of an object.
 #[derive(Clone)]
 pub(super) struct ObjectVersion(Option<String>);
@@ -167,7 +172,11 @@ impl Bucket {
         };
         let causes = anyhow::Chain::new(&error).map(ToString::to_string);
         let cause = remove_response_details(&causes.last().unwrap_or_default());
-        anyhow!("cannot {action} {}/{name}: {cause}{remedy}", self.url)
+        let message = format!("cannot {action} {}/{name}: {cause}{remedy}", self.url);
+        match error {
+            Error::Generic { .. } => TransientFailure(message).into(),
+            _ => anyhow!(message),
+        }
     }
 }
 

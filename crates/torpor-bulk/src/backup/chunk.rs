@@ -77,7 +77,7 @@ impl Chunk {
     pub async fn read<T: Send + 'static>(
         &self,
         storage: &Storage,
-        decode: fn(&[u8]) -> Result<T>,
+        decode: fn(Bytes) -> Result<T>,
     ) -> Result<T> {
         let (name, chunk) = (self.get_file_name(), self.clone());
         let contents = storage.read_file(&name).await?;
@@ -88,7 +88,7 @@ impl Chunk {
                 compute_sha256(&contents) == chunk.sha256,
                 "its SHA-256 checksum does not match"
             );
-            decode(&contents)
+            decode(contents)
         });
         result.await?.with_context(|| storage.describe_damage(&name))
     }

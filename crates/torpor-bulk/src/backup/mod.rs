@@ -4,7 +4,8 @@
 //! since its predecessor: in chunks, or in a [`log`] that the stores extend.
 //!
 //! A command coordinates [`create`] and [`restore`], and alone writes the [`manifest`]. With a bucket it
-//! gives the snapshot's chunks as [`jobs`] to the [`agent`] in each store.
+//! gives the snapshot's chunks as [`jobs`] to the [`agent`] in each store. A new cluster can instead load a
+//! backup by [`ingestion`].
 
 mod agent;
 mod bucket;
@@ -14,6 +15,7 @@ mod changes;
 mod chunk;
 mod create;
 pub(crate) mod fence;
+mod ingestion;
 mod jobs;
 mod json;
 mod log;
@@ -33,6 +35,7 @@ pub use self::create::{
     BackupGap, BackupKind, BackupOptions, BackupSummary, create_backup, start_continuous_backup,
     stop_continuous_backup,
 };
+pub use self::ingestion::{IngestionPlan, load_replicas};
 pub use self::restore::{
     FeedOutcome, PrefixOptions, RestoreOptions, RestoreSummary, restore_backup, verify_backup,
 };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::{File, TryLockError};
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -115,6 +115,21 @@ impl Storage {
                         Ok(Some(result.context(format!("cannot read {self}/{name}"))?.into()))
                     }
                 }
+            }
+        }
+    }
+
+    /// Returns up to `byte_count` bytes from the start of the file.
+    pub async fn read_file_start(&self, name: &str, byte_count: u64) -> Result<Bytes> {
+        match self {
+            Self::Bucket(bucket) => bucket.read_object_start(name, byte_count).await,
+            Self::Directory(directory) => {
+                let (path, mut contents) = (directory.path.join(name), Vec::new());
+                let read_start = move || {
+                    File::open(path)?.take(byte_count).read_to_end(&mut contents)?;
+                    Ok(contents.into())
+                };
+                spawn_blocking(read_start).await?
             }
         }
     }

@@ -9,6 +9,7 @@ use torpor_proto::{Epoch, Key, KeyRange, NodeId, RegionId, ReplicaId};
 use super::layout::Layout;
 use super::record::{Copyset, Region, RegionRecord, to_copyset};
 use super::split_keys::SplitKeys;
+use crate::restore::RestoreRecord;
 
 /// The region with index `i` has the ID `i + 1`, and ends at split key `i`. Nothing here changes
 /// after the creation, so a store can fetch its initial regions at any time.
@@ -16,6 +17,8 @@ use super::split_keys::SplitKeys;
 pub(super) struct InitialRegions {
     /// The staged keys, and once the regions exist, their boundaries.
     pub split_keys: SplitKeys,
+    /// Set if the regions began with the rows of a backup.
+    pub restore: Option<Arc<RestoreRecord>>,
     layout: Option<Arc<Layout>>,
     /// Each copyset's ascending positions in the layout's cycle.
     slot_indexes: FxHashMap<Copyset, Vec<u64>>,
@@ -52,6 +55,10 @@ impl InitialRegions {
         self.layout.as_ref().expect("the regions have been created").get_voters(index)
     }
 
+    pub fn get_region_bytes(&self) -> u32 {
+        self.restore.as_ref().map_or(0, |it| it.mean_region_bytes)
+    }
+
     pub fn get_record(&self, index: u64) -> RegionRecord {
         let stores = self.get_stores(index);
         RegionRecord {
@@ -59,8 +66,8 @@ impl InitialRegions {
             epoch: Epoch(1),
             voters: [0, 1, 2].map(|i| Peer { replica: ReplicaId(i as u32 + 1), store: stores[i] }),
             replica_move: None,
-            size_bytes: 0,
-            is_fixed: true,
+            size_bytes: self.get_region_bytes(),
+            is_fixed: self.restore.as_ref().is_none_or(|it| it.has_fixed_boundaries),
             is_fragment: false,
         }
     }

@@ -25,8 +25,8 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::disaster::Gap;
 use torpor_proto::inspection::{MAX_REGION_SPANS, RegionSpan};
 use torpor_proto::operator::ClusterSettings;
-use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
-use torpor_proto::region::RegionDescriptor;
+use torpor_proto::placement::{NodeInfo, NodeRole, PlacementResponse, Topology};
+use torpor_proto::restore::RestoredCluster;
 use torpor_proto::version::ClusterVersion;
 use torpor_proto::{Error, Key, NodeId, RegionId};
 
@@ -47,6 +47,7 @@ pub(crate) use self::totals::CopysetTotals;
 use self::totals::RegionTotals;
 pub(crate) use self::update::RegionUpdate;
 use crate::config::{MEMBER_IDS, MemberConfig};
+use crate::restore::RestoreRecord;
 
 /// A node that has joined. The founding members have no record. A record is never deleted, so that
 /// its ID is not reused and its token stays refused.
@@ -107,6 +108,14 @@ pub(crate) enum DirectoryCommand {
     RecordMerge(ManualMerge),
     RecordRequest(RequestRecord),
     RaiseVersion(ClusterVersion),
+    /// From version 7 on, as is the next one.
+    CreateRestoredRegions {
+        region_count: u64,
+        layout: Layout,
+        settings: ClusterSettings,
+        cluster: Box<RestoredCluster>,
+    },
+    UpdateRestore(Arc<RestoreRecord>),
 }
 
 /// Everything whose size follows the store count rather than the region count.
@@ -176,6 +185,12 @@ impl Directory {
                 self.regions.create_regions(region_count, layout);
                 self.last_region_id = RegionId(region_count);
             }
+            DirectoryCommand::CreateRestoredRegions { region_count, layout, settings, cluster } => {
+                self.regions.initial.restore = Some(Arc::new(RestoreRecord::new(&cluster)));
+                self.settings = settings;
+                self.apply_command(DirectoryCommand::CreateRegions { region_count, layout });
+            }
+            DirectoryCommand::UpdateRestore(record) => self.regions.initial.restore = Some(record),
             DirectoryCommand::SetMembership { membership, joined } => {
                 self.membership = membership;
                 self.put_nodes(joined);
@@ -247,9 +262,19 @@ impl Directory {
         store: NodeId,
         offset: u64,
         limit: u32,
-    ) -> Result<Vec<RegionDescriptor>, Error> {
+    ) -> Result<PlacementResponse, Error> {
         let initial = &self.get_created_regions()?.initial;
-        Ok(collect_page(initial.list_store_regions(store, offset), limit))
+        let regions = collect_page(initial.list_store_regions(store, offset), limit);
+        Ok(match &initial.restore {
+            Some(record) => {
+                PlacementResponse::RestoredRegions(regions, record.source.clone().into())
+            }
+            None => PlacementResponse::Regions(regions),
+        })
+    }
+
+    pub fn get_restore_record(&self) -> Option<&Arc<RestoreRecord>> {
+        self.regions.initial.restore.as_ref()
     }
 
     pub fn get_created_regions(&self) -> Result<&RegionTable, Error> {

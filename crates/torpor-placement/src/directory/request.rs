@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::limits::{check_key, check_limit};
 use torpor_proto::operator::{OperatorRequest, RequestTime};
 use torpor_proto::placement::PlacementResponse;
-use torpor_proto::{Error, Key, NodeId};
+use torpor_proto::restore::{RestoreRequest, RestoreSource};
+use torpor_proto::{Error, Key, NodeId, codec};
 
 use super::join::{JoinRequest, MAX_NAME_BYTES};
 use super::layout::Layout;
@@ -24,6 +25,7 @@ pub(crate) enum DirectoryRequest {
     Operate(OperatorRequest, Option<RequestTime>),
     StageSplitKeys { offset: u64, keys: KeyPage },
     CreateRegions { split_key_count: u64, split_key_hash: u64 },
+    Restore(RestoreRequest),
 }
 
 impl DirectoryRequest {
@@ -86,6 +88,7 @@ impl DirectoryRequest {
     pub fn count_bytes(&self) -> usize {
         match self {
             Self::StageSplitKeys { keys, .. } => keys.count_bytes(),
+            Self::Restore(request) => codec::count_encoded_bytes(request),
             _ => 4 * MAX_NAME_BYTES,
         }
     }
@@ -140,13 +143,30 @@ impl Directory {
     }
 
     pub fn plan_creation(&self, split_key_count: u64, split_key_hash: u64) -> Result<Step, Error> {
+        let region_count = split_key_count.saturating_add(1);
+        Ok(match self.plan_layout(split_key_count, split_key_hash, None)? {
+            Some(layout) => Step::Propose(DirectoryCommand::CreateRegions { region_count, layout }),
+            None => Step::Respond(PlacementResponse::Done),
+        })
+    }
+
+    /// Returns `None` if the regions have been created as requested.
+    pub fn plan_layout(
+        &self,
+        split_key_count: u64,
+        split_key_hash: u64,
+        source: Option<&RestoreSource>,
+    ) -> Result<Option<Layout>, Error> {
         let split_keys = &self.regions.initial.split_keys;
         let staged_count = split_keys.count_keys();
         let has_requested_keys = || split_keys.hash_keys(split_key_count) == split_key_hash;
         match self.regions.initial.get_layout() {
-            Some(_) if split_key_count == staged_count && has_requested_keys() => {
-                return Ok(Step::Respond(PlacementResponse::Done));
+            Some(_) if source != self.get_restore_record().map(|record| &record.source) => {
+                return Err(Error::InvalidArgument(
+                    "a concurrent `torpor init` has created the regions with other contents".into(),
+                ));
             }
+            Some(_) if split_key_count == staged_count && has_requested_keys() => return Ok(None),
             Some(_) => return Err(self.make_already_created_error()),
             None if split_key_count > staged_count => {
                 return Err(Error::InvalidArgument(format!(
@@ -171,8 +191,7 @@ impl Directory {
                 zones.keys().collect::<Vec<_>>()
             )));
         };
-        let (region_count, layout) = (split_key_count + 1, Layout::new(zone_stores));
-        Ok(Step::Propose(DirectoryCommand::CreateRegions { region_count, layout }))
+        Ok(Some(Layout::new(zone_stores)))
     }
 
     fn make_already_created_error(&self) -> Error {

@@ -43,7 +43,8 @@ impl RegionTable {
         let cycle_length = layout.get_cycle_length();
         for slot_index in 0..region_count.min(cycle_length) {
             let count = (region_count - slot_index).div_ceil(cycle_length);
-            self.totals.add_regions(layout.get_voters(slot_index), count, 0);
+            let size_bytes = count * u64::from(self.initial.get_region_bytes());
+            self.totals.add_regions(layout.get_voters(slot_index), count, size_bytes);
         }
         self.initial.set_layout(Arc::new(layout));
         let first_indexes = (0..region_count).step_by(PAGE_CAPACITY);

@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use torpor_proto::KeyRange;
 use torpor_proto::placement::{PlacementRequest, RegionReport};
 use torpor_proto::region::Peer;
+use torpor_proto::region::RegionDescriptor;
 use torpor_proto::request::Response;
 use torpor_proto::route_page::{Position, RoutePage};
 use torpor_proto::route_request::RouteQuery;

@@ -30,6 +30,7 @@ pub(crate) use self::order::FeedUsage;
 pub(crate) use self::range_safe_points::LazyRangeSafePoints;
 use self::range_safe_points::SpanCollection;
 pub(crate) use self::totals::ChangeTotals;
+use crate::restore::RestoreRecord;
 
 mod order;
 mod range_safe_points;
@@ -49,6 +50,7 @@ pub(crate) struct History {
     pub elapsed_time: Option<Arc<ElapsedTime>>,
     /// The active one. Every member applies an entry by the same rules.
     pub version: Version,
+    pub restore: Option<Arc<RestoreRecord>>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -356,13 +358,14 @@ impl FeedTable {
 impl History {
     /// Returns the highest timestamp that is `age` old.
     pub fn get_cutoff_ts(&self, age: Duration) -> Timestamp {
-        match &self.elapsed_time {
+        let cutoff_ts = match &self.elapsed_time {
             Some(elapsed_time) if self.version >= Version::V6 => {
                 elapsed_time.get_cutoff_ts_across_outages(self.current_ts, age)
             }
             Some(elapsed_time) => elapsed_time.get_cutoff_ts(self.current_ts, age),
             None => self.current_ts.saturating_sub(age),
-        }
+        };
+        self.restore.as_ref().map_or(cutoff_ts, |restore| restore.limit_cutoff(cutoff_ts))
     }
 
     /// Returns the lowest timestamp that a shard may hold.

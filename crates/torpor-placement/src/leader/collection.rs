@@ -67,7 +67,8 @@ impl Collector {
                 || compute_history_ts().saturating_sub(interval) > self.history_ts;
             self.propose_tick(now, raft, allocator, false);
         }
-        if is_due {
+        // A cluster without regions can still be given the history of a backup.
+        if is_due && state.directory.count_regions() > 0 {
             (self.collection_ts, self.history_ts) = (current_ts, compute_history_ts());
             raft.propose(Command::Collect(current_ts).encode());
         }

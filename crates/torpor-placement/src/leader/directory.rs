@@ -5,13 +5,14 @@ use std::time::Duration;
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::region::MovePhase;
 use torpor_proto::version::Version;
-use torpor_proto::{LogIndex, codec};
+use torpor_proto::{LogIndex, Timestamp, codec};
 use torpor_raft::RaftGroup;
 
 use super::Leadership;
 use crate::clock::RunningTime;
 use crate::directory::{DirectoryCommand, DirectoryRequest, Step};
 use crate::message::BatchResult;
+use crate::restore::{continue_restore, plan_request};
 use crate::scheduler::Context;
 use crate::state::{Command, State};
 use crate::upgrade::continue_finalization;
@@ -51,7 +52,12 @@ impl Leadership {
     }
 
     /// Does a bounded amount of work.
-    pub fn run_directory(&mut self, raft: &mut RaftGroup, context: &mut Context) {
+    pub fn run_directory(
+        &mut self,
+        raft: &mut RaftGroup,
+        context: &mut Context,
+        history_ts: Timestamp,
+    ) {
         let applied_index = raft.get_applied().index;
         if applied_index < self.first_index {
             return;
@@ -60,8 +66,9 @@ impl Leadership {
         if applied_index >= self.directory_index
             && let Some(command) = (self.continue_replacement(raft, context))
                 .or_else(|| continue_finalization(context))
+                .or_else(|| continue_restore(context))
                 .or_else(|| self.scheduler.take_directory_command(context))
-                .or_else(|| self.run_requests(context))
+                .or_else(|| self.run_requests(context, history_ts))
         {
             if matches!(command, DirectoryCommand::SetMembership { .. }) {
                 self.membership_index = raft.get_last_index().next();
@@ -116,7 +123,11 @@ impl Leadership {
     }
 
     /// Answers requests until one needs a command.
-    fn run_requests(&mut self, context: &mut Context) -> Option<DirectoryCommand> {
+    fn run_requests(
+        &mut self,
+        context: &mut Context,
+        history_ts: Timestamp,
+    ) -> Option<DirectoryCommand> {
         let (directory, config, liveness) = (context.directory, context.config, context.liveness);
         while let Some((origin, (request, matched_key_count))) = self.directory_queue.0.front_mut()
         {
@@ -138,6 +149,10 @@ impl Leadership {
                 }
                 DirectoryRequest::CreateRegions { split_key_count, split_key_hash } => {
                     directory.plan_creation(*split_key_count, *split_key_hash)
+                }
+                DirectoryRequest::Restore(request) => {
+                    let issue_timestamp = || self.allocator.as_mut()?.allocate_timestamps(1);
+                    plan_request(request, context, history_ts, issue_timestamp)
                 }
             };
             let result = match step {

@@ -377,7 +377,7 @@ impl Member {
             config: &self.config,
             counters: &mut self.counters,
         };
-        leadership.run_directory(raft, &mut context);
+        leadership.run_directory(raft, &mut context, self.state.store_gc_safe_point.history_ts);
         leadership.update_commit_hold(raft, &self.state);
         leadership.extend_held_log(now, raft);
         let safe_index = leadership.held_outputs.get_safe_index();

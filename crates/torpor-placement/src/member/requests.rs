@@ -17,6 +17,7 @@ use crate::counters::Counter;
 use crate::directory::{DirectoryRequest, JoinRequest};
 use crate::io::{Action, Token};
 use crate::message::{BatchRequest, DecisionBatch};
+use crate::restore::validate_request;
 use crate::status::{Liveness, find_holding_feed, summarize_feeds};
 
 /// Several times the interval at which a diverged node reports.
@@ -156,7 +157,7 @@ impl Member {
                 directory.list_region_spans().map(PlacementResponse::RegionSpans)
             }
             PlacementRequest::GetInitialRegions { store, offset, limit } => {
-                directory.get_initial_regions(store, offset, limit).map(PlacementResponse::Regions)
+                directory.get_initial_regions(store, offset, limit)
             }
             PlacementRequest::Join { token: node_token, zone, addresses, replaces, versions } => {
                 let request =
@@ -206,6 +207,10 @@ impl Member {
             PlacementRequest::CreateRegions { split_key_count, split_key_hash } => {
                 let request = DirectoryRequest::CreateRegions { split_key_count, split_key_hash };
                 return self.add_directory_request(token, Ok(request));
+            }
+            PlacementRequest::Restore(request) => {
+                let request = validate_request(&request).map(|()| request);
+                return self.add_directory_request(token, request.map(DirectoryRequest::Restore));
             }
         };
         self.send_reply(token, result);

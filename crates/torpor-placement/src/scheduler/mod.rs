@@ -48,6 +48,7 @@ use self::hot_regions::HotRegions;
 use self::majority::RemovalRequest;
 pub(crate) use self::majority::find_replica_defect;
 use self::merges::Merges;
+pub(crate) use self::node_requests::apply_settings;
 pub(crate) use self::operations::CommandPath;
 use self::operations::Operations;
 use self::pass::Pass;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use torpor_proto::check::Health;
 use torpor_proto::operator::{
-    NodeList, NodeState, NodeSummary, OperatorResponse, Progress, Setting,
+    ClusterSettings, NodeList, NodeState, NodeSummary, OperatorResponse, Progress, Setting,
 };
 use torpor_proto::placement::{NodeInfo, NodeRole};
 use torpor_proto::region::{MovePhase, RegionAction};
@@ -73,7 +73,10 @@ fn plan_member_removal(id: NodeId, context: &Context) -> Option<Step> {
     Some(Step::Propose(DirectoryCommand::SetMembership { membership, joined: None }))
 }
 
-pub(super) fn plan_settings(changes: &[Setting], context: &Context) -> Result<Step, Error> {
+pub(crate) fn apply_settings(
+    mut settings: ClusterSettings,
+    changes: &[Setting],
+) -> Result<ClusterSettings, Error> {
     let check_duration = |name: &str, value: Duration| {
         (MIN_SETTING_DURATION..=MAX_SETTING_DURATION).contains(&value).then_some(value).ok_or_else(
             || {
@@ -83,7 +86,6 @@ pub(super) fn plan_settings(changes: &[Setting], context: &Context) -> Result<St
             },
         )
     };
-    let mut settings = context.directory.settings;
     for change in changes {
         match *change {
             Setting::StoreDownTimeout(value) => {
@@ -99,6 +101,11 @@ pub(super) fn plan_settings(changes: &[Setting], context: &Context) -> Result<St
             Setting::Merging(value) => settings.is_merging_enabled = value,
         }
     }
+    Ok(settings)
+}
+
+pub(super) fn plan_settings(changes: &[Setting], context: &Context) -> Result<Step, Error> {
+    let settings = apply_settings(context.directory.settings, changes)?;
     Ok(match settings == context.directory.settings {
         true => make_response(OperatorResponse::Settings(settings)),
         false => Step::Propose(DirectoryCommand::SetSettings(settings)),

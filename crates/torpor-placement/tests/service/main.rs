@@ -21,6 +21,7 @@ mod replacement;
 mod report_flood;
 mod request_order;
 mod reshaping;
+mod restores;
 mod slow_members;
 mod stalled_moves;
 mod status;

@@ -14,6 +14,7 @@ use torpor_proto::operator::{BulkCommand, OperatorRequest};
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::read::{ReadRequest, ReadTarget};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request};
+use torpor_proto::restore::RestoreRequest;
 use torpor_proto::route_page::Position;
 use torpor_proto::route_request::RouteQuery;
 use torpor_proto::txn::Txn;
@@ -72,7 +73,9 @@ impl Caller {
 
     pub fn authorize_bootstrap(&self, request: &mut BootstrapRequest) -> Result<(), Error> {
         match request {
-            BootstrapRequest::Describe => self.check_role(Role::Admin),
+            BootstrapRequest::Describe | BootstrapRequest::DescribeStartup(_) => {
+                self.check_role(Role::Admin)
+            }
             BootstrapRequest::Found(plan) => {
                 self.check_audited_action(Role::Admin, format!("create cluster {}", plan.cluster))
             }
@@ -211,6 +214,14 @@ impl Caller {
                 Role::Admin,
                 format!("create regions at {split_key_count} split keys"),
             ),
+            PlacementRequest::Restore(RestoreRequest::CreateRegions { cluster, .. }) => self
+                .check_audited_action(
+                    Role::Admin,
+                    format!("create regions from the backup {:?}", cluster.source.location),
+                ),
+            PlacementRequest::Restore(RestoreRequest::Describe | RestoreRequest::Confirm) => {
+                self.check_action(Role::Admin, || "follow a restore".into())
+            }
             PlacementRequest::Operate(request) => self.authorize_operator(request, None),
             PlacementRequest::OperateAt(request, time) => {
                 self.authorize_operator(request, Some(time.issued_ts))

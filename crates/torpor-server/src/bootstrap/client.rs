@@ -18,13 +18,14 @@ use torpor_proto::{ClusterId, Error, codec};
 use torpor_tls::{ConnectFailure, Credentials, create_grpc_connector};
 
 use super::disaster::{NodeReport, RecoveryRequest, RecoveryResponse};
+use super::restore::StartupState;
 use super::{BootstrapReply, BootstrapRequest, BootstrapResponse, FoundingPlan, NodeDescription};
 use crate::NodeOptions;
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The stores of a new cluster start this far apart, so more would cause elections.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
-const LOG_INTERVAL: Duration = Duration::from_secs(5);
+pub const LOG_INTERVAL: Duration = Duration::from_secs(5);
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Above the time after which a placement member answers that it has no leader.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -82,6 +83,13 @@ impl Endpoint {
     pub async fn describe_node(&self) -> Result<NodeDescription, Error> {
         match self.call(&BootstrapRequest::Describe, DESCRIBE_TIMEOUT).await? {
             BootstrapResponse::Description(description) => Ok(description),
+            _ => Err(create_unexpected_error()),
+        }
+    }
+
+    pub async fn describe_startup(&self, cluster: ClusterId) -> Result<StartupState, Error> {
+        match self.call(&BootstrapRequest::DescribeStartup(cluster), CALL_TIMEOUT).await? {
+            BootstrapResponse::Startup(state) => Ok(state),
             _ => Err(create_unexpected_error()),
         }
     }
@@ -260,7 +268,7 @@ fn create_no_endpoints_error() -> Error {
 }
 
 /// Every store of a new cluster polls the members until `torpor init` has finished, and must not starve it.
-fn compute_retry_interval(elapsed: Duration) -> Duration {
+pub(super) fn compute_retry_interval(elapsed: Duration) -> Duration {
     (elapsed / 8).clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL)
 }
 

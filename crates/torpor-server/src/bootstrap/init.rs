@@ -8,10 +8,12 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use torpor_placement::MEMBER_IDS;
 use torpor_proto::placement::{NodeInfo, NodeRole, PlacementRequest, Topology, hash_split_keys};
-use torpor_proto::{ClusterId, Error, Key};
+use torpor_proto::restore::{RestoreRequest, RestoredCluster};
+use torpor_proto::{ClusterId, Error, Key, Timestamp};
 use torpor_tls::Credentials;
 
 use super::client::{Endpoint, Endpoints, retry_attempt};
+use super::restore::describe_restore;
 use super::{FoundingMember, FoundingPlan, NodeDescription};
 
 /// A page of maximal keys stays within the limit of one request.
@@ -36,19 +38,37 @@ pub struct InitOptions {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InitProgress {
     ContactingMembers,
-    WaitingForStores { joined_count: usize },
-    StagingKeys { staged_count: usize },
+    WaitingForStores {
+        joined_count: usize,
+    },
+    StagingKeys {
+        staged_count: usize,
+    },
+    /// The stores are loading a backup.
+    Loading {
+        percent: u8,
+        serving_count: usize,
+        store_count: usize,
+    },
 }
 
-/// Returns the topology of the new cluster.
+/// Describes a cluster that is created from a backup, given a timestamp that it has issued.
+pub type RestoreBuilder<'a> = &'a dyn Fn(Timestamp) -> Result<RestoredCluster>;
+
+/// Returns the topology of the new cluster. Its regions are empty without `build_restore`.
 pub async fn init_cluster(
     options: &InitOptions,
+    build_restore: Option<RestoreBuilder<'_>>,
     report: impl Fn(InitProgress),
 ) -> Result<Topology> {
     let endpoints = Endpoints::parse(&options.endpoints, options.credentials.clone())?;
     let timeout = Some(options.timeout);
     report(InitProgress::ContactingMembers);
     let descriptions = retry_attempt(timeout, async || describe_members(&endpoints).await).await?;
+    ensure!(
+        build_restore.is_none() || descriptions.iter().all(NodeDescription::supports_restore),
+        "--restore needs release 0.5.0 or later on every node"
+    );
     let cluster = found_group(&endpoints, &descriptions, options.cluster_id, timeout).await?;
 
     let wait_for_stores = async || {
@@ -83,7 +103,17 @@ pub async fn init_cluster(
     }
     let split_key_count = options.split_keys.len() as u64;
     let split_key_hash = hash_split_keys(&options.split_keys);
-    send_request(PlacementRequest::CreateRegions { split_key_count, split_key_hash }).await?;
+    let request = match build_restore {
+        Some(build_restore) => {
+            let created_ts = describe_restore(&endpoints, cluster, timeout).await?.current_ts;
+            let cluster = build_restore(created_ts)?.into();
+            let request =
+                RestoreRequest::CreateRegions { split_key_count, split_key_hash, cluster };
+            PlacementRequest::Restore(request)
+        }
+        None => PlacementRequest::CreateRegions { split_key_count, split_key_hash },
+    };
+    send_request(request).await?;
     Ok(Topology { region_count: split_key_count + 1, ..topology })
 }
 

@@ -4,6 +4,8 @@ use anyhow::{Result, bail};
 use torpor_engine::Engine;
 use torpor_proto::operator::{OperatorRequest, OperatorResponse};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::restore::RestoreSource;
 use torpor_proto::version::VersionRange;
 use torpor_proto::{ClusterId, Error, NodeId};
 
@@ -153,28 +155,43 @@ async fn find_silent_predecessor(
     Ok(node.filter(|node| node.down_duration.is_some()).map(|node| node.info.id))
 }
 
+/// The source of a restored cluster, and a store's initial regions in key order.
+pub type RestoredRegions = (RestoreSource, Vec<RegionDescriptor>);
+
 /// Waits for the cluster's regions, then durably writes this store's replicas and the topology.
+/// `load_replicas` writes those of a restored cluster.
 pub async fn create_initial_replicas(
     process: &Process,
     endpoints: &Endpoints,
     membership: Membership,
     engine: &dyn Engine,
+    load_replicas: impl FnOnce(RestoredRegions),
 ) -> Result<()> {
     let Membership { cluster, node: store } = membership;
     process.enter_phase(StartupPhase::AwaitingRegions);
-    let mut offset = 0;
+    let (mut offset, mut restored) = (0, None::<RestoredRegions>);
     loop {
         let request =
             PlacementRequest::GetInitialRegions { store, offset, limit: REGION_PAGE_LENGTH };
         let attempt = async || endpoints.call_placement(cluster, request.clone()).await;
-        let PlacementResponse::Regions(regions) = retry_attempt(None, attempt).await? else {
-            bail!(create_unexpected_error());
+        let region_count = match retry_attempt(None, attempt).await? {
+            PlacementResponse::Regions(regions) => {
+                torpor_store::create_replicas(engine, store, &regions);
+                regions.len()
+            }
+            PlacementResponse::RestoredRegions(regions, source) => {
+                restored.get_or_insert((*source, Vec::new())).1.extend_from_slice(&regions);
+                regions.len()
+            }
+            _ => bail!(create_unexpected_error()),
         };
-        if regions.is_empty() {
+        if region_count == 0 {
             break;
         }
-        torpor_store::create_replicas(engine, store, &regions);
-        offset += regions.len() as u64;
+        offset += region_count as u64;
+    }
+    if let Some(restored) = restored {
+        load_replicas(restored);
     }
     engine.flush();
     tracing::info!(replica_count = offset, "created the initial replicas");

@@ -8,6 +8,7 @@ mod divergence;
 pub mod init;
 pub mod join;
 pub mod membership;
+pub mod restore;
 mod retirement;
 pub mod service;
 
@@ -19,6 +20,7 @@ use torpor_proto::version::{Version, VersionRange};
 use torpor_proto::{ClusterId, Error, NodeId};
 
 use self::disaster::{RecoveryRequest, RecoveryResponse};
+use self::restore::StartupState;
 
 /// The cluster ID and the members of a new placement group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +55,8 @@ pub enum BootstrapRequest {
     Placement { cluster: ClusterId, request: PlacementRequest },
     /// Gives `Recovery`.
     Recover(RecoveryRequest),
+    /// Gives `Startup`. Needs version 7.
+    DescribeStartup(ClusterId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,6 +65,7 @@ pub enum BootstrapResponse {
     Plan(FoundingPlan),
     Placement(PlacementResponse),
     Recovery(RecoveryResponse),
+    Startup(StartupState),
 }
 
 pub type BootstrapReply = Result<BootstrapResponse, Error>;
@@ -80,4 +85,10 @@ pub struct NodeDescription {
     /// The node knows that the cluster's regions have been created.
     pub has_regions: bool,
     pub versions: VersionRange,
+}
+
+impl NodeDescription {
+    fn supports_restore(&self) -> bool {
+        self.versions.max >= Version::V7
+    }
 }

@@ -6,12 +6,13 @@ use torpor_proto::request::{Request, Response};
 use torpor_proto::version::{ClusterVersion, VersionRange};
 use torpor_proto::{ClusterId, Error};
 
+use super::restore::StartupState;
 use super::{BootstrapReply, BootstrapRequest, BootstrapResponse, FoundingPlan, NodeDescription};
 use crate::data_directory::Membership;
 use crate::fatal;
 use crate::node::ReceivedRequest;
 use crate::outbox::ReplyTarget;
-use crate::process::Process;
+use crate::process::{Process, StartupPhase};
 
 pub async fn handle_request(process: &Process, request: BootstrapRequest) -> BootstrapReply {
     match request {
@@ -22,6 +23,14 @@ pub async fn handle_request(process: &Process, request: BootstrapRequest) -> Boo
         BootstrapRequest::Placement { cluster, request } => {
             check_cluster(process, cluster)?;
             call_placement(process, request).await.map(BootstrapResponse::Placement)
+        }
+        BootstrapRequest::DescribeStartup(cluster) => {
+            check_cluster(process, cluster)?;
+            Ok(BootstrapResponse::Startup(match process.get_core() {
+                Ok(_) => StartupState::Serving,
+                Err(StartupPhase::LoadingBackup(progress)) => StartupState::Loading(progress),
+                Err(phase) => StartupState::Waiting(process.explain_phase(&phase)),
+            }))
         }
         BootstrapRequest::Recover(request) => {
             super::disaster::handle_request(process, request).await.map(BootstrapResponse::Recovery)

@@ -21,6 +21,7 @@ use super::control::{ControlDriver, MAX_WORKER_COUNT};
 use super::disk::release_reserves_if_full;
 use super::dispatch::StoreCore;
 use super::host::StoreHost;
+use super::restored_replicas::{BackupLoader, load_replicas};
 use super::scrubber::run_scrubber;
 use super::slow_requests::SlowRequestLog;
 use super::tasks::TaskPools;
@@ -45,6 +46,7 @@ type BackupServiceFactory = fn(StoreEndpoint) -> Box<dyn BackupService>;
 pub fn run_store(
     options: &StoreOptions,
     create_backup_service: BackupServiceFactory,
+    load_backup: BackupLoader,
 ) -> Result<Infallible> {
     let worker_count = options.get_worker_count();
     ensure!(
@@ -57,7 +59,8 @@ pub fn run_store(
         "a new store needs --endpoints: the --listen addresses of placement members or stores"
     );
     let start = async |process: &Arc<Process>, peer_listener| {
-        start_store(process, peer_listener, options, endpoints, create_backup_service).await
+        start_store(process, peer_listener, options, endpoints, create_backup_service, load_backup)
+            .await
     };
     let thread_counts = ThreadCounts {
         peer: worker_count.div_ceil(4),
@@ -73,6 +76,7 @@ async fn start_store(
     options: &StoreOptions,
     mut endpoints: Endpoints,
     create_backup_service: BackupServiceFactory,
+    load_backup: BackupLoader,
 ) -> Result<()> {
     release_reserves_if_full(&process.data_directory);
     membership::prepare_endpoints(process, &mut endpoints).await?;
@@ -85,7 +89,11 @@ async fn start_store(
     let engine: Arc<dyn Engine> = rocks_engine.clone();
     let is_first_start = !process.get_identity().is_bootstrapped;
     if is_first_start {
-        join::create_initial_replicas(process, &endpoints, membership, &*engine).await?;
+        let load_replicas = |restored| {
+            load_replicas(process, membership.node, &rocks_engine, options, restored, load_backup);
+        };
+        join::create_initial_replicas(process, &endpoints, membership, &*engine, load_replicas)
+            .await?;
     }
 
     process.enter_phase(StartupPhase::Recovering);

@@ -9,6 +9,7 @@ mod outdated_holders;
 mod snapshot;
 
 use torpor_proto::message::{RegionBody, RegionMessage};
+use torpor_proto::placement::RegionStatistics;
 use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::{Epoch, KeyRange, RegionId, Timestamp};
@@ -111,7 +112,12 @@ impl Worker {
         let replica = Replica::load(record, log, is_leader, context);
         replica.update_merge_hold(context);
         if replica.reported_epoch < replica.state.descriptor.epoch {
-            replica.report_descriptor(context);
+            // The directory knows each initial descriptor, but not the size of a restored region.
+            let statistics = (replica.state.descriptor.epoch == Epoch(1)).then(|| {
+                let size_bytes = replica.state.get_estimated_bytes(Timestamp::ZERO);
+                RegionStatistics { size_bytes, write_rate: 0, split_key: None }
+            });
+            replica.send_report(statistics, context);
         }
         let region = replica.get_region_id();
         if self.replicas.insert(region, Box::new(replica)).is_none() {

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use torpor_proto::codec::{self, DecodeError};
 use torpor_proto::disaster::Gap;
 use torpor_proto::inventory::Inventory;
+use torpor_proto::message::DataSummary;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Key, KeyRange, LogIndex, MonotonicTime, NodeId, RegionId, Timestamp};
 use torpor_raft::{AppliedEntries, DurableState, LogAppend, LogGap};
@@ -59,14 +60,36 @@ pub enum RecoveryError {
 /// Writes the records of the regions that were created on `store` with the cluster. They are durable
 /// after [`Engine::flush`].
 pub fn create_replicas(engine: &dyn Engine, store: NodeId, descriptors: &[RegionDescriptor]) {
-    let encode_record = |descriptor: &RegionDescriptor| {
+    write_initial_records(engine, store, descriptors.iter().map(|descriptor| (descriptor, None)));
+}
+
+/// Is [`create_replicas`] for regions whose versions `engine` already holds.
+pub fn create_restored_replicas(
+    engine: &dyn Engine,
+    store: NodeId,
+    descriptors: &[RegionDescriptor],
+    summaries: &[DataSummary],
+) {
+    write_initial_records(engine, store, descriptors.iter().zip(summaries.iter().map(Some)));
+}
+
+fn write_initial_records<'a>(
+    engine: &dyn Engine,
+    store: NodeId,
+    regions: impl Iterator<Item = (&'a RegionDescriptor, Option<&'a DataSummary>)>,
+) {
+    let encode_record = |(descriptor, summary): (&RegionDescriptor, Option<&DataSummary>)| {
         let peer = descriptor.find_peer(store)?;
         let mut record =
             RegionRecord::for_new_region(peer.replica, RegionState::new(descriptor.clone()));
-        record.reported_epoch = descriptor.epoch;
+        match summary {
+            // It stays unreported, since the directory lacks its size.
+            Some(summary) => record.state.summary = *summary,
+            None => record.reported_epoch = descriptor.epoch,
+        }
         Some((descriptor.id, codec::encode(&StoredRegion::Replica(record))))
     };
-    let region_records = descriptors.iter().filter_map(encode_record).collect();
+    let region_records = regions.filter_map(encode_record).collect();
     engine.write(WriteBatch { region_records, ..WriteBatch::default() });
 }
 

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use torpor_local::{ClusterOptions, DEFAULT_BASE_PORT, DEFAULT_DATA_DIRECTORY, LocalCluster};
 
+use super::init_restore::RestoreArgs;
 use crate::format::format_table;
 use crate::output::{print_json, print_line, print_notice};
 use crate::progress::start_spinner;
@@ -25,7 +26,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Create or reopen the cluster: three placement members and the stores, in three zones
-    Up(UpArgs),
+    Up(Box<UpArgs>),
     /// Stop every node, and keep the data
     Down,
     /// Kill one node with SIGKILL
@@ -66,6 +67,8 @@ struct UpArgs {
     /// Pre-split a new cluster at the keys in this file, one per line
     #[arg(long, value_name = "FILE", conflicts_with_all = ["regions", "split_prefix"])]
     split_keys: Option<PathBuf>,
+    #[command(flatten)]
+    restore: RestoreArgs,
     /// The port of store-1; each node takes three consecutive ports; 0 picks free ones [default: 7400]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
@@ -89,7 +92,7 @@ struct UpArgs {
 pub async fn run(args: Args) -> Result<()> {
     let open_cluster = || LocalCluster::open(&args.data_dir);
     match args.action {
-        Action::Up(up_args) => run_up(up_args, args.data_dir, args.json).await,
+        Action::Up(up_args) => run_up(*up_args, args.data_dir, args.json).await,
         Action::Down => open_cluster()?.down().await,
         Action::Kill(NodeArgs { node }) => open_cluster()?.kill_node(&node).await,
         Action::Stop(NodeArgs { node }) => open_cluster()?.stop_node(&node).await,
@@ -116,11 +119,13 @@ async fn run_up(args: UpArgs, data_directory: PathBuf, is_json: bool) -> Result<
     }
     let binary = std::env::current_exe().context("cannot find the path of this program")?;
     let defaults = ClusterOptions::new(binary, data_directory);
+    let is_restore = args.restore.is_present();
     let options = ClusterOptions {
         store_count: args.stores.unwrap_or(defaults.store_count),
         region_count: args.regions,
         split_prefix: args.split_prefix,
         split_keys_file: args.split_keys,
+        restore_arguments: args.restore.into_arguments(),
         base_port: Some(args.base_port.unwrap_or(DEFAULT_BASE_PORT)).filter(|port| *port != 0),
         memory: args.memory,
         worker_count: args.workers,
@@ -131,7 +136,8 @@ async fn run_up(args: UpArgs, data_directory: PathBuf, is_json: bool) -> Result<
     };
 
     let mut termination = std::pin::pin!(wait_for_termination());
-    let spinner = start_spinner("Starting the cluster");
+    // A restore prints lines of its own.
+    let spinner = (!is_restore).then(|| start_spinner("Starting the cluster"));
     let cluster = tokio::select! {
         cluster = LocalCluster::up(&options) => cluster?,
         () = &mut termination => bail!("interrupted; every node that had started is stopped"),

@@ -1,15 +1,19 @@
 //! `torpor init`: creates a cluster from three blank placement members and the stores that join.
 
+use std::cell::Cell;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use clap::builder::ArgPredicate;
+use indicatif::{ProgressBar, ProgressFinish};
 use torpor_proto::limits::{check_key, check_limit};
-use torpor_proto::placement::NodeRole;
+use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::{ClusterId, Key};
 use torpor_server::{InitOptions, InitProgress};
 
-use crate::output::{print_json, print_line};
+use super::init_restore::{RestoreArgs, restore_cluster};
+use crate::output::{print_json, print_line, print_notice};
 use crate::tls_args::TlsArgs;
 
 const MAX_REGION_COUNT: u32 = 20_000_000;
@@ -50,8 +54,16 @@ pub struct Args {
     /// A UTF-8 file with one split key on each line, in any order
     #[arg(long, value_name = "FILE", conflicts_with_all = ["region_count", "split_prefix"])]
     split_keys: Option<PathBuf>,
-    /// The longest time to wait at each step: for the members, the stores and each request
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[command(flatten)]
+    restore: RestoreArgs,
+    /// The longest time to wait at each step: for the members, the stores and each request. With
+    /// --restore it is 1m, and limits only a time without progress
+    #[arg(
+        long,
+        default_value = "10s",
+        default_value_if("restore", ArgPredicate::IsPresent, "1m"),
+        value_parser = humantime::parse_duration
+    )]
     timeout: Duration,
     #[command(flatten)]
     tls: TlsArgs,
@@ -68,41 +80,88 @@ pub async fn run(args: Args) -> Result<()> {
             .with_context(|| format!("cannot read --split-keys {}", path.display()))?,
         None => generate_split_keys(&args.split_prefix, args.region_count)?,
     };
-    let (store_count, key_count) = (args.store_count as usize, split_keys.len());
     let options = InitOptions {
         endpoints: args.endpoints,
         cluster_id: args.cluster_id.map(ClusterId),
         credentials: args.tls.credentials,
-        store_count,
+        store_count: args.store_count as usize,
         split_keys,
         timeout: args.timeout,
     };
+    let (line, mut report) = (ProgressLine::new(options.store_count), InitReport::default());
+    let topology = match args.restore.is_present() {
+        true => restore_cluster(args.restore, options, &line, &mut report).await?,
+        false => torpor_server::init_cluster(&options, None, |it| line.show_progress(it)).await?,
+    };
+    drop(line);
+    report.print_result(&topology, args.json)
+}
 
-    let spinner =
-        indicatif::ProgressBar::new_spinner().with_finish(indicatif::ProgressFinish::AndClear);
-    let report_progress = |progress| {
-        spinner.set_message(match progress {
+/// What a restore adds to the command's result.
+#[derive(Default)]
+pub struct InitReport {
+    pub fields: serde_json::Map<String, serde_json::Value>,
+    pub text: String,
+}
+
+impl InitReport {
+    fn print_result(mut self, topology: &Topology, is_json: bool) -> Result<()> {
+        let (cluster, region_count) = (topology.cluster, topology.region_count);
+        let store_count = topology.list_nodes(NodeRole::Store).count();
+        if is_json {
+            self.fields.insert("cluster_id".into(), cluster.to_string().into());
+            self.fields.insert("stores".into(), store_count.into());
+            self.fields.insert("regions".into(), region_count.into());
+            return print_json(&self.fields);
+        }
+        let text = self.text;
+        print_line(format!(
+            "Created cluster {cluster}: stores {store_count}, regions {region_count}{text}"
+        ))
+    }
+}
+
+/// One line on a terminal. Elsewhere, as in a job's log, it prints each tenth of a restore.
+pub struct ProgressLine {
+    spinner: ProgressBar,
+    store_count: usize,
+    printed_tenth: Cell<Option<u8>>,
+}
+
+impl ProgressLine {
+    fn new(store_count: usize) -> Self {
+        let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+        Self { spinner, store_count, printed_tenth: Cell::new(None) }
+    }
+
+    pub fn show_message(&self, message: String) {
+        self.spinner.set_message(message);
+    }
+
+    pub fn run_hidden<T>(&self, print: impl FnOnce() -> T) -> T {
+        self.spinner.suspend(print)
+    }
+
+    pub fn show_progress(&self, progress: InitProgress) {
+        self.show_message(match progress {
             InitProgress::ContactingMembers => "contacting the placement members".to_owned(),
             InitProgress::WaitingForStores { joined_count } => {
-                format!("{joined_count} of {store_count} stores have joined")
+                format!("{joined_count} of {} stores have joined", self.store_count)
             }
-            InitProgress::StagingKeys { staged_count } => {
-                format!("{staged_count} of {key_count} split keys sent")
+            InitProgress::StagingKeys { staged_count } => format!("{staged_count} split keys sent"),
+            InitProgress::Loading { percent, serving_count, store_count } => {
+                let elapsed_s = self.spinner.elapsed().as_secs();
+                let message = format!(
+                    "Restoring: {percent}% after {elapsed_s} s; {serving_count} of {store_count} stores serve"
+                );
+                if self.spinner.is_hidden() && Some(percent / 10) > self.printed_tenth.get() {
+                    self.printed_tenth.set(Some(percent / 10));
+                    print_notice(&message);
+                }
+                message
             }
         });
-    };
-    let topology = torpor_server::init_cluster(&options, report_progress).await?;
-    spinner.finish_and_clear();
-
-    let (cluster, region_count) = (topology.cluster, topology.region_count);
-    let store_count = topology.nodes.iter().filter(|info| info.role == NodeRole::Store).count();
-    if args.json {
-        let cluster_id = cluster.to_string();
-        return print_json(&serde_json::json!({
-            "cluster_id": cluster_id, "stores": store_count, "regions": region_count
-        }));
     }
-    print_line(format!("Created cluster {cluster}: stores {store_count}, regions {region_count}"))
 }
 
 fn generate_split_keys(prefix: &str, region_count: u32) -> Result<Vec<Key>> {

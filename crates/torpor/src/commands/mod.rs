@@ -15,6 +15,7 @@ mod feed_sink;
 pub mod get;
 pub mod import;
 pub mod init;
+pub mod init_restore;
 mod named_feed;
 pub mod node;
 pub mod operation_scenario;

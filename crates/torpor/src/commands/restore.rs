@@ -5,7 +5,9 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use torpor_bulk::{FeedOutcome, PrefixOptions, RestoreOptions, restore_backup, verify_backup};
+use torpor_bulk::{
+    FeedOutcome, PrefixOptions, RestoreOptions, RestoreSummary, restore_backup, verify_backup,
+};
 use torpor_client::BulkCommand;
 use torpor_client::Timestamp;
 
@@ -70,6 +72,29 @@ pub async fn run(args: Args) -> Result<()> {
         .await
     })
     .await?;
+    let feeds = report_losses(&summary);
+    if args.client.json {
+        return print_json(&serde_json::json!({
+            "ts": summary.timestamp.to_string(),
+            "resumed": summary.is_resumed,
+            "feeds": feeds,
+            "layers": summary.layer_count,
+            "rows": summary.row_count,
+            "deleted_rows": summary.deleted_row_count,
+            "bytes": summary.byte_count,
+        }));
+    }
+    print_line(format!(
+        "{} the backup of timestamp {}: {} in {} layer(s)",
+        if args.dry_run { "Verified" } else { "Restored" },
+        summary.timestamp,
+        format_amount(summary.row_count, summary.byte_count),
+        summary.layer_count,
+    ))
+}
+
+/// Warns of what is not restored as it was. Returns the outcome of each feed.
+pub fn report_losses(summary: &RestoreSummary) -> serde_json::Map<String, serde_json::Value> {
     if !summary.has_partition_hashes {
         print_notice(
             "warning: this backup lacks the partition hashes of its rows, so a feed with --shard-by \
@@ -115,22 +140,5 @@ pub async fn run(args: Args) -> Result<()> {
             "warning: the backup was taken without the `backup` role, so its settings are missing or outdated; check `torpor settings`",
         );
     }
-    if args.client.json {
-        return print_json(&serde_json::json!({
-            "ts": summary.timestamp.to_string(),
-            "resumed": summary.is_resumed,
-            "feeds": feeds,
-            "layers": summary.layer_count,
-            "rows": summary.row_count,
-            "deleted_rows": summary.deleted_row_count,
-            "bytes": summary.byte_count,
-        }));
-    }
-    print_line(format!(
-        "{} the backup of timestamp {}: {} in {} layer(s)",
-        if args.dry_run { "Verified" } else { "Restored" },
-        summary.timestamp,
-        format_amount(summary.row_count, summary.byte_count),
-        summary.layer_count,
-    ))
+    feeds
 }

@@ -30,7 +30,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         torpor_server::enable_page_purges(allocator::purge_unused_pages);
     }
     allocator::start_background_purging();
-    match torpor_server::run_store(&options, create_backup_service)? {}
+    match torpor_server::run_store(&options, create_backup_service, torpor_bulk::load_replicas)? {}
 }
 
 struct AgentService(Arc<BackupAgent>);

@@ -1,16 +1,13 @@
 //! Checks that a change log has every segment, without reading all of a bucket in each run.
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use torpor_client::Timestamp;
 
-use super::ChangeLog;
-use super::segment::Segment;
+use super::{ChangeLog, check_links};
 use crate::backup::json::decimal;
 use crate::backup::storage::Storage;
-
-const PARALLEL_HEADER_READS: usize = 32;
 
 /// The segments that start below `end_ts`. They reach it without a gap, so no further one can appear.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,35 +37,12 @@ impl ChangeLog {
         let is_unchanged = self.checked.is_none_or(|it| it == sum_segments(it.end_ts));
         if storage.get_bucket().is_some() && is_unchanged {
             let from_ts = self.checked.map_or(self.start_ts, |it| it.end_ts);
-            for shard_index in 0..self.shard_count {
-                self.check_chain(storage, shard_index, from_ts, end_ts).await?;
-            }
+            check_links(storage, self.list_links(storage, from_ts, end_ts).await?).await?;
         } else {
             let mut batches = self.read_changes(storage.clone(), self.start_ts, end_ts).await?;
             while batches.try_next().await?.is_some() {}
         }
         self.checked = Some(sum_segments(end_ts));
         Ok(())
-    }
-
-    async fn check_chain(
-        self,
-        storage: &Storage,
-        shard_index: u32,
-        from_ts: Timestamp,
-        to_ts: Timestamp,
-    ) -> Result<()> {
-        let starts = self.list_segments(storage, shard_index, from_ts, to_ts).await?;
-        let min_ends = Vec::from_iter(starts.iter().skip(1).copied().chain([to_ts]));
-        let check_link = |(start_ts, min_end_ts)| async move {
-            let name = self.get_segment_name(shard_index, start_ts);
-            let end_ts = Segment::peek_end_ts(storage, &name).await;
-            if end_ts.is_none_or(|end_ts| end_ts < min_end_ts) {
-                self.read_linked_segment(storage, shard_index, start_ts, min_end_ts).await?;
-            }
-            Ok(())
-        };
-        let checks = stream::iter(starts.into_iter().zip(min_ends)).map(check_link);
-        checks.buffered(PARALLEL_HEADER_READS).try_collect().await
     }
 }

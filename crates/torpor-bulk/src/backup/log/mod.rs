@@ -7,6 +7,7 @@
 mod check;
 mod control;
 mod feeds;
+mod link;
 mod reader;
 mod segment;
 mod takeover;
@@ -18,6 +19,7 @@ use torpor_client::Timestamp;
 use self::check::CheckedSegments;
 pub(super) use self::control::{DEFAULT_MAX_HOLD, LogControl, start_log};
 pub(super) use self::feeds::FeedUpdateFailed;
+pub(super) use self::link::{SegmentLink, check_links};
 pub(super) use self::takeover::{LogWriters, find_neglected_log};
 use super::json::decimal;
 
@@ -32,7 +34,7 @@ pub(super) struct ChangeLog {
 }
 
 impl ChangeLog {
-    fn new(start_ts: Timestamp, shard_count: u32) -> Self {
+    pub fn new(start_ts: Timestamp, shard_count: u32) -> Self {
         Self { start_ts, shard_count, checked: None }
     }
 
@@ -48,5 +50,21 @@ impl ChangeLog {
     /// last segments would look like a shorter log.
     fn get_head_name(self, shard_index: u32) -> String {
         format!("{}/head", self.get_shard_directory(shard_index))
+    }
+}
+
+#[cfg(test)]
+impl ChangeLog {
+    /// Returns the name and the contents of a segment's file.
+    pub fn encode_segment(
+        self,
+        shard_index: u32,
+        from_ts: Timestamp,
+        end: torpor_client::HistoryPosition,
+        records: super::records::RecordEncoder,
+    ) -> (String, bytes::Bytes) {
+        let (name, frame) = (self.get_segment_name(shard_index, from_ts), records.finish_frame());
+        let segment = segment::Segment { name, end, catalog: None, frame: frame.unwrap() };
+        (segment.name.clone(), segment.encode_file().unwrap())
     }
 }

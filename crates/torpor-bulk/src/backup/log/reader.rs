@@ -2,15 +2,15 @@
 
 use std::collections::VecDeque;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tokio_util::task::AbortOnDropHandle;
 use torpor_client::{CommittedWrite, HistoryPosition, Timestamp};
 
-use super::ChangeLog;
 use super::segment::Segment;
+use super::{ChangeLog, SegmentLink};
 use crate::backup::catalog::Catalog;
 use crate::backup::changes::ChangeBatch;
 use crate::backup::records::decode_txns;
@@ -63,7 +63,8 @@ impl ChangeLog {
             }
             anyhow::Ok(catalog)
         };
-        let starts = self.list_segments(storage, 0, self.start_ts, timestamp).await?;
+        let links = self.list_shard_links(storage, 0, self.start_ts, timestamp).await?;
+        let starts = Vec::from_iter(links.iter().map(|link| link.from_ts));
         let (mut low, mut high) = (0, starts.len() - 1);
         let Some(mut catalog) = read_catalog(starts[high]).await? else { return Ok(None) };
         if catalog.is_read_long_after(timestamp)
@@ -92,8 +93,8 @@ impl ChangeLog {
     ) -> Result<BoxStream<'static, Result<ChangeBatch>>> {
         let mut shards = Vec::new();
         for shard_index in 0..self.shard_count {
-            let starts = self.list_segments(&storage, shard_index, from_ts, to_ts).await?;
-            let batches = self.read_segments(storage.clone(), shard_index, starts, to_ts);
+            let links = self.list_shard_links(&storage, shard_index, from_ts, to_ts).await?;
+            let batches = self.read_segments(storage.clone(), links);
             shards.push(ShardReader { batches, txns: VecDeque::new(), covered_ts: from_ts });
         }
         let batches = stream::try_unfold(shards, |mut shards| async move {
@@ -115,20 +116,6 @@ impl ChangeLog {
         Ok(batches.boxed())
     }
 
-    /// Returns the starts of the segments that should cover `(from_ts, to_ts]`, at least one.
-    pub(super) async fn list_segments(
-        self,
-        storage: &Storage,
-        shard_index: u32,
-        from_ts: Timestamp,
-        to_ts: Timestamp,
-    ) -> Result<Vec<Timestamp>> {
-        let starts = self.list_segment_files(storage, shard_index).await?.map(|file| file.0);
-        let mut starts = Vec::from_iter(starts.filter(|it| self.start_ts < *it && *it < to_ts));
-        starts.insert(0, self.start_ts);
-        Ok(starts.split_off(starts.partition_point(|it| *it <= from_ts).saturating_sub(1)))
-    }
-
     /// Yields the start and the size of each segment, in order.
     pub(super) async fn list_segment_files(
         self,
@@ -139,45 +126,21 @@ impl ChangeLog {
         Ok(files.filter_map(|(name, size)| Some((Timestamp(name.parse().ok()?), size))))
     }
 
-    /// Fails if the segment is missing, or ends below `min_end_ts`, where the next one that exists starts.
-    pub(super) async fn read_linked_segment(
-        self,
-        storage: &Storage,
-        shard_index: u32,
-        from_ts: Timestamp,
-        min_end_ts: Timestamp,
-    ) -> Result<Segment> {
-        let missing_ts =
-            match Segment::find(storage, &self.get_segment_name(shard_index, from_ts)).await? {
-                Some(segment) if segment.end.timestamp >= min_end_ts => return Ok(segment),
-                segment => segment.map_or(from_ts, |it| it.end.timestamp),
-            };
-        Err(anyhow!(
-            "it is missing, as the last segments are in a copy of a running log; `restore --until \
-             {missing_ts}` restores what precedes it"
-        )
-        .context(storage.describe_damage(&self.get_segment_name(shard_index, missing_ts))))
-    }
-
     fn read_segments(
         self,
         storage: Storage,
-        shard_index: u32,
-        starts: Vec<Timestamp>,
-        to_ts: Timestamp,
+        links: Vec<SegmentLink>,
     ) -> BoxStream<'static, Result<ChangeBatch>> {
-        let min_ends = Vec::from_iter(starts.iter().skip(1).copied().chain([to_ts]));
-        let spawn_read = move |(from_ts, min_end_ts): (Timestamp, Timestamp)| {
+        let spawn_read = move |link: SegmentLink| {
             let storage = storage.clone();
             AbortOnDropHandle::new(tokio::spawn(async move {
-                let Segment { name, end, frame, .. } =
-                    self.read_linked_segment(&storage, shard_index, from_ts, min_end_ts).await?;
-                let txns = decode_txns(&frame).with_context(|| storage.describe_damage(&name))?;
+                let Segment { name, end, frame, .. } = link.read_segment(&storage).await?;
+                let txns = decode_txns(frame).with_context(|| storage.describe_damage(&name))?;
                 Ok(ChangeBatch { txns, covered_ts: end.timestamp })
             }))
         };
         let parallel_count = (PARALLEL_SEGMENTS / self.shard_count as usize).max(2);
-        let reads = stream::iter(starts.into_iter().zip(min_ends)).map(spawn_read);
+        let reads = stream::iter(links).map(spawn_read);
         reads.buffered(parallel_count).map(|result| result?).boxed()
     }
 }

@@ -53,7 +53,7 @@ impl Segment {
 
     /// Reads only the start of an object, and so verifies no checksum. Returns `None` after any failure.
     pub async fn peek_end_ts(storage: &Storage, name: &str) -> Option<Timestamp> {
-        let contents = storage.get_bucket()?.read_object_start(name, PEEKED_BYTES).await.ok()?;
+        let contents = storage.read_file_start(name, PEEKED_BYTES).await.ok()?;
         Self::parse_end_ts(&contents, name)
     }
 

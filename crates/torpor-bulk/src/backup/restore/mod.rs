@@ -23,7 +23,7 @@ use torpor_proto::named_feed::RESTORE_HOLD_OWNER;
 use self::lanes::Lanes;
 pub(super) use self::marker::read_marker_condition;
 use self::marker::{Marker, is_restore_complete};
-use self::plan::RestorePlan;
+pub(super) use self::plan::RestorePlan;
 use super::RESTORE_MARKER_KEY;
 use super::changes::{ChangeBatch, read_layer};
 use super::chunk::Chunk;

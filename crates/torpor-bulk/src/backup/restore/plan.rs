@@ -6,8 +6,9 @@ use anyhow::Result;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use torpor_client::{KeyRange, Timestamp};
+use torpor_client::{ClusterId, FeedDefinition, KeyRange, Timestamp};
 use torpor_proto::feed::ShardBy;
+use torpor_proto::named_feed::{FeedPurpose, RestoredFeed};
 
 use super::{FeedOutcome, RestoreOptions, RestoreSummary};
 use crate::backup::catalog::{Catalog, SavedFeed};
@@ -18,7 +19,7 @@ use crate::backup::storage::Storage;
 use crate::backup::store_pool::{StorePool, verify_chunks};
 use crate::{Progress, invalid_argument};
 
-pub(super) struct RestorePlan {
+pub struct RestorePlan {
     pub storage: Storage,
     /// Its layers are complete, and only the last one can reach beyond `timestamp`.
     pub manifest: Manifest,
@@ -85,9 +86,32 @@ impl RestorePlan {
         Ok(Self { storage, manifest, timestamp, catalog, feed_outcomes })
     }
 
+    /// Returns the definition of `feed` in the new cluster, in which the restored history ends at `end_ts`.
+    pub fn build_feed_definition(
+        &self,
+        feed: &SavedFeed,
+        end_ts: Timestamp,
+        map_timestamp: impl Fn(Timestamp) -> Timestamp,
+    ) -> Result<FeedDefinition> {
+        let starts = feed.positions.iter().map(|it| (it.timestamp, map_timestamp(it.timestamp)));
+        let restored = RestoredFeed {
+            // No cluster has this ID, so every old checkpoint is refused.
+            source_cluster: match self.has_moved_scan_rows(feed) {
+                true => ClusterId(0),
+                false => ClusterId(self.manifest.cluster_id.parse()?),
+            },
+            source_restart_id: self.catalog.restart_id,
+            restored_ts: self.timestamp,
+            end_ts,
+            shard_starts: starts.chain([(feed.created_ts, Timestamp::ZERO)]).collect(),
+        };
+        let purpose = Some(FeedPurpose::Restored(restored));
+        Ok(FeedDefinition { purpose, ..feed.definition.clone() })
+    }
+
     /// Returns whether the rows that remain of the initial scan of `feed` go to other shards than before.
     /// Its consumers' own checkpoints can be ahead of the stored ones, and would then skip rows.
-    pub fn has_moved_scan_rows(&self, feed: &SavedFeed) -> bool {
+    fn has_moved_scan_rows(&self, feed: &SavedFeed) -> bool {
         !has_partition_hashes(&self.manifest) && is_scanning_by_txn(feed)
     }
 
@@ -130,7 +154,7 @@ impl RestorePlan {
         stream::iter(Vec::from_iter(reads)).buffered(1).try_flatten().boxed()
     }
 
-    fn list_chunks(&self, range: &KeyRange) -> Vec<Chunk> {
+    pub fn list_chunks(&self, range: &KeyRange) -> Vec<Chunk> {
         let mut chunks = self.list_snapshot_chunks(range);
         for (layer, from_ts, to_ts) in self.list_layers(Timestamp::ZERO, self.timestamp) {
             chunks.extend_from_slice(select_chunks(layer, from_ts, to_ts));

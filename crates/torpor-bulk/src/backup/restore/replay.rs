@@ -15,13 +15,13 @@ use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use torpor_admin::AdminClient;
 use torpor_client::{
-    Checkpoint, Client, ClusterId, CommitRequest, CommittedWrite, Condition, CreateFeedOptions,
-    Error, Expected, FeedDefinition, FeedEvent, FeedOptions, FeedStart, HistoryPosition, Key,
-    KeyRange, Mutation, Outcome, Timestamp,
+    Checkpoint, Client, CommitRequest, CommittedWrite, Condition, CreateFeedOptions, Error,
+    Expected, FeedEvent, FeedOptions, FeedStart, HistoryPosition, Key, KeyRange, Mutation, Outcome,
+    Timestamp,
 };
 use torpor_feed::FeedClient;
 use torpor_proto::limits::MAX_TXN_BYTES;
-use torpor_proto::named_feed::{FeedPurpose, RestoredFeed, get_original_ts, set_original_ts};
+use torpor_proto::named_feed::{FeedPurpose, get_original_ts, set_original_ts};
 
 use super::marker::Marker;
 use super::plan::RestorePlan;
@@ -219,24 +219,7 @@ impl Replay<'_> {
         let client = self.client;
         let (router, name, timeout) = (client.get_router(), &feed.name, client.get_timeout());
         let map_timestamp = |original_ts| self.positions[&original_ts].unwrap_or(self.commit_ts);
-        let restored = RestoredFeed {
-            // No cluster has this ID, so every old checkpoint is refused.
-            source_cluster: match plan.has_moved_scan_rows(feed) {
-                true => ClusterId(0),
-                false => ClusterId(plan.manifest.cluster_id.parse()?),
-            },
-            source_restart_id: plan.catalog.restart_id,
-            restored_ts: plan.timestamp,
-            end_ts: self.commit_ts,
-            shard_starts: feed
-                .positions
-                .iter()
-                .map(|it| (it.timestamp, map_timestamp(it.timestamp)))
-                .chain([(feed.created_ts, Timestamp::ZERO)])
-                .collect(),
-        };
-        let purpose = Some(FeedPurpose::Restored(restored));
-        let definition = FeedDefinition { purpose, ..feed.definition.clone() };
+        let definition = plan.build_feed_definition(feed, self.commit_ts, map_timestamp)?;
         // An earlier run has created it, from rows that may have been deleted since.
         if client
             .list_feeds()
