@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
@@ -19,7 +19,10 @@ use crate::invalid_argument;
 
 pub(super) const URL_SCHEME: &str = "s3://";
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Of the library, which repeats one signed request while the silence timeout has not passed since its start.
 const MAX_RETRY_COUNT: usize = 6;
+/// Of a request that has failed later than that, and is signed again.
+const MAX_LATE_RETRY_COUNT: usize = 2;
 /// Without one of these groups, the library would wait for the instance metadata service.
 const CREDENTIAL_SOURCES: [&[ConfigKey]; 5] = [
     &[ConfigKey::AccessKeyId, ConfigKey::SecretAccessKey],
@@ -35,6 +38,7 @@ pub(super) struct Bucket {
     prefix: Path,
     /// Has no trailing slash.
     url: Arc<str>,
+    silence_timeout: Duration,
 }
 
 /// The bucket was unreachable or has failed, so a later request can succeed.
@@ -49,8 +53,11 @@ pub(super) struct ObjectVersion(Option<String>);
 impl Bucket {
     /// Sends no request.
     pub fn open(url: &str) -> Result<Self> {
+        Self::build(url, AmazonS3Builder::from_env(), SILENCE_TIMEOUT)
+    }
+
+    fn build(url: &str, builder: AmazonS3Builder, silence_timeout: Duration) -> Result<Self> {
         let (name, prefix) = parse_url(url)?;
-        let builder = AmazonS3Builder::from_env();
         let is_set = |key| builder.get_config_value(key).is_some_and(|value| !value.is_empty());
         if !CREDENTIAL_SOURCES.iter().any(|keys| keys.iter().all(is_set)) {
             return Err(invalid_argument(format!(
@@ -68,12 +75,12 @@ impl Bucket {
         let _ = rustls::crypto::ring::default_provider().install_default();
         let retry = RetryConfig {
             max_retries: MAX_RETRY_COUNT,
-            retry_timeout: Duration::from_secs(180),
+            retry_timeout: silence_timeout,
             ..RetryConfig::default()
         };
         let builder = (builder.with_bucket_name(name).with_retry(retry))
             .with_config(ConfigKey::Client(ClientConfigKey::AllowHttp), allows_http.to_string())
-            .with_http_connector(Connector { silence_timeout: SILENCE_TIMEOUT });
+            .with_http_connector(Connector { silence_timeout });
         // The library needs the system's certificates even if it uses none.
         let key = ConfigKey::Client(ClientConfigKey::NoSystemCertificates);
         let store = builder.clone().build().or_else(|error| {
@@ -87,7 +94,7 @@ impl Bucket {
             }
         })?;
         let url = format!("{URL_SCHEME}{name}/{prefix}").trim_end_matches('/').into();
-        Ok(Self { store: store.into(), prefix, url })
+        Ok(Self { store: store.into(), prefix, url, silence_timeout })
     }
 
     pub fn get_url(&self) -> &str {
@@ -96,12 +103,12 @@ impl Bucket {
 
     /// Returns `None` if the bucket exists, and the object does not.
     pub async fn read_object(&self, name: &str) -> Result<Option<(Bytes, ObjectVersion)>> {
-        let read = async {
+        let read = || async {
             let response = self.store.get(&self.get_path(name)).await?;
             let version = ObjectVersion(response.meta.e_tag.clone());
             Ok((response.bytes().await?, version))
         };
-        match read.await {
+        match self.repeat_request(read).await {
             // A proxy without a backend can answer with status 404 too.
             Err(error @ Error::NotFound { .. }) if error.to_string().contains("NoSuchKey") => {
                 Ok(None)
@@ -112,12 +119,14 @@ impl Bucket {
 
     /// Returns up to `byte_count` bytes from the start of the object.
     pub async fn read_object_start(&self, name: &str, byte_count: u64) -> Result<Bytes> {
-        let result = self.store.get_range(&self.get_path(name), 0..byte_count).await;
+        let path = self.get_path(name);
+        let result = self.repeat_request(|| self.store.get_range(&path, 0..byte_count)).await;
         result.map_err(|error| self.convert_error("read", name, error))
     }
 
     pub async fn write_object(&self, name: &str, contents: Bytes) -> Result<()> {
-        let result = self.store.put(&self.get_path(name), contents.into()).await;
+        let path = self.get_path(name);
+        let result = self.repeat_request(|| self.store.put(&path, contents.clone().into())).await;
         result.map(drop).map_err(|error| self.convert_error("write", name, error))
     }
 
@@ -132,8 +141,9 @@ impl Bucket {
         let mode = expected.map_or(PutMode::Create, |ObjectVersion(e_tag)| {
             PutMode::Update(UpdateVersion { e_tag, version: None })
         });
-        match self.store.put_opts(&self.get_path(name), contents.clone().into(), mode.into()).await
-        {
+        let path = self.get_path(name);
+        let put = || self.store.put_opts(&path, contents.clone().into(), mode.clone().into());
+        match self.repeat_request(put).await {
             Ok(result) => Ok(Some(ObjectVersion(result.e_tag))),
             // The retry of a request whose response was lost fails in the same way.
             Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => {
@@ -151,11 +161,30 @@ impl Bucket {
         limit: usize,
     ) -> Result<BTreeMap<String, u64>> {
         let prefix = self.get_path(directory);
-        let objects = self.store.list(Some(&prefix)).take(limit).map_ok(|object| {
-            let name = &object.location.as_ref()[prefix.as_ref().len()..];
-            (name.trim_start_matches('/').to_owned(), object.size)
-        });
-        objects.try_collect().await.map_err(|error| self.convert_error("list", directory, error))
+        let list = || {
+            let objects = self.store.list(Some(&prefix)).take(limit).map_ok(|object| {
+                let name = &object.location.as_ref()[prefix.as_ref().len()..];
+                (name.trim_start_matches('/').to_owned(), object.size)
+            });
+            objects.try_collect()
+        };
+        self.repeat_request(list)
+            .await
+            .map_err(|error| self.convert_error("list", directory, error))
+    }
+
+    async fn repeat_request<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        send: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        for _ in 0..MAX_LATE_RETRY_COUNT {
+            let start_time = Instant::now();
+            match send().await {
+                Err(Error::Generic { .. }) if start_time.elapsed() >= self.silence_timeout => {}
+                result => return result,
+            }
+        }
+        send().await
     }
 
     fn get_path(&self, name: &str) -> Path {
@@ -220,6 +249,9 @@ fn remove_response_details(text: &str) -> String {
     let elements = Vec::from_iter(["Code", "Message"].into_iter().filter_map(find_element));
     format!("{status}{}", elements.join(": "))
 }
+
+#[cfg(test)]
+mod fault_tests;
 
 #[cfg(test)]
 mod tests {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::{FutureExt, stream};
+use futures::{FutureExt, TryFutureExt, stream};
 use http_body_util::BodyExt;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
@@ -21,6 +21,8 @@ use tokio::time::{Instant, timeout};
 const BLOCK_BYTES: usize = 64 << 10;
 /// Bounds what the HTTP library and the kernel have accepted, but not yet sent.
 const MAX_BUFFERED_BYTES: usize = 6 << 20;
+/// As the library parses an option.
+const TRUE_SPELLINGS: [&str; 5] = ["1", "true", "on", "yes", "y"];
 /// The slowest link that is supported.
 pub(super) const MIN_BYTES_PER_SECOND: f64 = 8192.0;
 
@@ -45,12 +47,21 @@ fn build_upload_client(
     connect_timeout: Duration,
 ) -> reqwest::Result<reqwest::Client> {
     let get_option = |key| options.get_config_value(&key);
-    let is_enabled = |key| get_option(key).is_some_and(|value| value == "true");
+    // The library's own client has refused every value that is no boolean.
+    let is_enabled = |key| {
+        get_option(key).is_some_and(|value| TRUE_SPELLINGS.contains(&&*value.to_ascii_lowercase()))
+    };
     let mut builder = reqwest::Client::builder()
-        .http1_only()
         .connect_timeout(connect_timeout)
         .https_only(!is_enabled(ClientConfigKey::AllowHttp))
         .tls_danger_accept_invalid_certs(is_enabled(ClientConfigKey::AllowInvalidCertificates));
+    builder = match is_enabled(ClientConfigKey::Http2Only) {
+        true => builder.http2_prior_knowledge(),
+        false => builder.http1_only(),
+    };
+    if let Some(user_agent) = get_option(ClientConfigKey::UserAgent) {
+        builder = builder.user_agent(user_agent);
+    }
     if is_enabled(ClientConfigKey::NoSystemCertificates) {
         builder = builder.tls_certs_only([]);
     }
@@ -77,14 +88,25 @@ impl HttpService for Transport {
         &'this self,
         request: HttpRequest,
     ) -> BoxFuture<'call, Result<HttpResponse, HttpError>> {
-        match request.body().content_length() > BLOCK_BYTES {
+        let response = match request.body().content_length() > BLOCK_BYTES {
             true => self.send_upload(request).boxed(),
-            false => self.client.execute(request).boxed(),
-        }
+            false => self.send_request(request).boxed(),
+        };
+        // The library repeats every request after this kind of error, which is safe for every write of a backup.
+        response.map_err(|error| HttpError::new(HttpErrorKind::Request, error)).boxed()
     }
 }
 
 impl Transport {
+    /// The library resumes only the body of an object, so any other one is received here.
+    async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_download = request.method().is_safe() && request.uri().query().is_none();
+        let (head, body) = self.client.execute(request).await?.into_parts();
+        let body =
+            if is_download && head.status.is_success() { body } else { body.bytes().await?.into() };
+        Ok(HttpResponse::from_parts(head, body))
+    }
+
     async fn send_upload(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (head, body) = request.into_parts();
         let body = body.collect().await?.to_bytes();
@@ -115,7 +137,6 @@ impl Transport {
                 }
             }
         };
-        // The library repeats a request after this kind of error, which is safe for every write of a backup.
         tokio::select! {
             result = exchange => result.map_err(|it| HttpError::new(HttpErrorKind::Request, it.without_url())),
             error = wait_for_silence => Err(HttpError::new(HttpErrorKind::Request, error)),
