@@ -23,7 +23,8 @@ const MAX_HEADER_LINES: usize = 20;
 pub struct CsvOptions {
     /// By default the one that the header uses, or with `is_headerless` the first row.
     pub delimiter: Option<u8>,
-    /// The first row is data: the key, then the value.
+    /// The first row is data, and a column is named by its number, from 1. By default there are two: the key and
+    /// the value.
     pub is_headerless: bool,
 }
 
@@ -77,6 +78,52 @@ impl Layout {
             .position(|name| name == "expires_at_ms")
             .filter(|_| fields.has_export_names());
         Some(Self { keys, value, deadline_index, labels, names, is_padded })
+    }
+
+    /// Describes a table without a header, whose first row has `field_count` fields.
+    fn from_numbers(field_count: usize, fields: &FieldOptions) -> Result<Self> {
+        let default = FieldOptions::default();
+        let is_pair =
+            fields.key_names == default.key_names && fields.value_name == default.value_name;
+        if is_pair && field_count > 2 {
+            return Err(invalid_argument(format!(
+                "the row has {field_count} fields, and not just a key and a value; choose columns \
+                 by number, as in --key-column 1 --value-column {field_count}, or quote a field \
+                 that contains the delimiter"
+            )));
+        }
+        let column_count = if is_pair { 2 } else { field_count };
+        let find_column = |name: &str, default_name: &str, default_number: usize| {
+            let number =
+                if name == default_name { Ok(default_number) } else { name.trim().parse() };
+            let number = number.ok().filter(|it| (1..=column_count).contains(it)).ok_or_else(|| {
+                invalid_argument(format!(
+                    "the row has no column {name:?}; with --no-header, a column is a number from 1 \
+                     to the row's {field_count} field(s)"
+                ))
+            })?;
+            anyhow::Ok(Columns { text: Some(number - 1), base64: None })
+        };
+        let keys = fields.key_names.iter().map(|name| find_column(name, "key", 1));
+        let keys: Vec<_> = keys.collect::<Result<_>>()?;
+        // A default could otherwise choose among several columns, or repeat the key.
+        let has_default_value = column_count == 2 && keys.iter().all(|key| key.text == Some(0));
+        if fields.value_name == default.value_name && !has_default_value {
+            return Err(invalid_argument(
+                "name the values with --value-column NUMBER, or pass --whole-row",
+            ));
+        }
+        let value =
+            fields.value_name.as_ref().map(|name| find_column(name, "value", 2)).transpose()?;
+        let names = Vec::from_iter((1..=column_count).map(|number| number.to_string()));
+        Ok(Self {
+            keys,
+            value,
+            deadline_index: None,
+            labels: names.clone(),
+            names,
+            is_padded: false,
+        })
     }
 
     fn list_used_columns(&self) -> impl Iterator<Item = usize> {
@@ -240,7 +287,8 @@ impl Layout {
 
 pub(crate) struct CsvReader<R> {
     records: RecordReader<R>,
-    layout: Layout,
+    /// Without a header, the first row determines it.
+    layout: Option<Layout>,
     options: InputOptions,
 }
 
@@ -253,11 +301,6 @@ impl<R: BufRead> CsvReader<R> {
         notices: &mut Vec<String>,
     ) -> Result<Self> {
         if options.csv.is_headerless {
-            let [key, value] = [0, 1].map(|index| Columns { text: Some(index), base64: None });
-            let names = vec!["key".into(), "value".into()];
-            let (keys, value, labels) = (vec![key], Some(value), Vec::new());
-            let layout =
-                Layout { keys, value, deadline_index: None, labels, names, is_padded: false };
             if preamble.iter().take(2).any(|byte| *byte == 0) {
                 return Err(invalid_argument(
                     "line 1: the text has a zero byte; if it is UTF-16, pass --encoding utf-16le or \
@@ -272,13 +315,13 @@ impl<R: BufRead> CsvReader<R> {
             notices.extend(
                 separator_line.last().map(|_| "ignored line 1, which names a delimiter".into()),
             );
-            return Ok(Self { records, layout, options: options.clone() });
+            return Ok(Self { records, layout: None, options: options.clone() });
         }
         let (header_end, delimiter, layout) = find_header(preamble, options, notices)?;
         layout.report_unused_columns(notices)?;
         let mut records = RecordReader::new(input, delimiter);
         records.skip_text(&preamble[..header_end])?;
-        Ok(Self { records, layout, options: options.clone() })
+        Ok(Self { records, layout: Some(layout), options: options.clone() })
     }
 
     pub fn get_line_number(&self) -> u64 {
@@ -288,7 +331,13 @@ impl<R: BufRead> CsvReader<R> {
     pub fn read_row(&mut self) -> Result<Option<Mutation>> {
         while let Some(cells) = self.records.read_record()? {
             if !cells.iter().all(is_blank) {
-                return self.layout.parse_row(&cells, &self.options).map(Some);
+                let layout = match &mut self.layout {
+                    Some(layout) => layout,
+                    layout => {
+                        layout.insert(Layout::from_numbers(cells.len(), &self.options.fields)?)
+                    }
+                };
+                return layout.parse_row(&cells, &self.options).map(Some);
             }
         }
         Ok(None)

@@ -347,3 +347,39 @@ fn ambiguous_or_missing_key_fields_are_refused() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn columns_without_a_header_are_named_by_number() {
+    let parse_columns = |input: &str, key_names: &[&str], value_name: Option<&str>| {
+        let fields = FieldOptions {
+            key_names: key_names.iter().map(|name| name.to_string()).collect(),
+            value_name: value_name.map(String::from),
+            ..Default::default()
+        };
+        let csv = CsvOptions { is_headerless: true, ..Default::default() };
+        parse_with(input.as_bytes(), &InputOptions { csv, fields, ..Default::default() })
+    };
+    for table in ["a\tb\t1\n", "\u{feff}\r\na;b;1\r\n\r\n", "a,\"b\",1", "sep=|\na|b|1\n"] {
+        for (key_names, value_name, key, value) in [
+            (&["1", "2"][..], Some("3"), "a/b", "1"),
+            (&["3"], Some("1"), "1", "a"),
+            (&["key"], Some("3"), "a", "1"),
+            (&["2"], None, "b", r#"{"1":"a","2":"b","3":"1"}"#),
+        ] {
+            let expected = Ok(vec![(key.into(), value.into())]);
+            assert_eq!(parse_columns(table, key_names, value_name), expected, "{table:?}");
+        }
+    }
+    for (table, key_name, value_name, expected) in [
+        ("a,b,1\n", "key", "value", "line 1: the row has 3 fields, and not just a key and a value"),
+        ("a,b,1\n", "1", "value", "line 1: name the values with --value-column"),
+        ("a,b\n", "2", "value", "line 1: name the values with --value-column"),
+        ("a,b,1\n", "0", "3", "line 1: the row has no column \"0\""),
+        ("a,b,1\n", "1", "4", "line 1: the row has no column \"4\""),
+        ("a,b,1\n", "origin", "3", "line 1: the row has no column \"origin\""),
+        ("a,b,1\nc,d\n", "1", "2", "line 2: the row has 2 field(s), but the table has 3 columns"),
+    ] {
+        let error = parse_columns(table, &[key_name], Some(value_name)).unwrap_err();
+        assert!(error.starts_with(expected), "{error}");
+    }
+}

@@ -40,8 +40,8 @@ pub struct Args {
     /// The CSV delimiter: one character, or `tab` [default: that of the header or the first row]
     #[arg(long, value_parser = parse_delimiter, value_name = "CHARACTER")]
     delimiter: Option<u8>,
-    /// The CSV file has no header, and two columns: the key and the value
-    #[arg(long, conflicts_with_all = ["key_column", "value_column", "whole_row"])]
+    /// The CSV file has no header. Its columns are the key and the value, or are named by their numbers, from 1
+    #[arg(long)]
     no_header: bool,
     /// The CSV column or JSON field of the keys. Repeat it to join several
     #[arg(long, visible_alias = "key-field", value_name = "NAME", default_value = "key")]
