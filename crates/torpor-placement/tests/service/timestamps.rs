@@ -6,6 +6,7 @@ use torpor_proto::request::Response;
 use torpor_proto::{ErrorCode, NodeId, Timestamp};
 
 use crate::cluster::{Cluster, ONE_WAY_DELAY_US};
+use crate::directory::{create_regions, join_stores};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -108,9 +109,17 @@ fn timestamps_that_are_ahead_of_the_clocks_advance_at_nine_tenths_of_their_rate(
     assert!(advance_ms.abs_diff(9000) < 10, "timestamps advanced by {advance_ms} ms");
 }
 
+/// Without a region there is no history to collect.
+fn start_cluster_with_region() -> Cluster {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    join_stores(&mut cluster, [1, 1, 1]);
+    create_regions(&mut cluster, &[]);
+    cluster
+}
+
 #[test]
 fn restart_with_wrong_clocks_collects_nothing_early() {
-    let mut cluster = Cluster::start(1, Tuning::default());
+    let mut cluster = start_cluster_with_region();
     let written_ts = get_timestamp(&mut cluster, MEMBER_IDS[0]);
     cluster.run_for_ms(1000);
     restart_with_wrong_clocks(&mut cluster);
@@ -127,7 +136,7 @@ fn restart_with_wrong_clocks_collects_nothing_early() {
 
 #[test]
 fn leader_change_after_the_retry_window_still_ignores_a_step_for_history() {
-    let mut cluster = Cluster::start(1, Tuning::default());
+    let mut cluster = start_cluster_with_region();
     let written_ts = get_timestamp(&mut cluster, MEMBER_IDS[0]);
     cluster.run_for_ms(1000);
     set_majority_clock_offset(&mut cluster, 2 * HOUR_MS);
