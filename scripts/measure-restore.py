@@ -6,8 +6,8 @@ Usage: scripts/measure-restore.py DIRECTORY [--gigabytes 1] [--log] [--store-cor
 The first run writes the backup into DIRECTORY, and later ones reuse it. With --log, the rows are in
 the change log of an empty snapshot. A release without `init --restore` runs `restore`.
 
-It needs target/release/torpor, MinIO (scripts/install-prerequisites.sh --minio), and three times the
-size in DIRECTORY. Sizes count keys and values.
+It needs target/release/torpor, MinIO (scripts/install-prerequisites.sh --minio), and three times
+the size in DIRECTORY. Sizes count keys and values.
 """
 
 import argparse
