@@ -14,11 +14,12 @@ use crate::security::is_installed;
 const PAGE: &str = include_str!("../../../../docs/deployment.md");
 const BACKUP_PAGE: &str = include_str!("../../../../docs/backups.md");
 const RECOVERY_PAGE: &str = include_str!("../../../../docs/disaster-recovery.md");
-/// Kills every node, and deletes its data.
+/// Kills every node, deletes its data, and opens a new shell.
 const DISASTER: &str = r#"
 kill -KILL $(cat ../*/pids)
 until flock --nonblock ../nodes.lock true; do sleep 0.1; done
 rm -r ../*/pids ../*/placement ../*/store
+unset TORPOR_TLS_DIR TORPOR_ENDPOINTS
 "#;
 const PORTS: [u16; 6] = [7400, 7401, 7402, 7500, 7501, 7502];
 /// `scp` copies into the directory of a machine, and `torpor` waits as long as a test may.
