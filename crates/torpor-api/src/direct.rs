@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
 use torpor_proto::codec::{DecodeError, encode_into};
+use torpor_proto::get::Get;
 use torpor_proto::request::Request;
 use torpor_proto::version::{Version, VersionRange};
 use torpor_proto::{ClusterId, NodeId};
@@ -133,18 +134,50 @@ pub fn decode_batch<T: DeserializeOwned>(
     })
 }
 
-/// Is [`decode_batch`] in bounded memory, for the payload of a client.
-pub fn decode_requests(mut payload: &[u8]) -> Result<Vec<(u64, Request)>, Status> {
-    const MEAN_REQUEST_BYTES: usize = 64;
+/// An entry of a payload, whose request is a get.
+#[derive(Clone, Copy)]
+pub struct GetEntry<'a> {
+    pub id: u64,
+    pub get: Get<'a>,
+    /// The whole entry.
+    pub bytes: &'a [u8],
+}
+
+/// Returns the first entry of `payload`, if that is a get.
+#[inline]
+pub fn decode_get(payload: &[u8]) -> Option<GetEntry<'_>> {
+    let (id, request) = postcard::take_from_bytes(payload).ok()?;
+    let (get, remainder) = Get::decode_prefix(request)?;
+    Some(GetEntry { id, get, bytes: &payload[..payload.len() - remainder.len()] })
+}
+
+/// Is [`decode_batch`] in bounded memory, for the payload of a client. It omits the gets for which `take_get`
+/// returns true.
+pub fn decode_requests(
+    mut payload: &[u8],
+    mut take_get: impl FnMut(GetEntry<'_>) -> bool,
+) -> Result<Vec<(u64, Request)>, Status> {
+    const MEAN_REQUEST_BYTES: usize = 256;
     const MAX_RESERVED_COUNT: usize = 256;
-    let estimated_count = payload.len().div_ceil(MEAN_REQUEST_BYTES).min(MAX_RESERVED_COUNT);
-    let (mut entries, mut structure_bytes) = (Vec::with_capacity(estimated_count), 0);
-    while !payload.is_empty() {
+    let (mut entries, mut structure_bytes) = (Vec::new(), 0);
+    for entry_count in 0.. {
+        if payload.is_empty() {
+            break;
+        }
+        if let Some(entry) = decode_get(payload).filter(|_| entry_count < MAX_BATCH_LENGTH)
+            && take_get(entry)
+        {
+            payload = &payload[entry.bytes.len()..];
+            continue;
+        }
+        if entries.is_empty() {
+            entries.reserve(payload.len().div_ceil(MEAN_REQUEST_BYTES).min(MAX_RESERVED_COUNT));
+        }
         let input = CountingInput { source: Slice::new(payload), structure_bytes };
         let mut deserializer = postcard::Deserializer::from_flavor(input);
         let entry = Deserialize::deserialize(&mut deserializer).map_err(DecodeError::from);
         (payload, structure_bytes) = deserializer.finalize().expect("a slice has a remainder");
-        if structure_bytes > MAX_STRUCTURE_BYTES || entries.len() == MAX_BATCH_LENGTH {
+        if structure_bytes > MAX_STRUCTURE_BYTES || entry_count == MAX_BATCH_LENGTH {
             return Err(Status::invalid_argument(format!(
                 "the message has more than {MAX_BATCH_LENGTH} requests, or more than \
                  {MAX_STRUCTURE_BYTES} bytes apart from its keys and values"
@@ -200,7 +233,7 @@ mod tests {
             let request = PlacementRequest::StageSplitKeys { offset: 0, keys };
             let mut payload = Vec::new();
             append_entry(&mut payload, 0, &Request::Placement(request.into()));
-            decode_requests(&payload.repeat(3))
+            decode_requests(&payload.repeat(3), |_| false)
         };
         assert_eq!(decode_keys(4096, 2000).unwrap().len(), 3);
         let status = decode_keys(0, MAX_STRUCTURE_BYTES / 3).map(drop).unwrap_err();

@@ -30,6 +30,17 @@ impl Permit {
         self.admitted_cost.fetch_add(cost.0, Relaxed);
         self.cost.0 += cost.0;
     }
+
+    /// Moves `cost` to a permit of its own.
+    pub fn split_off(&mut self, cost: Cost) -> Self {
+        self.cost.0 -= cost.0;
+        Self { admitted_cost: Arc::clone(&self.admitted_cost), cost }
+    }
+
+    pub fn release_cost(&mut self, cost: Cost) {
+        self.cost.0 -= cost.0;
+        self.admitted_cost.fetch_sub(cost.0, Relaxed);
+    }
 }
 
 impl Drop for Permit {
@@ -120,7 +131,7 @@ impl<T> Window<T> {
         self.admitted_cost.load(Relaxed) < 2 * self.size.0
     }
 
-    fn create_permit(&self, cost: Cost) -> Permit {
+    pub fn create_permit(&self, cost: Cost) -> Permit {
         self.admitted_cost.fetch_add(cost.0, Relaxed);
         Permit { admitted_cost: Arc::clone(&self.admitted_cost), cost }
     }

@@ -17,6 +17,7 @@ pub mod error;
 pub mod expiry;
 pub mod feed;
 mod feed_purpose;
+pub mod get;
 pub mod ids;
 pub mod inspection;
 pub mod inventory;

@@ -48,6 +48,11 @@ pub struct Latencies {
 pub struct LatencyBatch(Vec<LocalHistogram>);
 
 impl LatencyBatch {
+    #[inline]
+    pub fn record_success(&self, kind: RequestKind, duration: Duration) {
+        self.0[kind as usize].observe(duration.as_secs_f64());
+    }
+
     pub fn flush(&self) {
         self.0.iter().for_each(LocalHistogram::flush);
     }
@@ -94,7 +99,7 @@ impl Latencies {
         duration: Duration,
         reply: &Reply,
     ) {
-        self.classify_reply(reply, || batch.0[kind as usize].observe(duration.as_secs_f64()));
+        self.classify_reply(reply, || batch.record_success(kind, duration));
     }
 
     /// Only a success enters the histogram: fast refusals would pass for throughput and low latency.

@@ -31,12 +31,14 @@ use torpor_witness::{
 use crate::bootstrap::disaster::CoreExport;
 use crate::clock::{self, Timer};
 use crate::data_directory::Membership;
+use crate::grpc::ReplyQueue;
 use crate::inbox::Inbox;
 use crate::log_writer::LogWriter;
 use crate::metrics::{Gauge, Metric, Metrics, Sample};
 use crate::outbox::{Outbox, ReplyTarget};
 use crate::process::Process;
 use crate::shutdown::StopMode;
+use crate::store::GetSorter;
 use crate::topology::TopologyCache;
 use crate::transport::{Frame, FrameHandler, LocalNode, Transport};
 
@@ -59,6 +61,16 @@ pub struct ReceivedMessage {
 pub trait Core: Send + Sync {
     /// Handles everything that arrived in one read from one connection.
     fn handle_batch(&self, messages: Vec<ReceivedMessage>, requests: Vec<ReceivedRequest>);
+
+    /// Handles one message of a client. A core without workers has no `gets`.
+    fn handle_client_batch(
+        &self,
+        _queue: &Arc<ReplyQueue>,
+        _gets: GetSorter,
+        requests: Vec<ReceivedRequest>,
+    ) {
+        self.handle_batch(Vec::new(), requests);
+    }
 
     /// `segment_bytes` is the log's growth since the last checkpoint, or 0 during a checkpoint.
     fn handle_log_synced(&self, positions: &[AppendPosition], segment_bytes: u64);

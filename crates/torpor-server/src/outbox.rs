@@ -79,6 +79,24 @@ impl<T> TokenTable<T> {
         token
     }
 
+    /// Also reserves the tokens at the offsets below `length` from the returned one.
+    pub fn insert_range_waiter(&mut self, waiter: T, length: usize) -> u64 {
+        let token = self.insert_waiter(waiter);
+        self.serial_number += length as u64;
+        token
+    }
+
+    /// Also returns the offset of `token` from the waiter's first token.
+    #[inline]
+    pub fn get_waiter(&mut self, token: u64) -> (&mut T, usize) {
+        match self.waiters.get_mut(token as usize % (1 << SLOT_BITS)) {
+            Some((first_token, waiter)) => {
+                (waiter, (token.wrapping_sub(*first_token) >> SLOT_BITS) as usize)
+            }
+            None => panic!("token {token} is answered twice"),
+        }
+    }
+
     pub fn remove_waiter(&mut self, token: u64) -> T {
         match self.waiters.try_remove(token as usize % (1 << SLOT_BITS)) {
             Some((slot_token, waiter)) if slot_token == token => waiter,
@@ -87,13 +105,23 @@ impl<T> TokenTable<T> {
     }
 }
 
+pub fn add_token_offset(token: u64, offset: usize) -> u64 {
+    token.wrapping_add((offset as u64) << SLOT_BITS)
+}
+
 pub struct Outbox {
     transport: Arc<Transport>,
     peer_messages: FxHashMap<(NodeId, Lane), Vec<u8>>,
     /// Keyed by the address of the queue, which the entry keeps alive.
-    client_replies: FxHashMap<usize, (Arc<ReplyQueue>, Vec<u8>)>,
+    client_replies: FxHashMap<usize, ClientReplies>,
     unflushed: UnflushedLinks,
     spare_buffers: SpareBuffers,
+}
+
+struct ClientReplies {
+    queue: Arc<ReplyQueue>,
+    payload: Vec<u8>,
+    count: usize,
 }
 
 #[derive(Default)]
@@ -183,13 +211,27 @@ impl Outbox {
         messages
     }
 
+    /// Counts one more reply to `queue`, and returns the buffer for it.
+    #[inline]
+    fn start_client_reply(&mut self, queue: &Arc<ReplyQueue>) -> &mut Vec<u8> {
+        let replies = self.client_replies.entry(Arc::as_ptr(queue).addr()).or_insert_with(|| {
+            let payload = self.spare_buffers.take_buffer();
+            ClientReplies { queue: queue.clone(), payload, count: 0 }
+        });
+        replies.count += 1;
+        &mut replies.payload
+    }
+
+    /// `reply` is the encoded result of a read.
+    #[inline]
+    pub fn add_encoded_read(&mut self, queue: &Arc<ReplyQueue>, id: u64, reply: &[u8]) {
+        queue.append_encoded_read(self.start_client_reply(queue), id, reply);
+    }
+
     pub fn add_reply(&mut self, target: ReplyTarget, reply: Reply) {
         match target {
             ReplyTarget::Client { queue, id } => {
-                let entry = self.client_replies.entry(Arc::as_ptr(&queue).addr());
-                let (queue, replies) =
-                    entry.or_insert_with(|| (queue, self.spare_buffers.take_buffer()));
-                queue.encode_reply(replies, id, &reply);
+                queue.encode_reply(self.start_client_reply(&queue), id, &reply)
             }
             ReplyTarget::Peer { node, lane, id } => {
                 let build_message = |reply| NodeMessage::Reply { id, reply: Box::new(reply) };
@@ -219,9 +261,10 @@ impl Outbox {
             self.unflushed.enqueue(self.transport.get_link(to, lane), &messages);
             self.spare_buffers.return_buffer(messages);
         }
-        for (_, (queue, mut replies)) in self.client_replies.drain() {
-            queue.push_replies(&mut replies);
-            self.spare_buffers.return_buffer(replies);
+        for (_, ClientReplies { queue, mut payload, count }) in self.client_replies.drain() {
+            queue.record_replies(count);
+            queue.push_replies(&mut payload);
+            self.spare_buffers.return_buffer(payload);
         }
         std::mem::take(&mut self.unflushed)
     }

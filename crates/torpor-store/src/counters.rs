@@ -200,6 +200,10 @@ impl Default for Counters {
 }
 
 impl Counters {
+    pub(crate) fn add(&mut self, counter: Counter, count: u64) {
+        self.0[counter as usize] += count;
+    }
+
     pub(crate) fn increment(&mut self, counter: Counter) {
         self.0[counter as usize] += 1;
     }

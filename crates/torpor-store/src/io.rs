@@ -17,6 +17,7 @@ use torpor_proto::txn::AttemptId;
 use torpor_proto::version::ClusterVersion;
 use torpor_proto::{KeyRange, NodeId, RegionId, Timestamp};
 
+use crate::encoded_replies::EncodedReplies;
 use crate::internal::{ToControl, ToWorker};
 use crate::task::{Task, TaskResult};
 
@@ -103,6 +104,8 @@ pub enum WorkerAction {
         token: Token,
         reply: Reply,
     },
+    /// Equals a [`Self::Reply`] for each of them.
+    ReplyToGets(EncodedReplies),
     ToControl(ToControl),
     /// Appends one record to the store's log, and syncs it. Recovery passes the records to
     /// [`Recovery::replay_log`](crate::Recovery::replay_log), in the order of their syncs.

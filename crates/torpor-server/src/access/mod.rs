@@ -76,6 +76,12 @@ impl Caller {
         }
     }
 
+    /// Returns whether [`Self::check_key`] allows a read of `key`, and logs no denial.
+    pub fn may_read_key(&self, key: &[u8]) -> bool {
+        self.has_role(Role::ReadOnly)
+            && self.get_ranges().is_none_or(|ranges| ranges.iter().any(|range| range.contains(key)))
+    }
+
     pub fn check_key(&self, role: Role, key: &[u8]) -> Result<(), Error> {
         let describe_action = || format!("{role} access to key {}", describe_key(key));
         self.find_range(role, describe_action, |allowed| allowed.contains(key)).map(drop)

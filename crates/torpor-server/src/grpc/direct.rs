@@ -27,6 +27,7 @@ use crate::metrics::Metric;
 use crate::node::ReceivedRequest;
 use crate::outbox::ReplyTarget;
 use crate::process::{Process, StartupPhase};
+use crate::store::GetSorter;
 use crate::{bootstrap, clock};
 
 pub struct DirectService {
@@ -109,22 +110,28 @@ struct ExchangeStream {
 
 impl ExchangeStream {
     fn dispatch_requests(&self, payload: &[u8]) -> Result<(), Status> {
-        let entries = direct::decode_requests(payload)?;
+        let (mut gets, caller) =
+            (GetSorter::new(self.process.event_loops.len()), self.replies.get_caller());
+        let entries = direct::decode_requests(payload, |entry| {
+            caller.may_read_key(entry.get.key) && gets.add_get(entry)
+        })?;
+        let request_count = entries.len() + gets.count_gets();
         self.process.metrics.add(Metric::DirectBatches, 1);
-        self.process.metrics.add(Metric::DirectRequests, entries.len() as u64);
-        self.replies.expect_replies(entries.len());
-        let encoded_bytes = payload.len() / entries.len();
+        self.process.metrics.add(Metric::DirectRequests, request_count as u64);
+        self.replies.expect_replies(request_count);
+        let encoded_bytes = payload.len().saturating_sub(gets.count_bytes()) / entries.len().max(1);
         let requests = entries.into_iter().filter_map(|(id, mut request)| {
             if let Err(error) = self.replies.get_caller().authorize_request(&mut request) {
                 let mut payload = Vec::new();
                 self.replies.encode_reply(&mut payload, id, &Err(error));
+                self.replies.record_replies(1);
                 self.replies.push_replies(&mut payload);
                 return None;
             }
             let target = ReplyTarget::Client { queue: self.replies.clone(), id };
             Some(ReceivedRequest { target, request, encoded_bytes })
         });
-        self.process.get_core()?.handle_batch(Vec::new(), requests.collect());
+        self.process.get_core()?.handle_client_batch(&self.replies, gets, requests.collect());
         Ok(())
     }
 

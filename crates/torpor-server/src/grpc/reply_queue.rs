@@ -101,9 +101,27 @@ impl ReplyQueue {
         self.unanswered_count.fetch_add(request_count, Ordering::Relaxed);
     }
 
+    pub fn record_replies(&self, reply_count: usize) {
+        self.unanswered_count.fetch_sub(reply_count, Ordering::Relaxed);
+    }
+
+    /// Is [`Self::encode_reply`] for the encoded result of a read.
+    #[inline]
+    pub fn append_encoded_read(self: &Arc<Self>, payload: &mut Vec<u8>, id: u64, reply: &[u8]) {
+        if payload.len() >= TARGET_BATCH_BYTES {
+            self.push_replies(payload);
+        }
+        if reply.len() >= MIN_DISCARDED_BYTES
+            && let Err(error) = self.memory.check_capacity(payload.len() + reply.len())
+        {
+            return direct::append_entry(payload, id, &Reply::Err(error));
+        }
+        codec::encode_into(&id, payload);
+        payload.extend_from_slice(reply);
+    }
+
     /// Appends `reply` to the caller's `payload`, which it later passes to [`Self::push_replies`].
     pub fn encode_reply(self: &Arc<Self>, payload: &mut Vec<u8>, id: u64, reply: &Reply) {
-        self.unanswered_count.fetch_sub(1, Ordering::Relaxed);
         if payload.len() >= TARGET_BATCH_BYTES {
             self.push_replies(payload);
         }

@@ -18,10 +18,12 @@ use torpor_proto::{Error, MonotonicTime, NodeId, Timestamp};
 use torpor_store::{ControlInput, WorkerInput};
 
 use super::Store;
+use super::get_list::{GetList, GetSorter};
 use super::host::StoreHost;
 use super::worker::WorkerItem;
 use crate::bootstrap::disaster::CoreExport;
 use crate::clock;
+use crate::grpc::ReplyQueue;
 use crate::metrics::{Gauge, Metric, Sample};
 use crate::node::{Core, ReceivedMessage, ReceivedRequest};
 use crate::outbox::{Outbox, ReplyTarget};
@@ -64,7 +66,13 @@ struct Dispatch<'a> {
     received_at: MonotonicTime,
 }
 
-impl Dispatch<'_> {
+impl<'a> Dispatch<'a> {
+    fn new(store: &'a Store) -> Self {
+        let mut batches = SPARE_BATCHES.take();
+        batches.resize_with(store.workers.len(), WorkerBatch::default);
+        Self { store, batches, replies: store.node.create_outbox(), received_at: clock::get_time() }
+    }
+
     fn add_item(&mut self, worker_index: usize, item: WorkerItem, bytes: usize) {
         let (store, batch) = (self.store, &mut self.batches[worker_index]);
         let backlogs =
@@ -74,6 +82,11 @@ impl Dispatch<'_> {
                 batch.items.push((item, bytes))
             }
             WorkerItem::Request { target, .. } => self.refuse_request(target),
+            WorkerItem::Gets { list: GetList { queue, entries, .. }, .. } => {
+                for (_, entry) in entries.iter() {
+                    self.refuse_request(ReplyTarget::Client { queue: queue.clone(), id: entry.id });
+                }
+            }
             _ => store.node.metrics.add(Metric::QueueFullDrops, 1),
         }
     }
@@ -168,14 +181,7 @@ impl StoreCore {
 impl Core for StoreCore {
     fn handle_batch(&self, messages: Vec<ReceivedMessage>, requests: Vec<ReceivedRequest>) {
         let store = &*self.store;
-        let mut batches = SPARE_BATCHES.take();
-        batches.resize_with(store.workers.len(), WorkerBatch::default);
-        let mut dispatch = Dispatch {
-            store,
-            batches,
-            replies: store.node.create_outbox(),
-            received_at: clock::get_time(),
-        };
+        let mut dispatch = Dispatch::new(store);
         let mut control_inputs = Vec::new();
         for ReceivedMessage { from, message, encoded_bytes } in messages {
             if matches!(&message, NodeMessage::Region(it) if it.body.is_snapshot_data()) {
@@ -203,6 +209,23 @@ impl Core for StoreCore {
         if !control_inputs.is_empty() {
             store.run_control(control_inputs);
         }
+    }
+
+    fn handle_client_batch(
+        &self,
+        queue: &Arc<ReplyQueue>,
+        gets: GetSorter,
+        requests: Vec<ReceivedRequest>,
+    ) {
+        let mut dispatch = Dispatch::new(&self.store);
+        let is_bulk = self.store.queue_limits.is_bulk_request(0, || queue.count_unanswered());
+        gets.finish(|worker_index, entries| {
+            let (bytes, received_at) = (entries.count_bytes(), dispatch.received_at);
+            let list = GetList { queue: queue.clone(), received_at, entries };
+            dispatch.add_item(worker_index, WorkerItem::Gets { list, is_bulk }, bytes);
+        });
+        requests.into_iter().for_each(|request| self.dispatch_request(&mut dispatch, request));
+        dispatch.submit_batches();
     }
 
     fn handle_log_synced(&self, positions: &[AppendPosition], segment_bytes: u64) {

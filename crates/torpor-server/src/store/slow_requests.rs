@@ -23,6 +23,15 @@ pub struct RequestTrace {
 }
 
 impl RequestTrace {
+    pub fn for_read(
+        region: RegionId,
+        client: ClientId,
+        received_at: MonotonicTime,
+        started_at: MonotonicTime,
+    ) -> Self {
+        Self { operation: "read", region, client, received_at, started_at }
+    }
+
     /// Returns `None` for a request that is neither a read nor a part of a commit.
     pub fn from_request(
         request: &RegionRequest,
@@ -56,6 +65,10 @@ impl SlowRequestLog {
     pub fn new(threshold: Duration) -> Self {
         Self { threshold, rate_limit: Mutex::default() }
     }
+
+    pub fn is_slow(&self, duration: Duration) -> bool {
+        duration >= self.threshold
+    }
 }
 
 impl Store {
@@ -67,7 +80,7 @@ impl Store {
         now: MonotonicTime,
         reply: &Reply,
     ) {
-        let Some(trace) = trace.filter(|it| now - it.received_at >= self.slow_requests.threshold)
+        let Some(trace) = trace.filter(|it| self.slow_requests.is_slow(now - it.received_at))
         else {
             return;
         };

@@ -12,6 +12,7 @@ use torpor_proto::request::{ClientId, RegionOperation, RegionRequest};
 use torpor_proto::traffic::{Grouping, Subject, TRAFFIC_WINDOW, TrafficEntry};
 use torpor_proto::txn::Mutation;
 use torpor_proto::{Key, MonotonicTime, NodeId, RegionId};
+use torpor_store::ReceivedGet;
 
 const ADJUSTMENT_INTERVAL: Duration = Duration::from_secs(1);
 const SAMPLES_PER_INTERVAL: u32 = 200;
@@ -81,6 +82,26 @@ impl TrafficSampler {
         request: &RegionRequest,
         samples: &TrafficSamples,
     ) {
+        if self.draw_sample(now) {
+            self.add_sample(now, request, samples);
+        }
+    }
+
+    #[inline]
+    pub fn observe_get(
+        &mut self,
+        now: MonotonicTime,
+        get: &ReceivedGet<'_>,
+        samples: &TrafficSamples,
+    ) {
+        if self.draw_sample(now) {
+            self.add_sample(now, &get.get.create_request(get.client), samples);
+        }
+    }
+
+    /// Counts a request, and returns whether it is sampled.
+    #[inline]
+    fn draw_sample(&mut self, now: MonotonicTime) -> bool {
         if now >= self.interval_end {
             let is_consecutive = now < self.interval_end + ADJUSTMENT_INTERVAL;
             let request_count = if is_consecutive { self.request_count } else { 0 };
@@ -89,9 +110,7 @@ impl TrafficSampler {
                 (now + ADJUSTMENT_INTERVAL, 0, 0);
         }
         self.request_count += 1;
-        if self.random.random_range(0..self.period) == 0 {
-            self.add_sample(now, request, samples);
-        }
+        self.random.random_range(0..self.period) == 0
     }
 
     #[cold]

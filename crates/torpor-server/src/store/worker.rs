@@ -4,14 +4,20 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use torpor_node::{AppendPosition, FlushPolicy, QueueItem, QueueKind, QueueLimits};
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{Lane, NodeMessage, RegionMessage};
-use torpor_proto::request::{RegionOperation, RegionRequest, Reply};
+use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Reply};
 use torpor_proto::version::Version;
-use torpor_proto::{MonotonicTime, NodeId, RegionId, cpu_cache};
-use torpor_store::{ControlInput, PrefetchDepth, Token, Worker, WorkerAction, WorkerInput};
+use torpor_proto::{MonotonicTime, NodeId, RegionId, codec, cpu_cache};
+use torpor_store::{
+    ControlInput, EncodedReplies, PrefetchDepth, ReceivedGet, Token, Worker, WorkerAction,
+    WorkerInput,
+};
 
+use super::get_list::{GetEntries, GetList};
+use super::pending_replies::{PendingReplies, PendingReply};
 use super::saturation::SaturationMonitor;
 use super::slow_requests::RequestTrace;
 use super::traffic::{TrafficSampler, TrafficSamples};
@@ -21,13 +27,17 @@ use crate::clock;
 use crate::event_loop::{BatchHandler, BatchResult, EventLoop};
 use crate::latency::{LatencyBatch, RequestKind};
 use crate::metrics::{Metric, Sample};
-use crate::outbox::{Outbox, ReplyTarget, TokenTable};
+use crate::outbox::{Outbox, ReplyTarget};
 
 pub enum WorkerItem {
     Request {
         target: ReplyTarget,
         request: RegionRequest,
         received_at: MonotonicTime,
+        is_bulk: bool,
+    },
+    Gets {
+        list: GetList,
         is_bulk: bool,
     },
     PollFeed {
@@ -44,6 +54,8 @@ impl QueueItem for WorkerItem {
             Self::Request { request, is_bulk, .. } => {
                 QueueKind::from_request(&request.operation, *is_bulk)
             }
+            Self::Gets { is_bulk: true, .. } => QueueKind::BulkRequest,
+            Self::Gets { is_bulk: false, .. } => QueueKind::Request,
             Self::PollFeed { .. } => QueueKind::Control,
             Self::Input(input) => QueueKind::from_input(input),
             Self::Query(_) => QueueKind::Request,
@@ -54,6 +66,7 @@ impl QueueItem for WorkerItem {
     fn count_items(&self) -> usize {
         match self {
             Self::Input(input) => input.count_items(),
+            Self::Gets { list, .. } => list.entries.count_gets(),
             _ => 1,
         }
     }
@@ -89,18 +102,11 @@ impl WorkerItem {
     }
 }
 
-struct PendingReply {
-    target: ReplyTarget,
-    /// Set for a request whose latency is measured.
-    arrival: Option<(RequestKind, MonotonicTime)>,
-    trace: Option<RequestTrace>,
-}
-
 /// The part of a worker that other threads use.
 pub struct WorkerHandle {
     pub inbox: WorkerInbox,
     /// Shared with the worker's tasks, which reply without a detour through the worker.
-    targets: Mutex<TokenTable<PendingReply>>,
+    targets: Mutex<PendingReplies>,
     /// Published after each batch, so that a stuck worker does not block `/metrics`.
     pub samples: Mutex<Vec<Sample>>,
     pub traffic: TrafficSamples,
@@ -108,7 +114,7 @@ pub struct WorkerHandle {
 
 impl WorkerHandle {
     pub fn new(event_loop: Arc<EventLoop>) -> Self {
-        let targets = Mutex::new(TokenTable::new());
+        let targets = Mutex::new(PendingReplies::new());
         Self {
             inbox: WorkerInbox::new(event_loop),
             targets,
@@ -127,7 +133,7 @@ impl WorkerHandle {
         arrival: Option<(RequestKind, MonotonicTime)>,
         trace: Option<RequestTrace>,
     ) -> Token {
-        Token(self.targets.lock().insert_waiter(PendingReply { target, arrival, trace }))
+        self.targets.lock().insert_request(PendingReply { target, arrival, trace })
     }
 }
 
@@ -140,7 +146,7 @@ impl Store {
         engine_start: MonotonicTime,
         reply: &Reply,
     ) -> ReplyTarget {
-        let pending = self.workers[worker_index].targets.lock().remove_waiter(token.0);
+        let pending = self.workers[worker_index].targets.lock().take_reply(token);
         let now = clock::get_time();
         self.log_slow_request(pending.trace, engine_start, now, reply);
         if let Some((kind, received_at)) = pending.arrival {
@@ -161,6 +167,8 @@ pub struct WorkerDriver {
     feed_saturation: SaturationMonitor,
     /// Empty between batches.
     items: Vec<WorkerItem>,
+    /// Likewise. Each list follows the token of its first get.
+    get_lists: Vec<(Token, ClientId, GetEntries)>,
     log_append_time: MonotonicTime,
 }
 
@@ -212,6 +220,7 @@ impl WorkerDriver {
             control_inputs,
             feed_saturation,
             items,
+            get_lists: Vec::new(),
             log_append_time,
         }
     }
@@ -228,6 +237,27 @@ impl WorkerDriver {
             self.worker.prefetch_replicas(batch.iter().filter_map(WorkerItem::get_region_use));
             items.by_ref().take(length).for_each(|item| self.handle_item(handle, now, item));
         }
+        self.handle_get_lists(handle, now);
+    }
+
+    /// The gets of all lists share their groups, whose replicas are prefetched together.
+    fn handle_get_lists(&mut self, handle: &WorkerHandle, now: MonotonicTime) {
+        let mut group = SmallVec::<[_; cpu_cache::BATCH_LENGTH]>::new();
+        for &(first_token, client, ref entries) in &self.get_lists {
+            for (offset, entry) in entries.iter() {
+                let token = PendingReplies::get_listed_token(first_token, offset);
+                let get = ReceivedGet { token, client, get: entry.get };
+                self.traffic_sampler.observe_get(now, &get, &handle.traffic);
+                if group.len() == cpu_cache::BATCH_LENGTH {
+                    self.worker.handle_gets(now, &group);
+                    group.clear();
+                }
+                group.push(get);
+            }
+        }
+        self.worker.handle_gets(now, &group);
+        drop(group);
+        self.get_lists.clear();
     }
 
     fn handle_item(&mut self, handle: &WorkerHandle, now: MonotonicTime, item: WorkerItem) {
@@ -238,6 +268,11 @@ impl WorkerDriver {
                 let trace = RequestTrace::from_request(&request, received_at, now);
                 self.traffic_sampler.observe_request(now, &request, &handle.traffic);
                 WorkerInput::Request { token: handle.create_token(target, arrival, trace), request }
+            }
+            WorkerItem::Gets { list, .. } => {
+                let (client, entries) = (list.queue.client, list.entries.clone());
+                let first_token = handle.targets.lock().insert_gets(list, now);
+                return self.get_lists.push((first_token, client, entries));
             }
             WorkerItem::PollFeed { target, poll } => {
                 WorkerInput::PollFeed { token: handle.create_token(target, None, None), poll }
@@ -257,7 +292,10 @@ impl WorkerDriver {
     /// Returns whether the gateway has got a reply.
     fn perform_actions(&mut self, now: MonotonicTime, policy: &mut FlushPolicy) -> bool {
         let (store, mut tasks, mut has_gateway_reply) = (&self.store, Vec::new(), false);
+        let targets = &store.workers[self.index].targets;
         for action in self.worker.drain_actions() {
+            let mut replier =
+                Replier { store, outbox: &mut self.outbox, latencies: &self.latencies, now };
             match action {
                 WorkerAction::Send { to, message } => {
                     add_message(&mut self.outbox, self.index, to, message)
@@ -267,16 +305,11 @@ impl WorkerDriver {
                     self.outbox.add_batch(to, Lane::Worker(self.index as u8), batch, is_v7_active)
                 }
                 WorkerAction::Reply { token, reply } => {
-                    let PendingReply { target, arrival, trace } =
-                        store.workers[self.index].targets.lock().remove_waiter(token.0);
-                    if let Some((kind, received_at)) = arrival {
-                        let (latencies, duration) =
-                            (&store.node.metrics.latencies, now - received_at);
-                        latencies.record_in_batch(&self.latencies, kind, duration, &reply);
-                    }
-                    store.log_slow_request(trace, now, now, &reply);
-                    has_gateway_reply |= matches!(target, ReplyTarget::Gateway { .. });
-                    self.outbox.add_reply(target, reply);
+                    let pending = targets.lock().take_reply(token);
+                    has_gateway_reply |= replier.send_reply(pending, reply);
+                }
+                WorkerAction::ReplyToGets(replies) => {
+                    has_gateway_reply |= replier.send_get_replies(&mut targets.lock(), &replies)
                 }
                 WorkerAction::ToControl(message) => {
                     self.control_inputs.push(ControlInput::FromWorker(message));
@@ -309,6 +342,53 @@ impl WorkerDriver {
         }
         if !tasks.is_empty() {
             store.spawn_tasks(self.index, tasks);
+        }
+        has_gateway_reply
+    }
+}
+
+/// Measures the requests that a batch has answered, and adds their replies to its outbox.
+struct Replier<'a> {
+    store: &'a Store,
+    outbox: &'a mut Outbox,
+    latencies: &'a LatencyBatch,
+    now: MonotonicTime,
+}
+
+impl Replier<'_> {
+    /// Returns whether the reply is for the gateway.
+    fn send_reply(
+        &mut self,
+        PendingReply { target, arrival, trace }: PendingReply,
+        reply: Reply,
+    ) -> bool {
+        if let Some((kind, received_at)) = arrival {
+            let latencies = &self.store.node.metrics.latencies;
+            latencies.record_in_batch(self.latencies, kind, self.now - received_at, &reply);
+        }
+        self.store.log_slow_request(trace, self.now, self.now, &reply);
+        let is_for_gateway = matches!(target, ReplyTarget::Gateway { .. });
+        self.outbox.add_reply(target, reply);
+        is_for_gateway
+    }
+
+    /// Returns whether any reply is for the gateway.
+    fn send_get_replies(&mut self, targets: &mut PendingReplies, replies: &EncodedReplies) -> bool {
+        let mut has_gateway_reply = false;
+        for (token, reply) in replies.iter() {
+            let is_sent = targets.try_answer_get(token, |list, id| {
+                let duration = self.now - list.received_at;
+                let is_prompt = !self.store.slow_requests.is_slow(duration);
+                if is_prompt {
+                    self.latencies.record_success(RequestKind::Read, duration);
+                    self.outbox.add_encoded_read(&list.queue, id, reply);
+                }
+                is_prompt
+            });
+            if !is_sent {
+                let reply = codec::decode(reply).expect("the worker has encoded a reply");
+                has_gateway_reply |= self.send_reply(targets.take_reply(token), reply);
+            }
         }
         has_gateway_reply
     }

@@ -56,6 +56,9 @@ impl CpuTime {
                 }
             }
             WorkerAction::Reply { reply, .. } => self.add_packet(codec::encode(reply).len()),
+            WorkerAction::ReplyToGets(replies) => {
+                replies.iter().for_each(|(_, reply)| self.add_packet(reply.len()))
+            }
             WorkerAction::AppendLog { record, .. } => self.add_packet(record.len()),
             _ => {}
         }

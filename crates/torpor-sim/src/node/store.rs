@@ -11,6 +11,7 @@ use torpor_node::{
     route_message, route_request,
 };
 use torpor_proto::check::{DiskState, Health};
+use torpor_proto::get::Get;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Request, Response};
@@ -19,8 +20,8 @@ use torpor_proto::version::Version;
 use torpor_proto::{NodeId, RegionId, codec};
 use torpor_routing::Network;
 use torpor_store::{
-    Control, ControlAction, ControlInput, Counter, Recovery, StoreConfig, Task, TaskOutput, Worker,
-    WorkerAction, WorkerInput,
+    Control, ControlAction, ControlInput, Counter, ReceivedGet, Recovery, StoreConfig, Task,
+    TaskOutput, Worker, WorkerAction, WorkerInput,
 };
 
 use super::callers::{Caller, Callers, RemoteCall, ReplyTarget};
@@ -407,10 +408,28 @@ impl StoreDriver {
         let blocked_count = worker.get_counters().get(Counter::SnapshotsBlocked);
         let (batch, mut cpu_time) = (inbox.take_batch(context), CpuTime::default());
         worker.handle_input(now, WorkerInput::SetBacklog(inbox.has_backlog(context)));
+        // As in a server, the gets of clients follow the batch's other inputs, in borrowed form.
+        let mut client_gets = Vec::new();
         for QueuedInput { input, bytes, .. } in batch {
             cpu_time.add_worker_input(&input, bytes);
-            worker.handle_input(now, input);
+            match input {
+                WorkerInput::Request { token, request }
+                    if is_client(NodeId(request.client.get_number()))
+                        && Get::from_request(&request).is_some() =>
+                {
+                    client_gets.push((token, request))
+                }
+                input => worker.handle_input(now, input),
+            }
         }
+        let gets = client_gets.iter().filter_map(|(token, request)| {
+            Some(ReceivedGet {
+                token: *token,
+                client: request.client,
+                get: Get::from_request(request)?,
+            })
+        });
+        worker.handle_gets(now, &Vec::from_iter(gets));
         worker.flush(now);
         if count_changes(worker) != change_count {
             record_descriptors(context, worker);
@@ -436,6 +455,12 @@ impl StoreDriver {
                 }
                 WorkerAction::Reply { token, reply } => {
                     self.callers.send_reply(context, token, reply)
+                }
+                WorkerAction::ReplyToGets(replies) => {
+                    for (token, reply) in replies.iter() {
+                        let reply = codec::decode(reply).expect("the worker has encoded a reply");
+                        self.callers.send_reply(context, token, reply)
+                    }
                 }
                 WorkerAction::ToControl(message) => {
                     context.record_trace(

@@ -2,32 +2,36 @@
 //!
 //! A read takes a timestamp if it needs one, gets a read index from a confirmed leader
 //! ([`read_index`]), waits until that index is applied, asks for the decisions of the locks in its
-//! way, and then reads the engine ([`lookup`]).
+//! way, and then reads the engine ([`lookup`]). A fresh read of one key has a cheaper form ([`get`]).
 
 mod checksum;
+mod get;
 mod lookup;
+mod pending;
 mod read_index;
 mod recovery_guard;
 
+use std::cmp::Reverse;
 use std::iter::repeat_n;
 use std::mem;
 
-use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
 use torpor_proto::check::Health;
+use torpor_proto::cpu_cache::BATCH_LENGTH;
 use torpor_proto::message::QueryId;
 use torpor_proto::placement::{Decision, DecisionIntent};
 use torpor_proto::read::{Consistency, ReadRequest, ReadTarget};
 use torpor_proto::region::Peer;
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::txn::{AttemptId, Mutation, find_mutation, slice_mutations};
-use torpor_proto::{Error, MonotonicTime, RegionId, Term, Timestamp, cpu_cache};
+use torpor_proto::{Error, KeyRange, MonotonicTime, RegionId, Timestamp};
 
 pub(crate) use self::checksum::{check_checksum_request, compute_checksum};
+use self::get::{JoinedGets, PendingGet};
 pub(crate) use self::lookup::{Lookup, check_history};
+use self::pending::PendingReads;
 pub(crate) use self::read_index::{DeferredRead, IndexRequester, hash_key};
 pub(crate) use self::recovery_guard::PlacementContact;
-use crate::Counter;
 use crate::internal::DecisionRequester;
 use crate::io::Token;
 use crate::leader_check::SessionViews;
@@ -36,6 +40,7 @@ use crate::region::Lock;
 use crate::replica::{Activity, Replica};
 use crate::task::Job;
 use crate::worker::{Environment, Output, Replicas, TimestampRequester};
+use crate::{Counter, StoreConfig};
 
 /// A read that has waited this many rounds in one step is refused, so that the client tries another replica.
 const READ_TIMEOUT_ROUNDS: u32 = 4;
@@ -45,30 +50,33 @@ const CONFIRMATION_TIMEOUT_ROUNDS: u32 = 10;
 /// can wait for seven round trips: its own, and the timestamp, replication and certification of earlier writes.
 const MAX_ROUND_TRIP_ROUNDS: u32 = 2;
 
-/// Joined gets count as one in the admission window, so their number is bounded.
-const MAX_JOINED_GETS: usize = 32;
-
 pub(crate) type ReadId = QueryId;
 
-#[derive(Default)]
 pub(crate) struct Reads {
-    pending: FxHashMap<ReadId, PendingRead>,
+    pending: PendingReads<PendingRead>,
     /// The reads whose read index has been applied. They run once the engine has been written.
     indexed: Vec<ReadId>,
-    /// The gets whose request for a read index has not left the worker, by key hash, each with the
-    /// term that the request carries.
-    unsent_gets: FxHashMap<u32, (ReadId, Term)>,
+    joined_gets: JoinedGets,
     /// In the current batch.
     inline_scan_count: usize,
 }
 
 impl Reads {
+    pub fn new(config: &StoreConfig) -> Self {
+        Self {
+            pending: PendingReads::new(config.incarnation),
+            indexed: Vec::new(),
+            joined_gets: JoinedGets::new(),
+            inline_scan_count: 0,
+        }
+    }
+
     pub fn add_indexed(&mut self, ids: impl Iterator<Item = ReadId>) {
         self.indexed.extend(ids);
     }
 
     pub fn mark_requests_sent(&mut self) {
-        self.unsent_gets.clear();
+        self.joined_gets.mark_requests_sent();
         self.inline_scan_count = 0;
     }
 }
@@ -82,18 +90,26 @@ pub(crate) struct Reader<'a> {
     pub output: &'a mut Output,
 }
 
-type Tokens = SmallVec<[Token; 1]>;
-
 struct PendingRead {
     region: RegionId,
-    /// Several if gets of one key share this read.
-    tokens: Tokens,
     /// When the read began to wait for its timestamp, its read index, that index's application or its decisions.
     started_at: MonotonicTime,
     /// How often a leader has asked its followers again.
     repetition_count: u8,
-    lookup: Lookup,
     awaiting: Awaiting,
+    subject: Subject,
+}
+
+enum Subject {
+    /// It awaits neither a timestamp nor decisions.
+    Get(PendingGet),
+    Lookup(Box<LookupRead>),
+}
+
+struct LookupRead {
+    /// Several if gets of one key have shared this read.
+    tokens: SmallVec<[Token; 1]>,
+    lookup: Lookup,
 }
 
 /// What a read waits for.
@@ -109,21 +125,50 @@ enum Awaiting {
 }
 
 impl PendingRead {
+    fn new(region: RegionId, subject: Subject, started_at: MonotonicTime) -> Self {
+        Self { region, started_at, repetition_count: 0, awaiting: Awaiting::Timestamp, subject }
+    }
+
     /// Returns the replica that serves this read, if it still holds all of the read's keys.
     fn find_replica<'a>(&self, replicas: &'a Replicas) -> Option<&'a Replica> {
         let replica = replicas.get(&self.region).filter(|replica| !replica.is_log_only())?;
-        self.lookup.target.is_within(&replica.state.descriptor.range).then_some(replica)
+        self.is_within(&replica.state.descriptor.range).then_some(replica)
+    }
+
+    fn is_within(&self, range: &KeyRange) -> bool {
+        match &self.subject {
+            Subject::Get(get) => range.contains(&get.key),
+            Subject::Lookup(read) => read.lookup.target.is_within(range),
+        }
     }
 }
 
 impl Reader<'_> {
+    fn insert_read(&mut self, region: RegionId, read: LookupRead, awaiting: Awaiting) -> ReadId {
+        let read = PendingRead::new(region, Subject::Lookup(Box::new(read)), self.env.now);
+        self.reads.pending.insert(PendingRead { awaiting, ..read })
+    }
+
+    fn take_read(&mut self, id: ReadId) -> Option<LookupRead> {
+        Some(match self.reads.pending.remove(id)?.subject {
+            Subject::Get(get) => self.convert_to_lookup(&get),
+            Subject::Lookup(read) => *read,
+        })
+    }
+
+    fn fail_read(&mut self, id: ReadId, error: Error) {
+        if let Some(read) = self.take_read(id) {
+            self.reply_to_all(&read.tokens, Err(error));
+        }
+    }
+
     fn refuse_read(&mut self, id: ReadId, cause: &str) {
-        if let Some(read) = self.reads.pending.remove(&id) {
+        if let Some(read) = self.reads.pending.get(id) {
             self.output.counters.increment(Counter::ReadsRefused);
             let (store, region) = (self.env.config.store, read.region);
             let message =
                 format!("store {store} cannot confirm a read of region {region}: {cause}");
-            self.reply_to_all(&read.tokens, Err(Error::Unavailable(message)));
+            self.fail_read(id, Error::Unavailable(message));
         }
     }
 
@@ -136,29 +181,19 @@ impl Reader<'_> {
             || !replica.is_some_and(is_saturated)
         {
             self.refuse_read(id, "timed out");
-        } else if let Some(PendingRead { region, tokens, .. }) = self.reads.pending.remove(&id) {
+        } else if let Some(PendingRead { region, .. }) = self.reads.pending.get(id) {
             self.output.counters.increment(Counter::Overloads);
             let message =
                 format!("the stores of region {region} are overloaded; lower the request rate");
-            self.reply_to_all(&tokens, Err(Error::Overloaded(message)));
+            self.fail_read(id, Error::Overloaded(message));
         }
     }
 
-    /// Prefetches the first key of each get in the first batch of `ids`.
-    fn prefetch_rows(&self, ids: &[ReadId]) {
-        let reads =
-            ids.iter().take(cpu_cache::BATCH_LENGTH).filter_map(|id| self.reads.pending.get(id));
-        self.env.engine.prefetch_keys(&mut reads.filter_map(|read| match &read.lookup.target {
-            ReadTarget::Keys(keys) => Some(&keys.first()?[..]),
-            ReadTarget::Scan { .. } | ReadTarget::ScanWithPartitionHashes { .. } => None,
-        }));
-    }
-
     /// Answers from memory, or hands the read to a thread that may block.
-    fn run_lookup(&mut self, tokens: &[Token], lookup: Lookup) {
-        tokens.iter().for_each(|_| self.output.counters.increment(Counter::Reads));
+    fn run_lookup(&mut self, LookupRead { tokens, lookup }: LookupRead) {
+        self.output.counters.add(Counter::Reads, tokens.len() as u64);
         match lookup.try_run_cached(&self.env.engine, &mut self.reads.inline_scan_count) {
-            Some(result) => self.reply_to_all(tokens, result.map(Response::Read)),
+            Some(result) => self.reply_to_all(&tokens, result.map(Response::Read)),
             None => {
                 for (&token, lookup) in tokens.iter().zip(repeat_n(lookup, tokens.len())) {
                     self.output.run_task(Job::Read { token, lookup }, self.env.now);
@@ -173,32 +208,11 @@ impl Reader<'_> {
         }
     }
 
-    /// Adds a get to an earlier one of the same key, whose request for a read index is what this get
-    /// would send: it leaves after both began, and carries the present `term`. Returns whether it did.
-    fn join_unsent_get(
-        &mut self,
-        token: Token,
-        id: ReadId,
-        (region, term): (RegionId, Term),
-        target: &ReadTarget,
-    ) -> bool {
-        let ReadTarget::Keys(keys) = target else { return false };
-        let unsent = self.reads.unsent_gets.entry(hash_key(&keys[0])).or_insert((id, term));
-        if unsent.1 == term
-            && let Some(read) = self.reads.pending.get_mut(&unsent.0)
-            && (read.region, &read.lookup.target) == (region, target)
-            && read.tokens.len() < MAX_JOINED_GETS
-        {
-            read.tokens.push(token);
-            self.output.admission.take_work(token);
-            self.output.counters.increment(Counter::JoinedGets);
-            return true;
-        }
-        *unsent = (id, term);
-        false
-    }
-
     pub fn start_read(&mut self, replica: &Replica, token: Token, request: ReadRequest) {
+        if let Some(key) = request.find_get_key() {
+            let work = self.output.admission.take_get_work(token);
+            return self.start_get(replica, token, key, work);
+        }
         let ReadRequest { target, consistency } = request;
         let region = replica.get_region_id();
         if let Err(error) = target.validate() {
@@ -207,11 +221,9 @@ impl Reader<'_> {
         if !replica.is_serving() || !target.is_within(&replica.state.descriptor.range) {
             return self.output.reply(token, Err(Error::StaleRoute(region)));
         }
-        let is_single_key = matches!(&target, ReadTarget::Keys(keys) if keys.len() == 1);
         let mut lookup = Lookup::new(target, self.env.config.store);
         let needs_timestamp = match consistency {
-            Consistency::Fresh => !is_single_key,
-            Consistency::FreshSnapshot => true,
+            Consistency::Fresh | Consistency::FreshSnapshot => true,
             Consistency::At(timestamp) | Consistency::NotBefore(timestamp) => {
                 let is_exact = matches!(consistency, Consistency::At(_));
                 let resolved_ts = replica.get_resolved_ts(self.sessions);
@@ -223,30 +235,15 @@ impl Reader<'_> {
                 if (is_exact || is_retained()) && timestamp <= resolved_ts {
                     self.output.counters.increment(Counter::LocalPastReads);
                     lookup.read_ts = Some(if is_exact { timestamp } else { resolved_ts });
-                    return self.run_lookup(&[token], lookup);
+                    return self.run_lookup(LookupRead { tokens: smallvec![token], lookup });
                 }
                 // A barrier holds only for a timestamp that was issued before it.
                 lookup.read_ts = is_exact.then_some(timestamp);
                 !is_exact || timestamp > self.env.newest_ts
             }
         };
-        let id = self.output.take_query_id();
-        if !needs_timestamp
-            && consistency == Consistency::Fresh
-            && self.join_unsent_get(token, id, (region, replica.get_term()), &lookup.target)
-        {
-            return;
-        }
-        let awaiting = Awaiting::Timestamp;
-        let read = PendingRead {
-            region,
-            tokens: smallvec![token],
-            started_at: self.env.now,
-            repetition_count: 0,
-            lookup,
-            awaiting,
-        };
-        self.reads.pending.insert(id, read);
+        let read = LookupRead { tokens: smallvec![token], lookup };
+        let id = self.insert_read(region, read, Awaiting::Timestamp);
         if !needs_timestamp {
             self.start_read_without_timestamp(replica, id);
         } else if self.env.liveness.status.health == Health::NoTimestamps {
@@ -258,7 +255,7 @@ impl Reader<'_> {
 
     /// A lock can stand for a transaction that is already acknowledged, so the read needs its
     /// decision. It does not wait for an undecided one, which can only commit later.
-    fn run_indexed_read(&mut self, replica: &Replica, id: ReadId, mut read: PendingRead) {
+    fn run_indexed_read(&mut self, replica: &Replica, read: LookupRead) {
         let Lookup { target, read_ts, .. } = &read.lookup;
         let is_in_the_way = |lock: &&Lock| {
             read_ts.is_none_or(|read_ts| lock.min_commit_ts <= read_ts)
@@ -266,7 +263,7 @@ impl Reader<'_> {
         };
         let locks: Vec<_> = replica.state.locks.iter().filter(is_in_the_way).cloned().collect();
         if locks.is_empty() {
-            return self.run_lookup(&read.tokens, read.lookup);
+            return self.run_lookup(read);
         }
         // A later lock can commit below these, so their sum is a value of the key only in a snapshot.
         let has_add = |lock: &Lock| {
@@ -274,52 +271,59 @@ impl Reader<'_> {
         };
         if read_ts.is_none() && locks.iter().any(has_add) {
             // The new ID keeps a late reply to the first request for a read index from answering the second.
-            let id = self.output.take_query_id();
-            (read.awaiting, read.started_at) = (Awaiting::Timestamp, self.env.now);
-            self.reads.pending.insert(id, read);
+            let id = self.insert_read(replica.get_region_id(), read, Awaiting::Timestamp);
             self.output.timestamp_requests.request(TimestampRequester::Read(id));
             return;
         }
         self.output.counters.increment(Counter::ReadLockQueries);
-        for lock in &locks {
+        let attempts = Vec::from_iter(locks.iter().map(|lock| lock.attempt));
+        let id = self.insert_read(replica.get_region_id(), read, Awaiting::Decisions(locks));
+        for attempt in attempts {
             self.output.request_decision(
                 DecisionRequester::Read(id),
-                lock.attempt,
+                attempt,
                 DecisionIntent::Query,
             );
         }
-        (read.awaiting, read.started_at) = (Awaiting::Decisions(locks), self.env.now);
-        self.reads.pending.insert(id, read);
     }
 
     pub fn handle_read_timestamp(&mut self, replicas: &Replicas, id: ReadId, fresh_ts: Timestamp) {
-        let Some(read) = self.reads.pending.get_mut(&id) else { return };
-        let (region, token) = (read.region, read.tokens[0]);
-        read.started_at = self.env.now;
+        let Some(PendingRead { region, started_at, subject: Subject::Lookup(read), .. }) =
+            self.reads.pending.get_mut(id)
+        else {
+            return;
+        };
+        *started_at = self.env.now;
         let read_ts = *read.lookup.read_ts.get_or_insert(fresh_ts);
         if read_ts > fresh_ts {
-            self.reads.pending.remove(&id);
             let message = format!(
                 "timestamp {read_ts} is in the future; the current timestamp is {fresh_ts}"
             );
-            return self.output.reply(token, Err(Error::InvalidArgument(message)));
+            return self.fail_read(id, Error::InvalidArgument(message));
         }
-        if let Some(replica) = replicas.get(&region) {
+        if let Some(replica) = replicas.get(region) {
             self.request_read_index(replica, id);
         }
     }
 
     pub fn run_indexed_reads(&mut self, replicas: &Replicas) {
         let mut ids = mem::take(&mut self.reads.indexed);
-        for (index, &id) in ids.iter().enumerate() {
-            if index.is_multiple_of(cpu_cache::BATCH_LENGTH) {
-                self.prefetch_rows(&ids[index..]);
+        for group in ids.chunks(BATCH_LENGTH) {
+            let mut unlocked_gets = SmallVec::<[_; BATCH_LENGTH]>::new();
+            for &id in group {
+                let Some(read) = self.reads.pending.get(id) else { continue };
+                match (read.find_replica(replicas), &read.subject) {
+                    (None, _) => self.fail_read(id, Error::StaleRoute(read.region)),
+                    (Some(replica), Subject::Get(get)) if !get.is_locked(replica) => {
+                        unlocked_gets.push(id)
+                    }
+                    (Some(replica), _) => {
+                        let read = self.take_read(id).expect("the read is pending");
+                        self.run_indexed_read(replica, read);
+                    }
+                }
             }
-            let Some(read) = self.reads.pending.remove(&id) else { continue };
-            match read.find_replica(replicas) {
-                Some(replica) => self.run_indexed_read(replica, id, read),
-                None => self.reply_to_all(&read.tokens, Err(Error::StaleRoute(read.region))),
-            }
+            self.run_unlocked_gets(&unlocked_gets);
         }
         ids.clear();
         self.reads.indexed = ids;
@@ -332,16 +336,20 @@ impl Reader<'_> {
         attempt: AttemptId,
         decision: Option<Decision>,
     ) {
-        let Some(read) = self.reads.pending.get_mut(&id) else { return };
-        let Awaiting::Decisions(locks) = &mut read.awaiting else { return };
+        let Some(read) = self.reads.pending.get_mut(id) else { return };
+        let (Awaiting::Decisions(locks), Subject::Lookup(subject)) =
+            (&mut read.awaiting, &mut read.subject)
+        else {
+            return;
+        };
         let Some(lock) = locks.extract_if(.., |lock| lock.attempt == attempt).next() else {
             return;
         };
         match decision {
             Some(Decision::Committed(commit_ts)) if commit_ts >= lock.min_commit_ts => {
                 self.output.counters.increment(Counter::ReadsThroughLocks);
-                for mutation in select_mutations(&lock.content.mutations, &read.lookup.target) {
-                    read.lookup.add_committed(mutation, &lock.content.header, commit_ts);
+                for mutation in select_mutations(&lock.content.mutations, &subject.lookup.target) {
+                    subject.lookup.add_committed(mutation, &lock.content.header, commit_ts);
                 }
             }
             Some(Decision::Committed(_) | Decision::Aborted | Decision::Undecided { .. }) => {}
@@ -349,19 +357,19 @@ impl Reader<'_> {
             Some(Decision::Expired) => return self.refuse_read(id, "a lock has expired"),
             None => return self.refuse_read(id, "the timestamp service does not answer"),
         }
-        if locks.is_empty()
-            && let Some(read) = self.reads.pending.remove(&id)
-        {
+        if locks.is_empty() {
             // While the read waited, its keys may have left this store and been deleted from it.
             if read.find_replica(replicas).is_none() {
-                return self.reply_to_all(&read.tokens, Err(Error::StaleRoute(read.region)));
+                let error = Error::StaleRoute(read.region);
+                return self.fail_read(id, error);
             }
-            self.run_lookup(&read.tokens, read.lookup);
+            let read = self.take_read(id).expect("the read is pending");
+            self.run_lookup(read);
         }
     }
 
     fn get_timeout_rounds(&self, replicas: &Replicas, id: ReadId) -> u32 {
-        let read = &self.reads.pending[&id];
+        let read = self.reads.pending.get(id).expect("the read is pending");
         let has_live_leader = |replica: &Replica| match replica.is_leader() {
             true => replica.has_answering_majority(&self.env.liveness),
             false => {
@@ -392,11 +400,11 @@ impl Reader<'_> {
     pub fn check_pending_reads(&mut self, replicas: &mut Replicas) {
         let (now, interval) = (self.env.now, self.env.get_rounds(1));
         let reads = &mut self.reads.pending;
-        reads.shrink_to(2 * reads.len() + 256);
+        reads.shrink_slots();
         let slow_reads = reads.iter().filter(|(_, read)| now - read.started_at >= interval);
         let mut slow_reads: Vec<_> =
-            slow_reads.map(|(&id, read)| (id, read.region, now - read.started_at)).collect();
-        slow_reads.sort_unstable();
+            slow_reads.map(|(id, read)| (id, read.region, now - read.started_at)).collect();
+        slow_reads.sort_by_key(|(_, _, age)| Reverse(*age));
         for (id, region, age) in slow_reads {
             if age >= self.get_timeout_rounds(replicas, id) * interval {
                 self.refuse_late_read(id, replicas.get(&region).map(Box::as_ref));

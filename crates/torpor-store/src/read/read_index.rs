@@ -11,7 +11,7 @@ use torpor_proto::raft::LogPosition;
 use torpor_proto::read::ReadTarget;
 use torpor_proto::region::Peer;
 
-use super::{Awaiting, PendingRead, ReadId, Reader};
+use super::{Awaiting, PendingRead, ReadId, Reader, Subject};
 use crate::Counter;
 use crate::replica::{Activity, Hibernated, Replica};
 use crate::worker::Environment;
@@ -49,10 +49,13 @@ fn is_far_behind(replica: &Replica, env: &Environment) -> bool {
 
 impl PendingRead {
     fn get_scope(&self) -> ReadScope {
-        match &self.lookup.target {
-            // A write to another key changes nothing in this read, whatever its timestamp.
-            ReadTarget::Keys(keys) if keys.len() == 1 => ReadScope::KeyHash(hash_key(&keys[0])),
-            _ => ReadScope::Barrier,
+        // A write to another key changes nothing in a read of one key, whatever its timestamp.
+        match &self.subject {
+            Subject::Get(get) => ReadScope::KeyHash(get.key_hash),
+            Subject::Lookup(read) => match &read.lookup.target {
+                ReadTarget::Keys(keys) if keys.len() == 1 => ReadScope::KeyHash(hash_key(&keys[0])),
+                _ => ReadScope::Barrier,
+            },
         }
     }
 }
@@ -61,7 +64,7 @@ impl Reader<'_> {
     /// Returns the scope of a read that awaits its confirmation, and moves it on. An ID is never
     /// reused, so a delayed reply cannot confirm a later read.
     fn confirm_read(&mut self, id: ReadId) -> Option<ReadScope> {
-        let read = self.reads.pending.get_mut(&id)?;
+        let read = self.reads.pending.get_mut(id)?;
         matches!(read.awaiting, Awaiting::Confirmation(_)).then(|| {
             (read.awaiting, read.started_at) = (Awaiting::Apply, self.env.now);
             read.get_scope()
@@ -76,7 +79,7 @@ impl Reader<'_> {
 
     /// Runs after the read began, and after its timestamp was issued.
     pub(super) fn request_read_index(&mut self, replica: &Replica, id: ReadId) {
-        let Some(read) = self.reads.pending.get_mut(&id) else { return };
+        let Some(read) = self.reads.pending.get_mut(id) else { return };
         read.awaiting = Awaiting::Confirmation(replica.find_leader());
         let scope = read.get_scope();
         let is_answering = |peer: &Peer| self.env.liveness.is_answering(peer.store);
@@ -108,7 +111,7 @@ impl Reader<'_> {
 
     /// A leader asks its other follower too, and a follower asks a new leader in the first round that knows it.
     pub(super) fn repeat_confirmation_request(&mut self, replica: &Replica, id: ReadId) {
-        let Some(read) = self.reads.pending.get_mut(&id) else { return };
+        let Some(read) = self.reads.pending.get_mut(id) else { return };
         let Awaiting::Confirmation(asked_leader) = read.awaiting else { return };
         // A request that only waits in a queue is repeated a few times, and not in each round.
         let first_delay = self.env.get_rounds(1)

@@ -50,7 +50,7 @@ impl Reader<'_> {
         for voter in &other_voters {
             self.send_read_message(replica, *voter, RegionBody::TermRequest { id });
         }
-        if let Some(read) = self.reads.pending.get_mut(&id) {
+        if let Some(read) = self.reads.pending.get_mut(id) {
             read.awaiting = Awaiting::Voters(other_voters);
         }
     }
@@ -63,7 +63,7 @@ impl Reader<'_> {
         id: ReadId,
         term: Term,
     ) {
-        let Some(read) = self.reads.pending.get_mut(&id) else { return };
+        let Some(read) = self.reads.pending.get_mut(id) else { return };
         let Awaiting::Voters(unanswered_voters) = &mut read.awaiting else { return };
         unanswered_voters.retain(|voter| *voter != from);
         if term > replica.get_term() {

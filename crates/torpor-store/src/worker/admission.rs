@@ -63,6 +63,14 @@ impl AdmittedWork {
     }
 }
 
+/// Is [`AdmittedWork`] for a get, which holds it inline. Its cost is a part of one permit for all gets.
+#[derive(Clone, Copy)]
+pub(crate) struct GetWork {
+    client: ClientId,
+    deadline: MonotonicTime,
+    cost: Cost,
+}
+
 pub(super) struct PendingRequest {
     pub token: Token,
     pub request: RegionRequest,
@@ -78,6 +86,7 @@ pub(crate) struct AdmissionControl {
     /// For each class, the time up to which its throttled requests have used the rate.
     throttle_times: [MonotonicTime; WorkClass::ALL.len()],
     admitted: FxHashMap<Token, AdmittedWork>,
+    get_permit: Permit,
     /// For `Read` and `BulkRead`, by their index.
     estimators: [Arc<ResponseCostEstimator>; 2],
     /// Large reads that the worker has served itself count until its batch ends, which bounds the batch.
@@ -108,8 +117,10 @@ impl AdmissionControl {
                 class.get_max_wait(),
             )
         };
+        let windows = WorkClass::ALL.map(create_window);
         Self {
-            windows: WorkClass::ALL.map(create_window),
+            get_permit: windows[WorkClass::Read as usize].create_permit(Cost(0)),
+            windows,
             lock_waits: Window::new(Cost(4 * tuning.admission_window.0), Cost(0), Duration::ZERO),
             throttle_times: Default::default(),
             admitted: FxHashMap::default(),
@@ -126,6 +137,42 @@ impl AdmissionControl {
     /// Stops counting a request, because it ends, or waits for something other than this store's work.
     pub fn take_work(&mut self, token: Token) -> Option<AdmittedWork> {
         self.admitted.remove(&token)
+    }
+
+    /// Returns `None` if the get must wait for its turn. It counts from [`Self::start_get`] on.
+    pub fn try_admit_get(&mut self, client: ClientId, deadline: MonotonicTime) -> Option<GetWork> {
+        let index = WorkClass::Read as usize;
+        let (window, estimator) = (&self.windows[index], &self.estimators[index]);
+        if !window.has_room() || window.has_waiters() {
+            return None;
+        }
+        self.window_scale.record_admission();
+        let response_cost =
+            estimator.get_client_estimate(client).0 + estimator.get_overall_excess(client).0;
+        Some(GetWork { client, deadline, cost: Cost(Cost::of_gets(1).0 + response_cost) })
+    }
+
+    /// Is [`Self::try_admit_get`] for a get that was admitted as a request.
+    pub fn take_get_work(&mut self, token: Token) -> GetWork {
+        let work = self.take_work(token).expect("every read is admitted");
+        GetWork { client: work.client, deadline: work.deadline, cost: work.permit.get_cost() }
+    }
+
+    pub fn start_get(&mut self, work: GetWork) {
+        self.get_permit.add_cost(work.cost);
+    }
+
+    /// The reply is too small to have a cost of its own.
+    pub fn finish_small_get(&mut self, work: GetWork) {
+        self.get_permit.release_cost(work.cost);
+        self.estimators[WorkClass::Read as usize].record_cost(work.client, Cost(0));
+    }
+
+    /// Lets a started get continue as any other request.
+    pub fn convert_get(&mut self, token: Token, GetWork { client, deadline, cost }: GetWork) {
+        let estimator = Some(self.estimators[WorkClass::Read as usize].clone());
+        let permit = self.get_permit.split_off(cost);
+        self.admitted.insert(token, AdmittedWork { permit, client, estimator, deadline });
     }
 
     pub fn is_refusing_requests(&self, now: MonotonicTime) -> bool {

@@ -74,6 +74,7 @@ impl Context {
         Self {
             output: Output::new(&env.config, worker_index),
             random: SmallRng::seed_from_u64(env.config.seed.wrapping_add(worker_index as u64)),
+            reads: Reads::new(&env.config),
             env,
             contention: ContentionCounts::default(),
             aborted_attempts: AbortedAttempts::default(),
@@ -82,7 +83,6 @@ impl Context {
             validation_budget: ValidationBudget::default(),
             sessions: SessionViews::default(),
             elections: Elections::default(),
-            reads: Reads::default(),
             feeds: Feeds::default(),
             pulls: Pulls::new(rate_limit),
             stored_logs: StoredLogs::default(),

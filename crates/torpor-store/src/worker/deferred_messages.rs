@@ -13,7 +13,8 @@ use torpor_proto::election::{ElectionList, ElectionStep};
 use torpor_proto::message::{RegionBody, RegionMessage};
 use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
 
-use super::Worker;
+use super::{Replicas, Worker};
+use crate::liveness::Liveness;
 
 /// Further messages are dropped, and their senders repeat them.
 const MAX_DEFERRED_MESSAGES: usize = 4096;
@@ -42,10 +43,14 @@ impl Worker {
             }
             PeerMessage::Elections(_) => true,
         };
-        let is_deferred = self.is_append_from_unlinked_store(from, &message)
-            || (is_deferrable
-                && env.liveness.is_silent(from)
-                && self.context.sessions.get_unanswered_duration(from) >= timeout);
+        let is_deferred = is_append_from_unlinked_store(
+            &self.replicas,
+            &self.context.env.liveness,
+            from,
+            &message,
+        ) || (is_deferrable
+            && env.liveness.is_silent(from)
+            && self.context.sessions.get_unanswered_duration(from) >= timeout);
         if !is_deferred {
             self.dispatch_message(from, message);
         } else if self.deferred_messages.len() < MAX_DEFERRED_MESSAGES
@@ -53,29 +58,6 @@ impl Worker {
         {
             self.deferred_messages.push_back((from, message, env.running_time + timeout));
         }
-    }
-
-    /// A store without the replica need not be the sender's neighbor, so it may not know of that one's silence.
-    /// A leader that still runs has a session with the store of each follower.
-    ///
-    /// A stalled store still sends while the other voters elect its successor. A voter that accepted an entry
-    /// between its pre-vote and its vote would refuse the candidate.
-    fn is_append_from_unlinked_store(&self, from: NodeId, message: &PeerMessage) -> bool {
-        let PeerMessage::Region(RegionMessage { region, body: RegionBody::Raft(message), .. }) =
-            message
-        else {
-            return false;
-        };
-        let liveness = &self.context.env.liveness;
-        matches!(message.body, RaftBody::Append { .. })
-            && !liveness.can_replicate_to(from)
-            && self.replicas.get(region).is_none_or(|replica| {
-                let mut stores = replica.state.descriptor.voters.iter().map(|voter| voter.store);
-                liveness.is_answering(from)
-                    && stores.all(|it| {
-                        [from, liveness.store].contains(&it) || liveness.can_replicate_to(it)
-                    })
-            })
     }
 
     /// Returns whether `message` holds more than the queries of campaigns and reads that may have long ended.
@@ -110,7 +92,12 @@ impl Worker {
     pub(super) fn release_deferred_messages(&mut self) {
         for (from, message, deadline) in mem::take(&mut self.deferred_messages) {
             if !self.context.env.liveness.is_silent(from)
-                && !self.is_append_from_unlinked_store(from, &message)
+                && !is_append_from_unlinked_store(
+                    &self.replicas,
+                    &self.context.env.liveness,
+                    from,
+                    &message,
+                )
             {
                 self.dispatch_message(from, message);
             } else if self.context.env.running_time < deadline {
@@ -129,4 +116,30 @@ impl Worker {
             PeerMessage::Elections(list) => self.handle_election_list(from, &list),
         }
     }
+}
+
+/// A store without the replica need not be the sender's neighbor, so it may not know of that one's silence.
+/// A leader that still runs has a session with the store of each follower.
+///
+/// A stalled store still sends while the other voters elect its successor. A voter that accepted an entry
+/// between its pre-vote and its vote would refuse the candidate.
+fn is_append_from_unlinked_store(
+    replicas: &Replicas,
+    liveness: &Liveness,
+    from: NodeId,
+    message: &PeerMessage,
+) -> bool {
+    let PeerMessage::Region(RegionMessage { region, body: RegionBody::Raft(message), .. }) =
+        message
+    else {
+        return false;
+    };
+    matches!(message.body, RaftBody::Append { .. })
+        && !liveness.can_replicate_to(from)
+        && replicas.get(region).is_none_or(|replica| {
+            let mut stores = replica.state.descriptor.voters.iter().map(|voter| voter.store);
+            liveness.is_answering(from)
+                && stores
+                    .all(|it| [from, liveness.store].contains(&it) || liveness.can_replicate_to(it))
+        })
 }

@@ -44,7 +44,7 @@ fn needs_leader(operation: &RegionOperation) -> bool {
 
 impl Replica {
     /// Returns whether the region is changing its leader, and has that election go first.
-    fn await_leader_change(&self, context: &mut Context) -> bool {
+    pub(super) fn await_leader_change(&self, context: &mut Context) -> bool {
         if self.is_leader() {
             return self.get_awake().is_some_and(|awake| awake.pipeline.is_none());
         }
