@@ -41,8 +41,7 @@ impl LoadKind {
     /// Returns a number of requests per second that is several times what the stores can serve.
     fn get_overload_rate(self) -> u32 {
         match self {
-            Self::Get => 3000,
-            Self::Put => 2000,
+            Self::Get | Self::Put => 3000,
             Self::Scan | Self::CrossRegionPut => 1000,
             Self::WidePut | Self::LargePut => 400,
         }
@@ -52,7 +51,11 @@ impl LoadKind {
         let (key_index, options) = (12 + index % 80, ReadOptions::default());
         let (region_count, key_indexes, value_bytes) = match self {
             Self::Get => {
-                return session.get(get_key(REGIONS[0], key_index), options).await.map(drop);
+                // Waiting gets of one key merge, so most need a key of their own to exceed the capacity.
+                let suffix =
+                    if index.is_multiple_of(7) { String::new() } else { format!("/{index}") };
+                let key = [&get_key(REGIONS[0], key_index), suffix.as_bytes()].concat();
+                return session.get(key.into(), options).await.map(drop);
             }
             Self::Scan => {
                 let range = KeyRange::new(get_key(REGIONS[0], 12), get_key(REGIONS[0], 92));
