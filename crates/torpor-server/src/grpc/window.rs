@@ -33,8 +33,21 @@ pub struct ReceiveWindow {
     memory: Arc<MemoryAccount>,
     unread_bytes: AtomicUsize,
     is_reduced: AtomicBool,
-    streams: Mutex<Slab<FlowControl>>,
+    streams: Mutex<Slab<StreamWindow>>,
     waker: AtomicWaker,
+}
+
+struct StreamWindow {
+    flow_control: FlowControl,
+    /// The size at which its released bytes were last flushed.
+    flushed_size: Option<isize>,
+}
+
+impl StreamWindow {
+    /// Only a SETTINGS frame changes it.
+    fn get_size(&self) -> isize {
+        self.flow_control.used_capacity() as isize + self.flow_control.available_capacity()
+    }
 }
 
 /// Lists a stream in its [`ReceiveWindow`], until it is dropped.
@@ -66,7 +79,8 @@ impl ReceiveWindow {
 
     /// Must precede the release of the stream's first [`MIN_STREAM_WINDOW_BYTES`].
     pub fn register_stream(self: &Arc<Self>, flow_control: &FlowControl) -> StreamRegistration {
-        let index = self.streams.lock().insert(flow_control.clone());
+        let stream = StreamWindow { flow_control: flow_control.clone(), flushed_size: None };
+        let index = self.streams.lock().insert(stream);
         StreamRegistration { window: self.clone(), index }
     }
 
@@ -108,7 +122,7 @@ impl ReceiveWindow {
 
 impl Drop for StreamRegistration {
     fn drop(&mut self) {
-        let _flow_control = self.window.streams.lock().remove(self.index);
+        let _stream = self.window.streams.lock().remove(self.index);
     }
 }
 
@@ -156,14 +170,20 @@ impl WindowController {
 
     /// h2 applies a new size when the client acknowledges it.
     fn check_acknowledgement(&self) -> bool {
-        let get_size = |it: &FlowControl| it.used_capacity() as isize + it.available_capacity();
-        self.window.streams.lock().iter().any(|(_, it)| get_size(it) == self.stream_bytes as isize)
+        self.window.streams.lock().iter().any(|(_, it)| it.get_size() == self.stream_bytes as isize)
     }
 
     /// h2 postpones a WINDOW_UPDATE until a stream has released a third of its window, and does not
     /// reconsider when that window shrinks. The stream would then wait for data that cannot be sent.
+    ///
+    /// Each size gets one flush, since for a stream that has ended h2 sends nothing, and only wakes this task.
     fn flush_released_bytes(&self) {
-        self.window.streams.lock().iter_mut().for_each(|(_, it)| _ = it.release_capacity(0));
+        for (_, stream) in self.window.streams.lock().iter_mut() {
+            let size = stream.get_size();
+            if stream.flushed_size.replace(size) != Some(size) {
+                _ = stream.flow_control.release_capacity(0);
+            }
+        }
     }
 }
 
