@@ -1,0 +1,16 @@
+"""Promise: the goodput stays near the capacity at any offered load, and the lag within 3 s.
+
+Trigger: 360 clients send the Remora mix, and packets cost one store three times as much.
+The rates are about 0.5, 1, 2 and 5 times the capacity of three stores of one core.
+"""
+
+from overload_cluster import finish_sweep, measure_sweep, run_cluster
+
+WORKLOAD = """
+seed = 1
+"""
+RATES = [6_000, 12_000, 24_000, 60_000]
+
+with run_cluster(slow_store="store-1") as cluster:
+    results = measure_sweep(cluster, WORKLOAD, RATES)
+finish_sweep(RATES, results)
