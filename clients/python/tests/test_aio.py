@@ -44,6 +44,12 @@ def test_methods_match_those_of_the_synchronous_class(name):
 
 
 @run_in_event_loop
+async def test_puts_far_beyond_the_stores_queues_wait_instead_of_failing(client, prefix):
+    puts = (client.put(prefix + b"%06d" % index, b"v") for index in range(100_000))
+    assert len(set(await asyncio.gather(*puts))) == 100_000
+
+
+@run_in_event_loop
 async def test_concurrent_calls_get_their_own_results(client, prefix):
     keys = [prefix + b"%04d" % index for index in range(1000)]
     timestamps = await asyncio.gather(*(client.put(key, key) for key in keys))

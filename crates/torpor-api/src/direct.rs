@@ -1,12 +1,14 @@
 //! The handshake and the payload encoding of the `Direct` service.
 
 use std::str::FromStr;
+use std::time::Duration;
 
 use postcard::de_flavors::{Flavor, Slice};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
+use torpor_flow::{Cost, Credit};
 use torpor_proto::codec::{DecodeError, encode_into};
 use torpor_proto::get::Get;
 use torpor_proto::request::Request;
@@ -36,6 +38,29 @@ const NODE_HEADER: &str = "torpor-node-id";
 impl Envelope {
     pub fn new(payload: impl Into<prost::bytes::Bytes>) -> Self {
         Self { payload: payload.into(), ..Self::default() }
+    }
+
+    pub fn from_credit(credit: Credit) -> Self {
+        let convert_delay = |delay: Duration| delay.as_micros().try_into().unwrap_or(u32::MAX);
+        let [read_credit, write_credit, bulk_credit] =
+            credit.limits.map(|limit| limit.unwrap_or_default().0.try_into().unwrap_or(u32::MAX));
+        Self {
+            queue_delay_us: convert_delay(credit.queue_delay),
+            max_send_delay_us: convert_delay(credit.max_send_delay),
+            read_credit,
+            write_credit,
+            bulk_credit,
+            ..Self::default()
+        }
+    }
+
+    pub fn get_credit(&self) -> Credit {
+        let limits = [self.read_credit, self.write_credit, self.bulk_credit];
+        Credit {
+            queue_delay: Duration::from_micros(self.queue_delay_us.into()),
+            max_send_delay: Duration::from_micros(self.max_send_delay_us.into()),
+            limits: limits.map(|limit| (limit > 0).then_some(Cost(limit.into()))),
+        }
     }
 }
 

@@ -63,8 +63,8 @@ impl Client {
         Self { origin: origin.into(), ..self.clone() }
     }
 
-    /// Returns a clone for bulk work, whose reads and commits wait while a store is overloaded
-    /// instead of failing. Each refusal restarts the call's timeout.
+    /// Returns a clone for bulk work, whose reads and commits wait for an overloaded store
+    /// beyond their timeout, for as long as it makes progress.
     pub fn with_overload_wait(&self) -> Self {
         Self { router: self.router.with_overload_wait(self.timeout), ..self.clone() }
     }

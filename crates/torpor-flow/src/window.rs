@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use torpor_proto::MonotonicTime;
 use torpor_proto::request::ClientId;
 
-use crate::{Cost, WorkClass};
+use crate::{Cost, WaitTotal, WorkClass};
 
 /// Counts against its window until it is dropped.
 pub struct Permit {
@@ -59,6 +59,7 @@ struct Waiter<T> {
     /// Includes that of the response.
     cost: Cost,
     request_cost: Cost,
+    enqueue_time: MonotonicTime,
     expiry: MonotonicTime,
 }
 
@@ -95,6 +96,8 @@ pub struct Window<T> {
     /// Fair queueing: each client, by the virtual time at which its first waiter would finish.
     schedule: BTreeSet<(u64, ClientId)>,
     virtual_time: u64,
+    /// Since the last [`Self::take_waits`].
+    waits: WaitTotal,
 }
 
 impl<T> Window<T> {
@@ -109,6 +112,7 @@ impl<T> Window<T> {
             queues,
             schedule,
             virtual_time: 0,
+            waits: WaitTotal::default(),
         }
     }
 
@@ -146,7 +150,21 @@ impl<T> Window<T> {
     }
 
     pub fn try_admit(&mut self, cost: Cost) -> Option<Permit> {
-        (self.has_room() && !self.has_waiters()).then(|| self.create_permit(cost))
+        (self.has_room() && !self.has_waiters()).then(|| {
+            self.record_immediate_start();
+            self.create_permit(cost)
+        })
+    }
+
+    /// Counts work that its caller has admitted at once.
+    #[inline]
+    pub fn record_immediate_start(&mut self) {
+        self.waits.record_waits(1, Duration::ZERO);
+    }
+
+    /// Returns the waits of the work that has been admitted or has expired since the last call.
+    pub fn take_waits(&mut self) -> WaitTotal {
+        std::mem::take(&mut self.waits)
     }
 
     /// Makes `item` wait until `deadline` at the latest. Returns it if `client` already has more than
@@ -197,7 +215,13 @@ impl<T> Window<T> {
             }
         });
         let expiry = deadline.min(now + max_wait);
-        queue.waiters.push_back(Waiter { item, cost: total_cost, request_cost: cost, expiry });
+        queue.waiters.push_back(Waiter {
+            item,
+            cost: total_cost,
+            request_cost: cost,
+            enqueue_time: now,
+            expiry,
+        });
         queue.queued_cost += cost.0;
         self.queued_cost += cost.0;
         Ok(())
@@ -233,6 +257,7 @@ impl<T> Window<T> {
         self.schedule.remove(&(finish_time, client));
         let queue = self.queues.get_mut(&client).expect("a scheduled client has a queue");
         let waiter = queue.waiters.pop_front().expect("a queue is not empty");
+        self.waits.record_waits(1, now - waiter.enqueue_time);
         queue.departure_counts[0] += usize::from(waiter.expiry > now);
         queue.queued_cost -= waiter.request_cost.0;
         self.queued_cost -= waiter.request_cost.0;

@@ -15,7 +15,7 @@ mod transaction;
 
 pub use add::AddOutcome;
 pub use async_window::{AsyncPermit, AsyncWindow};
-pub use network::{CallError, Network, ProbeState, SLOW_TRANSFER_DURATION, run_until};
+pub use network::{CallError, CreditState, Network, ProbeState, SLOW_TRANSFER_DURATION, run_until};
 pub use request_ts::choose_request_ts;
 pub use router::{
     CommitRequest, DISCOVERY_INTERVAL, DeletePrefixOptions, DeletionCounts, Freshness, GetResult,

@@ -16,8 +16,9 @@ pub const SLOW_TRANSFER_DURATION: Duration = Duration::from_millis(100);
 pub enum CallError {
     /// The request certainly never left this process.
     NotSent,
-    /// Like `NotSent`, but the node answers: this process has too many unsent bytes for it.
-    SendQueueFull,
+    /// Like `NotSent`, but the node answers: the request has waited for its credit until too little
+    /// time was left.
+    NoCredit,
     /// The deadline passed or the connection was lost. The request may still take effect.
     NoReply,
 }
@@ -31,6 +32,15 @@ pub enum ProbeState {
     Failed,
 }
 
+/// What a connection's credit shows about its node. The default is that of an idle one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CreditState {
+    /// The node has recently reported a queue that explains a late answer.
+    pub is_busy: bool,
+    /// When a request that had waited for credit last left.
+    pub release_time: MonotonicTime,
+}
+
 /// The network, the clocks and the randomness of one process.
 pub trait Network: Send + Sync + 'static {
     /// Whether [`Self::call_until_silent`] observes its `silence_timeout`. If not, the router pings.
@@ -40,7 +50,8 @@ pub trait Network: Send + Sync + 'static {
     ///
     /// The implementation enforces `deadline`. It may be about 25 ms late, so a periodic sweep can
     /// replace a timer for each call. The request can leave before the future is polled, and the
-    /// future can be dropped at any time.
+    /// future can be dropped at any time. A wait for credit postpones `deadline`, up to the request's
+    /// own timeout.
     fn call(
         &self,
         node: NodeId,
@@ -95,6 +106,10 @@ pub trait Network: Send + Sync + 'static {
     /// a busy process can leave a request unsent, or its reply unread, for longer than any timeout.
     fn get_probe_state(&self, _node: NodeId) -> Option<ProbeState> {
         None
+    }
+
+    fn get_credit_state(&self, _node: NodeId) -> CreditState {
+        CreditState::default()
     }
 
     /// Returns the neighbors that a store's failure detector does not hear, or `None` for a client and

@@ -22,6 +22,7 @@ mod bootstrap;
 mod client_names;
 mod clock;
 mod connection;
+mod credit;
 mod data_directory;
 mod descriptors;
 mod event_loop;

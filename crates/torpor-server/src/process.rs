@@ -19,6 +19,7 @@ use torpor_tls::Credentials;
 use crate::bootstrap::disaster::RecoveryState;
 use crate::client_names::ClientNames;
 use crate::connection::ConnectionCounter;
+use crate::credit::SharedIssuer;
 use crate::data_directory::{DataDirectory, Identity, NodeRemoved};
 use crate::descriptors::DescriptorBudget;
 use crate::event_loop::{EventLoop, LoadMonitor};
@@ -92,6 +93,7 @@ pub struct Process {
     pub feed_runtime: Handle,
     /// One for each worker of a store. A placement member has none.
     pub event_loops: Vec<Arc<EventLoop>>,
+    pub credit: SharedIssuer,
     pub data_directory: DataDirectory,
     pub addresses: NodeAddresses,
     pub credentials: Option<Credentials>,
@@ -211,6 +213,7 @@ impl Process {
         let process = Arc::new(Self {
             metrics,
             event_loops,
+            credit: SharedIssuer::default(),
             peer_runtime: peer_runtime.clone(),
             client_runtime: Handle::current(),
             feed_runtime: feed_runtime.clone(),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use torpor_flow::{Cost, CreditTuning};
 use torpor_placement::SchedulerTuning;
 use torpor_proto::operator::ClusterSettings;
 use torpor_proto::{Key, NodeId, RegionId};
@@ -29,6 +30,7 @@ pub struct ClusterConfig {
     pub region_count: u64,
     pub store_tuning: torpor_store::Tuning,
     pub member_tuning: torpor_placement::Tuning,
+    pub credit_tuning: CreditTuning,
     /// Applied before the regions are created.
     pub settings: ClusterSettings,
     pub latencies: Latencies,
@@ -65,6 +67,7 @@ impl Default for ClusterConfig {
                 ..Default::default()
             },
             member_tuning: Default::default(),
+            credit_tuning: CreditTuning::default(),
             settings: ClusterSettings {
                 is_balancing_enabled: false,
                 is_merging_enabled: false,
@@ -87,7 +90,11 @@ impl Default for ClusterConfig {
 impl ClusterConfig {
     /// Returns the default with the limits that [`Cluster::run_overload`](crate::Cluster) needs.
     pub fn with_scaled_limits() -> Self {
-        Self { store_tuning: scale_store_tuning(), ..Self::default() }
+        Self {
+            store_tuning: scale_store_tuning(),
+            credit_tuning: scale_credit_tuning(),
+            ..Self::default()
+        }
     }
 
     /// Gives every zone of two or more stores a relay, and the frame intervals of a large cluster.
@@ -139,6 +146,7 @@ impl ClusterConfig {
                 .collect(),
             region_count,
             member_tuning: draw_member_tuning(random, store_tuning.split_bytes),
+            credit_tuning: scale_credit_tuning(),
             store_tuning,
             settings: draw_settings(random),
             latencies,
@@ -147,7 +155,20 @@ impl ClusterConfig {
             cache_miss_percent: random.choose(&[0, 10, 50, 100]),
             trace_filter: None,
         };
-        config.with_drawn_storage_limits()
+        config.with_drawn_storage_limits().with_drawn_credit()
+    }
+
+    /// With a limit of a few requests, they also wait and merge without an overload.
+    fn with_drawn_credit(mut self) -> Self {
+        if !self.has_scaled_limits() {
+            let (random, default) =
+                (&mut Random::new(self.seed.rotate_left(32)), CreditTuning::default());
+            self.credit_tuning = CreditTuning {
+                period: default.period * random.choose(&[1, 2, 4]) / 2,
+                max_limit: random.choose(&[Cost::of_gets(1), Cost::of_gets(8), default.max_limit]),
+            };
+        }
+        self
     }
 
     /// Keeps no entry on disk, a few pages, or as many as the default does. Half of the clusters
@@ -223,6 +244,14 @@ fn scale_store_tuning() -> torpor_store::Tuning {
         unsent_write_bytes: default.unsent_write_bytes / divisor,
         snapshot_chunk_bytes: default.snapshot_chunk_bytes / divisor,
         feed_frame_bytes: default.feed_frame_bytes / divisor,
+        ..default
+    }
+}
+
+fn scale_credit_tuning() -> CreditTuning {
+    let default = CreditTuning::default();
+    CreditTuning {
+        max_limit: Cost(default.max_limit.0 / u64::from(OVERLOAD_CPU_SLOWDOWN)),
         ..default
     }
 }

@@ -22,7 +22,7 @@ impl Digest {
 
     pub fn add_packet(&mut self, Packet { from, to, payload, .. }: &Packet) {
         self.0.update(&match payload {
-            Payload::Message { stamp, message, cluster_ms } => {
+            Payload::Message { stamp, message, cluster_ms, .. } => {
                 codec::encode(&(from, to, stamp, message, cluster_ms))
             }
             Payload::Refused { call_id } => codec::encode(&(from, to, call_id)),

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use torpor_flow::Credit;
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::{NodeId, codec};
 use torpor_witness::Stamp;
@@ -21,8 +22,14 @@ pub(crate) struct Packet {
 }
 
 pub(crate) enum Payload {
-    /// Messages from or to a client have no stamp. Only those to a client carry the cluster's time.
-    Message { stamp: Option<Stamp>, message: NodeMessage, cluster_ms: Option<u64> },
+    /// Messages from or to a client have no stamp. Only those to a client carry the cluster's time, and a
+    /// credit.
+    Message {
+        stamp: Option<Stamp>,
+        message: NodeMessage,
+        cluster_ms: Option<u64>,
+        credit: Option<Box<Credit>>,
+    },
     /// No process listened, so the call with this ID, or else a node's message, had no effect.
     Refused { call_id: Option<u64> },
     /// The connection is gone, with every call that began before this packet was sent.

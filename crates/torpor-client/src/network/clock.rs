@@ -25,6 +25,10 @@ impl Clock {
         self.origin + Duration::from_micros(time.0)
     }
 
+    pub fn convert_from_instant(&self, time: Instant) -> MonotonicTime {
+        MonotonicTime::default() + (time - self.origin)
+    }
+
     pub fn record_cluster_time(&self, cluster_ms: u64) {
         self.cluster.record_time(cluster_ms, self.get_time(), get_unix_ms());
     }

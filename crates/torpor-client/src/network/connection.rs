@@ -1,7 +1,8 @@
 //! One established stream to a node: reply matching and deadlines.
 //!
-//! A caller encodes its request into the [`Outbox`]. One task sends the batches, delivers the replies
-//! and tracks the [`Silence`]. A call has no timer: one check expires all that are due.
+//! A caller encodes its request into the [`Outbox`], unless it must wait for credit. One task sends
+//! the batches, delivers the replies and tracks the [`Silence`]. A call has no timer: one check expires all
+//! that are due.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -12,15 +13,16 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Sleep, sleep_until};
 use torpor_api::direct::{Handshake, decode_batch};
+use torpor_flow::{Call, CallQueue, Release};
 use torpor_proto::MonotonicTime;
 use torpor_proto::request::{Reply, Request};
-use torpor_routing::{CallError, ProbeState};
+use torpor_routing::{CallError, CreditState, ProbeState};
 use torpor_tls::Credentials;
 
+use super::clock::Clock;
 use super::counters;
 use super::dial::{DialError, Target, open_stream};
 use super::outbox::Outbox;
@@ -31,8 +33,8 @@ use super::transfer::TransferProgress;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// Bounds how long an abandoned call counts as pending, and keeps a retired connection open.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_PENDING_CALLS: usize = 1 << 16;
-const MAX_OUTBOX_BYTES: usize = 32 << 20;
+/// Beyond this, requests wait as they do for credit, so that an expired one is not sent.
+const MAX_OUTBOX_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
@@ -55,13 +57,14 @@ struct Shared {
     state: Mutex<State>,
     health: watch::Sender<Health>,
     progress: Arc<TransferProgress>,
+    clock: Arc<Clock>,
 }
 
 #[derive(Default)]
 struct State {
     outbox: Outbox,
-    pending_calls: FxHashMap<u64, PendingCall>,
-    next_id: u64,
+    calls: CallQueue<Caller>,
+    last_id: u64,
     /// `None` while no call is pending.
     check_time: Option<Instant>,
     silence: Silence,
@@ -73,24 +76,32 @@ struct State {
 
 #[derive(Clone, Copy)]
 pub struct CallLimits {
-    pub deadline: Instant,
+    pub deadline: MonotonicTime,
     /// The call also fails once the connection is confirmed to have been silent for this long.
     pub silence_timeout: Option<Duration>,
 }
 
-struct PendingCall {
-    limits: CallLimits,
-    reply_sender: oneshot::Sender<Reply>,
+type CallResult = Result<Reply, CallError>;
+
+struct Caller {
+    silence_timeout: Option<Duration>,
+    result_sender: oneshot::Sender<CallResult>,
 }
 
-pub struct PendingReply(oneshot::Receiver<Reply>);
+#[inline]
+fn complete_call(call: Call<Caller>, result: CallResult) {
+    // A caller can have been dropped.
+    call.complete(result, |caller, result| _ = caller.result_sender.send(result));
+}
+
+pub struct PendingReply(oneshot::Receiver<CallResult>);
 
 impl Future for PendingReply {
     type Output = Result<Reply, CallError>;
 
     #[inline]
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        Pin::new(&mut self.0).poll(context).map_err(|_| CallError::NoReply)
+        Pin::new(&mut self.0).poll(context).map(|result| result.unwrap_or(Err(CallError::NoReply)))
     }
 }
 
@@ -101,28 +112,47 @@ impl Connection {
         let progress = Arc::<TransferProgress>::default();
         let (stream, identity) = open_stream(target, progress.clone()).await?;
         let health = watch::Sender::new(Health::Responsive);
-        let shared = Arc::new(Shared { state: Mutex::default(), health, progress });
+        let shared = Arc::new(Shared {
+            state: Mutex::default(),
+            health,
+            progress,
+            clock: target.clock.clone(),
+        });
         let driver = Driver {
             shared: shared.clone(),
             stream,
             target: target.clone(),
             observed_transfer_time: MonotonicTime::default(),
             replies: Vec::new(),
-            reply_senders: Vec::new(),
+            answered_calls: Vec::new(),
         };
         tokio::spawn(Box::new(driver).run_until_closed());
         let slow_transfer_time = target.slow_transfer_time.clone();
         Ok((Self { shared, slow_transfer_time, principal_changes }, identity))
     }
 
+    pub fn get_clock(&self) -> &Clock {
+        &self.shared.clock
+    }
+
     pub fn get_transfer_time(&self) -> MonotonicTime {
         self.shared.progress.get_time()
+    }
+
+    pub fn get_credit_state(&self) -> CreditState {
+        let (now, calls) = (self.shared.clock.get_time(), &self.shared.state.lock().calls);
+        let is_busy = !calls.get_timeout_extension(now).is_zero();
+        CreditState { is_busy, release_time: calls.get_release_time() }
     }
 
     pub fn get_probe_state(&self) -> ProbeState {
         let state = self.shared.state.lock();
         match state.silence {
             silence if silence.is_confirmed() || state.is_closed => ProbeState::Failed,
+            // Its reports explain a late answer, and a ping would add to its load.
+            _ if !state.calls.get_timeout_extension(self.shared.clock.get_time()).is_zero() => {
+                ProbeState::Pending
+            }
             Silence::Idle | Silence::Waiting { .. } if !state.has_unsent_ping => ProbeState::Idle,
             _ => ProbeState::Pending,
         }
@@ -134,37 +164,43 @@ impl Connection {
 
     /// Queues `request`. The reply fails at its `limits`, or when the connection closes.
     pub fn submit(&self, request: &Request, limits: CallLimits) -> Result<PendingReply, CallError> {
-        let ((reply_sender, reply_receiver), now) = (oneshot::channel(), Instant::now());
+        let ((result_sender, result_receiver), now) = (oneshot::channel(), Instant::now());
+        let (clock, caller) =
+            (&self.shared.clock, Caller { silence_timeout: limits.silence_timeout, result_sender });
         let mut state = self.shared.state.lock();
-        let pending_count = state.pending_calls.len();
-        if state.is_closed || state.silence.is_confirmed() || pending_count >= MAX_PENDING_CALLS {
+        if state.is_closed || state.silence.is_confirmed() {
             return Err(CallError::NotSent);
         }
         let is_ping = matches!(request, Request::Ping);
-        // The node answers, so `NotSent` would only move the load to a proxy and its peer links.
-        if state.outbox.count_closed_bytes() >= MAX_OUTBOX_BYTES && !is_ping {
-            return Err(CallError::SendQueueFull);
-        }
         if is_ping
             || matches!(request, Request::Forward { request, .. } if **request == Request::Ping)
         {
             counters::record_ping();
         }
-        let id = state.next_id;
-        state.next_id += 1;
-        state.pending_calls.insert(id, PendingCall { limits, reply_sender });
-        let old_flush_time = state.outbox.get_flush_time();
-        state.outbox.push_request(id, request, pending_count, now);
+        let State { calls, outbox, last_id, .. } = &mut *state;
+        *last_id += 1;
+        let (pending_count, old_times) =
+            (calls.count_calls(), (outbox.get_flush_time(), calls.find_release_time()));
+        calls.set_blocked(outbox.count_closed_bytes() >= MAX_OUTBOX_BYTES);
+        if calls.add_call(
+            *last_id,
+            request,
+            caller,
+            limits.deadline,
+            clock.convert_from_instant(now),
+        ) {
+            outbox.push_request(*last_id, request, pending_count, now);
+        }
+        let needs_wake_up = outbox.has_due_batch(now)
+            || (outbox.get_flush_time(), calls.find_release_time()) != old_times;
         state.has_unsent_ping |= is_ping;
         let check_time = state.check_time.unwrap_or_else(|| now + MAX_CHECK_INTERVAL);
-        state.check_time = Some(check_time.min(limits.deadline));
-        let needs_wake_up =
-            state.outbox.has_due_batch(now) || state.outbox.get_flush_time() != old_flush_time;
+        state.check_time = Some(check_time.min(clock.convert_to_instant(limits.deadline)));
         let driver_waker = state.driver_waker.take_if(|_| needs_wake_up);
         drop(state);
 
         driver_waker.into_iter().for_each(Waker::wake);
-        Ok(PendingReply(reply_receiver))
+        Ok(PendingReply(result_receiver))
     }
 }
 
@@ -179,27 +215,48 @@ impl Drop for Connection {
 }
 
 impl State {
-    fn expire_calls(&mut self, now: Instant) {
+    fn expire_calls(&mut self, clock: &Clock, now: Instant) {
         if self.check_time.is_some_and(|time| time <= now) {
-            let (calls, silence) = (&mut self.pending_calls, self.silence);
-            let get_deadline = |call: &PendingCall| {
-                let CallLimits { deadline, silence_timeout } = call.limits;
-                let expiry_time = silence_timeout.and_then(|it| silence.find_expiry_time(it));
-                expiry_time.map_or(deadline, |time| time.min(deadline))
+            let (silence, time) = (self.silence, clock.convert_from_instant(now));
+            let find_deadline = |caller: &Caller| match caller.result_sender.is_closed() {
+                true => Some(time),
+                false => (caller.silence_timeout.and_then(|it| silence.find_expiry_time(it)))
+                    .map(|deadline| clock.convert_from_instant(deadline)),
             };
-            calls.retain(|_, call| get_deadline(call) > now && !call.reply_sender.is_closed());
-            let deadlines = calls.values().map(get_deadline);
-            let due_time = deadlines.fold(now + MAX_CHECK_INTERVAL, Instant::min);
+            let (expired_calls, deadline) = self.calls.take_expired_calls(time, find_deadline);
+            for call in expired_calls {
+                let error = if call.is_sent() { CallError::NoReply } else { CallError::NoCredit };
+                complete_call(call, Err(error));
+            }
+            let deadline = deadline.map(|deadline| clock.convert_to_instant(deadline));
+            let due_time = deadline.into_iter().fold(now + MAX_CHECK_INTERVAL, Instant::min);
             self.check_time = Some(due_time.max(now + MIN_CHECK_INTERVAL));
         }
-        self.check_time.take_if(|_| self.pending_calls.is_empty());
+        self.check_time.take_if(|_| self.calls.count_calls() == 0);
+    }
+
+    /// Moves the requests that the credit allows to the outbox.
+    fn release_requests(&mut self, clock: &Clock, now: Instant) {
+        let Self { calls, outbox, .. } = self;
+        calls.set_blocked(outbox.count_closed_bytes() >= MAX_OUTBOX_BYTES);
+        calls.release_requests(clock.convert_from_instant(now), |release| match release {
+            Release::Send { id, request } => outbox.push_request(id, &request, 0, now),
+            Release::Refuse(call) => complete_call(call, Err(CallError::NoCredit)),
+        });
+    }
+
+    /// Lets their callers try another node, without an unknown outcome.
+    fn fail_waiting_calls(&mut self) {
+        for call in self.calls.take_calls(|_, call| !call.is_sent()) {
+            complete_call(call, Err(CallError::NotSent));
+        }
     }
 
     fn update_silence(&mut self, target: &Target, has_contact: bool, now: Instant) {
         if has_contact && let Some(delay) = self.silence.record_contact(now) {
             target.silence_timeout.record_answer(delay, now);
         }
-        if !self.pending_calls.is_empty() {
+        if self.calls.count_calls() > 0 {
             self.silence.expect_reply(now);
         }
         if std::mem::take(&mut self.has_unsent_ping) {
@@ -208,11 +265,9 @@ impl State {
         if self.silence.get_deadline().is_none_or(|deadline| deadline > now) {
             return;
         }
-        if self.silence.handle_timeout(
-            now,
-            target.get_silence_timeout(),
-            target.should_defer_ping(),
-        ) {
+        let extension = self.calls.get_timeout_extension(target.clock.convert_from_instant(now));
+        let (timeout, defers_ping) = (target.get_silence_timeout(), target.should_defer_ping());
+        if self.silence.handle_timeout(now, timeout, extension, defers_ping) {
             // The node answers an empty batch at once.
             self.outbox.prepend_batch(Bytes::new());
             counters::record_ping();
@@ -220,6 +275,7 @@ impl State {
                 target.ping_budget.charge_ping(target.clock.get_time());
             }
         } else if self.silence.is_confirmed() {
+            self.fail_waiting_calls();
             self.check_time = Some(now);
         }
     }
@@ -233,7 +289,7 @@ struct Driver {
     observed_transfer_time: MonotonicTime,
     /// Scratch buffers, so that decoding and waking callers both happen outside the lock.
     replies: Vec<(u64, Reply)>,
-    reply_senders: Vec<Option<oneshot::Sender<Reply>>>,
+    answered_calls: Vec<Option<Call<Caller>>>,
 }
 
 impl Driver {
@@ -277,15 +333,19 @@ impl Driver {
                 let health = if was_silent { Health::Responsive } else { Health::Silent };
                 self.shared.health.send_replace(health);
             }
-            state.expire_calls(now);
-            if state.is_retired && state.pending_calls.is_empty() {
+            state.expire_calls(&self.target.clock, now);
+            if state.is_retired && state.calls.count_calls() == 0 {
                 return Err(StreamClosed);
             }
+            state.release_requests(&self.target.clock, now);
             let has_due_batch = state.outbox.has_due_batch(now);
             if !has_due_batch || !self.stream.poll_capacity(context) {
                 state.driver_waker.get_or_insert_with(|| context.waker().clone());
                 let flush_time = state.outbox.get_flush_time().filter(|_| !has_due_batch);
-                let times = [flush_time, state.check_time, state.silence.get_deadline()];
+                let release_time = state.calls.find_release_time();
+                let release_time = release_time.map(|it| self.target.clock.convert_to_instant(it));
+                let times =
+                    [flush_time, release_time, state.check_time, state.silence.get_deadline()];
                 return Ok(times.into_iter().flatten().min());
             }
         }
@@ -302,7 +362,7 @@ impl Driver {
         }
         let batch = state.outbox.take_batch(now);
         drop(state);
-        self.stream.send_payload(batch)
+        self.stream.send_payload(batch, self.target.clock.get_time())
     }
 
     fn deliver_replies(&mut self) -> Result<(), StreamClosed> {
@@ -314,22 +374,26 @@ impl Driver {
             for entry in decode_batch(&envelope.payload) {
                 self.replies.push(entry.map_err(|_| StreamClosed)?);
             }
+            // The transfer's time is that of this reply, and saves a read of the clock.
+            let now = self.shared.progress.get_time();
             let mut state = self.shared.state.lock();
             state.outbox.requested_interval =
                 Duration::from_micros(envelope.send_interval_us.into());
-            let calls = self.replies.iter().map(|(id, _)| state.pending_calls.remove(id));
-            self.reply_senders.extend(calls.map(|call| Some(call?.reply_sender)));
+            state.calls.record_credit(envelope.get_credit(), now);
+            if envelope.payload.is_empty() {
+                state.calls.record_ping_answer(now);
+            }
+            let calls = self.replies.iter().map(|(id, _)| state.calls.take_answered_call(*id));
+            self.answered_calls.extend(calls);
             drop(state);
 
-            // The transfer's time is that of this reply, and saves a read of the clock.
-            let now = self.shared.progress.get_time();
-            for (sender, (_, reply)) in self.reply_senders.drain(..).zip(self.replies.drain(..)) {
+            for (call, (_, reply)) in self.answered_calls.drain(..).zip(self.replies.drain(..)) {
                 if reply.is_ok() {
                     self.target.ping_budget.record_success(now);
                 }
-                // The call can have expired, and its caller can have been dropped.
-                if let Some(sender) = sender {
-                    _ = sender.send(reply);
+                // The call can have expired.
+                if let Some(call) = call {
+                    complete_call(call, Ok(reply));
                 }
             }
         }
@@ -340,8 +404,9 @@ impl Driver {
 impl Drop for Driver {
     fn drop(&mut self) {
         let closed_state = State { is_closed: true, ..State::default() };
-        // Dropping the pending calls fails them.
-        let _state = std::mem::replace(&mut *self.shared.state.lock(), closed_state);
+        // Dropping the sent calls fails them.
+        let mut state = std::mem::replace(&mut *self.shared.state.lock(), closed_state);
+        state.fail_waiting_calls();
         self.shared.health.send_replace(Health::Closed);
     }
 }

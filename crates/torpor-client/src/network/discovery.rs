@@ -177,7 +177,13 @@ pub async fn request_topology(
 ) -> Result<Topology, DialError> {
     let request = Request::Placement(request.into());
     let deadline = (Instant::now() + ATTEMPT_TIMEOUT).into();
-    let reply = match connection.submit(&request, CallLimits { deadline, silence_timeout: None }) {
+    let reply = match connection.submit(
+        &request,
+        CallLimits {
+            deadline: connection.get_clock().convert_from_instant(deadline),
+            silence_timeout: None,
+        },
+    ) {
         Ok(receiver) => receiver.await.ok(),
         Err(_) => None,
     };

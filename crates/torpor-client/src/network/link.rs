@@ -14,7 +14,7 @@ use tokio::time::{MissedTickBehavior, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use torpor_proto::MonotonicTime;
 use torpor_proto::request::{Reply, Request};
-use torpor_routing::{CallError, ProbeState};
+use torpor_routing::{CallError, CreditState, ProbeState};
 use torpor_tls::FailureKind;
 
 use super::SILENCE_TIMEOUT;
@@ -92,14 +92,12 @@ impl Link {
 
     pub async fn call(&self, request: &Request, limits: CallLimits) -> Result<Reply, CallError> {
         let mut state_changes = self.shared.state.subscribe();
+        let deadline = self.shared.target.clock.convert_to_instant(limits.deadline);
         loop {
             if let Some(submission) = self.try_submit(request, limits) {
                 return submission?.await;
             }
-            if tokio::time::timeout_at(limits.deadline.into(), state_changes.changed())
-                .await
-                .is_err()
-            {
+            if tokio::time::timeout_at(deadline.into(), state_changes.changed()).await.is_err() {
                 return Err(CallError::NotSent);
             }
         }
@@ -109,6 +107,13 @@ impl Link {
         match &*self.shared.state.borrow() {
             LinkState::Connected(connection) => connection.get_transfer_time(),
             LinkState::Disconnected | LinkState::Unreachable => MonotonicTime::default(),
+        }
+    }
+
+    pub fn get_credit_state(&self) -> CreditState {
+        match &*self.shared.state.borrow() {
+            LinkState::Connected(connection) => connection.get_credit_state(),
+            LinkState::Disconnected | LinkState::Unreachable => CreditState::default(),
         }
     }
 

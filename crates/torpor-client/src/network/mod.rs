@@ -2,7 +2,7 @@
 //!
 //! - [`discovery`] finds the cluster through its endpoints, and [`rediscovery`] repeats that.
 //! - A [`link`] keeps one working connection to a node, and dials on demand.
-//! - A [`connection`] batches requests, matches replies and enforces deadlines.
+//! - A [`connection`] batches requests, waits for credit, matches replies and enforces deadlines.
 //! - [`dial`] opens the gRPC [`stream`].
 
 mod adaptive_timeout;
@@ -34,7 +34,7 @@ use torpor_api::direct::Handshake;
 use torpor_proto::placement::{NodeInfo, PlacementRequest, PlacementResponse, Topology};
 use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{ClusterId, Error, MonotonicTime, NodeId};
-use torpor_routing::{CallError, Network, PingBudget, ProbeState};
+use torpor_routing::{CallError, CreditState, Network, PingBudget, ProbeState};
 
 use self::adaptive_timeout::AdaptiveTimeout;
 use self::clock::Clock;
@@ -200,8 +200,7 @@ impl Network for DirectNetwork {
         deadline: MonotonicTime,
         silence_timeout: Option<Duration>,
     ) -> impl Future<Output = Result<Reply, CallError>> + Send {
-        let limits =
-            CallLimits { deadline: self.clock.convert_to_instant(deadline), silence_timeout };
+        let limits = CallLimits { deadline, silence_timeout };
         if !matches!(request, Request::Placement(_))
             && let Some(links) = self.nodes.read().get(&node)
             && let Some(Ok(reply)) = links.select_link(&request).try_submit(&request, limits)
@@ -213,8 +212,7 @@ impl Network for DirectNetwork {
     }
 
     fn send_request(&self, node: NodeId, request: Request, deadline: MonotonicTime) {
-        let limits =
-            CallLimits { deadline: self.clock.convert_to_instant(deadline), silence_timeout: None };
+        let limits = CallLimits { deadline, silence_timeout: None };
         if let Some(links) = self.nodes.read().get(&node) {
             _ = links.requests.try_submit(&request, limits);
         }
@@ -247,6 +245,14 @@ impl Network for DirectNetwork {
 
     fn get_probe_state(&self, node: NodeId) -> Option<ProbeState> {
         self.nodes.read().get(&node).map(|links| links.requests.get_probe_state())
+    }
+
+    fn get_credit_state(&self, node: NodeId) -> CreditState {
+        self.nodes
+            .read()
+            .get(&node)
+            .map(|links| links.requests.get_credit_state())
+            .unwrap_or_default()
     }
 
     fn get_slow_transfer_time(&self, node: NodeId) -> MonotonicTime {

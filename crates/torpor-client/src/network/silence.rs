@@ -81,18 +81,27 @@ impl Silence {
     }
 
     /// Requires that the deadline has passed, and returns whether the connection must send a ping.
-    pub fn handle_timeout(&mut self, now: Instant, timeout: Duration, defers_ping: bool) -> bool {
+    /// A reply and the ping's answer each get `extension` longer, since they wait in the node's queue.
+    pub fn handle_timeout(
+        &mut self,
+        now: Instant,
+        timeout: Duration,
+        extension: Duration,
+        defers_ping: bool,
+    ) -> bool {
         *self = match *self {
             Self::Waiting { start_time, .. } => {
-                let check_time = start_time + timeout.max(MIN_DEFERRED_PING_DELAY);
-                if !defers_ping || now >= check_time {
+                let delay =
+                    if defers_ping { timeout.max(MIN_DEFERRED_PING_DELAY) } else { PING_DELAY };
+                let check_time = start_time + delay + extension;
+                if now >= check_time {
                     self.record_ping(now);
                     return true;
                 }
                 Self::Waiting { start_time, check_time }
             }
             Self::Pinged { ping_time, .. } => {
-                match ping_time + (timeout - PING_DELAY - CONFIRMATION_DELAY) {
+                match ping_time + (timeout + extension - PING_DELAY - CONFIRMATION_DELAY) {
                     check_time if now < check_time => Self::Pinged { ping_time, check_time },
                     _ => Self::Overdue { ping_time, check_time: now + CONFIRMATION_DELAY },
                 }
@@ -109,12 +118,17 @@ mod tests {
     use super::*;
 
     /// Returns when each ping is due, and when the silence is confirmed.
-    fn run_timers(timer_delay_ms: u64, defers_ping: bool) -> (Vec<u128>, u128) {
+    fn run_timers(timer_delay_ms: u64, extension_ms: u64, defers_ping: bool) -> (Vec<u128>, u128) {
         let (start_time, mut silence, mut ping_times) = (Instant::now(), Silence::Idle, Vec::new());
         silence.expect_reply(start_time);
         loop {
             let now = silence.get_deadline().unwrap() + Duration::from_millis(timer_delay_ms);
-            if silence.handle_timeout(now, SILENCE_TIMEOUT, defers_ping) {
+            if silence.handle_timeout(
+                now,
+                SILENCE_TIMEOUT,
+                Duration::from_millis(extension_ms),
+                defers_ping,
+            ) {
                 ping_times.push((now - start_time).as_millis());
             }
             if silence.is_confirmed() {
@@ -125,16 +139,21 @@ mod tests {
 
     #[test]
     fn one_unanswered_ping_confirms_the_silence() {
-        assert_eq!(run_timers(0, false), (vec![125], 250));
+        assert_eq!(run_timers(0, 0, false), (vec![125], 250));
     }
 
     #[test]
     fn late_timers_do_not_shorten_the_time_for_the_answer() {
-        assert_eq!(run_timers(1000, false), (vec![1125], 3250));
+        assert_eq!(run_timers(1000, 0, false), (vec![1125], 3250));
+    }
+
+    #[test]
+    fn reported_queue_postpones_the_ping_and_its_answer() {
+        assert_eq!(run_timers(0, 300, false), (vec![425], 850));
     }
 
     #[test]
     fn deferred_ping_has_the_same_time_for_its_answer() {
-        assert_eq!(run_timers(0, true), (vec![500], 625));
+        assert_eq!(run_timers(0, 0, true), (vec![500], 625));
     }
 }

@@ -12,6 +12,7 @@ use h2::{RecvStream, SendStream};
 use prost::Message;
 use torpor_api::MAX_MESSAGE_BYTES;
 use torpor_api::direct::Envelope;
+use torpor_proto::MonotonicTime;
 
 use super::transfer::ObservedConnection;
 
@@ -54,8 +55,9 @@ impl EnvelopeStream {
     }
 
     /// Queues a message, which [`Self::poll_socket`] writes.
-    pub fn send_payload(&mut self, payload: Bytes) -> Result<(), StreamClosed> {
-        self.requests.send_data(encode_envelope(payload), false).map_err(|_| StreamClosed)
+    pub fn send_payload(&mut self, payload: Bytes, now: MonotonicTime) -> Result<(), StreamClosed> {
+        let envelope = Envelope { send_time_us: now.0.max(1), ..Envelope::new(payload) };
+        self.requests.send_data(encode_envelope(envelope), false).map_err(|_| StreamClosed)
     }
 
     /// Returns the next message that [`Self::poll_socket`] has read.
@@ -76,8 +78,7 @@ impl EnvelopeStream {
     }
 }
 
-fn encode_envelope(payload: Bytes) -> Bytes {
-    let envelope = Envelope::new(payload);
+fn encode_envelope(envelope: Envelope) -> Bytes {
     let length = envelope.encoded_len();
     let mut message = Vec::with_capacity(PREFIX_BYTES + length);
     message.put_u8(0);
@@ -135,7 +136,7 @@ mod tests {
     #[test]
     fn messages_are_decoded_at_every_chunk_length() {
         let payloads = [&b"first"[..], b"", &[7; 200], b""].map(Bytes::copy_from_slice);
-        let bytes = payloads.clone().map(encode_envelope).concat();
+        let bytes = payloads.clone().map(Envelope::new).map(encode_envelope).concat();
         for chunk_length in 1..=bytes.len() {
             let (mut decoder, mut actual) = (EnvelopeDecoder::default(), Vec::new());
             for chunk in bytes.chunks(chunk_length) {

@@ -81,7 +81,7 @@ impl MockNode {
         Envelope {
             payload: replies.into(),
             cluster_time_ms: Some(CLUSTER_TIME_MS),
-            send_interval_us: 0,
+            ..Envelope::default()
         }
     }
 }

@@ -2,21 +2,18 @@
 
 use std::time::Duration;
 
-use torpor_flow::{Cost, RetryBudget, Shedder};
+use torpor_flow::{CreditCharge, CreditTuning, Rank, RetryBudget};
 use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
 use super::cache::Invalidation;
 use super::health::Path;
-use super::tries::TryResult;
+use super::throttles::ThrottlePermit;
+use super::tries::{TryResult, build_credit_error};
 use super::{Retry, Router};
 use crate::network::run_until;
 use crate::route_page::{Position, Route};
 use crate::{CallError, Network};
-
-/// An operation that overloaded stores have held for this long fails, or the backlog of an overload
-/// would return until its deadline.
-const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(900);
 
 /// Which replica of a region should get a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,44 +38,36 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
         build_request: impl Fn() -> Request,
     ) -> Reply {
-        retry.policy.is_refusable &= self.caller.timeout_after_refusal.is_none();
-        retry.is_write = matches!(target, Target::Leader | Target::Coordinator);
-        let mut call = RegionCall { router: self, key, route, target, retry };
-        // The failure handlers are boxed, so that they do not enlarge the future of every request.
+        let mut call = RegionCall { router: self, key, route, target, retry, permit: None };
+        // The rare branches are boxed, so that they do not enlarge the future of every request.
         loop {
-            let Some((path, now)) = self.choose_replica(call.route, target, call.retry)? else {
+            call.retry.start_try(matches!(target, Target::Leader | Target::Coordinator));
+            let Some((path, mut now)) = self.choose_replica(call.route, target, call.retry)? else {
                 Box::pin(call.start_next_pass()).await?;
                 continue;
             };
-            call.check_displacement(path.node, now)?;
-            // A read has no effect, whatever became of its earlier tries.
-            call.retry.may_have_effect &= call.retry.is_write;
-            let (shedder, cost, in_flight_guard);
-            let result = 'admitted: {
-                let reply = {
-                    let request = build_request();
-                    (shedder, cost) = self.shared.nodes.get_health(path.node).get_shedder(&request);
-                    if call.retry.policy.is_refusable
-                        && call.retry.is_sheddable()
-                        && shedder.should_shed(self.caller.client, cost, now)
-                    {
-                        break 'admitted None;
-                    }
-                    in_flight_guard = shedder.track_request(cost);
-                    self.try_replica(call.route, target, path, now, request, call.retry)
+            if self.shared.nodes.get_health(path.node).throttles.may_be_active(now) {
+                match Box::pin(call.acquire_permit(path, now, build_request())).await? {
+                    Some(time) => now = time,
+                    None => continue,
                 }
-                .await;
-                drop(in_flight_guard);
-                Some(reply)
-            };
-            let failure = match result {
-                Some(TryResult::Final(reply)) => {
+            }
+            let failure = match self
+                .try_replica(call.route, target, path, now, build_request(), call.retry)
+                .await
+            {
+                TryResult::Final(reply) => {
                     call.record_success(path, now);
                     return reply;
                 }
                 failure => Box::new(failure),
             };
-            Box::pin(call.handle_failure(*failure, path, now, (shedder, cost))).await?;
+            if matches!(*failure, TryResult::Refused(Error::Overloaded(_))) {
+                call.record_overload(path, &build_request());
+            } else {
+                call.permit = None;
+            }
+            Box::pin(call.handle_failure(*failure, path)).await?;
         }
     }
 
@@ -114,7 +103,7 @@ impl<N: Network> Router<N> {
             };
             match self.try_path(path, now, build_request(), retry).await {
                 TryResult::Final(reply) => return reply.map(Some),
-                TryResult::Refused(Error::Overloaded(_)) | TryResult::SendQueueFull => {
+                TryResult::Refused(Error::Overloaded(_)) | TryResult::NoCredit(_) => {
                     self.back_off(retry).await?
                 }
                 TryResult::Refused(_) | TryResult::Unanswered { .. } => {}
@@ -181,38 +170,37 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
     ) -> Result<T, Error> {
         let now = self.get_network().now();
-        let stale_since = retry.stale_route_time.unwrap_or(now);
+        let first_stale_time = retry.record_stale_route(now);
+        let stale_since = first_stale_time.unwrap_or(now);
         let invalidation = Invalidation { epoch: route.epoch, time: now, stale_since };
         self.shared.routes.write().invalidate_region(key, route.region, invalidation);
         // Most stale routes are older than the directory's. After that, it can be as stale as the cache.
-        if retry.stale_route_time.is_some() {
+        if first_stale_time.is_some() {
             self.back_off(retry).await?;
             if now - stale_since >= self.get_search_delay() {
                 let search = self.search_route(key, Some(route.epoch));
                 Box::pin(run_until(self.get_network(), retry.deadline, search)).await;
             }
         }
-        retry.stale_route_time.get_or_insert(now);
         Err(Error::StaleRoute(route.region))
     }
 }
 
-fn build_overload_error(store: NodeId) -> Error {
-    Error::Overloaded(format!("store {store} is overloaded; lower the request rate"))
-}
-
 /// The state of one [`Router::call_region`]. An error from a handler ends the call.
-struct RegionCall<'a, N> {
+struct RegionCall<'a, N: Network> {
     router: &'a Router<N>,
     key: &'a [u8],
     route: Route,
     target: Target,
     retry: &'a mut Retry,
+    /// Of the current try. A refused one keeps it during its backoff, which paces the waiting requests too.
+    permit: Option<Box<ThrottlePermit<'a, N>>>,
 }
 
 impl<N: Network> RegionCall<'_, N> {
     fn record_success(&self, path: Path, now: MonotonicTime) {
         let shared = &self.router.shared;
+        self.permit.iter().for_each(|permit| permit.record_success());
         self.router.get_retry_budget().record_success(now);
         shared.silence_pings.record_success(now);
         shared.latency_pings.record_success(now);
@@ -221,28 +209,65 @@ impl<N: Network> RegionCall<'_, N> {
         }
     }
 
-    /// Fails a new write if the repetition of an earlier one has taken its turn at `store`.
-    fn check_displacement(&self, store: NodeId, now: MonotonicTime) -> Result<(), Error> {
+    /// Waits if the node has recently refused such requests of this client. Returns the current time, or
+    /// `None` if the caller must choose a node again.
+    async fn acquire_permit(
+        &mut self,
+        path: Path,
+        now: MonotonicTime,
+        request: Request,
+    ) -> Result<Option<MonotonicTime>, Error> {
         let Self { router, retry, .. } = self;
-        let is_new_write = retry.is_write
-            && retry.policy.is_refusable
-            && retry.is_first_try()
-            && !retry.policy.holds_keys;
-        let refusals = || &router.shared.nodes.get_health(store).refusals;
-        match is_new_write && refusals().should_shed_write(router.caller.client, now) {
-            true => Err(build_overload_error(store)),
-            false => Ok(()),
+        let (network, health) = (router.get_network(), router.shared.nodes.get_health(path.node));
+        // Other transactions may be waiting for its keys.
+        let is_exempt = retry.get_policy().holds_keys
+            || Rank::from_request(&request) == Rank::Continuation && !retry.has_overload();
+        let charge = CreditCharge::from_request(&request).filter(|_| !is_exempt);
+        drop(request);
+        let timeout = router.caller.timeout_after_refusal.is_none().then(|| retry.deadline - now);
+        let permit = charge.and_then(|it| {
+            health.throttles.request_permit(network, router.caller.client, it, timeout)
+        });
+        self.permit = permit.map(Box::new);
+        let Some(permit) = self.permit.as_mut().filter(|permit| !permit.is_granted()) else {
+            return Ok(Some(now));
+        };
+        match timeout {
+            Some(timeout) => {
+                let margin = CreditTuning::compute_refusal_margin(timeout, Duration::ZERO);
+                run_until(network, now + (timeout - margin), permit.wait_for_decision()).await;
+            }
+            None => permit.wait_for_decision().await,
+        }
+        if !permit.is_granted() {
+            self.permit = None;
+            let result = TryResult::NoCredit(build_credit_error(path.node));
+            return self.handle_failure(result, path).await.map(|()| None);
+        }
+        retry.deadline = router.extend_deadline(retry.deadline);
+        self.permit.take_if(|_| health.get_breaker(path).is_suspected());
+        self.permit.as_ref().map(|_| router.check_deadline(retry)).transpose()
+    }
+
+    fn record_overload(&mut self, path: Path, request: &Request) {
+        let (router, now) = (self.router, self.router.get_network().now());
+        self.retry
+            .record_overload(self.permit.as_ref().map_or(0, |permit| permit.record_refusal()));
+        self.retry.deadline = router.extend_deadline(self.retry.deadline);
+        if let Some(CreditCharge { class, .. }) = CreditCharge::from_request(request) {
+            let throttles = &router.shared.nodes.get_health(path.node).throttles;
+            throttles.record_refusal(router.caller.client, class, now);
         }
     }
 
     async fn start_next_pass(&mut self) -> Result<(), Error> {
-        let Self { router, key, route, target, retry } = self;
+        let Self { router, key, route, target, retry, .. } = self;
         let now = router.get_network().now();
-        if retry.policy.stall_deadline.take_if(|it| *it <= now).is_some() {
+        if retry.claim_stall(now) {
             let message = format!("region {} has no reachable leader", route.region);
             return Err(Error::Unavailable(message));
         }
-        if retry.policy.is_refusable && !router.get_retry_budget().try_spend(Cost::default(), now) {
+        if router.caller.is_refusable(retry) && !router.get_retry_budget().try_spend(now) {
             retry.extend_backoff(*target == Target::Nearest);
         }
         router.back_off(retry).await?;
@@ -253,88 +278,42 @@ impl<N: Network> RegionCall<'_, N> {
         Ok(())
     }
 
-    /// `result` is `None` if the request was shed instead of sent.
-    async fn handle_failure(
-        &mut self,
-        result: Option<TryResult>,
-        path: Path,
-        send_time: MonotonicTime,
-        (shedder, cost): (&Shedder, Cost),
-    ) -> Result<(), Error> {
-        let (router, key, route) = (self.router, self.key, self.route);
-        if matches!(
-            result,
-            Some(TryResult::Unanswered { .. } | TryResult::Refused(Error::Unavailable(_)))
-        ) {
-            self.charge_repetition(send_time, cost).await?;
-        }
+    async fn handle_failure(&mut self, result: TryResult, path: Path) -> Result<(), Error> {
+        let (router, key, route, policy) =
+            (self.router, self.key, self.route, *self.retry.get_policy());
         let error = match result {
-            Some(TryResult::Refused(error)) => error,
-            Some(TryResult::Unanswered { is_node_slow: false }) => {
+            TryResult::Refused(error) => error,
+            TryResult::Unanswered { is_node_slow: false } => {
                 return match router.refresh_route(key, route, path.node, self.retry.deadline).await
                 {
                     true => Err(Error::StaleRoute(route.region)),
                     false => Ok(()),
                 };
             }
-            Some(TryResult::SendQueueFull) => return router.back_off(self.retry).await,
-            Some(_) => return Ok(()),
-            None if router.get_retry_budget().try_spend(cost, send_time) => {
-                return router.back_off(self.retry).await;
+            // After a try with an unknown outcome, only another try can tell the caller what happened.
+            // A reservation just expires.
+            TryResult::NoCredit(error) => {
+                self.retry.record_error(Some(path.node), error.clone());
+                let is_definite = !self.retry.may_have_effect() || policy.is_reservation;
+                return match router.caller.is_refusable(self.retry) && is_definite {
+                    true => Err(error),
+                    false => router.back_off(self.retry).await,
+                };
             }
-            None => {
-                return Err(Error::Overloaded(format!(
-                    "store {} has just refused such requests; lower the request rate",
-                    path.node
-                )));
-            }
+            TryResult::Final(_) | TryResult::Unanswered { .. } => return Ok(()),
         };
         match error {
             Error::NotLeader { leader: Some(leader), .. } => self.follow_leader(leader, path).await,
             Error::StaleRoute(_) => router.invalidate_route(key, route, self.retry).await,
-            Error::Busy(_) if self.retry.policy.holds_keys || self.retry.policy.is_reservation => {
-                Err(error)
-            }
-            Error::Overloaded(_) if self.retry.policy.holds_keys => Err(error),
-            Error::Overloaded(_) => {
-                let now = router.get_network().now();
-                shedder.record_refusal(router.caller.client, cost, now);
-                if self.retry.policy.is_refusable && !cost.is_bulk() {
-                    router
-                        .shared
-                        .nodes
-                        .get_health(path.node)
-                        .refusals
-                        .record_refusal(router.caller.client, now);
-                }
-                self.handle_overload(error, send_time, cost).await?;
+            Error::Busy(_) if policy.holds_keys || policy.is_reservation => Err(error),
+            Error::Overloaded(_) if policy.holds_keys => Err(error),
+            Error::Overloaded(_) | Error::Contended(_) => {
                 if self.target != Target::Nearest {
                     self.retry.start_pass();
                 }
+                router.back_off(self.retry).await?;
+                self.permit = None;
                 Ok(())
-            }
-            Error::Contended(_) => {
-                self.retry.start_pass();
-                router.back_off(self.retry).await
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// In an overloaded region, a try that times out counts like a refused one. Otherwise the operations
-    /// of the whole timeout would collect in the client, and their repetitions would displace all work.
-    async fn charge_repetition(
-        &mut self,
-        send_time: MonotonicTime,
-        cost: Cost,
-    ) -> Result<(), Error> {
-        let (nodes, now) = (&self.router.shared.nodes, self.router.get_network().now());
-        let mut stores = self.route.stores.into_iter();
-        match stores.find(|store| {
-            nodes.get_health(*store).refusals.has_client(self.router.caller.client, now)
-        }) {
-            Some(store) if self.retry.policy.is_refusable && !self.retry.policy.holds_keys => {
-                self.handle_overload(build_overload_error(store), send_time, cost).await
             }
             _ => Ok(()),
         }
@@ -352,38 +331,5 @@ impl<N: Network> RegionCall<'_, N> {
             router.shared.routes.write().set_leader(key, route.region, leader);
         }
         Ok(())
-    }
-
-    async fn handle_overload(
-        &mut self,
-        error: Error,
-        send_time: MonotonicTime,
-        cost: Cost,
-    ) -> Result<(), Error> {
-        let Self { router, target, retry, .. } = self;
-        let now = router.get_network().now();
-        retry.overload_wait += now - send_time;
-        if router.caller.timeout_after_refusal.is_some() {
-            retry.deadline = router.extend_deadline(retry.deadline);
-            retry.extend_backoff(*target == Target::Nearest);
-        }
-        // After a try with an unknown outcome, only another try can tell the caller what happened.
-        // A reservation just expires.
-        if retry.policy.is_refusable
-            && (retry.overload_wait >= MAX_OVERLOAD_WAIT
-                || !router.get_retry_budget().try_spend(cost, now))
-        {
-            if !retry.may_have_effect || !retry.is_write || retry.policy.is_reservation {
-                return Err(error);
-            }
-            router
-                .shared
-                .nodes
-                .get_health(self.route.stores[0])
-                .refusals
-                .record_excess_repetition(now);
-            retry.extend_backoff(true);
-        }
-        router.back_off(retry).await
     }
 }

@@ -9,7 +9,7 @@ use torpor_proto::request::{ClientId, GrantId};
 use torpor_proto::txn::Txn;
 use torpor_proto::{Error, MonotonicTime, Timestamp};
 
-use super::Router;
+use super::{Retry, Router};
 use crate::Network;
 
 /// Returns at once whether a remote caller answers within its usual round trip.
@@ -30,9 +30,16 @@ pub(super) struct CallerSettings {
     pub txn_observer: Option<TxnObserver>,
 }
 
+impl CallerSettings {
+    /// Returns whether an overload can end the operation of `retry` before its deadline.
+    pub fn is_refusable(&self, retry: &Retry) -> bool {
+        retry.get_policy().is_refusable && self.timeout_after_refusal.is_none()
+    }
+}
+
 impl<N: Network> Router<N> {
-    /// Returns a clone whose calls wait for as long as a store answers `Overloaded`. They fail only
-    /// if `timeout` passes without such an answer.
+    /// Returns a clone whose calls wait for credit for as long as a store is overloaded. They fail
+    /// only if `timeout` passes without a sign of that.
     pub fn with_overload_wait(&self, timeout: Duration) -> Self {
         let mut router = self.clone();
         router.caller.timeout_after_refusal = Some(timeout);

@@ -11,7 +11,7 @@ use torpor_proto::txn::{
 };
 use torpor_proto::{Error, ErrorCode, Key, MonotonicTime, TxnId};
 
-use super::{Retry, Router, Target};
+use super::{Retry, RetryPolicy, Router, Target};
 use crate::expect_response;
 use crate::route_page::{Position, RoutePage};
 use crate::{AsyncPermit, Network};
@@ -198,10 +198,11 @@ impl<N: Network> Router<N> {
         timeout: Duration,
         permit: Option<AsyncPermit<'_>>,
     ) -> Result<Outcome, Error> {
-        let mut retry = Retry::new_refusable(self.compute_deadline(timeout));
+        let policy = RetryPolicy::for_commit(permit.is_some());
+        let mut retry = Retry::with_policy(policy, self.compute_deadline(timeout));
         match self.send_txn(txn, &mut retry, permit).await {
             Err(error)
-                if retry.may_have_effect
+                if retry.may_have_effect()
                     && !matches!(error, Error::OutcomeUnknown(_) | Error::Expired(_)) =>
             {
                 Err(Error::OutcomeUnknown(format!(
@@ -219,7 +220,6 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
         mut permit: Option<AsyncPermit<'_>>,
     ) -> Result<Outcome, Error> {
-        retry.policy.stall_deadline = permit.as_ref().map(|_| MonotonicTime::default());
         let Some(anchor_key) = txn.get_anchor_key() else {
             return Err(txn.validate().expect_err("a valid transaction has an anchor key"));
         };

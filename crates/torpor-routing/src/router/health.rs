@@ -4,13 +4,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use torpor_flow::{
-    Cost, RecentRefusals, Shedder, WorkClass, classify_operation, estimate_coordination_cost,
-};
 use torpor_proto::request::Request;
 use torpor_proto::{MonotonicTime, NodeId};
 
 use super::preference::Preference;
+use super::throttles::Throttles;
 
 /// A node that leaves a call unanswered for this long, and answers no other, is suspected.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -119,10 +117,7 @@ pub(super) struct NodeHealth {
     pub direct: Breaker,
     pub forwarded: Breaker,
     pub preference: Preference,
-    /// Of the small requests whose callers take an `Overloaded` error.
-    pub refusals: RecentRefusals,
-    /// One for each class of the workers' requests, and one for coordination.
-    shedders: [Shedder; WorkClass::ALL.len() + 1],
+    pub throttles: Throttles,
     /// The proxy of the latest forwarded call if that was answered, or else 0.
     proxy: AtomicU32,
     /// Eight times the moving average of the silence before a reply, in `LATENCY_UNIT`.
@@ -135,19 +130,6 @@ pub(super) struct NodeHealth {
 impl NodeHealth {
     pub fn get_breaker(&self, path: Path) -> &Breaker {
         if path.proxy.is_some() { &self.forwarded } else { &self.direct }
-    }
-
-    /// Also returns the cost of `request`.
-    pub fn get_shedder(&self, request: &Request) -> (&Shedder, Cost) {
-        let (class, cost) = match request {
-            Request::Region(request) => classify_operation(&request.operation).unzip(),
-            Request::Coordinate(request) => {
-                (None, Some(estimate_coordination_cost(&request.txn, 0)))
-            }
-            _ => (None, None),
-        };
-        let index = class.map_or(WorkClass::ALL.len(), |class| class as usize);
-        (&self.shedders[index], cost.unwrap_or_default())
     }
 
     pub fn get_proxy(&self) -> Option<NodeId> {

@@ -27,6 +27,7 @@ mod route_server;
 mod scan;
 mod slow_links;
 mod store_routes;
+mod throttles;
 mod tries;
 mod views;
 

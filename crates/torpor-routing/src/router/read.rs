@@ -282,9 +282,7 @@ impl<N: Network> Router<N> {
                 "store {store} has no replica of region {region}; its stores are {stores:?}"
             ));
             // The region may have moved to that store since its route was cached.
-            if std::mem::replace(&mut retry.is_route_reloaded, true)
-                && !self.may_replace_removed_store(route, store)
-            {
+            if !retry.claim_route_reload() && !self.may_replace_removed_store(route, store) {
                 return Err(error);
             }
             retry.record_error(None, error);

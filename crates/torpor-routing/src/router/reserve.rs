@@ -16,7 +16,9 @@ use torpor_proto::{Error, Key, MonotonicTime, NodeId, RegionId, Timestamp, TxnId
 
 use super::health::SILENCE_TIMEOUT;
 use super::read::get_read_ts;
-use super::{Freshness, GetResult, MultiGetResult, ReadOptions, Retry, Router, Target};
+use super::{
+    Freshness, GetResult, MultiGetResult, ReadOptions, Retry, RetryPolicy, Router, Target,
+};
 use crate::Network;
 use crate::route_page::Position;
 
@@ -287,8 +289,8 @@ impl<N: Network> Router<N> {
         request: ReserveRequest,
         deadline: MonotonicTime,
     ) -> Result<(Vec<Key>, Response), Error> {
-        let mut retry = Retry::new_refusable(deadline);
-        (retry.policy.is_reservation, retry.policy.holds_keys) = (true, request.holds_other_keys);
+        let mut retry =
+            Retry::with_policy(RetryPolicy::for_reservation(request.holds_other_keys), deadline);
         loop {
             let (route, range) = self.locate_region(Position::At(key), retry.deadline).await?;
             let mut part = request.clone();

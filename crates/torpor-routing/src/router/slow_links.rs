@@ -33,19 +33,19 @@ impl<N: Network> Router<N> {
         if self.shared.nodes.is_in_store() {
             // A burst of Raft messages looks like a slow transfer too. It says nothing about the node
             // behind a proxy, and must not prolong a wait that holds resolved timestamps back.
-            return retry.interrupted_node.is_some()
+            return retry.has_interrupted_transfer()
                 && path.proxy.is_none()
-                && !retry.policy.holds_keys;
+                && !retry.get_policy().holds_keys;
         }
-        retry.interrupted_node.is_some()
+        retry.has_interrupted_transfer()
             || now.0 < self.shared.slow_link_deadline.load(Relaxed)
-            || retry.is_write && self.find_transfer_timeout(retry).is_some()
+            || retry.is_write() && self.find_transfer_timeout(retry).is_some()
     }
 
     /// A client's bulk command fills its link by itself, so its timeout counts from the latest transfer.
     pub(super) fn find_transfer_timeout(&self, retry: &Retry) -> Option<Duration> {
         self.caller.timeout_after_refusal.filter(|_| {
-            !self.shared.nodes.is_in_store() && retry.extended_try_count < MAX_EXTENDED_TRIES
+            !self.shared.nodes.is_in_store() && retry.count_extended_tries() < MAX_EXTENDED_TRIES
         })
     }
 
@@ -74,7 +74,7 @@ impl<N: Network> Router<N> {
     ) -> bool {
         let node = path.get_first_hop();
         let is_slow = self.get_network().get_slow_transfer_time(node) > start_time;
-        if is_slow && *retry.interrupted_node.get_or_insert(node) != node {
+        if is_slow && retry.record_interrupted_transfer(node) {
             let deadline = self.compute_deadline(SLOW_LINK_LIFETIME);
             self.shared.slow_link_deadline.store(deadline.0, Relaxed);
         }

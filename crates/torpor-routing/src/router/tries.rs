@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Either, pending, select};
+use torpor_flow::CreditCharge;
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
@@ -17,7 +18,7 @@ use super::pings::is_watched_request;
 use super::{MAX_TRANSFER_DURATION, Retry, Router, Target};
 use crate::network::run_until;
 use crate::route_page::Route;
-use crate::{CallError, Network};
+use crate::{CallError, Network, ProbeState};
 
 /// A store answers a region's request sooner than this, also after a wait for a key. So a request is
 /// sent again to a store that is not silent only if it or its reply was lost.
@@ -32,11 +33,24 @@ pub(super) enum TryResult {
     /// A response, or an error that no retry can change.
     Final(Reply),
     Refused(Error),
-    /// The try has not left this process. It says nothing about the node, and adds nothing to its load.
-    SendQueueFull,
+    /// The try has waited for credit until too little time was left. It has not left this process.
+    NoCredit(Error),
     Unanswered {
         is_node_slow: bool,
     },
+}
+
+pub(super) fn build_credit_error(store: NodeId) -> Error {
+    Error::Overloaded(format!(
+        "store {store} is overloaded, and the request would miss its timeout; lower the request rate"
+    ))
+}
+
+/// Returns whether a request that had waited for credit has left on `path` since `start_time`.
+fn has_credit_progress(network: &impl Network, path: Path, start_time: MonotonicTime) -> bool {
+    let node = path.get_first_hop();
+    network.get_credit_state(node).release_time > start_time
+        && network.get_probe_state(node) != Some(ProbeState::Failed)
 }
 
 impl<N: Network> Router<N> {
@@ -57,7 +71,7 @@ impl<N: Network> Router<N> {
         let probed_stores = self.claim_latency_probes(&route.stores, path.node, now);
         // Only once, because a stale follower would otherwise end every try.
         let is_abandonable = target == Target::Leader
-            && !retry.has_abandoned_try
+            && !retry.has_abandoned_try()
             && self.shared.nodes.get_health(path.node).direct.is_suspected();
         let large_txn = find_large_txn(&request);
         if probed_stores.is_empty() && !is_abandonable && large_txn.is_none() {
@@ -82,8 +96,7 @@ impl<N: Network> Router<N> {
                 Either::Left((leader, _)) => leader,
                 Either::Right((result, _)) => return result,
             };
-            (retry.may_have_effect, retry.has_abandoned_try) = (true, true);
-            retry.exclude_path(path);
+            retry.record_abandoned_try(path);
             let error = Error::NotLeader { region: route.region, leader: Some(leader) };
             retry.record_error(Some(path.node), error.clone());
             TryResult::Refused(error)
@@ -126,7 +139,8 @@ impl<N: Network> Router<N> {
         request.set_timeout(retry.deadline - send_time);
         let is_watched = is_watched_request(&request);
         let loss_timeout = is_watched.then(|| {
-            LOSS_TIMEOUT.max(LOSS_TIMEOUT_PER_COST * health.get_shedder(&request).1.0 as u32)
+            let cost = CreditCharge::from_request(&request).map_or(0, |charge| charge.cost.0);
+            LOSS_TIMEOUT.max(LOSS_TIMEOUT_PER_COST * cost as u32)
         });
         let needs_pings = is_watched && !(N::DETECTS_SILENCE && path.proxy.is_none());
         let call = if self.should_outlast_transfer(path, retry, send_time) {
@@ -162,8 +176,9 @@ impl<N: Network> Router<N> {
                 Either::Right(call) => call.await,
             };
             let now = self.get_network().now();
-            retry.extended_try_count +=
-                u8::from(self.restart_transfer_timeout(path, send_time, retry));
+            if self.restart_transfer_timeout(path, send_time, retry) {
+                retry.record_extended_try();
+            }
             let error = match result {
                 Ok(reply) => return self.handle_reply(path, reply, send_time, now, retry),
                 Err(error) => error,
@@ -184,15 +199,23 @@ impl<N: Network> Router<N> {
         let message = match call_error {
             CallError::NotSent => "the node is unreachable; check `torpor status`",
             CallError::NoReply => "the node did not answer; check `torpor status`",
-            CallError::SendQueueFull => {
-                let message =
-                    "this client's send queue for the node is full; lower the request rate";
-                retry.record_error(Some(path.node), Error::Overloaded(message.into()));
+            CallError::NoCredit => {
+                let error = build_credit_error(path.get_first_hop());
+                retry.record_error(Some(path.get_first_hop()), error.clone());
                 retry.deadline = self.extend_deadline(retry.deadline);
-                return TryResult::SendQueueFull;
+                return TryResult::NoCredit(error);
             }
         };
-        retry.may_have_effect |= call_error == CallError::NoReply;
+        if call_error == CallError::NoReply {
+            retry.record_unanswered_try();
+            // The wait for credit has used up the try's time, which says nothing about the node.
+            if now >= retry.deadline && has_credit_progress(self.get_network(), path, send_time) {
+                let node = path.get_first_hop();
+                retry.record_error(Some(node), build_credit_error(node));
+                retry.deadline = self.extend_deadline(retry.deadline);
+                return TryResult::Unanswered { is_node_slow: true };
+            }
+        }
         retry.exclude_path(path);
         self.detect_slow_transfer(path, send_time, retry);
         if now >= retry.deadline && now - send_time < SILENCE_TIMEOUT {
@@ -212,7 +235,8 @@ impl<N: Network> Router<N> {
         TryResult::Unanswered { is_node_slow }
     }
 
-    /// Makes a call whose timeouts start again whenever a slow transfer has advanced during them.
+    /// Makes a call whose timeouts start again whenever a slow transfer, or the queue for credit, has
+    /// advanced during them.
     async fn call_slow_path(
         &self,
         path: Path,
@@ -249,7 +273,11 @@ impl<N: Network> Router<N> {
                 return result;
             }
             self.restart_transfer_timeout(path, start_time, retry);
-            if !self.detect_slow_transfer(path, start_time, retry)
+            let may_wait_for_credit = has_credit_progress(network, path, start_time);
+            if may_wait_for_credit {
+                retry.deadline = self.extend_deadline(retry.deadline);
+            }
+            if !(may_wait_for_credit || self.detect_slow_transfer(path, start_time, retry))
                 || network.now() >= retry.deadline
             {
                 return Err(CallError::NoReply);
@@ -273,7 +301,7 @@ impl<N: Network> Router<N> {
         } else {
             nodes.get_health(path.node).record_reply(path, send_time, now);
         }
-        if !retry.is_write && (is_unavailable || now - send_time >= SILENCE_TIMEOUT) {
+        if !retry.is_write() && (is_unavailable || now - send_time >= SILENCE_TIMEOUT) {
             self.get_preference(path.node).set_ramp_back(now);
         }
         if let Err(Error::SlowStore(store)) = reply {
@@ -281,11 +309,15 @@ impl<N: Network> Router<N> {
         }
         match reply {
             // Sending it again would only add to the key's excess, unless an earlier try's outcome is unknown.
-            Err(Error::Contended(_)) if !(retry.policy.is_refusable && retry.may_have_effect) => {
+            Err(Error::Contended(_))
+                if !(self.caller.is_refusable(retry) && retry.may_have_effect()) =>
+            {
                 TryResult::Final(reply)
             }
             Err(error) if error.is_retryable() => {
-                retry.may_have_effect |= is_unavailable;
+                if is_unavailable {
+                    retry.record_unanswered_try();
+                }
                 retry.exclude_node(path.node);
                 retry.record_error(Some(path.node), error.clone());
                 TryResult::Refused(error)

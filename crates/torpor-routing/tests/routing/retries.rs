@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use torpor_proto::request::Request;
+use torpor_proto::request::{ClientId, Request};
 use torpor_proto::txn::Outcome;
 use torpor_proto::{Error, NodeId};
 use torpor_routing::ReadOptions;
@@ -198,7 +198,8 @@ fn overloaded_store_gets_few_of_the_excess_requests_and_a_lone_one_is_retried() 
         for (result, duration) in
             join_all((0..5000).map(|index| commit_after(SECOND / 5000 * index))).await
         {
-            assert!(matches!(result, Err(Error::Overloaded(_))) && duration < SECOND, "{result:?}");
+            assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
+            assert!((TIMEOUT * 7 / 8..=TIMEOUT).contains(&duration), "{duration:?}");
         }
         let call_count = cluster.take_call_count(|_, _| true);
         assert!(call_count < 1100, "{call_count} calls for 5,000 commits");
@@ -249,41 +250,44 @@ fn bulk_calls_outlast_an_overload_that_is_longer_than_their_timeout() {
 }
 
 #[test]
-fn commit_fails_once_its_refused_tries_have_taken_900_ms() {
+fn large_burst_outlasts_an_overload_of_most_of_its_timeout() {
     run_test(0, 1, async |cluster| {
         let router = cluster.create_router("a");
         cluster.lock().model.overloaded_store = Some(NodeId(1));
-        cluster.lock().faults.queue_delays.insert(NodeId(1), SECOND / 10);
-        let result = router.commit(make_commit(&[0], "v"), TIMEOUT).await;
-        assert_eq!(cluster.take_call_count(|_, request| matches!(request, Request::Region(_))), 9);
-        assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
-    });
-}
-
-#[test]
-fn reads_that_time_out_in_an_overloaded_region_do_not_collect_in_the_client() {
-    run_test(0, 1, async |cluster| {
-        let router = cluster.create_router("a");
-        let get_after = async |delay| {
-            cluster.sleep(delay).await;
-            cluster.measure(router.get(make_key(0), ReadOptions::default(), TIMEOUT)).await
+        let commits = join_all((0..2000).map(|_| router.commit(make_commit(&[0], "v"), TIMEOUT)));
+        let end_overload = async {
+            cluster.sleep(TIMEOUT * 3 / 4).await;
+            cluster.lock().model.overloaded_store = None;
+            cluster.take_call_count(|_, _| true)
         };
-        cluster.lock().model.overloaded_store = Some(NodeId(1));
-        let commit = || router.commit(make_commit(&[0], "v"), TIMEOUT);
-        assert!(matches!(commit().await, Err(Error::Overloaded(_))));
-        cluster.lock().faults.catching_up.extend([1, 2, 3].map(NodeId));
-        cluster.take_call_count(|_, _| true);
-        let results = join_all((0..1000).map(|index| get_after(SECOND / 1000 * index))).await;
-        let refused_count =
-            results.iter().filter(|it| matches!(it.0, Err(Error::Overloaded(_)))).count();
-        assert!(refused_count > 980, "{refused_count} of 1,000 reads were refused");
-        let call_count = cluster.take_call_count(|_, _| true);
-        assert!(call_count < 2000, "{call_count} calls for 1,000 reads");
+        let (results, call_count) = futures::join!(commits, end_overload);
+        assert!(call_count < 2 * 2000, "{call_count} calls for 2,000 commits");
+        assert_eq!(results.into_iter().find_map(Result::err), None);
+        assert_eq!(cluster.lock().model.writes.len(), 2000);
     });
 }
 
 #[test]
-fn commits_with_an_unknown_outcome_are_repeated_rarely_and_displace_new_ones() {
+fn refusals_delay_neither_another_client_nor_another_class() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        cluster.lock().model.overloaded_store = Some(NodeId(1));
+        let commits = join_all((0..2000).map(|_| router.commit(make_commit(&[0], "v"), TIMEOUT)));
+        let send_other_requests = async {
+            cluster.sleep(SECOND).await;
+            cluster.take_call_count(|_, _| true);
+            let (other_router, timeout) = (router.with_client(ClientId(7), None), SECOND / 100);
+            _ = other_router.commit(make_commit(&[0], "other"), timeout).await;
+            let other_count = cluster.take_call_count(|_, it| it.get_client() == ClientId(7));
+            assert!(other_count > 0);
+            router.get(make_key(0), ReadOptions::default(), 5 * timeout).await.unwrap();
+        };
+        futures::join!(commits, send_other_requests);
+    });
+}
+
+#[test]
+fn commits_with_an_unknown_outcome_are_repeated_rarely() {
     run_test(0, 1, async |cluster| {
         let router = cluster.create_router("a");
         cluster.lock().faults.catching_up.extend([1, 2, 3].map(NodeId));
@@ -296,10 +300,7 @@ fn commits_with_an_unknown_outcome_are_repeated_rarely_and_displace_new_ones() {
             cluster.take_call_count(|_, _| true);
             cluster.sleep(SECOND).await;
             cluster.lock().model.overloaded_store = None;
-            let call_count = cluster.take_call_count(|_, _| true);
-            let result = router.commit(make_commit(&[0], "displaced"), TIMEOUT).await;
-            assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
-            call_count
+            cluster.take_call_count(|_, _| true)
         };
         let (results, call_count) = futures::join!(commits, count_calls);
         assert!(call_count < 400, "{call_count} calls a second for 200 commits");

@@ -82,6 +82,7 @@ pub struct EventLoop {
     new_handler: Mutex<Option<Box<dyn BatchHandler>>>,
     unflushed_outputs: Mutex<Vec<Arc<dyn Output>>>,
     iteration_start_us: AtomicU64,
+    drain_time_us: AtomicU64,
     tick_us: AtomicU32,
     packet_cost_ns: AtomicU32,
 }
@@ -108,6 +109,7 @@ impl EventLoop {
             new_handler: Mutex::default(),
             unflushed_outputs: Mutex::default(),
             iteration_start_us: AtomicU64::new(NOT_RUNNING),
+            drain_time_us: AtomicU64::default(),
             tick_us: AtomicU32::new(0),
             packet_cost_ns: AtomicU32::new(0),
         });
@@ -119,6 +121,11 @@ impl EventLoop {
             runtime.block_on(runner.run())
         })?;
         Ok(event_loop)
+    }
+
+    /// Returns a time before which no input has arrived that is still unread.
+    pub fn get_drain_time(&self) -> MonotonicTime {
+        MonotonicTime(self.drain_time_us.load(Relaxed))
     }
 
     pub fn set_handler(&self, handler: Box<dyn BatchHandler>) {

@@ -55,6 +55,9 @@ impl Runner {
             event_loop.iteration_start_us.store(start_time.0, Relaxed);
             let has_backlog = self.run_iteration(start_time + self.policy.get_tick()).await;
             event_loop.iteration_start_us.store(NOT_RUNNING, Relaxed);
+            if !has_backlog {
+                event_loop.drain_time_us.store(start_time.0, Relaxed);
+            }
 
             let (now, load) = (clock::get_time(), self.load_monitor.get_load());
             let next_start = self.policy.finish_iteration(start_time, now, load, has_backlog);

@@ -13,6 +13,7 @@ use prost::encoding::{WireType, encode_key, encode_varint};
 use tonic::{Extensions, Request, Response, Status, Streaming};
 use torpor_api::direct::direct_server::Direct;
 use torpor_api::direct::{self, Envelope, Handshake};
+use torpor_flow::{ClassCosts, Cost, CreditCharge, CreditClass};
 use torpor_proto::codec::{self, DecodeError};
 
 use super::reply_queue::Payload;
@@ -22,6 +23,7 @@ use super::{
     take_request_stream,
 };
 use crate::access::Caller;
+use crate::credit::MeteredStream;
 use crate::frame_encoding::count_segment_bytes;
 use crate::metrics::Metric;
 use crate::node::ReceivedRequest;
@@ -70,6 +72,7 @@ impl Direct for DirectService {
             .cloned();
         let messages = ExchangeStream {
             process: self.process.clone(),
+            meter: event_loop.clone().map(MeteredStream::new),
             replies: Arc::new(ReplyQueue::new(
                 caller,
                 client.id,
@@ -106,16 +109,35 @@ struct ExchangeStream {
     replies: Arc<ReplyQueue>,
     /// The rest of a large message.
     unsent_segments: VecDeque<Bytes>,
+    /// `None` for a stream without credit: one of a feed, or at a placement member.
+    meter: Option<MeteredStream>,
 }
 
 impl ExchangeStream {
-    fn dispatch_requests(&self, payload: &[u8]) -> Result<(), Status> {
+    /// Returns the fields that accompany every reply.
+    fn build_envelope(&self) -> Envelope {
+        let credit = self.meter.as_ref().map(|_| self.process.credit.get_credit());
+        Envelope {
+            cluster_time_ms: clock::find_confirmed_cluster_ms(),
+            send_interval_us: self.replies.get_send_interval().as_micros() as u32,
+            ..Envelope::from_credit(credit.unwrap_or_default())
+        }
+    }
+
+    fn dispatch_requests(&mut self, envelope: &Envelope) -> Result<(), Status> {
+        let payload = &envelope.payload;
         let (mut gets, caller) =
             (GetSorter::new(self.process.event_loops.len()), self.replies.get_caller());
         let entries = direct::decode_requests(payload, |entry| {
             caller.may_read_key(entry.get.key) && gets.add_get(entry)
         })?;
         let request_count = entries.len() + gets.count_gets();
+        if let Some(meter) = &mut self.meter {
+            let mut costs = ClassCosts::from_requests(entries.iter().map(|entry| &entry.1));
+            let cost = Cost::of_gets(gets.count_gets() as u64);
+            costs.add_charge(CreditCharge { class: CreditClass::Read, cost });
+            self.process.credit.record_message(meter, envelope.send_time_us, costs);
+        }
         self.process.metrics.add(Metric::DirectBatches, 1);
         self.process.metrics.add(Metric::DirectRequests, request_count as u64);
         self.replies.expect_replies(request_count);
@@ -137,11 +159,7 @@ impl ExchangeStream {
 
     /// Returns the first chunk of the message with `payload`.
     fn start_message(&mut self, payload: Payload) -> Bytes {
-        let envelope = Envelope {
-            payload: Bytes::new(),
-            cluster_time_ms: clock::find_confirmed_cluster_ms(),
-            send_interval_us: self.replies.get_send_interval().as_micros() as u32,
-        };
+        let envelope = self.build_envelope();
         match payload {
             Payload::Small(bytes, _) => {
                 encode_message(&Envelope { payload: bytes.into(), ..envelope })
@@ -188,9 +206,9 @@ impl Stream for ExchangeStream {
             match ready!(self.requests.poll_next_unpin(context)?) {
                 None => return Poll::Ready(None),
                 Some(ping) if ping.payload.is_empty() => {
-                    return Poll::Ready(Some(Ok(encode_message(&ping))));
+                    return Poll::Ready(Some(Ok(encode_message(&self.build_envelope()))));
                 }
-                Some(envelope) => self.dispatch_requests(&envelope.payload)?,
+                Some(envelope) => self.dispatch_requests(&envelope)?,
             }
         }
     }

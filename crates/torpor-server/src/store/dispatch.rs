@@ -279,6 +279,7 @@ impl Core for StoreCore {
         let mut gauges = self.store.collect_gauges();
         gauges.extend(engine_gauges.map(|(name, help, value)| Gauge(name, help, value as f64)));
         gauges.extend(crate::event_loop::collect_gauges(&self.store.process.event_loops));
+        gauges.extend(self.store.process.credit.collect_gauges());
         gauges
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
+use torpor_flow::{WaitTotal, WorkerWaits};
 use torpor_node::{AppendPosition, FlushPolicy, QueueItem, QueueKind, QueueLimits};
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{Lane, NodeMessage, RegionMessage};
@@ -170,6 +171,8 @@ pub struct WorkerDriver {
     /// Likewise. Each list follows the token of its first get.
     get_lists: Vec<(Token, ClientId, GetEntries)>,
     log_append_time: MonotonicTime,
+    /// Of the requests of the current batch.
+    inbox_waits: WaitTotal,
 }
 
 impl BatchHandler for WorkerDriver {
@@ -190,6 +193,9 @@ impl BatchHandler for WorkerDriver {
         let has_woken_tasks = self.perform_actions(clock::get_time(), policy);
         let end_time = clock::get_time();
         self.worker.handle_input(end_time, WorkerInput::RecordBatch(end_time - now));
+        let (inbox, windows) =
+            (std::mem::take(&mut self.inbox_waits), self.worker.take_admission_waits());
+        store.process.credit.record_worker_waits(WorkerWaits { inbox, windows }, end_time);
         store.node.metrics.add(Metric::WorkerBatches, 1);
         store.node.metrics.add(Metric::WorkerInputs, item_count as u64);
         let mut samples = handle.samples.lock();
@@ -222,6 +228,7 @@ impl WorkerDriver {
             items,
             get_lists: Vec::new(),
             log_append_time,
+            inbox_waits: WaitTotal::default(),
         }
     }
 
@@ -263,6 +270,7 @@ impl WorkerDriver {
     fn handle_item(&mut self, handle: &WorkerHandle, now: MonotonicTime, item: WorkerItem) {
         let input = match item {
             WorkerItem::Request { target, request, received_at, .. } => {
+                self.inbox_waits.record_waits(1, now - received_at);
                 let arrival =
                     RequestKind::from_operation(&request.operation).zip(Some(received_at));
                 let trace = RequestTrace::from_request(&request, received_at, now);
@@ -270,6 +278,8 @@ impl WorkerDriver {
                 WorkerInput::Request { token: handle.create_token(target, arrival, trace), request }
             }
             WorkerItem::Gets { list, .. } => {
+                self.inbox_waits
+                    .record_waits(list.entries.count_gets() as u64, now - list.received_at);
                 let (client, entries) = (list.queue.client, list.entries.clone());
                 let first_token = handle.targets.lock().insert_gets(list, now);
                 return self.get_lists.push((first_token, client, entries));

@@ -77,7 +77,7 @@ impl Cluster {
 
     /// Delivers `message` now, whatever the faults of the link, as a delayed duplicate arrives.
     pub fn deliver_message(&mut self, from: NodeId, to: NodeId, message: NodeMessage) {
-        let payload = Payload::Message { stamp: None, message, cluster_ms: None };
+        let payload = Payload::Message { stamp: None, message, cluster_ms: None, credit: None };
         let packet = Box::new(Packet { from, to, sent_at: self.get_time(), payload });
         self.environment.queue.push(self.get_time(), Event::Arrival(packet));
     }

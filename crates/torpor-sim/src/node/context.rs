@@ -11,6 +11,7 @@ use torpor_proto::routed::RoutedPayload;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 use torpor_witness::RollbackDetector;
 
+use super::credit::StoreCredit;
 use super::load_monitor::LoadMonitor;
 use super::log_writer::LogWriter;
 use super::{Conditions, LocalEvent, StoreStep};
@@ -38,6 +39,7 @@ pub(super) struct Machine {
 pub(super) struct ServerState {
     pub log_writer: LogWriter,
     pub admission: PeerAdmission,
+    pub credit: StoreCredit,
     /// The members that this process knows of.
     pub members: Members,
 }
@@ -130,7 +132,7 @@ impl Context<'_> {
             self.environment.send_payload(
                 from,
                 to,
-                Payload::Message { stamp, message: handshake, cluster_ms: None },
+                Payload::Message { stamp, message: handshake, cluster_ms: None, credit: None },
             );
             if !self.environment.handshake_peers[from.0 as usize].contains(to) {
                 return self.environment.observe_message(from, to, &message);
@@ -138,7 +140,13 @@ impl Context<'_> {
         }
         let cluster_ms = self.machine.cluster_clock.find_confirmed_time_ms(self.get_now());
         let cluster_ms = cluster_ms.filter(|_| is_client(to));
-        self.environment.send_payload(from, to, Payload::Message { stamp, message, cluster_ms });
+        let server = self.machine.server.as_ref().filter(|_| is_client(to));
+        let credit = server.map(|server| Box::new(server.credit.get_credit()));
+        self.environment.send_payload(
+            from,
+            to,
+            Payload::Message { stamp, message, cluster_ms, credit },
+        );
     }
 
     /// The log reports `sequence` to the writer with this index once the record is durable.

@@ -4,6 +4,7 @@ mod callers;
 mod checkpointer;
 mod context;
 mod cpu;
+mod credit;
 mod engine;
 mod inbox;
 mod load_monitor;

@@ -14,6 +14,7 @@ use torpor_routing::{CallError, Router};
 use torpor_witness::{Action, RollbackDetectorConfig, StaleReason, Stamp, Status, ZoneId};
 
 use super::context::{Context, Machine, ServerState};
+use super::credit::StoreCredit;
 use super::engine::RecordingEngine;
 use super::load_monitor::LoadMonitor;
 use super::log_writer::LogWriter;
@@ -233,11 +234,15 @@ impl Process {
     }
 
     pub fn handle_packet(&mut self, environment: &mut Environment, packet: Packet) {
+        let now = Context { environment, machine: &mut self.machine }.get_now();
         match (packet.payload, self.get_runtime_driver()) {
-            (Payload::Message { stamp, mut message, cluster_ms }, _) => {
+            (Payload::Message { stamp, mut message, cluster_ms, credit }, driver) => {
+                if let Some((driver, credit)) = driver.zip(credit) {
+                    driver.record_credit(packet.from, *credit, now);
+                }
                 if let Some(cluster_ms) = cluster_ms {
                     let context = Context { environment, machine: &mut self.machine };
-                    let (now, unix_ms) = (context.get_now(), context.get_unix_ms());
+                    let unix_ms = context.get_unix_ms();
                     self.machine.cluster_clock.record_time(cluster_ms, now, unix_ms);
                 }
                 if stamp
@@ -550,5 +555,6 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
     log.append(Stream::Witness, &record);
     witness.handle_log_synced(log.sync().expect("the log syncs"));
     let admission = PeerAdmission::new(witness, environment.topology.get_generation());
-    (ServerState { log_writer: LogWriter::new(log), admission, members }, recovery)
+    let credit = StoreCredit::new(environment.config.credit_tuning);
+    (ServerState { log_writer: LogWriter::new(log), admission, credit, members }, recovery)
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, LocalBoxFuture};
 use parking_lot::Mutex;
+use torpor_flow::Credit;
 use torpor_gateway::Host;
 use torpor_proto::disaster::SurvivingReplica;
 use torpor_proto::feed::FeedPoll;
@@ -22,8 +23,10 @@ use torpor_store::{Cost, StoreConfig};
 
 use super::LocalEvent;
 use super::context::Context;
+use super::credit::ClientCredit;
 use crate::executor::Executor;
 use crate::members::Members;
+use crate::node_set::is_client;
 use crate::random::Random;
 use crate::time::VirtualTime;
 
@@ -205,6 +208,8 @@ pub(super) struct RuntimeDriver {
     pub runtime: Runtime,
     executor: Executor,
     waiters: BTreeMap<u64, Waiter>,
+    /// Only a client uses it.
+    credit: Box<ClientCredit>,
 }
 
 impl RuntimeDriver {
@@ -218,15 +223,41 @@ impl RuntimeDriver {
             commands: Vec::new(),
         });
         let runtime = Runtime(Arc::new(Shared { store_config, state }));
-        Self { runtime, executor: Executor::default(), waiters: BTreeMap::new() }
+        Self {
+            runtime,
+            executor: Executor::default(),
+            waiters: BTreeMap::new(),
+            credit: Box::default(),
+        }
     }
 
     pub fn spawn(&mut self, future: LocalBoxFuture<'static, ()>) {
         self.executor.spawn(future);
     }
 
-    /// Ends a sleep or a call, unless it has ended already.
+    pub fn record_credit(&mut self, node: NodeId, credit: Credit, now: MonotonicTime) {
+        if let Some(queue) = self.credit.find_queue(node) {
+            queue.record_credit(credit, now);
+        }
+    }
+
+    /// Ends a sleep, or a call with the gets that have joined it, unless it has ended already.
     pub fn wake_waiter(&mut self, id: u64, call_result: CallResult) {
+        let queue = match self.waiters.get(&id) {
+            Some(Waiter::Call { to, .. }) => self.credit.find_queue(*to),
+            _ => None,
+        };
+        let call = queue.and_then(|queue| match call_result {
+            Ok(_) => queue.take_answered_call(id),
+            Err(_) => queue.take_sent_call(id),
+        });
+        match call {
+            Some(call) => call.complete(call_result, |id, result| self.finish_waiter(id, result)),
+            None => self.finish_waiter(id, call_result),
+        }
+    }
+
+    fn finish_waiter(&mut self, id: u64, call_result: CallResult) {
         // A send fails if the task has dropped its future, which it may.
         match self.waiters.remove(&id) {
             Some(Waiter::Sleep(sender)) => _ = sender.send(()),
@@ -237,16 +268,30 @@ impl RuntimeDriver {
 
     pub fn fail_calls(&mut self, peer: NodeId, reset_at: VirtualTime) {
         let is_affected = |waiter: &Waiter| matches!(*waiter, Waiter::Call { to, sent_at, .. } if to == peer && sent_at < reset_at);
-        for (_, waiter) in self.waiters.extract_if(.., |_, waiter| is_affected(waiter)) {
-            if let Waiter::Call { sender, .. } = waiter {
-                _ = sender.send(Err(CallError::NoReply));
-            }
+        let ids =
+            Vec::from_iter(self.waiters.iter().filter(|it| is_affected(it.1)).map(|it| *it.0));
+        let queue = self.credit.find_queue(peer);
+        let calls = queue.map(|it| it.take_calls(|id, _| ids.binary_search(&id).is_ok()));
+        for call in calls.unwrap_or_default() {
+            let error = if call.is_sent() { CallError::NoReply } else { CallError::NotSent };
+            call.complete(Err(error), |id, result| self.finish_waiter(id, result));
+        }
+        ids.into_iter().for_each(|id| self.finish_waiter(id, Err(CallError::NoReply)));
+    }
+
+    fn release_requests(&mut self, context: &mut Context<'_>) {
+        for (id, is_sent) in self.credit.release_requests(context) {
+            self.finish_waiter(
+                id,
+                Err(if is_sent { CallError::NoReply } else { CallError::NoCredit }),
+            );
         }
     }
 
     /// Runs the tasks until they all wait, and returns their commands for the store.
     pub fn run_tasks(&mut self, context: &mut Context<'_>) -> Vec<StoreCommand> {
         let mut store_commands = Vec::new();
+        self.release_requests(context);
         while self.executor.has_ready_tasks() {
             let mut state = self.runtime.0.state.lock();
             (state.now, state.unix_ms) = (context.get_now(), context.get_unix_ms());
@@ -259,35 +304,42 @@ impl RuntimeDriver {
                 match command {
                     Command::Call { to, request, deadline, sender } => {
                         let waiter = Waiter::Call { to, sent_at: context.environment.now, sender };
-                        let id = self.add_waiter(context, deadline, waiter);
-                        context.send_message(to, NodeMessage::Request { id, request });
+                        let (id, now) = (self.add_waiter(context, waiter), context.get_now());
+                        if !is_client(context.machine.node)
+                            || self
+                                .credit
+                                .get_queue(context, to)
+                                .add_call(id, &request, id, deadline, now)
+                        {
+                            schedule_timer(context, id, deadline);
+                            context.send_message(to, NodeMessage::Request { id, request });
+                        }
                     }
                     Command::Sleep { deadline, sender } => {
-                        self.add_waiter(context, deadline, Waiter::Sleep(sender));
+                        let id = self.add_waiter(context, Waiter::Sleep(sender));
+                        schedule_timer(context, id, deadline);
                     }
                     Command::Send { to, message } => context.send_message(to, message),
                     Command::Spawn(future) => self.executor.spawn(future),
                     Command::Store(command) => store_commands.push(command),
                 }
             }
+            self.release_requests(context);
         }
         store_commands
     }
 
-    fn add_waiter(
-        &mut self,
-        context: &mut Context<'_>,
-        deadline: MonotonicTime,
-        waiter: Waiter,
-    ) -> u64 {
+    fn add_waiter(&mut self, context: &mut Context<'_>, waiter: Waiter) -> u64 {
         context.environment.call_count += 1;
-        let id = context.environment.call_count;
-        self.waiters.insert(id, waiter);
-        // Time passes even in a task that keeps sleeping until the present.
-        let deadline = deadline.max(MonotonicTime(context.get_now().0 + 1));
-        context.schedule_at(deadline, LocalEvent::RuntimeTimer(id));
-        id
+        self.waiters.insert(context.environment.call_count, waiter);
+        context.environment.call_count
     }
+}
+
+fn schedule_timer(context: &mut Context<'_>, id: u64, deadline: MonotonicTime) {
+    // Time passes even in a task that keeps sleeping until the present.
+    let deadline = deadline.max(MonotonicTime(context.get_now().0 + 1));
+    context.schedule_at(deadline, LocalEvent::RuntimeTimer(id));
 }
 
 impl Drop for RuntimeDriver {

@@ -21,13 +21,14 @@ use torpor_proto::{NodeId, RegionId, codec};
 use torpor_routing::Network;
 use torpor_store::{
     Control, ControlAction, ControlInput, Counter, ReceivedGet, Recovery, StoreConfig, Task,
-    TaskOutput, Worker, WorkerAction, WorkerInput,
+    TaskOutput, Token, Worker, WorkerAction, WorkerInput,
 };
 
 use super::callers::{Caller, Callers, RemoteCall, ReplyTarget};
 use super::checkpointer::Checkpointer;
 use super::context::Context;
 use super::cpu::CpuTime;
+use super::credit::find_client_costs;
 use super::engine::RecordingEngine;
 use super::inbox::{QueuedInput, WorkerInbox, get_queue_limits};
 use super::runtime::{Runtime, RuntimeDriver, StoreCommand};
@@ -208,13 +209,19 @@ impl StoreDriver {
         bytes: usize,
     ) {
         request.set_client(ClientId(call.from.0.into()));
+        let client_costs = find_client_costs(call.from, &request).map(|costs| (call.from, costs));
         let lacks_timestamps =
             || self.control.get_report(context.get_now()).health == Health::NoTimestamps;
         let response =
             match route_request(&self.config, request, is_client(call.from), lacks_timestamps) {
                 RequestDestination::Worker { worker_index, request } => {
                     let target = ReplyTarget::Remote(call);
-                    return self.submit_request(context, worker_index, target, request, bytes);
+                    let token = self.submit_request(context, worker_index, target, request, bytes);
+                    if let Some((token, (client, costs))) = token.zip(client_costs) {
+                        let now = context.get_now();
+                        context.get_server().credit.record_arrival(token, client, costs, now);
+                    }
+                    return;
                 }
                 RequestDestination::Gateway(request) => {
                     return self.spawn_gateway_task(call, request);
@@ -248,13 +255,14 @@ impl StoreDriver {
         target: ReplyTarget,
         request: RegionRequest,
         bytes: usize,
-    ) {
+    ) -> Option<Token> {
         let is_bulk =
             get_queue_limits(context).is_bulk_request(bytes, || target.count_unanswered());
         let kind = QueueKind::from_request(&request.operation, is_bulk);
         let (inbox, region) = (&mut self.worker_threads[worker_index], request.region);
         if !inbox.has_space(context, kind) {
-            return target.report_full_queue(context);
+            target.report_full_queue(context);
+            return None;
         }
         if kind == QueueKind::BulkRequest {
             context.environment.count_branch("bulk_requests");
@@ -267,6 +275,7 @@ impl StoreDriver {
         context.record_trace(|| Topic::Regions(vec![region]), text);
         let input = WorkerInput::Request { token, request };
         inbox.push_item(context, QueuedInput { input, bytes, kind });
+        Some(token)
     }
 
     pub fn handle_witnessed_positions(
@@ -411,6 +420,9 @@ impl StoreDriver {
         // As in a server, the gets of clients follow the batch's other inputs, in borrowed form.
         let mut client_gets = Vec::new();
         for QueuedInput { input, bytes, .. } in batch {
+            if let WorkerInput::Request { token, .. } = input {
+                context.get_server().credit.record_start(token, now);
+            }
             cpu_time.add_worker_input(&input, bytes);
             match input {
                 WorkerInput::Request { token, request }
@@ -431,6 +443,7 @@ impl StoreDriver {
         });
         worker.handle_gets(now, &Vec::from_iter(gets));
         worker.flush(now);
+        context.get_server().credit.record_admission_waits(worker.take_admission_waits(), now);
         if count_changes(worker) != change_count {
             record_descriptors(context, worker);
         }

@@ -32,6 +32,39 @@ fn delayed_confirmation_of_a_retried_read_does_not_confirm_a_later_read() {
     });
 }
 
+/// The client has credit for one get, and each reply takes 80 ms.
+#[test]
+fn get_does_not_join_a_get_that_has_left() {
+    let mut config = ClusterConfig::default();
+    config.credit_tuning.max_limit = torpor_store::Cost::of_gets(1);
+    run_script_with_config(config, |script| {
+        let (leader, client) = (script.leader, script.consumer);
+        script.put_value("old");
+        assert_eq!(script.read_value(leader, Fresh).unwrap(), "old");
+        script.inject(Fault::DelayLinks(Links::one_way(leader, client), 80 * MILLISECOND));
+        let start_read = |script: &mut Script| {
+            let (key, options) =
+                (script.key.clone(), ReadOptions { freshness: Fresh, store: Some(leader) });
+            script.spawn(client, async move |session| {
+                Ok(session
+                    .with_timeout(2 * SECOND)
+                    .get(key, options)
+                    .await?
+                    .row
+                    .map(|row| row.value))
+            })
+        };
+        let earlier_reads = [(); 3].map(|()| start_read(script));
+        script.advance(100 * MILLISECOND);
+        script.put_value("new");
+        let read = start_read(script);
+        assert_eq!(script.wait_for_read(read).unwrap(), "new");
+        assert_eq!(earlier_reads.map(|read| script.wait_for_read(read).unwrap()), ["old"; 3]);
+        let coverage = script.get_coverage();
+        assert_eq!(coverage.get_count("simulator", "requests_sent_after_credit_wait"), 2);
+    });
+}
+
 #[test]
 fn delayed_acknowledgement_of_a_round_does_not_confirm_a_later_round() {
     run_script(|script| {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_flow::{
-    AdaptiveRateLimit, Admission, Cost, Permit, ResponseCostEstimator, Window, WindowScale,
-    WorkClass, classify_operation, measure_response,
+    AdaptiveRateLimit, Admission, Cost, Permit, ResponseCostEstimator, WaitTotal, Window,
+    WindowScale, WorkClass, classify_operation, measure_response,
 };
 use torpor_proto::check::Congestion;
 use torpor_proto::request::{ClientId, RegionRequest, Reply, Response};
@@ -142,10 +142,11 @@ impl AdmissionControl {
     /// Returns `None` if the get must wait for its turn. It counts from [`Self::start_get`] on.
     pub fn try_admit_get(&mut self, client: ClientId, deadline: MonotonicTime) -> Option<GetWork> {
         let index = WorkClass::Read as usize;
-        let (window, estimator) = (&self.windows[index], &self.estimators[index]);
+        let (window, estimator) = (&mut self.windows[index], &self.estimators[index]);
         if !window.has_room() || window.has_waiters() {
             return None;
         }
+        window.record_immediate_start();
         self.window_scale.record_admission();
         let response_cost =
             estimator.get_client_estimate(client).0 + estimator.get_overall_excess(client).0;
@@ -210,6 +211,14 @@ impl AdmissionControl {
 }
 
 impl Worker {
+    /// Returns the waits for admission since the last call: those of the gets, and of the small writes.
+    pub fn take_admission_waits(&mut self) -> [WaitTotal; 2] {
+        let windows = &mut self.context.output.admission.windows;
+        let mut write_waits = windows[WorkClass::Write as usize].take_waits();
+        write_waits.add_total(windows[WorkClass::Lock as usize].take_waits());
+        [windows[WorkClass::Read as usize].take_waits(), write_waits]
+    }
+
     pub(super) fn admit_request(&mut self, pending: PendingRequest) {
         let Some((class, cost)) = classify_operation(&pending.request.operation) else {
             return self.start_request(pending);
@@ -272,23 +281,16 @@ impl Worker {
     }
 
     /// Is called once a round.
-    pub(super) fn update_window_sizes(&mut self) {
-        let Context { output, env, elections, .. } = &mut self.context;
-        let AdmissionControl { windows, window_scale, .. } = &mut output.admission;
-        if env.is_retry_round {
-            window_scale.finish_period(env.now, elections.timers.has_large_backlog());
-            for class in WorkClass::ALL {
-                let size = get_full_window_size(class, &env.config.tuning);
-                windows[class as usize].set_size(window_scale.scale_window(size));
-            }
-        }
-    }
-
-    /// Is called once a round.
-    pub(super) fn update_feed_rate_limit(&mut self) {
-        let Context { feeds, output, env, .. } = &mut self.context;
+    pub(super) fn update_admission_limits(&mut self) {
+        let Context { feeds, output, env, elections, .. } = &mut self.context;
         let admission = &mut output.admission;
         if env.is_retry_round {
+            admission.window_scale.finish_period(env.now, elections.timers.has_large_backlog());
+            for class in WorkClass::ALL {
+                let size = get_full_window_size(class, &env.config.tuning);
+                admission.windows[class as usize]
+                    .set_size(admission.window_scale.scale_window(size));
+            }
             let is_congested =
                 feeds.is_congested || admission.neighbor_congestion == Congestion::Feeds;
             admission.feed_rate_limit.finish_round(is_congested);

@@ -152,8 +152,7 @@ impl Worker {
         self.check_hand_overs();
         self.record_congestion();
         self.send_feed_frames();
-        self.update_feed_rate_limit();
-        self.update_window_sizes();
+        self.update_admission_limits();
         if self.context.env.is_retry_round {
             self.context.validation_budget.start_round();
         }

@@ -1,0 +1,127 @@
+//! Tells a burst from a lasting overload, in a client's queue of waiting requests.
+//!
+//! A burst, or a fixed number of callers, is served in the end, so its requests wait until their deadlines.
+//! A queue that keeps growing is not. Waiting would then serve no further request, would make every one
+//! late, and would prolong the overload by a whole timeout.
+
+use std::time::Duration;
+
+use torpor_proto::MonotonicTime;
+
+use crate::{Cost, CreditTuning};
+
+/// The rates are compared this many times in one timeout.
+const INTERVALS_PER_TIMEOUT: u32 = 8;
+
+#[derive(Clone, Copy, Default)]
+enum State {
+    #[default]
+    Empty,
+    Waiting {
+        start_time: MonotonicTime,
+        interval: Interval,
+    },
+    /// Lasts until the queue is empty.
+    Overloaded,
+}
+
+#[derive(Clone, Copy)]
+struct Interval {
+    start_time: MonotonicTime,
+    arrived_cost: u64,
+    sent_cost: u64,
+}
+
+impl Interval {
+    fn new(start_time: MonotonicTime) -> Self {
+        Self { start_time, arrived_cost: 0, sent_cost: 0 }
+    }
+}
+
+#[derive(Default)]
+pub struct Backlog {
+    state: State,
+    waiting_cost: u64,
+}
+
+impl Backlog {
+    /// An overload is lasting once the queue has existed for a quarter of `timeout`, still grows, and needs
+    /// more than half of `timeout` to drain.
+    pub fn add_request(&mut self, cost: Cost, timeout: Duration, now: MonotonicTime) {
+        self.waiting_cost += cost.0;
+        if matches!(self.state, State::Empty) {
+            self.state = State::Waiting { start_time: now, interval: Interval::new(now) };
+        }
+        let State::Waiting { start_time, interval } = &mut self.state else { return };
+        interval.arrived_cost += cost.0;
+        let duration = now - interval.start_time;
+        if duration < timeout / INTERVALS_PER_TIMEOUT {
+            return;
+        }
+        let Interval { arrived_cost, sent_cost, .. } =
+            std::mem::replace(interval, Interval::new(now));
+        let servable_cost = sent_cost as f64 * (timeout / 2).div_duration_f64(duration);
+        if now - *start_time >= timeout / 4
+            && arrived_cost > sent_cost + sent_cost / 8
+            && self.waiting_cost as f64 > servable_cost
+        {
+            self.state = State::Overloaded;
+        }
+    }
+
+    pub fn remove_request(&mut self, cost: Cost, is_sent: bool) {
+        self.waiting_cost -= cost.0;
+        match &mut self.state {
+            _ if self.waiting_cost == 0 => self.state = State::Empty,
+            State::Waiting { interval, .. } if is_sent => interval.sent_cost += cost.0,
+            _ => {}
+        }
+    }
+
+    /// Returns for how long a request with `timeout` may wait. It needs the rest for its answer, and its
+    /// transaction for the commit.
+    pub fn compute_max_wait(
+        &self,
+        tuning: &CreditTuning,
+        timeout: Duration,
+        queue_delay: Duration,
+    ) -> Duration {
+        let max_wait = timeout - CreditTuning::compute_refusal_margin(timeout, queue_delay);
+        match self.state {
+            State::Overloaded => max_wait.min(tuning.get_overload_wait() + queue_delay),
+            State::Empty | State::Waiting { .. } => max_wait,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(10);
+
+    /// The store takes 10 requests in each millisecond. Returns when the queue counts as overloaded.
+    fn find_overload_ms(count_arrivals: impl Fn(u64) -> u64) -> Option<u64> {
+        let mut backlog = Backlog::default();
+        (0..60_000).find(|time_ms| {
+            for _ in 0..count_arrivals(*time_ms) {
+                backlog.add_request(Cost(1), TIMEOUT, MonotonicTime(time_ms * 1000));
+            }
+            (0..backlog.waiting_cost.min(10)).for_each(|_| backlog.remove_request(Cost(1), true));
+            backlog.compute_max_wait(&CreditTuning::default(), TIMEOUT, Duration::ZERO)
+                < TIMEOUT / 2
+        })
+    }
+
+    #[test]
+    fn burst_and_closed_loop_wait_until_their_deadlines() {
+        assert_eq!(find_overload_ms(|time_ms| if time_ms < 2000 { 150 } else { 0 }), None);
+        assert_eq!(find_overload_ms(|time_ms| if time_ms == 0 { 80_000 } else { 10 }), None);
+    }
+
+    #[test]
+    fn growing_queue_is_an_overload_before_a_request_would_expire() {
+        assert_eq!(find_overload_ms(|_| 50), Some(2500));
+        assert_eq!(find_overload_ms(|_| 15), Some(10_000));
+    }
+}
