@@ -205,6 +205,8 @@ fn snapshot_offer_of_a_region_with_many_large_locks_fits_a_frame() {
     let mut config = create_config(3, 2);
     // A store with 2 workers coordinates 3 such transactions at once. This is the window of 32 workers.
     config.store_tuning.max_queued_cost.0 *= 16;
+    // One client sends them all, with the credit of as many.
+    config.credit_tuning.max_limit.0 *= 16;
     let mut script = Script::new(config);
     let (participant, follower) = script.get_next_region_roles();
     let crash = script.cut_power(follower);
