@@ -18,7 +18,6 @@ use crate::convert::{
 use crate::log_tail::{AppliedEntries, DurableState, HardState, LogAppend, LogTail, make_snapshot};
 use crate::{Admission, Configuration, Receiver};
 
-const MAX_APPEND_BYTES: u64 = 1 << 20;
 const MAX_INFLIGHT_APPENDS: usize = 128;
 /// Up to this size, sending entries again costs less than asking whether they were lost.
 const MAX_UNPROBED_BYTES: usize = 1024;
@@ -54,6 +53,8 @@ pub struct RaftGroup {
     raft: Raft<LogTail>,
     /// The hard state of the newest [`LogAppend`].
     written_hard_state: HardState,
+    /// The first entry that no [`LogAppend`] has had.
+    unwritten_index: LogIndex,
     has_unsent_proposals: bool,
     unconfirmed_entry: Option<UnconfirmedEntry>,
     commit_hold: CommitHold,
@@ -78,7 +79,8 @@ impl RaftGroup {
             id: id.0.into(),
             pre_vote: true,
             skip_bcast_commit: true,
-            max_size_per_msg: MAX_APPEND_BYTES,
+            // The tail limits the size of an append.
+            max_size_per_msg: raft::NO_LIMIT,
             max_inflight_msgs: MAX_INFLIGHT_APPENDS,
             ..Default::default()
         };
@@ -89,6 +91,7 @@ impl RaftGroup {
         raft.vote = state.hard_state.vote.map_or(INVALID_ID, |vote| vote.0.into());
         raft.raft_log.commit_to(state.commit.0);
         Self {
+            unwritten_index: LogIndex(raft.raft_log.last_index() + 1),
             raft,
             written_hard_state: state.hard_state,
             has_unsent_proposals: false,
@@ -114,6 +117,7 @@ impl RaftGroup {
                 progress.become_replicate();
             }
         }
+        self.withhold_unsafe_commit(self.raft.raft_log.committed);
     }
 
     /// Loads the term, the role and the applied position into the CPU's cache.
@@ -187,7 +191,8 @@ impl RaftGroup {
 
     /// On a leader, returns the last index that `follower` has confirmed as durable.
     pub fn get_matched_index(&self, follower: ReplicaId) -> LogIndex {
-        LogIndex(self.raft.prs().get(follower.0.into()).map_or(0, |progress| progress.matched))
+        let progress = self.raft.prs().get(follower.0.into()).filter(|_| self.is_leader());
+        LogIndex(progress.map_or(0, |progress| progress.matched))
     }
 
     /// Returns whether a log that ends at `last` is at least as up to date as this one.
@@ -344,6 +349,7 @@ impl RaftGroup {
         let log = &mut self.raft.raft_log;
         log.store.append(index, &[]);
         (log.unstable.offset, log.persisted) = (index.0, index.0 - 1);
+        self.unwritten_index = index;
         self.unconfirmed_entry = None;
         self.step_down();
     }
@@ -360,6 +366,7 @@ impl RaftGroup {
         assert!(self.is_leader(), "replica {} proposed as {:?}", self.raft.id, self.raft.state);
         let entry = eraftpb::Entry { data, ..Default::default() };
         assert!(self.raft.append_entry(&mut [entry]), "max_uncommitted_size is unlimited");
+        self.move_entries_to_tail();
         self.has_unsent_proposals = true;
         self.get_last_index()
     }
@@ -383,9 +390,6 @@ impl RaftGroup {
             self.unconfirmed_entry = None;
         } else if commit_index >= index {
             self.raft.raft_log.committed = index.0 - 1;
-            for message in &mut self.raft.msgs {
-                message.commit = message.commit.min(index.0 - 1);
-            }
             if self.get_last_index() < confirmation_index {
                 self.propose(Bytes::new());
             }
@@ -493,12 +497,13 @@ impl RaftGroup {
         }
         self.raft.raft_log.stable_snap(position.index.0);
         self.raft.mut_store().reset(position);
+        self.unwritten_index = position.index.next();
         self.raft.mut_store().configuration = configuration;
         true
     }
 
     pub fn has_entry(&self, position: LogPosition) -> bool {
-        self.raft.raft_log.match_term(position.index.0, position.term.0)
+        position.term.0 > 0 && self.raft.raft_log.match_term(position.index.0, position.term.0)
     }
 
     /// Becomes a follower that has applied the committed entry at `position`, whose term it must have
@@ -528,8 +533,7 @@ impl RaftGroup {
             return Vec::new();
         }
         let context = raft::GetEntriesContext::empty(false);
-        let mut entries =
-            self.raft.raft_log.entries(previous.index.0 + 1, MAX_APPEND_BYTES, context);
+        let mut entries = self.raft.raft_log.entries(previous.index.0 + 1, None, context);
         entries.iter_mut().flatten().map(take_library_entry).collect()
     }
 
@@ -553,31 +557,44 @@ impl RaftGroup {
             let (index, term) =
                 committed.map_or((previous.index.0, previous.term.0), |it| (it.index, it.term));
             self.raft.raft_log.maybe_append(index, term, 0, &entries);
+            self.move_entries_to_tail();
         }
     }
 
     /// Returns the entries and hard state that changed since the previous call.
     pub fn take_log_append(&mut self) -> Option<LogAppend> {
         if std::mem::take(&mut self.has_unsent_proposals) && self.is_leader() {
-            self.raft.bcast_append();
+            self.list_followers().into_iter().for_each(|id| self.raft.send_append(id));
         }
-        let hard_state = self.get_hard_state();
-        let log = &mut self.raft.raft_log;
-        if log.unstable_entries().is_empty() && hard_state == self.written_hard_state {
+        let (hard_state, next_index) = (self.get_hard_state(), self.get_last_index().next());
+        if self.unwritten_index == next_index && hard_state == self.written_hard_state {
             return None;
         }
         self.written_hard_state = hard_state;
-        let append = LogAppend {
-            hard_state,
-            commit: LogIndex(log.committed),
-            first_index: LogIndex(log.unstable.offset),
-            entries: log.unstable.entries.iter_mut().map(take_library_entry).collect(),
-        };
-        if let Some(last) = append.get_last_position() {
-            log.store.append(append.first_index, &append.entries);
-            log.stable_entries(last.index.0, last.term.0);
-        }
-        Some(append)
+        let first_index = std::mem::replace(&mut self.unwritten_index, next_index);
+        let log = &self.raft.raft_log;
+        let entries = log.store.entries.range(log.store.get_offset(first_index)..);
+        let commit = LogIndex(log.committed);
+        Some(LogAppend { hard_state, commit, first_index, entries: entries.cloned().collect() })
+    }
+
+    /// Keeps the whole log in the tail, so that one rule limits the size of every append.
+    fn move_entries_to_tail(&mut self) {
+        let log = &mut self.raft.raft_log;
+        let Some(&eraftpb::Entry { index, term, .. }) = log.unstable.entries.last() else { return };
+        let first_index = LogIndex(log.unstable.offset);
+        let entries = Vec::from_iter(log.unstable.entries.iter_mut().map(take_library_entry));
+        log.store.append(first_index, &entries);
+        log.stable_entries(index, term);
+        self.unwritten_index = self.unwritten_index.min(first_index);
+    }
+
+    /// Returns a leader's followers in ascending order.
+    fn list_followers(&self) -> Vec<u64> {
+        let mut followers = Vec::from_iter(self.raft.prs().iter().map(|(id, _)| *id));
+        followers.retain(|id| self.is_leader() && *id != self.raft.id);
+        followers.sort_unstable();
+        followers
     }
 
     /// Returns the unapplied entries in memory, so that a checkpoint can write them again. Call it
@@ -585,18 +602,21 @@ impl RaftGroup {
     pub fn get_unapplied_append(&self) -> LogAppend {
         let tail = self.raft.store();
         let first_index = tail.applied.index.max(tail.base.index).next();
+        let offsets = tail.get_offset(first_index)..tail.get_offset(self.unwritten_index);
         LogAppend {
             hard_state: self.written_hard_state,
             commit: self.get_commit().index,
             first_index,
-            entries: tail.entries.range(tail.get_offset(first_index)..).cloned().collect(),
+            entries: tail.entries.range(offsets).cloned().collect(),
         }
     }
 
     /// Reports that the log write, or the snapshot, that ended at `position` is durable.
     pub fn handle_persisted(&mut self, position: LogPosition) {
         let previous_commit = self.raft.raft_log.committed;
-        self.raft.on_persist_entries(position.index.0, position.term.0);
+        if position.index < self.unwritten_index {
+            self.raft.on_persist_entries(position.index.0, position.term.0);
+        }
         self.limit_commit(previous_commit);
         self.report_applied();
     }
@@ -626,6 +646,9 @@ impl RaftGroup {
             (is_leader && message.term == term)
                 || !matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
         });
+        // `raft-rs` broadcasts in the order of a hash map.
+        self.raft.msgs.sort_by_key(|message| message.to);
+        let commit = self.raft.raft_log.committed;
         let safe_index = if is_leader { self.get_safe_index() } else { LogIndex(0) };
         let learners = &self.raft.r.raft_log.store.configuration.learners;
         self.raft.msgs.drain(..).map(move |mut library_message| {
@@ -633,6 +656,7 @@ impl RaftGroup {
             if library_message.msg_type == MessageType::MsgSnapshot {
                 return Outgoing::Snapshot { to };
             }
+            library_message.commit = commit;
             let mut message = take_library_message(&mut library_message);
             restrict_message(&mut message, learners.contains(&to), safe_index);
             let needs_sync = !matches!(
@@ -650,13 +674,13 @@ impl RaftGroup {
     pub fn take_committed_entry(&mut self) -> Option<(LogIndex, Entry)> {
         let index = self.get_applied().index.next();
         if index.0 > self.raft.raft_log.committed {
-            self.report_applied();
             return None;
         }
-        assert!(index.0 < self.raft.raft_log.unstable.offset, "entry {index} is not yet written");
+        assert!(index < self.unwritten_index, "entry {index} is not yet written");
         let tail = self.raft.mut_store();
         let entry = tail.entries[tail.get_offset(index)].clone();
         tail.applied = LogPosition { index, term: entry.term };
+        self.report_applied();
         Some((index, entry))
     }
 
@@ -706,7 +730,9 @@ impl RaftGroup {
     fn step(&mut self, message: Message) {
         let previous_commit = self.raft.raft_log.committed;
         self.raft.step(message).expect("raft-rs refuses only proposals, which are never stepped");
+        self.move_entries_to_tail();
         if self.is_leader() && self.raft.vote == self.raft.id {
+            self.snapshot_probes.clear();
             self.raft.vote = HardState::WINNER_VOTE.0.into();
             self.commit_hold.unsafe_first_index = Some(self.get_last_index());
         }

@@ -13,6 +13,9 @@ use crate::Configuration;
 use crate::convert::to_library_entry;
 use crate::stored_prefix::{ReadRequest, StoredPrefix};
 
+/// An append ends with the entry that reaches this size.
+const MAX_APPEND_BYTES: u64 = 1 << 20;
+
 /// Of two hard states of one replica, the later is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HardState {
@@ -197,13 +200,13 @@ impl raft::Storage for LogTail {
         &self,
         low: u64,
         high: u64,
-        max_size: impl Into<Option<u64>>,
+        _max_size: impl Into<Option<u64>>,
         context: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         if low <= self.get_start().index.0 {
             return Err(StorageError::Compacted.into());
         }
-        let mut remaining_bytes = max_size.into().unwrap_or(u64::MAX);
+        let mut remaining_bytes = MAX_APPEND_BYTES;
         let (paced_index, budget) = &self.catch_up_limit;
         let is_paced = context.can_async() && low <= paced_index.0;
         if is_paced && budget.get() == 0 {

@@ -53,6 +53,7 @@ impl RaftGroup {
     /// Makes a leader commit an entry whose data satisfies `is_held` only up to [`Self::get_safe_index`].
     pub fn hold_commits(&mut self, is_held: fn(&Bytes) -> bool) {
         self.commit_hold.is_held = Some(is_held);
+        self.withhold_unsafe_commit(self.raft.raft_log.committed);
     }
 
     /// On the leader, returns the last entry that is certified, or that every voter has synced. It is 0 until that
@@ -79,7 +80,8 @@ impl RaftGroup {
 
     /// Returns the last entry that Raft alone would have committed.
     pub fn get_majority_index(&self) -> LogIndex {
-        self.commit_hold.majority_index.max(LogIndex(self.raft.raft_log.committed))
+        let held_index = if self.is_leader() { self.commit_hold.majority_index.0 } else { 0 };
+        LogIndex(held_index.max(self.raft.raft_log.committed))
     }
 
     /// Learns that no old disk can lose the entries up to `position`, which a majority has.
@@ -92,10 +94,11 @@ impl RaftGroup {
 
     /// `raft-rs` has no limit for the commit index, so this sets it before any caller can read it.
     pub(super) fn withhold_unsafe_commit(&mut self, previous_commit: u64) {
-        let Some(is_held) = self.commit_hold.is_held.filter(|_| self.is_leader()) else {
+        if !self.is_leader() {
             self.commit_hold.majority_index = LogIndex(0);
             return;
-        };
+        }
+        let is_held = self.commit_hold.is_held.unwrap_or(|_| false);
         let safe_index = self.get_safe_index();
         self.commit_hold.safe_index = self.commit_hold.safe_index.max(safe_index);
         self.commit_hold.unsafe_first_index.take_if(|index| *index <= safe_index);
@@ -113,9 +116,6 @@ impl RaftGroup {
             index = LogIndex(previous_commit);
         }
         (self.commit_hold.majority_index, self.raft.raft_log.committed) = (majority_index, index.0);
-        for message in &mut self.raft.msgs {
-            message.commit = message.commit.min(index.0);
-        }
     }
 }
 
@@ -159,7 +159,13 @@ mod tests {
     fn assert_held_until_certified(group: &mut RaftGroup, write: LogPosition) {
         assert_eq!(group.get_majority_index(), write.index);
         assert!(group.get_commit().index < write.index, "an uncertified write is committed");
-        assert!(group.raft.msgs.iter().all(|message| message.commit < write.index.0));
+        for outgoing in group.drain_outgoing() {
+            if let Outgoing::Message { message, .. } = outgoing
+                && let RaftBody::Append { commit, .. } = message.body
+            {
+                assert!(commit < write.index, "an append has the commit index {commit}");
+            }
+        }
         group.handle_certified(write);
         assert_eq!(group.get_commit(), write);
     }

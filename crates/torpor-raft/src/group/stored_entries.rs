@@ -66,10 +66,7 @@ impl RaftGroup {
         let indexes = loaded.base.index.0 + 1..=loaded.get_last_position().index.0;
         let Some(stored) = &mut self.raft.mut_store().stored else { return };
         (stored.loaded, stored.request) = (loaded, None.into());
-        let mut followers = Vec::from_iter(self.raft.prs().iter().map(|(id, _)| *id));
-        followers.retain(|id| self.is_leader() && *id != self.raft.id);
-        followers.sort_unstable();
-        for follower in followers {
+        for follower in self.list_followers() {
             let mut previous_index = None;
             // The last step requests the next entries, also for a follower whose request was replaced.
             while let Some(index) = self.raft.prs().get(follower).map(|it| it.next_idx)
