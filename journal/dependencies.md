@@ -1,7 +1,7 @@
 # Dependencies
 
 Starting point: measurements from 2027-01-06 on a shared 32-core virtual machine, one to three runs each,
-made before the first line of Torpor. Differences under 30% are noise. None was overturned.
+made before the first line of Torpor. Differences under 30% are noise. Only `raft-rs` has been [replaced](raft-core.md) since.
 
 | Choice | Rejected | Numbers |
 | --- | --- | --- |
@@ -11,7 +11,7 @@ made before the first line of Torpor. Differences under 30% are noise. None was 
 | postcard between nodes and on disk | protobuf | Not measured. It needs no second set of types, and the newtypes stay newtypes |
 | `thin-vec` for a region's locks | `Vec` | 8 against 24 bytes in every replica, which [saves a size class](two-million-regions.md#memory) |
 
-## How `raft-rs` is used
+## How `raft-rs` was used
 
 - `Raft` directly, not `RawNode`. `Ready` copies entries and allocates several vectors per group and
   flush, and its bookkeeping assumes that the log is persisted before it is applied.

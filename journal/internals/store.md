@@ -38,7 +38,7 @@ Dependencies point down this table. The last seven crates have no sockets, threa
 | [`torpor-placement`](../../crates/torpor-placement) | A placement member's protocol logic ([details](placement.md)) |
 | [`torpor-flow`](../../crates/torpor-flow) | Costs, windows and retry budgets ([details](flow-control.md)) |
 | [`torpor-witness`](../../crates/torpor-witness) | Detection of old and empty disks |
-| [`torpor-raft`](../../crates/torpor-raft) | `raft-rs` without ticks |
+| [`torpor-raft`](../../crates/torpor-raft) | Raft without ticks |
 | [`torpor-proto`](../../crates/torpor-proto) | Identifiers and messages |
 
 A store is one [control](../../crates/torpor-store/src/control/mod.rs), which holds the check sessions

@@ -153,7 +153,7 @@ mod tests {
     #[test]
     fn only_the_voters_of_both_halves_need_no_certified_election() {
         let configuration = Configuration {
-            outgoing_voters: [1, 2, 3].map(ReplicaId).into(),
+            outgoing_voters: [1, 2, 3].map(ReplicaId).into_iter().collect(),
             ..Configuration::from_voters([1, 2, 4].map(ReplicaId))
         };
         for (leader, follower) in [(1, 2), (1, 3), (1, 4), (3, 1), (3, 4), (4, 2)] {

@@ -1,203 +1,139 @@
-//! One replica's Raft state machine.
+//! One replica's Raft state machine: its state, and the dispatch of its inputs and outputs.
 
-mod commit_hold;
-mod divergence;
-mod stored_entries;
+mod commit;
+mod election;
+mod follower;
+mod leader;
+mod retention;
+#[cfg(test)]
+mod tests;
 
-use bytes::Bytes;
-use raft::eraftpb::{self, Message, MessageType};
-use raft::{INVALID_ID, Progress, ProgressState, Raft, StateRole};
-use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage, WonElection};
+use smallvec::SmallVec;
+use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage};
 use torpor_proto::{LogIndex, ReplicaId, Term, cpu_cache};
 
-use self::commit_hold::{CommitHold, restrict_message};
-pub use self::divergence::contradicts_commit;
-use crate::convert::{
-    take_library_entry, take_library_message, to_library_entry, to_library_message,
-};
-use crate::log_tail::{AppliedEntries, DurableState, HardState, LogAppend, LogTail, make_snapshot};
-use crate::{Admission, Configuration, Receiver};
+use self::commit::{CommitHold, restrict_commit};
+pub use self::follower::contradicts_commit;
+use self::leader::Leadership;
+use crate::log::Log;
+use crate::outbox::{Content, Outbox, QueuedMessage, copy_entries};
+use crate::{Configuration, DurableState, HardState, LogAppend, Outgoing};
 
-const MAX_INFLIGHT_APPENDS: usize = 128;
-/// Up to this size, sending entries again costs less than asking whether they were lost.
-const MAX_UNPROBED_BYTES: usize = 1024;
-const MAX_SNAPSHOT_PROBES: usize = 64;
+/// The first answer of each replica.
+type Votes = SmallVec<[(ReplicaId, bool); 4]>;
 
-thread_local! {
-    // One logger per thread: every group clones it, and a shared count would be contended.
-    static LOGGER: slog::Logger = slog::Logger::root(slog::Discard, slog::o!());
+enum Role {
+    Follower { leader: Option<ReplicaId> },
+    PreCandidate(Votes),
+    Candidate(Votes),
+    Leader(Leadership),
 }
 
-#[derive(Debug)]
-pub enum Outgoing {
-    Message {
-        to: ReplicaId,
-        message: RaftMessage,
-        needs_sync: bool,
-    },
-    /// The follower is behind the log tail. The host sends it the state at
-    /// [`RaftGroup::get_applied`], which the follower passes to [`RaftGroup::install_snapshot`].
-    Snapshot {
-        to: ReplicaId,
-    },
-}
-
-/// See [`RaftGroup::require_confirmation`].
-#[derive(Clone, Copy)]
-struct UnconfirmedEntry {
-    index: LogIndex,
-    confirmation_index: LogIndex,
-}
-
+/// The fields that every message needs come first. Only the log's entries are on the heap.
+#[repr(C)]
 pub struct RaftGroup {
-    raft: Raft<LogTail>,
+    id: ReplicaId,
+    has_unsent_proposals: bool,
+    hard_state: HardState,
+    commit_hold: CommitHold,
     /// The hard state of the newest [`LogAppend`].
     written_hard_state: HardState,
-    /// The first entry that no [`LogAppend`] has had.
-    unwritten_index: LogIndex,
-    has_unsent_proposals: bool,
-    unconfirmed_entry: Option<UnconfirmedEntry>,
-    commit_hold: CommitHold,
-    /// The unanswered probes of followers that awaited a snapshot, the oldest first.
-    snapshot_probes: Vec<(ReplicaId, LogIndex)>,
     diverged_leader: Option<ReplicaId>,
+    log: Log,
+    role: Role,
+    configuration: Configuration,
+    outbox: Outbox,
 }
 
 impl RaftGroup {
     /// Builds a follower that knows no leader.
     pub fn new(id: ReplicaId, configuration: Configuration, state: DurableState) -> Self {
-        let tail = LogTail {
-            configuration,
-            base: state.applied,
-            entry_bytes: state.entries.iter().map(|entry| entry.data.len()).sum(),
-            entries: state.entries.into(),
-            applied: state.applied,
-            catch_up_limit: Default::default(),
-            stored: None,
-        };
-        let config = raft::Config {
-            id: id.0.into(),
-            pre_vote: true,
-            skip_bcast_commit: true,
-            // The tail limits the size of an append.
-            max_size_per_msg: raft::NO_LIMIT,
-            max_inflight_msgs: MAX_INFLIGHT_APPENDS,
-            ..Default::default()
-        };
-        let mut raft = LOGGER
-            .with(|logger| Raft::new(&config, tail, logger))
-            .expect("the Raft configuration is valid");
-        raft.term = state.hard_state.term.0;
-        raft.vote = state.hard_state.vote.map_or(INVALID_ID, |vote| vote.0.into());
-        raft.raft_log.commit_to(state.commit.0);
         Self {
-            unwritten_index: LogIndex(raft.raft_log.last_index() + 1),
-            raft,
-            written_hard_state: state.hard_state,
+            id,
             has_unsent_proposals: false,
-            unconfirmed_entry: None,
+            hard_state: state.hard_state,
             commit_hold: CommitHold::default(),
-            snapshot_probes: Vec::new(),
+            written_hard_state: state.hard_state,
             diverged_leader: None,
+            log: Log::new(state),
+            role: Role::Follower { leader: None },
+            configuration,
+            outbox: Outbox::default(),
         }
-    }
-
-    /// Makes a new group the leader of its term again. The caller guarantees that this process led
-    /// that term, was [idle](Self::is_idle) when it dropped the group, and had these `matched`
-    /// indexes. A restarted process may have lost entries that it sent, so it must never call this.
-    pub fn restore_leadership(&mut self, matched: impl IntoIterator<Item = (ReplicaId, LogIndex)>) {
-        let (id, last_index) = (self.raft.id, self.raft.raft_log.last_index());
-        self.raft.state = StateRole::Leader;
-        self.raft.leader_id = id;
-        let followers = matched.into_iter().map(|(follower, index)| (follower.0.into(), index.0));
-        for (replica, matched_index) in followers.chain([(id, last_index)]) {
-            let progress = self.raft.mut_prs().get_mut(replica).expect("replica is a member");
-            progress.matched = matched_index;
-            if matched_index == last_index {
-                progress.become_replicate();
-            }
-        }
-        self.withhold_unsafe_commit(self.raft.raft_log.committed);
     }
 
     /// Loads the term, the role and the applied position into the CPU's cache.
     pub fn prefetch_state(&self) {
-        cpu_cache::prefetch(&self.raft.term);
-        cpu_cache::prefetch(&self.raft.state);
-        cpu_cache::prefetch(&self.raft.store().applied);
-        cpu_cache::prefetch(&self.commit_hold.unsafe_first_index);
+        cpu_cache::prefetch(&self.hard_state);
+        cpu_cache::prefetch(&self.commit_hold);
+        cpu_cache::prefetch(&self.role);
+        self.log.prefetch_applied();
     }
 
-    /// Loads the log's ends and the followers' progress into the CPU's cache.
+    /// Loads the log's ends into the CPU's cache.
     pub fn prefetch(&self) {
-        cpu_cache::prefetch_ends(&self.raft.store().entries);
-        cpu_cache::prefetch_spare(&self.raft.raft_log.unstable.entries, 1);
-        cpu_cache::prefetch_spare(&self.raft.msgs, 1);
-        self.raft.prs().iter().for_each(|(_, progress)| cpu_cache::prefetch(progress));
+        self.log.prefetch_entries();
     }
 
     pub fn get_hard_state(&self) -> HardState {
-        let vote = (self.raft.vote != INVALID_ID).then_some(ReplicaId(self.raft.vote as u32));
-        HardState { term: self.get_term(), vote }
+        self.hard_state
     }
 
     pub fn get_term(&self) -> Term {
-        Term(self.raft.term)
+        self.hard_state.term
     }
 
     pub fn is_leader(&self) -> bool {
-        self.raft.state == StateRole::Leader
+        matches!(self.role, Role::Leader(_))
     }
 
     pub fn is_candidate(&self) -> bool {
-        self.raft.state == StateRole::Candidate
+        matches!(self.role, Role::Candidate(_))
     }
 
     pub fn is_pre_candidate(&self) -> bool {
-        self.raft.state == StateRole::PreCandidate
+        matches!(self.role, Role::PreCandidate(_))
     }
 
     pub fn get_leader(&self) -> Option<ReplicaId> {
-        (self.raft.leader_id != INVALID_ID).then_some(ReplicaId(self.raft.leader_id as u32))
+        match self.role {
+            Role::Follower { leader } => leader,
+            Role::PreCandidate(_) | Role::Candidate(_) => None,
+            Role::Leader(_) => Some(self.id),
+        }
+    }
+
+    fn find_leader_term(&self) -> Option<Term> {
+        self.is_leader().then_some(self.get_term())
+    }
+
+    pub fn get_configuration(&self) -> &Configuration {
+        &self.configuration
     }
 
     pub fn get_last_index(&self) -> LogIndex {
-        LogIndex(self.raft.raft_log.last_index())
+        self.log.get_last_index()
     }
 
     pub fn get_last_position(&self) -> LogPosition {
-        LogPosition { index: self.get_last_index(), term: Term(self.raft.raft_log.last_term()) }
+        self.log.get_last_position()
     }
 
     /// Returns the end of the durable log, or `None` while a snapshot that has replaced it is not durable.
     pub fn find_persisted_position(&self) -> Option<LogPosition> {
-        let log = &self.raft.raft_log;
-        let term = log.term(log.persisted).ok().filter(|term| *term > 0)?;
-        Some(LogPosition { index: LogIndex(log.persisted), term: Term(term) })
+        self.log.find_position(self.log.get_persisted_index())
     }
 
     pub fn get_commit(&self) -> LogPosition {
-        let (index, term) = self.raft.raft_log.commit_info();
-        LogPosition { index: LogIndex(index), term: Term(term) }
+        self.log.get_position(self.log.get_commit_index())
     }
 
     pub fn get_applied(&self) -> LogPosition {
-        self.raft.store().applied
+        self.log.get_applied()
     }
 
-    pub fn get_tail_bytes(&self) -> usize {
-        self.raft.store().entry_bytes
-    }
-
-    /// On a leader, returns the last index that `follower` has confirmed as durable.
-    pub fn get_matched_index(&self, follower: ReplicaId) -> LogIndex {
-        let progress = self.raft.prs().get(follower.0.into()).filter(|_| self.is_leader());
-        LogIndex(progress.map_or(0, |progress| progress.matched))
-    }
-
-    /// Returns whether a log that ends at `last` is at least as up to date as this one.
-    pub fn is_log_up_to_date(&self, last: LogPosition) -> bool {
-        self.raft.raft_log.is_up_to_date(last.index.0, last.term.0)
+    pub fn has_entry(&self, position: LogPosition) -> bool {
+        self.log.has_entry(position)
     }
 
     /// Returns whether every entry is durable and applied, and nothing waits to be taken. The group
@@ -205,56 +141,59 @@ impl RaftGroup {
     pub fn is_idle(&self) -> bool {
         let last_index = self.get_last_index();
         self.get_applied().index == last_index
-            && self.raft.raft_log.persisted == last_index.0
-            && self.raft.msgs.is_empty()
-            && self.get_hard_state() == self.written_hard_state
+            && self.log.get_persisted_index() == last_index
+            && self.outbox.is_empty()
+            && self.hard_state == self.written_hard_state
+    }
+
+    /// Returns whether [`Self::take_log_append`] or [`Self::drain_outgoing`] has something new.
+    pub fn has_output(&self) -> bool {
+        self.has_unsent_proposals || !self.outbox.is_empty()
     }
 
     pub fn handle_message(&mut self, from: ReplicaId, message: RaftMessage) {
-        let is_transfer = message.body == RaftBody::TimeoutNow;
-        // `raft-rs` ignores a transfer to a pre-candidate, and only an append would end that state.
-        if is_transfer && self.is_pre_candidate() && message.term == self.get_term() {
+        let RaftMessage { term, body } = message;
+        match body {
+            RaftBody::Append { previous, commit, entries } => {
+                self.handle_append(from, term, previous, commit, entries)
+            }
+            RaftBody::AppendAccepted { index } => self.handle_acceptance(from, term, index),
+            RaftBody::AppendRejected { index, hint } => {
+                self.handle_rejection(from, term, index, hint)
+            }
+            RaftBody::PreVoteRequest { last } => self.handle_pre_vote_request(from, term, last),
+            RaftBody::PreVoteResponse { is_granted } => {
+                self.handle_pre_vote_response(from, term, is_granted)
+            }
+            RaftBody::VoteRequest { last } => self.handle_vote_request(from, term, last),
+            RaftBody::VoteResponse { is_granted } => {
+                self.handle_vote_response(from, term, is_granted)
+            }
+            RaftBody::TimeoutNow => self.handle_transfer(term),
+        }
+    }
+
+    fn send(&mut self, to: ReplicaId, body: RaftBody) {
+        self.outbox.push_body(to, self.get_term(), body);
+    }
+
+    /// Becomes a follower if `term` is higher than this replica's.
+    pub fn observe_term(&mut self, term: Term) {
+        if term > self.get_term() {
+            self.hard_state = HardState { term, vote: None };
             self.step_down();
         }
-        if let RaftBody::AppendAccepted { index } = message.body
-            && message.term == self.get_term()
-        {
-            self.snapshot_probes.retain(|probe| probe.0 != from || probe.1 > index);
-            self.resume_replication(from, index);
-        }
-        if let RaftBody::AppendRejected { index, .. } = message.body
-            && message.term == self.get_term()
-            && self.take_overtaken_probe(from, index)
-        {
-            return;
-        }
-        if !is_transfer || self.can_campaign() {
-            self.step_unless_diverged(to_library_message(from, message));
-        }
     }
 
-    /// Returns whether a rejection at `index` answers a probe that the snapshot's last chunk has
-    /// overtaken. `raft-rs` would take every entry in flight for lost. After a real loss, the rejection
-    /// of the next probe counts.
-    fn take_overtaken_probe(&mut self, follower: ReplicaId, index: LogIndex) -> bool {
-        let probes = self.snapshot_probes.extract_if(.., |probe| *probe == (follower, index));
-        let progress = self.raft.prs().get(follower.0.into());
-        probes.count() > 0 && progress.is_some_and(|it| it.state == ProgressState::Replicate)
+    /// Is [`Self::observe_term`], and returns whether `term` is then the current one.
+    fn enter_term(&mut self, term: Term) -> bool {
+        self.observe_term(term);
+        term == self.get_term()
     }
 
-    /// Starts a pre-vote, unless this is the leader or a learner.
-    pub fn campaign(&mut self) {
-        if self.can_campaign() {
-            self.step(Message { msg_type: MessageType::MsgHup, ..Default::default() });
-        }
-    }
-
-    /// A committed entry can change the configuration, so all must be applied. And `raft-rs` reads
-    /// the entries after its own applied index, which lags a snapshot that is not synced.
-    fn can_campaign(&self) -> bool {
-        self.raft.promotable()
-            && self.get_applied().index.0 == self.raft.raft_log.committed
-            && self.raft.raft_log.applied >= self.raft.store().base.index.0
+    /// Becomes a follower in the same term.
+    pub fn step_down(&mut self) {
+        self.role = Role::Follower { leader: None };
     }
 
     /// Takes on the configuration of the entry that was just applied. It must be one step from the
@@ -262,525 +201,92 @@ impl RaftGroup {
     /// proposes a step only after it has applied the previous one and an entry of its own term. A
     /// leader that is no longer a voter must [step down](Self::step_down).
     ///
-    /// A change of the voters ends a campaign, since the votes in flight could otherwise elect a
-    /// learner. `raft-rs` has that rule only for its own configuration entries, which are not used.
+    /// A change of the voters ends a campaign, since the votes in flight could otherwise elect a learner.
     pub fn set_configuration(&mut self, configuration: Configuration) {
-        let is_candidate =
-            matches!(self.raft.state, StateRole::PreCandidate | StateRole::Candidate);
-        if is_candidate && !self.raft.store().configuration.has_same_voters(&configuration) {
+        let previous = std::mem::replace(&mut self.configuration, configuration);
+        let is_candidate = self.is_candidate() || self.is_pre_candidate();
+        if is_candidate && !previous.has_same_voters(&self.configuration) {
             self.step_down();
         }
-        let previous_commit = self.raft.raft_log.committed;
-        if let Some(change) = self.raft.store().configuration.get_change_to(&configuration) {
-            self.raft.apply_conf_change(&change).expect("the configuration changes by one step");
-        }
-        self.raft.mut_store().configuration = configuration;
-        // `raft-rs` has committed whatever a majority of the new voters holds.
-        self.limit_commit(previous_commit);
-    }
-
-    /// Returns whether [`Self::take_log_append`] or [`Self::drain_outgoing`] has something new.
-    pub fn has_output(&self) -> bool {
-        self.has_unsent_proposals || !self.raft.msgs.is_empty()
-    }
-
-    /// Becomes a follower if `term` is higher than this replica's.
-    pub fn observe_term(&mut self, term: Term) {
-        if term.0 > self.raft.term {
-            self.raft.become_follower(term.0, INVALID_ID);
-        }
-    }
-
-    /// Must precede every input from the winner of `election`. Returns whether that input may be handled.
-    pub fn admit_leader(&mut self, leader: ReplicaId, election: WonElection) -> bool {
-        let receiver = Receiver {
-            id: ReplicaId(self.raft.id as u32),
-            hard_state: self.get_hard_state(),
-            last: self.get_last_position(),
-            is_candidate: self.is_candidate(),
-        };
-        let admission = Admission::decide(receiver, leader, election);
-        if let Some(HardState { term, vote }) = admission.next_state {
-            // No append will name a refused leader, and requests must be redirected to it.
-            let is_refused = !admission.is_admitted && term == election.term;
-            self.raft
-                .become_follower(term.0, if is_refused { leader.0.into() } else { INVALID_ID });
-            self.raft.vote = vote.map_or(INVALID_ID, |vote| vote.0.into());
-        }
-        admission.is_admitted
-    }
-
-    /// Returns whether a crash would make this leader forget its [`HardState::WINNER_VOTE`].
-    pub fn is_win_unsynced(&self) -> bool {
-        let log = &self.raft.raft_log;
-        self.is_leader() && !log.match_term(log.persisted, self.raft.term)
-    }
-
-    /// On a leader that has appended only its first entry, returns the position before that.
-    pub fn get_election_position(&self) -> LogPosition {
-        let index = self.raft.raft_log.last_index() - 1;
-        let term =
-            self.raft.raft_log.term(index).expect("the log holds the candidate's last entry");
-        assert!(term < self.raft.term, "entry {index} is of the leader's term {term}");
-        LogPosition { index: LogIndex(index), term: Term(term) }
-    }
-
-    pub fn get_configuration(&self) -> &Configuration {
-        &self.raft.store().configuration
-    }
-
-    /// Becomes a follower in the same term.
-    pub fn step_down(&mut self) {
-        self.raft.become_follower(self.raft.term, INVALID_ID);
-    }
-
-    /// Returns whether this leader's last entry is at `index`, of its own term, durable and uncommitted.
-    pub fn can_withdraw_entry(&self, index: LogIndex) -> bool {
-        self.is_leader()
-            && self.get_last_position() == LogPosition { index, term: self.get_term() }
-            && self.raft.raft_log.persisted == index.0
-            && self.get_majority_index() < index
-    }
-
-    /// Drops that entry and steps down. No other leader has counted this copy, so this equals a crash
-    /// before its sync. Until it is overwritten a restart brings it back, like a delayed append.
-    pub fn withdraw_entry(&mut self, index: LogIndex) {
-        assert!(self.can_withdraw_entry(index), "entry {index} may be committed");
-        let log = &mut self.raft.raft_log;
-        log.store.append(index, &[]);
-        (log.unstable.offset, log.persisted) = (index.0, index.0 - 1);
-        self.unwritten_index = index;
-        self.unconfirmed_entry = None;
-        self.step_down();
-    }
-
-    /// On a follower, learns that the entry at `commit` is committed. If this log holds an entry of
-    /// that term at or below that index, it equals the leader's log up to there.
-    pub fn observe_commit(&mut self, commit: LogPosition) {
-        let index = commit.index.min(self.get_last_index());
-        self.raft.raft_log.maybe_commit(index.0, commit.term.0);
-    }
-
-    /// Appends an entry on the leader, and returns its index.
-    pub fn propose(&mut self, data: Bytes) -> LogIndex {
-        assert!(self.is_leader(), "replica {} proposed as {:?}", self.raft.id, self.raft.state);
-        let entry = eraftpb::Entry { data, ..Default::default() };
-        assert!(self.raft.append_entry(&mut [entry]), "max_uncommitted_size is unlimited");
-        self.move_entries_to_tail();
-        self.has_unsent_proposals = true;
-        self.get_last_index()
-    }
-
-    /// On the leader, keeps the commit index below the uncommitted entry at `index` until a majority can
-    /// prove its commit. Once a majority holds the current log, the leader appends an empty entry, the
-    /// confirmation, and both commit together. The caller proposes nothing meanwhile.
-    pub fn require_confirmation(&mut self, index: LogIndex) {
-        assert!(index > self.get_commit().index, "entry {index} is already committed");
-        let confirmation_index = self.get_last_index().next();
-        self.unconfirmed_entry = Some(UnconfirmedEntry { index, confirmation_index });
-    }
-
-    /// `raft-rs` has no limit for the commit index, so this lowers it before any caller can read it.
-    fn withhold_unconfirmed_commit(&mut self) {
-        let Some(UnconfirmedEntry { index, confirmation_index }) = self.unconfirmed_entry else {
-            return;
-        };
-        let commit_index = LogIndex(self.raft.raft_log.committed);
-        if !self.is_leader() || commit_index >= confirmation_index {
-            self.unconfirmed_entry = None;
-        } else if commit_index >= index {
-            self.raft.raft_log.committed = index.0 - 1;
-            if self.get_last_index() < confirmation_index {
-                self.propose(Bytes::new());
-            }
-        }
-    }
-
-    /// On the leader, assumes that everything in flight to `follower` was lost, and probes it.
-    pub fn retransmit(&mut self, follower: ReplicaId) {
-        let progress = self.get_progress(follower);
-        match progress.state {
-            ProgressState::Probe => progress.resume(),
-            ProgressState::Replicate | ProgressState::Snapshot => progress.become_probe(),
-        }
-        progress.recent_active = true;
-        self.raft.send_append(follower.0.into());
-    }
-
-    /// Is [`Self::retransmit`] for entries that may be slow instead of lost. If they are large, it sends
-    /// an empty append behind them, whose answer tells which.
-    pub fn retransmit_if_lost(&mut self, follower: ReplicaId) {
-        let awaits_snapshot = self.get_progress(follower).state == ProgressState::Snapshot;
-        if awaits_snapshot {
-            self.pause_replication(follower);
-        }
-        let Progress { state, matched, next_idx, .. } = *self.get_progress(follower);
-        if awaits_snapshot {
-            if self.snapshot_probes.len() == MAX_SNAPSHOT_PROBES {
-                self.snapshot_probes.remove(0);
-            }
-            self.snapshot_probes.push((follower, LogIndex(next_idx - 1)));
-        }
-        let first_index = if state == ProgressState::Replicate { matched + 1 } else { next_idx };
-        if !self.raft.store().exceeds_bytes(LogIndex(first_index), MAX_UNPROBED_BYTES) {
-            self.retransmit(follower);
-            // An empty probe does not pause, and the next proposal would be sent in vain.
-            self.get_progress(follower).paused |= awaits_snapshot;
-            return;
-        }
-        self.raft.msgs.push(Message {
-            msg_type: MessageType::MsgAppend,
-            to: follower.0.into(),
-            term: self.raft.term,
-            index: next_idx - 1,
-            log_term: self.raft.raft_log.term(next_idx - 1).expect("the log holds first_index"),
-            commit: self.raft.raft_log.committed,
-            ..Default::default()
-        });
-    }
-
-    /// `raft-rs` stays paused after an acceptance that confirms no new entry, even if it answers a probe,
-    /// and after one for a snapshot that is older than the latest offer.
-    fn resume_replication(&mut self, follower: ReplicaId, accepted_index: LogIndex) {
-        let held_indexes = self.get_log_start().index..self.get_last_index();
-        if self.is_leader()
-            && held_indexes.contains(&accepted_index)
-            && let Some(progress) = self.raft.mut_prs().get_mut(follower.0.into())
-        {
-            match progress.state {
-                ProgressState::Snapshot if accepted_index.0 > progress.matched => {
-                    progress.become_probe()
-                }
-                ProgressState::Probe if accepted_index.0 == progress.matched => {
-                    progress.become_replicate();
-                    self.raft.send_append(follower.0.into());
-                }
-                _ => {}
-            }
-        }
-    }
-
-    /// Until the next call, the leader sends about `bytes` of the entries up to `index`.
-    pub fn limit_catch_up(&mut self, index: LogIndex, bytes: usize) {
-        self.raft.mut_store().catch_up_limit = (index, (bytes as u64).into());
-    }
-
-    /// On the leader, sends what [`Self::limit_catch_up`] has held back from `follower`.
-    pub fn continue_catch_up(&mut self, follower: ReplicaId) {
-        self.raft.send_append(follower.0.into());
-    }
-
-    /// On the leader, stops sending to `follower` until it responds or [`Self::retransmit`] runs.
-    pub fn pause_replication(&mut self, follower: ReplicaId) {
-        let progress = self.get_progress(follower);
-        if progress.state != ProgressState::Probe {
-            progress.become_probe();
-        }
-        progress.pause();
-    }
-
-    /// Offers the state at `position`, from the leader of `term`. If this returns `true`, the log is
-    /// replaced, and the host must replace its state and write both like a [`LogAppend`].
-    pub fn install_snapshot(
-        &mut self,
-        from: ReplicaId,
-        term: Term,
-        position: LogPosition,
-        configuration: Configuration,
-    ) -> bool {
-        let mut message = Message { from: from.0.into(), term: term.0, ..Default::default() };
-        message.msg_type = MessageType::MsgSnapshot;
-        message.set_snapshot(make_snapshot(position, &configuration));
-        self.step_unless_diverged(message);
-        if self.raft.snap().is_none() {
-            return false;
-        }
-        self.raft.raft_log.stable_snap(position.index.0);
-        self.raft.mut_store().reset(position);
-        self.unwritten_index = position.index.next();
-        self.raft.mut_store().configuration = configuration;
-        true
-    }
-
-    pub fn has_entry(&self, position: LogPosition) -> bool {
-        position.term.0 > 0 && self.raft.raft_log.match_term(position.index.0, position.term.0)
-    }
-
-    /// Becomes a follower that has applied the committed entry at `position`, whose term it must have
-    /// observed. If the log holds that entry, the later ones stay. The host must replace its state, and
-    /// write that with the hard state and [`Self::get_unapplied_append`].
-    pub fn rebase_log(&mut self, position: LogPosition, configuration: Configuration) {
-        self.take_log_append();
-        let mut state = DurableState::new(self.get_hard_state(), position);
-        if self.has_entry(position) {
-            let tail = self.raft.store();
-            state
-                .entries
-                .extend(tail.entries.range(tail.get_offset(position.index.next())..).cloned());
-            state.commit = state.commit.max(self.get_commit().index);
-        }
-        let mut votes = std::mem::take(&mut self.raft.msgs);
-        votes.retain(|message| message.msg_type == MessageType::MsgRequestVoteResponse);
-        let is_held = self.commit_hold.is_held;
-        *self = Self::new(ReplicaId(self.raft.id as u32), configuration, state);
-        self.raft.msgs = votes;
-        self.commit_hold.is_held = is_held;
-    }
-
-    /// Returns one append's worth of the entries after `previous`, if they are in memory.
-    pub fn list_entries_after(&self, previous: LogPosition) -> Vec<Entry> {
-        if !self.has_entry(previous) {
-            return Vec::new();
-        }
-        let context = raft::GetEntriesContext::empty(false);
-        let mut entries = self.raft.raft_log.entries(previous.index.0 + 1, None, context);
-        entries.iter_mut().flatten().map(take_library_entry).collect()
-    }
-
-    /// Appends another follower's `entries`, if the log holds `previous`. That acknowledges nothing, and
-    /// leaves a prefix of some leader's log.
-    ///
-    /// It overwrites entries only if this replica has seen no later term than that of the last new one.
-    /// That equals a delayed append from the leader of that term.
-    pub fn extend_log(&mut self, previous: LogPosition, entries: Vec<Entry>) {
-        let Some(term) = entries.last().map(|last| last.term) else { return };
-        self.observe_term(term);
-        let may_append = self.get_last_position() == previous || self.get_term() == term;
-        if !self.is_leader() && !self.is_candidate() && may_append {
-            let (commit, indexed_entries) =
-                (self.get_commit(), (previous.index.0 + 1..).zip(entries));
-            let mut entries = Vec::from_iter(
-                indexed_entries.map(|(index, entry)| to_library_entry(index, entry)),
-            );
-            // The committed entries may have been discarded here, so the last of them is matched instead.
-            let committed = entries.extract_if(.., |entry| entry.index <= commit.index.0).last();
-            let (index, term) =
-                committed.map_or((previous.index.0, previous.term.0), |it| (it.index, it.term));
-            self.raft.raft_log.maybe_append(index, term, 0, &entries);
-            self.move_entries_to_tail();
+        if !previous.has_same_members(&self.configuration) {
+            self.update_followers();
         }
     }
 
     /// Returns the entries and hard state that changed since the previous call.
     pub fn take_log_append(&mut self) -> Option<LogAppend> {
-        if std::mem::take(&mut self.has_unsent_proposals) && self.is_leader() {
-            self.list_followers().into_iter().for_each(|id| self.raft.send_append(id));
+        if std::mem::take(&mut self.has_unsent_proposals) {
+            self.broadcast_append();
         }
-        let (hard_state, next_index) = (self.get_hard_state(), self.get_last_index().next());
-        if self.unwritten_index == next_index && hard_state == self.written_hard_state {
+        let (hard_state, first_index) = (self.hard_state, self.log.take_unwritten_index());
+        if first_index > self.get_last_index() && hard_state == self.written_hard_state {
             return None;
         }
         self.written_hard_state = hard_state;
-        let first_index = std::mem::replace(&mut self.unwritten_index, next_index);
-        let log = &self.raft.raft_log;
-        let entries = log.store.entries.range(log.store.get_offset(first_index)..);
-        let commit = LogIndex(log.committed);
-        Some(LogAppend { hard_state, commit, first_index, entries: entries.cloned().collect() })
+        let entries = self.log.list_entries_from(first_index).cloned().collect();
+        Some(LogAppend { hard_state, commit: self.log.get_commit_index(), first_index, entries })
     }
 
-    /// Keeps the whole log in the tail, so that one rule limits the size of every append.
-    fn move_entries_to_tail(&mut self) {
-        let log = &mut self.raft.raft_log;
-        let Some(&eraftpb::Entry { index, term, .. }) = log.unstable.entries.last() else { return };
-        let first_index = LogIndex(log.unstable.offset);
-        let entries = Vec::from_iter(log.unstable.entries.iter_mut().map(take_library_entry));
-        log.store.append(first_index, &entries);
-        log.stable_entries(index, term);
-        self.unwritten_index = self.unwritten_index.min(first_index);
-    }
-
-    /// Returns a leader's followers in ascending order.
-    fn list_followers(&self) -> Vec<u64> {
-        let mut followers = Vec::from_iter(self.raft.prs().iter().map(|(id, _)| *id));
-        followers.retain(|id| self.is_leader() && *id != self.raft.id);
-        followers.sort_unstable();
-        followers
-    }
-
-    /// Returns the unapplied entries in memory, so that a checkpoint can write them again. Call it
-    /// after [`Self::take_log_append`].
+    /// Returns the unapplied entries in memory that are written, so that a checkpoint can write them again.
     pub fn get_unapplied_append(&self) -> LogAppend {
-        let tail = self.raft.store();
-        let first_index = tail.applied.index.max(tail.base.index).next();
-        let offsets = tail.get_offset(first_index)..tail.get_offset(self.unwritten_index);
+        let first_index = self.get_applied().index.max(self.get_tail_base().index).next();
+        let entries = self.log.list_entries(first_index, self.log.get_unwritten_index());
         LogAppend {
             hard_state: self.written_hard_state,
-            commit: self.get_commit().index,
+            commit: self.log.get_commit_index(),
             first_index,
-            entries: tail.entries.range(offsets).cloned().collect(),
+            entries: entries.cloned().collect(),
         }
     }
 
     /// Reports that the log write, or the snapshot, that ended at `position` is durable.
     pub fn handle_persisted(&mut self, position: LogPosition) {
-        let previous_commit = self.raft.raft_log.committed;
-        if position.index < self.unwritten_index {
-            self.raft.on_persist_entries(position.index.0, position.term.0);
+        if self.log.record_persisted(position) {
+            self.handle_leader_sync();
         }
-        self.limit_commit(previous_commit);
-        self.report_applied();
     }
 
     /// An acceptance implies those of lower indexes, so a batch of appends needs one answer.
     pub fn merge_acceptances(&mut self) {
-        let is_acceptance =
-            |it: &Message| it.msg_type == MessageType::MsgAppendResponse && !it.reject;
-        self.raft.msgs.dedup_by(|later, earlier| {
-            let is_implied = is_acceptance(later)
-                && is_acceptance(earlier)
-                && (later.to, later.term) == (earlier.to, earlier.term)
-                && later.index >= earlier.index;
-            if is_implied {
-                std::mem::swap(later, earlier);
-            }
-            is_implied
-        });
+        self.outbox.merge_acceptances();
     }
 
     /// Drains the messages. A leader's appends need no sync: it counts its own entries only once
     /// they are durable (Raft thesis, section 10.2.1). A pre-vote changes no durable state.
     pub fn drain_outgoing(&mut self) -> impl Iterator<Item = Outgoing> {
-        let (is_leader, term) = (self.is_leader(), self.raft.term);
-        // The host's gate knows only the current leadership.
-        self.raft.msgs.retain(|message| {
-            (is_leader && message.term == term)
-                || !matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
-        });
-        // `raft-rs` broadcasts in the order of a hash map.
-        self.raft.msgs.sort_by_key(|message| message.to);
-        let commit = self.raft.raft_log.committed;
-        let safe_index = if is_leader { self.get_safe_index() } else { LogIndex(0) };
-        let learners = &self.raft.r.raft_log.store.configuration.learners;
-        self.raft.msgs.drain(..).map(move |mut library_message| {
-            let to = ReplicaId(library_message.to as u32);
-            if library_message.msg_type == MessageType::MsgSnapshot {
-                return Outgoing::Snapshot { to };
-            }
-            library_message.commit = commit;
-            let mut message = take_library_message(&mut library_message);
-            restrict_message(&mut message, learners.contains(&to), safe_index);
-            let needs_sync = !matches!(
-                message.body,
-                RaftBody::Append { .. }
-                    | RaftBody::PreVoteRequest { .. }
-                    | RaftBody::PreVoteResponse { .. }
-            );
-            Outgoing::Message { to, message, needs_sync }
+        let leader_term = self.find_leader_term();
+        let safe_index = leader_term.map_or(LogIndex(0), |_| self.get_safe_index());
+        let (log, learners) = (&self.log, &self.configuration.learners);
+        self.outbox.drain(leader_term).map(move |QueuedMessage { to, term, content }| {
+            let (previous, entries) = match content {
+                Content::Append { previous, entry_count } => {
+                    (previous, copy_entries(log, previous, entry_count))
+                }
+                Content::DetachedAppend { previous, entries } => (previous, entries.into()),
+                Content::Snapshot => return Outgoing::Snapshot { to },
+                Content::Body(body) => {
+                    let needs_sync = !matches!(
+                        body,
+                        RaftBody::PreVoteRequest { .. } | RaftBody::PreVoteResponse { .. }
+                    );
+                    return Outgoing::Message {
+                        to,
+                        message: RaftMessage { term, body },
+                        needs_sync,
+                    };
+                }
+            };
+            let last_term = entries.last().map_or(previous.term, |entry| entry.term);
+            let (commit, is_for_learner) = (log.get_commit_index(), learners.contains(&to));
+            let commit = restrict_commit(commit, safe_index, last_term < term, is_for_learner);
+            let body = RaftBody::Append { previous, commit, entries };
+            Outgoing::Message { to, message: RaftMessage { term, body }, needs_sync: false }
         })
     }
 
     /// Returns the next committed entry, which then counts as applied. It is durable on a majority,
     /// but not necessarily here. Call it after [`Self::take_log_append`].
     pub fn take_committed_entry(&mut self) -> Option<(LogIndex, Entry)> {
-        let index = self.get_applied().index.next();
-        if index.0 > self.raft.raft_log.committed {
-            return None;
-        }
-        assert!(index < self.unwritten_index, "entry {index} is not yet written");
-        let tail = self.raft.mut_store();
-        let entry = tail.entries[tail.get_offset(index)].clone();
-        tail.applied = LogPosition { index, term: entry.term };
-        self.report_applied();
-        Some((index, entry))
-    }
-
-    /// Frees the applied and durable entries up to `index`. A follower that lacks one of them then
-    /// needs a snapshot. Nothing is freed while stored entries precede them.
-    pub fn discard_entries_through(&mut self, index: LogIndex) {
-        let index = index.min(LogIndex(self.raft.raft_log.applied));
-        if self.raft.store().stored.is_none() {
-            self.raft.mut_store().discard_through(index);
-        }
-    }
-
-    pub fn has_applied_entries(&self) -> bool {
-        self.get_log_start() != self.get_applied()
-    }
-
-    pub fn get_applied_entries(&self) -> AppliedEntries {
-        let tail = self.raft.store();
-        let entries = tail.entries.range(..tail.get_offset(tail.applied.index.next()));
-        AppliedEntries { base: tail.base, entries: entries.cloned().collect() }
-    }
-
-    /// Extends the log backward, if `applied` ends where the log starts.
-    pub fn restore_applied_entries(&mut self, applied: AppliedEntries) {
-        let tail = self.raft.mut_store();
-        if applied.get_last_position() == tail.base {
-            tail.base = applied.base;
-            for entry in applied.entries.into_iter().rev() {
-                tail.entry_bytes += entry.data.len();
-                tail.entries.push_front(entry);
-            }
-        }
-    }
-
-    /// `raft-rs` requires its applied index to be durable, so it can lag the real one.
-    fn report_applied(&mut self) {
-        let index = self.get_applied().index.0.min(self.raft.raft_log.persisted);
-        if index > self.raft.raft_log.applied {
-            self.raft.commit_apply(index);
-        }
-    }
-
-    fn get_progress(&mut self, follower: ReplicaId) -> &mut Progress {
-        self.raft.mut_prs().get_mut(follower.0.into()).expect("follower is a member")
-    }
-
-    fn step(&mut self, message: Message) {
-        let previous_commit = self.raft.raft_log.committed;
-        self.raft.step(message).expect("raft-rs refuses only proposals, which are never stepped");
-        self.move_entries_to_tail();
-        if self.is_leader() && self.raft.vote == self.raft.id {
-            self.snapshot_probes.clear();
-            self.raft.vote = HardState::WINNER_VOTE.0.into();
-            self.commit_hold.unsafe_first_index = Some(self.get_last_index());
-        }
-        self.limit_commit(previous_commit);
-    }
-
-    /// Must follow every call to `raft-rs` that can advance a leader's commit index.
-    fn limit_commit(&mut self, previous_commit: u64) {
-        self.withhold_unconfirmed_commit();
-        self.withhold_unsafe_commit(previous_commit);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A restart applies the entries up to the logged commit index without a leader.
-    #[test]
-    fn appended_entries_are_logged_with_the_commit_index() {
-        let configuration = Configuration::from_voters([1, 2, 3].map(ReplicaId));
-        let previous = LogPosition { index: LogIndex(1), term: Term(1) };
-        let state = DurableState::new(HardState { term: Term(1), vote: None }, previous);
-        let mut group = RaftGroup::new(ReplicaId(1), configuration, state);
-        let entries = vec![Entry { term: Term(1), data: Default::default() }; 2];
-        let body = RaftBody::Append { previous, commit: LogIndex(2), entries };
-        group.handle_message(ReplicaId(2), RaftMessage { term: Term(1), body });
-
-        let append = group.take_log_append().unwrap();
-        assert_eq!((append.first_index, append.entries.len()), (LogIndex(2), 2));
-        assert_eq!(append.commit, LogIndex(2));
-    }
-
-    #[test]
-    fn unsent_vote_outlasts_a_rebase_of_the_log() {
-        let configuration = Configuration::from_voters([1, 2, 3].map(ReplicaId));
-        let get_position = |index| LogPosition { index: LogIndex(index), term: Term(1) };
-        let state = DurableState::new(HardState { term: Term(1), vote: None }, get_position(1));
-        let mut group = RaftGroup::new(ReplicaId(1), configuration.clone(), state);
-        let body = RaftBody::VoteRequest { last: get_position(5) };
-        group.handle_message(ReplicaId(2), RaftMessage { term: Term(2), body });
-        group.rebase_log(get_position(5), configuration);
-
-        let Some(Outgoing::Message { message, needs_sync: true, .. }) =
-            group.drain_outgoing().next()
-        else {
-            panic!("the group has no message that waits for the sync")
-        };
-        assert_eq!(message.body, RaftBody::VoteResponse { is_granted: true });
+        self.log.take_committed_entry()
     }
 }

@@ -1,11 +1,7 @@
-//! The committed entries that precede the tail, and that the host keeps on disk.
+//! The committed entries that precede those in memory, and that the host keeps on disk.
 
-use std::cell::Cell;
-
-use torpor_proto::raft::{Entry, LogPosition};
+use torpor_proto::raft::LogPosition;
 use torpor_proto::{LogIndex, Term};
-
-use crate::AppliedEntries;
 
 /// Asks the host for about `byte_limit` of the stored entries from `first_index` on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,9 +13,7 @@ pub struct ReadRequest {
 pub(crate) struct StoredPrefix {
     /// The position before the first stored entry, and then the last position of each term.
     pub term_ends: Vec<LogPosition>,
-    /// Is empty except during one call of the group.
-    pub loaded: AppliedEntries,
-    pub request: Cell<Option<ReadRequest>>,
+    pub request: Option<ReadRequest>,
 }
 
 impl StoredPrefix {
@@ -28,17 +22,10 @@ impl StoredPrefix {
         (index >= self.term_ends[0].index).then_some(end.term)
     }
 
-    /// Returns the loaded entries from the requested one on, or records the request.
-    pub fn find_loaded_entries(&self, request: ReadRequest) -> Option<&[Entry]> {
-        let offset = request.first_index.0.checked_sub(self.loaded.base.index.0 + 1);
-        let entries = offset.and_then(|offset| self.loaded.entries.get(offset as usize..));
-        let entries = entries.filter(|entries| !entries.is_empty());
-        // The follower that is least behind is the one that a commit may wait for.
-        if entries.is_none()
-            && self.request.get().is_none_or(|it| it.first_index < request.first_index)
-        {
-            self.request.set(Some(request));
+    /// Keeps the request of the follower that is least behind, since a commit may wait for that one.
+    pub fn record_request(&mut self, request: ReadRequest) {
+        if self.request.is_none_or(|it| it.first_index < request.first_index) {
+            self.request = Some(request);
         }
-        entries
     }
 }

@@ -76,10 +76,10 @@ impl Membership {
     }
 
     pub fn to_configuration(self) -> Configuration {
-        let to_replicas = |voters: [NodeId; 3]| voters.map(to_replica_id).to_vec();
+        let to_replicas = |voters: [NodeId; 3]| voters.into_iter().map(to_replica_id).collect();
         let (voters, outgoing_voters) = match self.get_joint_voters() {
             Some(voters) => (to_replicas(voters), to_replicas(self.voters)),
-            None => (to_replicas(self.voters), Vec::new()),
+            None => (to_replicas(self.voters), Default::default()),
         };
         let learners = self.list_members().filter(|member| !self.can_lead(*member));
         Configuration { voters, outgoing_voters, learners: learners.map(to_replica_id).collect() }

@@ -5,131 +5,24 @@ use std::collections::VecDeque;
 
 use raft::eraftpb::{self, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
-use serde::{Deserialize, Serialize};
+use torpor_proto::LogIndex;
 use torpor_proto::raft::{Entry, LogPosition};
-use torpor_proto::{LogIndex, ReplicaId, Term};
 
-use crate::Configuration;
-use crate::convert::to_library_entry;
-use crate::stored_prefix::{ReadRequest, StoredPrefix};
+use super::configuration::to_library_state;
+use super::convert::to_library_entry;
+use super::stored_prefix::StoredPrefix;
+use torpor_raft::Configuration;
+use torpor_raft::ReadRequest;
 
-/// An append ends with the entry that reaches this size.
 const MAX_APPEND_BYTES: u64 = 1 << 20;
-
-/// Of two hard states of one replica, the later is the greater.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct HardState {
-    pub term: Term,
-    pub vote: Option<ReplicaId>,
-}
-
-impl HardState {
-    /// Replaces a candidate's vote for itself once it has won. It is greater than every replica's ID.
-    pub const WINNER_VOTE: ReplicaId = ReplicaId(u32::MAX);
-}
-
-/// One write to a group's log. Any entries replace all entries from `first_index` on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogAppend {
-    pub hard_state: HardState,
-    pub commit: LogIndex,
-    pub first_index: LogIndex,
-    pub entries: Vec<Entry>,
-}
-
-impl LogAppend {
-    pub fn get_last_position(&self) -> Option<LogPosition> {
-        let term = self.entries.last()?.term;
-        let index = LogIndex(self.first_index.0 + self.entries.len() as u64 - 1);
-        Some(LogPosition { index, term })
-    }
-}
-
-/// Everything that a group is built from. All of it must be durable.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct DurableState {
-    pub hard_state: HardState,
-    /// The last entry that the state machine has applied. Its index and term are at least 1.
-    pub applied: LogPosition,
-    pub commit: LogIndex,
-    /// The entries after `applied`.
-    pub entries: Vec<Entry>,
-}
-
-/// The applied entries that a group keeps for its followers.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AppliedEntries {
-    /// The position before `entries`.
-    pub base: LogPosition,
-    pub entries: Vec<Entry>,
-}
-
-impl AppliedEntries {
-    pub fn get_last_position(&self) -> LogPosition {
-        let index = LogIndex(self.base.index.0 + self.entries.len() as u64);
-        LogPosition { index, term: self.entries.last().map_or(self.base.term, |entry| entry.term) }
-    }
-
-    /// Appends the entry after `previous`. Drops the earlier entries unless they end there.
-    pub fn push_entry(&mut self, previous: LogPosition, entry: Entry) {
-        if self.get_last_position() != previous {
-            *self = Self { base: previous, entries: Vec::new() };
-        }
-        self.entries.push(entry);
-    }
-}
-
-/// An append does not connect to the entries before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LogGap {
-    pub last_index: LogIndex,
-    pub first_appended_index: LogIndex,
-}
-
-impl DurableState {
-    pub fn new(hard_state: HardState, applied: LogPosition) -> Self {
-        Self { hard_state, applied, commit: applied.index, entries: Vec::new() }
-    }
-
-    /// Replays one write. Writes older than `applied` and `hard_state` are harmless.
-    pub fn replay(&mut self, append: LogAppend) -> Result<(), LogGap> {
-        self.hard_state = self.hard_state.max(append.hard_state);
-        let first_index = self.applied.index.next();
-        let last_index = LogIndex(self.applied.index.0 + self.entries.len() as u64);
-        if append.first_index > last_index.next() {
-            return Err(LogGap { last_index, first_appended_index: append.first_index });
-        }
-        if !append.entries.is_empty() {
-            self.entries.truncate(append.first_index.0.saturating_sub(first_index.0) as usize);
-            let applied_count = first_index.0.saturating_sub(append.first_index.0) as usize;
-            self.entries.extend(append.entries.into_iter().skip(applied_count));
-        }
-        self.commit = self.commit.max(append.commit);
-        Ok(())
-    }
-
-    /// Removes the committed entries, which then count as applied.
-    pub fn take_committed_entries(&mut self) -> Vec<(LogIndex, Entry)> {
-        let count = (self.commit.0 - self.applied.index.0) as usize;
-        let take_entry = |entry: Entry| {
-            self.applied = LogPosition { index: self.applied.index.next(), term: entry.term };
-            (self.applied.index, entry)
-        };
-        self.entries.drain(..count.min(self.entries.len())).map(take_entry).collect()
-    }
-}
 
 pub(crate) struct LogTail {
     pub configuration: Configuration,
-    /// The entry before `entries`.
     pub base: LogPosition,
     pub entries: VecDeque<Entry>,
     pub entry_bytes: usize,
-    /// Appends that start at or below this index take their bytes from this budget.
     pub catch_up_limit: (LogIndex, Cell<u64>),
-    /// At least [`Self::get_start`].
     pub applied: LogPosition,
-    /// Ends at `base`.
     pub stored: Option<Box<StoredPrefix>>,
 }
 
@@ -146,7 +39,6 @@ impl LogTail {
         (index.0 - self.base.index.0 - 1) as usize
     }
 
-    /// Returns whether the log holds the entries from `first_index` on, and they may exceed `byte_limit`.
     pub fn exceeds_bytes(&self, first_index: LogIndex, byte_limit: usize) -> bool {
         if first_index <= self.base.index {
             return first_index > self.get_start().index;
@@ -187,13 +79,13 @@ pub(crate) fn make_snapshot(position: LogPosition, configuration: &Configuration
     let metadata = snapshot.mut_metadata();
     metadata.index = position.index.0;
     metadata.term = position.term.0;
-    metadata.set_conf_state(configuration.to_library_state());
+    metadata.set_conf_state(to_library_state(configuration));
     snapshot
 }
 
 impl raft::Storage for LogTail {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(RaftState::new(eraftpb::HardState::default(), self.configuration.to_library_state()))
+        Ok(RaftState::new(eraftpb::HardState::default(), to_library_state(&self.configuration)))
     }
 
     fn entries(

@@ -8,7 +8,6 @@ pub(crate) fn to_library_entry(index: u64, entry: Entry) -> eraftpb::Entry {
     eraftpb::Entry { index, term: entry.term.0, data: entry.data, ..Default::default() }
 }
 
-/// Leaves `entry` without data. A clone would cost two atomic updates.
 pub(crate) fn take_library_entry(entry: &mut eraftpb::Entry) -> Entry {
     Entry { term: Term(entry.term), data: std::mem::take(&mut entry.data) }
 }

@@ -1,0 +1,3 @@
+mod commit;
+mod divergence;
+mod rules;
