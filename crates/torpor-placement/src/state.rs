@@ -96,8 +96,8 @@ pub(crate) enum Command {
 pub(crate) enum Uninhabited {}
 
 impl Command {
-    pub fn encode(&self) -> Bytes {
-        codec::encode(self).into()
+    pub fn encode(&self) -> torpor_proto::raft::EntryData {
+        torpor_proto::raft::EntryData::encode(self)
     }
 
     /// Returns the value that applying this command raises [`State::timestamp_bound`] to.

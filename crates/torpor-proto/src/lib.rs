@@ -13,6 +13,7 @@ pub mod cpu_cache;
 pub mod disaster;
 pub mod elapsed_time;
 pub mod election;
+mod entry_data;
 pub mod error;
 pub mod expiry;
 pub mod feed;

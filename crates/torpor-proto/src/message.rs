@@ -11,7 +11,7 @@ use crate::election::ElectionList;
 use crate::limits::{MAX_ORIGIN_BYTES, check_key};
 use crate::measured_size::{MeasuredSize, saturate_to_u32};
 use crate::placement::{FromPlacement, GcSafePoint, ToPlacement, is_statistics_batch};
-use crate::raft::{Entry, LogPosition, RaftBody, RaftMessage, WonElection};
+use crate::raft::{Entry, EntryData, LogPosition, RaftBody, RaftMessage, WonElection};
 use crate::range_safe_points::RangeSafePoints;
 use crate::request::{Reply, Request};
 use crate::routed::Routed;
@@ -399,7 +399,7 @@ impl RegionMessage {
     }
 
     /// Lists the appended entries whose copy would cost more than a separate socket write.
-    pub fn list_large_entries(&self) -> impl Iterator<Item = &Bytes> {
+    pub fn list_large_entries(&self) -> impl Iterator<Item = &EntryData> {
         const MIN_LARGE_ENTRY_BYTES: usize = 256 << 10;
         let entries = match &self.body {
             RegionBody::Raft(RaftMessage { body: RaftBody::Append { entries, .. }, .. }) => {

@@ -1,8 +1,9 @@
 //! Raft entries and messages.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
+pub use crate::entry_data::EntryData;
 use crate::{LogIndex, Term};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,8 +16,11 @@ pub struct LogPosition {
 pub struct Entry {
     pub term: Term,
     /// Empty in the entry that a new leader appends.
-    pub data: Bytes,
+    pub data: EntryData,
 }
+
+/// Most appends have one entry.
+pub type Entries = SmallVec<[Entry; 1]>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RaftMessage {
@@ -29,7 +33,7 @@ pub enum RaftBody {
     Append {
         previous: LogPosition,
         commit: LogIndex,
-        entries: Vec<Entry>,
+        entries: Entries,
     },
     AppendAccepted {
         index: LogIndex,

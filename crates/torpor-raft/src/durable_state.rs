@@ -1,7 +1,7 @@
 //! What a group writes to its host's log, and is built from.
 
 use serde::{Deserialize, Serialize};
-use torpor_proto::raft::{Entry, LogPosition};
+use torpor_proto::raft::{Entries, Entry, LogPosition};
 use torpor_proto::{LogIndex, ReplicaId, Term};
 
 /// Of two hard states of one replica, the later is the greater.
@@ -22,7 +22,7 @@ pub struct LogAppend {
     pub hard_state: HardState,
     pub commit: LogIndex,
     pub first_index: LogIndex,
-    pub entries: Vec<Entry>,
+    pub entries: Entries,
 }
 
 impl LogAppend {

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage};
 use torpor_proto::{LogIndex, ReplicaId, Term, cpu_cache};
 
-use self::commit::{CommitHold, restrict_commit};
+use self::commit::CommitHold;
 pub use self::follower::contradicts_commit;
 use self::leader::Leadership;
 use crate::log::Log;
@@ -251,37 +251,34 @@ impl RaftGroup {
         self.outbox.merge_acceptances();
     }
 
-    /// Drains the messages. A leader's appends need no sync: it counts its own entries only once
+    /// Takes the next message. A leader's appends need no sync: it counts its own entries only once
     /// they are durable (Raft thesis, section 10.2.1). A pre-vote changes no durable state.
+    pub fn poll_outgoing(&mut self) -> Option<Outgoing> {
+        let QueuedMessage { to, term, content } =
+            self.outbox.take_message(self.find_leader_term())?;
+        let (previous, entries) = match content {
+            Content::Append { previous, entry_count } => {
+                (previous, copy_entries(&self.log, previous, entry_count))
+            }
+            Content::DetachedAppend { previous, entries } => (previous, entries.into_vec().into()),
+            Content::Snapshot => return Some(Outgoing::Snapshot { to }),
+            Content::Body(body) => {
+                let needs_sync = !matches!(
+                    body,
+                    RaftBody::PreVoteRequest { .. } | RaftBody::PreVoteResponse { .. }
+                );
+                let message = RaftMessage { term, body };
+                return Some(Outgoing::Message { to, message, needs_sync });
+            }
+        };
+        let last_term = entries.last().map_or(previous.term, |entry| entry.term);
+        let commit = self.get_shared_commit(to, last_term);
+        let body = RaftBody::Append { previous, commit, entries };
+        Some(Outgoing::Message { to, message: RaftMessage { term, body }, needs_sync: false })
+    }
+
     pub fn drain_outgoing(&mut self) -> impl Iterator<Item = Outgoing> {
-        let leader_term = self.find_leader_term();
-        let safe_index = leader_term.map_or(LogIndex(0), |_| self.get_safe_index());
-        let (log, learners) = (&self.log, &self.configuration.learners);
-        self.outbox.drain(leader_term).map(move |QueuedMessage { to, term, content }| {
-            let (previous, entries) = match content {
-                Content::Append { previous, entry_count } => {
-                    (previous, copy_entries(log, previous, entry_count))
-                }
-                Content::DetachedAppend { previous, entries } => (previous, entries.into()),
-                Content::Snapshot => return Outgoing::Snapshot { to },
-                Content::Body(body) => {
-                    let needs_sync = !matches!(
-                        body,
-                        RaftBody::PreVoteRequest { .. } | RaftBody::PreVoteResponse { .. }
-                    );
-                    return Outgoing::Message {
-                        to,
-                        message: RaftMessage { term, body },
-                        needs_sync,
-                    };
-                }
-            };
-            let last_term = entries.last().map_or(previous.term, |entry| entry.term);
-            let (commit, is_for_learner) = (log.get_commit_index(), learners.contains(&to));
-            let commit = restrict_commit(commit, safe_index, last_term < term, is_for_learner);
-            let body = RaftBody::Append { previous, commit, entries };
-            Outgoing::Message { to, message: RaftMessage { term, body }, needs_sync: false }
-        })
+        std::iter::from_fn(|| self.poll_outgoing())
     }
 
     /// Returns the next committed entry, which then counts as applied. It is durable on a majority,

@@ -3,8 +3,7 @@
 use std::collections::VecDeque;
 use std::collections::vec_deque::Iter;
 
-use bytes::Bytes;
-use torpor_proto::raft::{Entry, LogPosition};
+use torpor_proto::raft::{Entry, EntryData, LogPosition};
 use torpor_proto::{LogIndex, Term, cpu_cache};
 
 use crate::stored_prefix::{ReadRequest, StoredPrefix};
@@ -191,7 +190,7 @@ impl Log {
         })
     }
 
-    pub fn push_entry(&mut self, term: Term, data: Bytes) {
+    pub fn push_entry(&mut self, term: Term, data: EntryData) {
         self.entry_bytes += data.len();
         self.entries.push_back(Entry { term, data });
         if term != self.last_term_start.term {

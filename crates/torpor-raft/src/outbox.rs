@@ -1,7 +1,7 @@
 //! The messages that the host has not taken yet. An append refers to the log instead of holding its entries.
 
 use smallvec::SmallVec;
-use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage};
+use torpor_proto::raft::{Entries, Entry, LogPosition, RaftBody, RaftMessage};
 use torpor_proto::{LogIndex, ReplicaId, Term};
 
 use crate::log::Log;
@@ -56,9 +56,10 @@ impl QueuedMessage {
     }
 }
 
-pub(crate) fn copy_entries(log: &Log, previous: LogPosition, entry_count: usize) -> Vec<Entry> {
+pub(crate) fn copy_entries(log: &Log, previous: LogPosition, entry_count: usize) -> Entries {
     match entry_count {
-        0 => Vec::new(),
+        0 => Entries::new(),
+        1 => Entries::from_buf([log.get_entry(previous.index.next()).clone()]),
         _ => log.list_entries_from(previous.index.next()).take(entry_count).cloned().collect(),
     }
 }
@@ -105,16 +106,21 @@ impl Outbox {
             if let Content::Append { previous, entry_count } = message.content
                 && previous.index < index
             {
-                let entries = copy_entries(log, previous, entry_count).into();
+                let entries = copy_entries(log, previous, entry_count).into_boxed_slice();
                 message.content = Content::DetachedAppend { previous, entries };
             }
         }
     }
 
-    /// Drops the appends of earlier leaderships: their entries may have been replaced, and the host's gate knows
-    /// only the current one.
-    pub fn drain(&mut self, leader_term: Option<Term>) -> impl Iterator<Item = QueuedMessage> {
-        self.messages.sort_by_key(|message| message.to);
-        self.messages.drain(..).filter(move |message| message.is_current(leader_term))
+    /// Takes the oldest message to the lowest ID. Drops the appends of earlier leaderships: their entries may have
+    /// been replaced, and the host's gate knows only the current one.
+    pub fn take_message(&mut self, leader_term: Option<Term>) -> Option<QueuedMessage> {
+        loop {
+            let (offset, _) = self.messages.iter().enumerate().min_by_key(|(_, it)| it.to)?;
+            let message = self.messages.remove(offset);
+            if message.is_current(leader_term) {
+                return Some(message);
+            }
+        }
     }
 }

@@ -174,12 +174,15 @@ impl Outbox {
 
     pub fn add_message(&mut self, to: NodeId, lane: Lane, message: &NodeMessage) {
         let large_entries = match message {
-            NodeMessage::Region(message) => message.list_large_entries().collect(),
+            NodeMessage::Region(message) => {
+                message.list_large_entries().map(|it| it.to_bytes()).collect()
+            }
             _ => Vec::new(),
         };
         if large_entries.is_empty() {
             return codec::encode_into(message, self.get_peer_buffer(to, lane));
         }
+        let large_entries = Vec::from_iter(&large_entries);
         self.add_shared_message(to, lane, SendQueue::encode_shared(message, &large_entries));
     }
 

@@ -7,9 +7,8 @@
 //! supersedes it. Another replica has not, and learns of such a commit only if its own copy prevents that loss:
 //! it is a voter, and has an entry of the committing term. So every commit index is safe, or is of that term.
 
-use bytes::Bytes;
-use torpor_proto::LogIndex;
-use torpor_proto::raft::LogPosition;
+use torpor_proto::raft::{EntryData, LogPosition};
+use torpor_proto::{LogIndex, ReplicaId, Term};
 
 use super::{RaftGroup, Role};
 
@@ -21,7 +20,7 @@ pub(super) struct UnconfirmedEntry {
 
 /// It outlasts a leadership, since a follower shares only safe commits with a learner.
 pub(super) struct CommitHold {
-    pub is_held: fn(&Bytes) -> bool,
+    pub is_held: fn(&[u8]) -> bool,
     /// The last entry that is certified, or that every voter has had.
     safe_index: LogIndex,
     /// The first entry of the latest term that this replica has led, until that is safe.
@@ -40,20 +39,19 @@ impl CommitHold {
     }
 }
 
-/// Returns the commit index for an append, without what rests on a stamp that its receiver may not have seen. No other
-/// message has a commit index.
-pub(super) fn restrict_commit(
-    commit: LogIndex,
-    safe_index: LogIndex,
-    ends_before_term: bool,
-    is_for_learner: bool,
-) -> LogIndex {
-    if ends_before_term || is_for_learner { commit.min(safe_index) } else { commit }
-}
-
 impl RaftGroup {
+    /// Returns the commit index for an append that ends in `last_term`, without what rests on a stamp that `to` may not
+    /// have seen. No other message has a commit index.
+    pub(super) fn get_shared_commit(&self, to: ReplicaId, last_term: Term) -> LogIndex {
+        let commit = self.log.get_commit_index();
+        match last_term < self.get_term() || self.configuration.learners.contains(&to) {
+            true => commit.min(self.get_safe_index()),
+            false => commit,
+        }
+    }
+
     /// Makes a leader commit an entry whose data satisfies `is_held` only up to [`Self::get_safe_index`].
-    pub fn hold_commits(&mut self, is_held: fn(&Bytes) -> bool) {
+    pub fn hold_commits(&mut self, is_held: fn(&[u8]) -> bool) {
         self.commit_hold.is_held = is_held;
         self.advance_commit(None);
     }
@@ -123,7 +121,7 @@ impl RaftGroup {
         match leadership.unconfirmed_entry.as_deref() {
             Some(&UnconfirmedEntry { index, confirmation_index }) if quorum_index >= index => {
                 if self.get_last_index() < confirmation_index {
-                    self.propose(Bytes::new());
+                    self.propose(EntryData::default());
                 }
                 LogIndex(index.0 - 1)
             }

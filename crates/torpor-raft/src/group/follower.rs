@@ -3,7 +3,7 @@
 //! Raft assumes that no leader lacks one, and answers anything below the commit index with an acceptance of that
 //! index. After a fault outside the assumptions, the leader would count that for entries which nobody else has.
 
-use torpor_proto::raft::{Entry, LogPosition, RaftBody};
+use torpor_proto::raft::{Entries, Entry, LogPosition, RaftBody};
 use torpor_proto::{LogIndex, ReplicaId, Term};
 
 use super::{RaftGroup, Role};
@@ -59,7 +59,7 @@ impl RaftGroup {
         term: Term,
         previous: LogPosition,
         commit: LogIndex,
-        entries: Vec<Entry>,
+        entries: Entries,
     ) {
         if term < self.get_term() {
             // The answer's term deposes the sender.

@@ -1,8 +1,7 @@
 //! How a leader appends entries, sends them, and handles its followers' answers.
 
-use bytes::Bytes;
 use smallvec::SmallVec;
-use torpor_proto::raft::LogPosition;
+use torpor_proto::raft::{EntryData, LogPosition};
 use torpor_proto::{LogIndex, ReplicaId, Term};
 
 use super::commit::UnconfirmedEntry;
@@ -118,7 +117,7 @@ impl RaftGroup {
         let followers = members.map(|id| Progress::new(id, inherited_index.next())).collect();
         self.role = Role::Leader(Leadership { followers, inherited_index, ..Default::default() });
         self.hard_state.vote = Some(HardState::WINNER_VOTE);
-        self.log.push_entry(self.get_term(), Bytes::new());
+        self.log.push_entry(self.get_term(), EntryData::default());
         self.commit_hold.start_term(self.get_last_index());
         self.broadcast_append();
     }
@@ -149,7 +148,7 @@ impl RaftGroup {
     }
 
     /// Appends an entry on the leader, and returns its index.
-    pub fn propose(&mut self, data: Bytes) -> LogIndex {
+    pub fn propose(&mut self, data: EntryData) -> LogIndex {
         assert!(self.is_leader(), "replica {} proposed, and is not the leader", self.id);
         self.log.push_entry(self.get_term(), data);
         self.has_unsent_proposals = true;

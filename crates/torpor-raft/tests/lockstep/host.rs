@@ -2,23 +2,21 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage, WonElection};
+use torpor_proto::raft::{Entry, EntryData, LogPosition, RaftBody, RaftMessage, WonElection};
 use torpor_proto::{LogIndex, ReplicaId, Term, codec};
 use torpor_raft::{AppliedEntries, Configuration, DurableState, HardState, LogAppend, Outgoing};
 
 use crate::pair::{Pair, call_both};
 use crate::{Body, Environment, Event, Packet, REPLICA_COUNT};
 
-/// An entry's first byte is its kind. A large entry is a prefix of this one.
-static LARGE_ENTRY: [u8; 600 << 10] = [REPLACEABLE; 600 << 10];
+/// An entry's first byte is its kind.
 const REPLACEABLE: u8 = 0;
 const HELD: u8 = 1;
 const CONFIGURATION: u8 = 2;
 
-fn is_held(data: &Bytes) -> bool {
+fn is_held(data: &[u8]) -> bool {
     data.first().is_some_and(|kind| *kind != REPLACEABLE)
 }
 
@@ -125,7 +123,7 @@ impl Host {
         }
         env.count_if(true, if is_rebase { Event::Rebase } else { Event::Snapshot });
         let mut state = DurableState::new(self.pair.group.get_hard_state(), position);
-        state.entries = call_both!(self.pair, |it| it.get_unapplied_append()).entries;
+        state.entries = call_both!(self.pair, |it| it.get_unapplied_append()).entries.into_vec();
         self.unsynced_writes.push_back(Write::Reset(state, configuration));
         self.stored = AppliedEntries::default();
     }
@@ -330,7 +328,7 @@ impl Host {
                 call_both!(self.pair, |it| it.limit_catch_up(applied.index, bytes));
             }
             94..97 => {
-                let is_held = if env.rng.random() { is_held } else { |_: &Bytes| true };
+                let is_held = if env.rng.random() { is_held } else { |_: &[u8]| true };
                 call_both!(self.pair, |it| it.hold_commits(is_held));
             }
             97 => {
@@ -351,11 +349,12 @@ impl Host {
         env.count_if(is_burst, Event::Burst);
         for _ in 0..if is_burst { 140 } else { env.rng.random_range(1..3) } {
             let data = match env.rng.random_range(0..50) {
-                0 => Bytes::from_static(&LARGE_ENTRY),
-                1..8 => Bytes::from_static(&LARGE_ENTRY[..700]),
-                8..30 => Bytes::from(vec![HELD, env.rng.random()]),
-                _ => Bytes::from(vec![REPLACEABLE, env.rng.random()]),
+                0 if env.rng.random_bool(0.2) => vec![REPLACEABLE; 600 << 10],
+                0..8 => vec![REPLACEABLE; 700],
+                8..30 => vec![HELD, env.rng.random()],
+                _ => vec![REPLACEABLE, env.rng.random()],
             };
+            let data = EntryData::from(data);
             call_both!(self.pair, |it| it.propose(data.clone()));
             if is_burst {
                 self.write_log();

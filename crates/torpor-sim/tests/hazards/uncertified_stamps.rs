@@ -124,7 +124,8 @@ fn deliver_contradiction(create_body: fn(LogPosition) -> RegionBody) {
 #[should_panic(expected = "Diverged")]
 fn append_that_contradicts_the_applied_entries_stops_the_store() {
     deliver_contradiction(|previous| {
-        let body = RaftBody::Append { previous, commit: previous.index, entries: Vec::new() };
+        let body =
+            RaftBody::Append { previous, commit: previous.index, entries: Default::default() };
         RegionBody::Raft(RaftMessage { term: previous.term, body })
     });
 }
@@ -147,7 +148,7 @@ fn claim_that_contradicts_the_applied_entries_stops_the_store() {
     let body = RaftBody::Append {
         previous: LogPosition { index, term },
         commit: LogIndex(index.0 + 10),
-        entries: vec![Entry { term, data: Default::default() }; 10],
+        entries: vec![Entry { term, data: Default::default() }; 10].into(),
     };
     let body = RegionBody::Raft(RaftMessage { term, body });
     let message = NodeMessage::Region(RegionMessage::new(REGION, from, to, body));

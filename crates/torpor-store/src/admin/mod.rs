@@ -12,8 +12,9 @@ mod split_confirmation;
 mod transfer;
 
 use torpor_proto::message::RegionBody;
+use torpor_proto::raft::EntryData;
 use torpor_proto::region::{Peer, RegionAction, RegionCommand};
-use torpor_proto::{LogIndex, MonotonicTime, codec};
+use torpor_proto::{LogIndex, MonotonicTime};
 
 pub(crate) use self::history_expiry::HistoryEnds;
 pub(crate) use self::inherited_deletions::InheritedDeletions;
@@ -123,8 +124,8 @@ impl Replica {
     }
 
     fn append_command(&mut self, command: &Command, context: &mut Context) -> LogIndex {
-        let data = codec::encode(&(self.state.descriptor.epoch, command));
-        self.update_group(context, |group| group.propose(data.into()))
+        let data = EntryData::encode(&(self.state.descriptor.epoch, command));
+        self.update_group(context, |group| group.propose(data))
     }
 
     /// The caller has checked [`Self::can_append`].

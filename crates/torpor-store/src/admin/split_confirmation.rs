@@ -5,7 +5,7 @@
 //! event identifies the committed entry, so the proof is an empty entry after it, the confirmation.
 
 use torpor_proto::raft::{Entry, LogPosition};
-use torpor_proto::{Epoch, Key, LogIndex, RegionId, codec};
+use torpor_proto::{Epoch, Key, LogIndex, RegionId};
 
 use crate::region::{AdminCommand, Command};
 use crate::replica::{Activity, Replica};
@@ -13,7 +13,7 @@ use crate::worker::Context;
 
 /// Returns the epoch that `entry` ends, if it is a split.
 fn find_split_epoch(entry: &Entry) -> Option<Epoch> {
-    let (epoch, command): (Epoch, Command) = codec::decode_shared(&entry.data).ok()?;
+    let (epoch, command): (Epoch, Command) = entry.data.decode_shared().ok()?;
     matches!(command, Command::Admin(it) if matches!(*it, AdminCommand::Split { .. }))
         .then_some(epoch)
 }

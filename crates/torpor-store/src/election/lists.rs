@@ -442,8 +442,7 @@ impl Replica {
         context: &mut Context,
     ) {
         let (region, first_index) = (self.get_region_id(), self.get_applied().index.next());
-        let entries =
-            vec![Entry { term: hard_state.term, data: Default::default() }; count as usize];
+        let entries = smallvec::smallvec![Entry { term: hard_state.term, data: Default::default() }; count as usize];
         let append = LogAppend { hard_state, commit, first_index, entries };
         context.output.log.items.push(LogItem::Append { region, append });
         context.regions.dirty.insert(region);

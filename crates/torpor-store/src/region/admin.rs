@@ -6,7 +6,7 @@ use torpor_proto::measured_size::{MeasuredSize, saturate_to_u32};
 use torpor_proto::message::SourceSummary;
 use torpor_proto::raft::Entry;
 use torpor_proto::region::{MovePhase, Peer, RegionDescriptor, ReplicaMove};
-use torpor_proto::{Epoch, Key, KeyRange, RegionId, Timestamp, codec};
+use torpor_proto::{Epoch, Key, KeyRange, RegionId, Timestamp};
 
 use super::{Command, RegionState};
 
@@ -38,7 +38,7 @@ pub(crate) enum AdminCommand {
 
 impl AdminCommand {
     pub fn from_entry(entry: &Entry) -> Option<Self> {
-        match codec::decode_shared::<(Epoch, Command)>(&entry.data) {
+        match entry.data.decode_shared::<(Epoch, Command)>() {
             Ok((_, Command::Admin(command))) => Some(*command),
             _ => None,
         }
@@ -202,6 +202,7 @@ impl RegionState {
 
 #[cfg(test)]
 mod tests {
+    use torpor_proto::codec;
     use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
     use torpor_proto::message::DataSummary;
 

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use thin_vec::ThinVec;
 use torpor_proto::measured_size::{MeasuredSize, saturate_to_u32};
 use torpor_proto::message::DataSummary;
+use torpor_proto::raft::EntryData;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::txn::{
     AttemptId, CommittedWrite, ContentHash, Mutation, Outcome, RecordedOutcome, RetryKey,
@@ -65,7 +65,7 @@ pub(crate) enum Command {
     },
     /// Replaces `Write`, whose encoding it holds after a marker. It stays the last variant.
     #[cfg(feature = "test-next-version")]
-    NextVersionWrite(String, Bytes),
+    NextVersionWrite(String, bytes::Bytes),
 }
 
 /// The variants of [`Command`] in the same order, so that only its tag is decoded.
@@ -87,7 +87,7 @@ enum CommandKind {
 impl Command {
     /// Returns whether the loss of the applied entry with this `data` could change an answer. A lock
     /// counts only after its reply, and its end follows from a decision that outlasts that reply.
-    pub fn is_irreplaceable(data: &Bytes) -> bool {
+    pub fn is_irreplaceable(data: &[u8]) -> bool {
         use CommandKind::{Lock, Measure, Push, Record, Resolve, ResolveAdds, SinglePush};
         !data.is_empty()
             && !matches!(
@@ -204,12 +204,13 @@ impl RegionState {
     }
 
     /// Applies the data of a log entry. A new leader's entry is empty, and has no effect.
-    pub fn apply_entry(&mut self, index: LogIndex, data: &Bytes) -> Effects {
+    pub fn apply_entry(&mut self, index: LogIndex, data: &EntryData) -> Effects {
         if data.is_empty() {
             return Effects::default();
         }
         let region = self.descriptor.id;
-        let (epoch, command): (Epoch, Command) = codec::decode_shared(data)
+        let (epoch, command): (Epoch, Command) = data
+            .decode_shared()
             .unwrap_or_else(|error| panic!("entry {index} of region {region} is corrupt: {error}"));
         assert_eq!(epoch, self.descriptor.epoch, "epoch of entry {index} of region {region}");
         self.apply(command)

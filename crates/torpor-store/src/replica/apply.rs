@@ -1,7 +1,7 @@
 //! Applies committed entries, and releases what waited for them.
 
-use bytes::Bytes;
 use torpor_proto::LogIndex;
+use torpor_proto::raft::EntryData;
 
 use super::{Activity, Replica};
 use crate::Counter;
@@ -61,7 +61,7 @@ impl Replica {
     }
 
     /// Returns whether the entry changed the region.
-    fn apply_entry(&mut self, index: LogIndex, data: &Bytes, context: &mut Context) -> bool {
+    fn apply_entry(&mut self, index: LogIndex, data: &EntryData, context: &mut Context) -> bool {
         let region = self.get_region_id();
         let deleted_key_count = self.state.summary.deleted_key_count;
         let measured = self.state.summary.measured;

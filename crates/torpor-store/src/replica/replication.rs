@@ -3,7 +3,6 @@
 use std::mem;
 use std::time::Duration;
 
-use smallvec::SmallVec;
 use torpor_proto::check::{Congestion, Probation};
 use torpor_proto::message::RegionBody;
 use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
@@ -264,7 +263,9 @@ impl Replica {
         awake.group.merge_acceptances();
         // After a crash it would admit another winner of the term, although a follower holds its entries.
         let is_win_unsynced = awake.group.is_win_unsynced();
-        for outgoing in SmallVec::<[_; 4]>::from_iter(awake.group.drain_outgoing()) {
+        while let Activity::Awake(awake) = &mut self.activity
+            && let Some(outgoing) = awake.group.poll_outgoing()
+        {
             let (Outgoing::Message { to, .. } | Outgoing::Snapshot { to }) = outgoing;
             let Some(peer) = self.find_replica(to) else { continue };
             let Outgoing::Message { message, needs_sync, .. } = outgoing else {

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use torpor_proto::check::DiskState;
 use torpor_proto::limits::MAX_KEY_BYTES;
+use torpor_proto::raft::EntryData;
 use torpor_proto::read::ReadRequest;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::request::{Reply, Response};
@@ -13,7 +12,7 @@ use torpor_proto::txn::{
     CommittedWrite, ContentHash, Outcome, OutcomeRequest, RecordedOutcome, RetryKey, RetryRecord,
     Txn, UNFENCED_ROW_WINDOW, is_after_retry_window,
 };
-use torpor_proto::{Error, Key, LogIndex, MonotonicTime, Timestamp, TxnId, codec};
+use torpor_proto::{Error, Key, LogIndex, MonotonicTime, Timestamp, TxnId};
 use torpor_raft::RaftGroup;
 
 use super::add::{CounterValue, replace_adds};
@@ -291,7 +290,7 @@ impl Proposer<'_> {
 
     /// Sends `reply` once an entry of this term has committed after every present entry.
     pub fn append_empty_entry(&mut self, token: Token, reply: Reply) {
-        self.group.propose(Bytes::new());
+        self.group.propose(EntryData::default());
         self.wait_for_log(Waiter::Request { token, reply });
     }
 
@@ -302,11 +301,11 @@ impl Proposer<'_> {
         {
             let item = crate::region::LogItem::NextVersion("next-version-record".into());
             self.context.output.log.items.push(item);
-            let write = codec::encode(command).into();
+            let write = torpor_proto::codec::encode(command).into();
             return self.append(&Command::NextVersionWrite("next-version-entry".into(), write));
         }
-        let data = codec::encode(&(self.descriptor.epoch, command));
-        let (byte_count, index) = (data.len(), self.group.propose(data.into()));
+        let data = EntryData::encode(&(self.descriptor.epoch, command));
+        let (byte_count, index) = (data.len(), self.group.propose(data));
         let env = &self.context.env;
         self.pipeline.large_entries.record_append(index, byte_count, self.descriptor, env);
         index

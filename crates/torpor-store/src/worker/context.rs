@@ -110,7 +110,6 @@ impl Context {
     pub fn shrink_buffers(&mut self) {
         const RETAINED_LENGTH: usize = 1024;
         self.output.actions.shrink_to(RETAINED_LENGTH);
-        self.output.log.items.shrink_to(RETAINED_LENGTH);
         self.regions.touched.shrink_to(RETAINED_LENGTH);
     }
 }

@@ -26,9 +26,57 @@ struct UnsyncedRecord {
     after_sync: AfterSync,
 }
 
+/// A larger record does not enlarge the buffer of the next one.
+const MAX_EXPECTED_BYTES: usize = 1 << 20;
+
+/// Builds the encoding of a `Vec<LogItem>`, which is its length and then its elements. An item is encoded when it is
+/// added, while its entries are in the CPU's cache.
+#[derive(Default)]
+pub(crate) struct RecordBuilder {
+    /// Unless it is empty, its first byte is reserved for the length.
+    bytes: Vec<u8>,
+    item_count: usize,
+    /// The capacity of a new buffer, whose growth would copy it. It follows the recent records.
+    expected_bytes: usize,
+}
+
+impl RecordBuilder {
+    pub fn push(&mut self, item: LogItem) {
+        if self.is_empty() {
+            self.bytes.reserve_exact(self.expected_bytes);
+            self.bytes.push(0);
+        }
+        codec::encode_into(&item, &mut self.bytes);
+        self.item_count += 1;
+    }
+
+    pub fn extend(&mut self, items: impl Iterator<Item = LogItem>) {
+        items.for_each(|item| self.push(item));
+    }
+
+    fn is_empty(&self) -> bool {
+        self.item_count == 0
+    }
+
+    /// Returns the record, which starts with `encoded_items`.
+    fn take_record(&mut self, encoded_items: Vec<Vec<u8>>) -> Vec<u8> {
+        let (mut bytes, item_count) = (mem::take(&mut self.bytes), mem::take(&mut self.item_count));
+        self.expected_bytes =
+            (bytes.len() * 3 / 2).max(self.expected_bytes * 7 / 8).min(MAX_EXPECTED_BYTES);
+        let length = codec::encode(&(encoded_items.len() + item_count));
+        if encoded_items.is_empty() {
+            bytes.splice(..bytes.len().min(1), length);
+            return bytes;
+        }
+        let mut parts = vec![&length[..]];
+        parts.extend(encoded_items.iter().map(Vec::as_slice).chain(bytes.get(1..)));
+        parts.concat()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct LogWriter {
-    pub items: Vec<LogItem>,
+    pub items: RecordBuilder,
     /// Items that tasks have encoded. They precede `items` in the record.
     pub encoded_items: Vec<Vec<u8>>,
     pub after_sync: AfterSync,
@@ -46,27 +94,14 @@ impl LogWriter {
         {
             self.last_sequence += 1;
             let (sequence, after_sync) = (self.last_sequence, mem::take(&mut self.after_sync));
-            actions.push(WorkerAction::AppendLog { sequence, record: self.take_record() });
+            let record = self.items.take_record(mem::take(&mut self.encoded_items));
+            actions.push(WorkerAction::AppendLog { sequence, record });
             self.unsynced.push_back(UnsyncedRecord { sequence, running_time, after_sync });
         } else if let Some(newest) = self.unsynced.back_mut() {
             newest.after_sync.actions.append(&mut self.after_sync.actions);
         } else {
             actions.append(&mut self.after_sync.actions);
         }
-    }
-
-    /// Returns the encoding of a `Vec<LogItem>`, which is its length and then its elements.
-    fn take_record(&mut self) -> Vec<u8> {
-        let record = if self.encoded_items.is_empty() {
-            codec::encode(&self.items)
-        } else {
-            let mut parts = vec![codec::encode(&(self.encoded_items.len() + self.items.len()))];
-            parts.append(&mut self.encoded_items);
-            parts.extend(self.items.iter().map(codec::encode));
-            parts.concat()
-        };
-        self.items.clear();
-        record
     }
 
     /// Returns the sequence of the record that takes the items added now.
@@ -90,5 +125,24 @@ impl LogWriter {
 
     pub fn get_sync_wait(&self, running_time: Duration) -> Duration {
         self.unsynced.front().map_or(Duration::ZERO, |oldest| running_time - oldest.running_time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_proto::LogIndex;
+
+    use super::*;
+
+    #[test]
+    fn record_is_the_encoding_of_its_list_of_items() {
+        let create_item = |index| LogItem::Applied { region: RegionId(7), index: LogIndex(index) };
+        let mut builder = RecordBuilder::default();
+        for (encoded_count, count) in [(0, 0), (0, 1), (0, 127), (0, 128), (2, 2), (2, 20_000)] {
+            builder.extend((encoded_count..count).map(create_item));
+            let encoded_items = (0..encoded_count).map(|index| codec::encode(&create_item(index)));
+            let expected = codec::encode(&Vec::from_iter((0..count).map(create_item)));
+            assert!(builder.take_record(encoded_items.collect()) == expected, "{count} items");
+        }
     }
 }

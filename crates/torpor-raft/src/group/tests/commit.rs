@@ -1,13 +1,16 @@
 //! The hold of commits.
 
-use bytes::Bytes;
-use torpor_proto::raft::Entry;
+use torpor_proto::raft::{Entry, EntryData};
 use torpor_proto::{ReplicaId, Term};
 
 use crate::group::*;
 use crate::{DurableState, HardState, Outgoing};
 
 const APPLIED: LogPosition = LogPosition { index: LogIndex(1), term: Term(1) };
+
+fn create_data(text: &str) -> EntryData {
+    text.as_bytes().into()
+}
 
 fn create_configuration() -> Configuration {
     Configuration::from_voters([1, 2, 3].map(ReplicaId))
@@ -27,7 +30,7 @@ fn replicate_write(group: &mut RaftGroup) -> LogPosition {
     group.handle_message(ReplicaId(2), transfer);
     let body = RaftBody::VoteResponse { is_granted: true };
     group.handle_message(ReplicaId(2), RaftMessage { term, body });
-    let index = group.propose(Bytes::from_static(b"write"));
+    let index = group.propose(create_data("write"));
     group.take_log_append();
     group.handle_persisted(LogPosition { index, term });
     let body = RaftBody::AppendAccepted { index };
@@ -56,11 +59,11 @@ fn accept_entries(group: &mut RaftGroup, follower: u32, index: u64) {
 }
 
 /// Returns the leader of term 2. It has inherited the entries 2 and 3, and only replica 3 has its first entry, 4.
-fn elect_with_inherited_entries(configuration: Configuration, data: [Bytes; 2]) -> RaftGroup {
+fn elect_with_inherited_entries(configuration: Configuration, data: [EntryData; 2]) -> RaftGroup {
     let mut state = DurableState::new(HardState { term: Term(1), vote: None }, APPLIED);
     state.entries.extend(data.map(|data| Entry { term: Term(1), data }));
     let mut group = RaftGroup::new(ReplicaId(1), configuration, state);
-    group.hold_commits(|data| data == "write");
+    group.hold_commits(|data| data == b"write");
     group.handle_message(ReplicaId(2), RaftMessage { term: Term(1), body: RaftBody::TimeoutNow });
     let body = RaftBody::VoteResponse { is_granted: true };
     group.handle_message(ReplicaId(2), RaftMessage { term: Term(2), body });
@@ -86,8 +89,10 @@ fn send_first_append(group: &mut RaftGroup, follower: u32) -> (u64, u64) {
 
 #[test]
 fn earlier_entry_on_every_voter_is_not_safe_before_the_first_entry_of_the_term() {
-    let mut group =
-        elect_with_inherited_entries(create_configuration(), ["lock".into(), "write".into()]);
+    let mut group = elect_with_inherited_entries(
+        create_configuration(),
+        [create_data("lock"), create_data("write")],
+    );
     accept_entries(&mut group, 2, 3);
     assert_eq!((group.get_safe_index(), group.get_commit()), (LogIndex(0), APPLIED));
     accept_entries(&mut group, 2, 4);
@@ -97,7 +102,7 @@ fn earlier_entry_on_every_voter_is_not_safe_before_the_first_entry_of_the_term()
 #[test]
 fn append_that_ends_before_the_first_entry_of_the_term_has_no_unsafe_commit() {
     for (byte_count, expected) in [(1, (4, 4)), (1 << 20, (2, 0))] {
-        let data = [0; 2].map(|_| Bytes::from(vec![0; byte_count]));
+        let data = [0; 2].map(|_| EntryData::from(vec![0; byte_count]));
         let mut group = elect_with_inherited_entries(create_configuration(), data);
         assert_eq!(send_first_append(&mut group, 2), expected);
     }
@@ -108,7 +113,8 @@ fn append_to_a_learner_has_no_unsafe_commit() {
     for (is_certified, expected) in [(false, (4, 0)), (true, (4, 4))] {
         let configuration =
             Configuration { learners: smallvec::smallvec![ReplicaId(4)], ..create_configuration() };
-        let mut group = elect_with_inherited_entries(configuration, ["lock".into(), "lock".into()]);
+        let mut group =
+            elect_with_inherited_entries(configuration, [create_data("lock"), create_data("lock")]);
         if is_certified {
             group.handle_certified(group.get_last_position());
         }
@@ -118,8 +124,10 @@ fn append_to_a_learner_has_no_unsafe_commit() {
 
 #[test]
 fn acceptance_above_the_last_index_does_not_count() {
-    let mut group =
-        elect_with_inherited_entries(create_configuration(), ["write".into(), "write".into()]);
+    let mut group = elect_with_inherited_entries(
+        create_configuration(),
+        [create_data("write"), create_data("write")],
+    );
     accept_entries(&mut group, 2, 5);
     assert_eq!((group.get_matched_index(ReplicaId(2)), group.get_commit()), (LogIndex(0), APPLIED));
 }

@@ -1,5 +1,7 @@
 //! One test for each of Raft's own rules, and for the host's contract.
 
+use torpor_proto::raft::Entries;
+
 use crate::group::*;
 
 /// A restart applies the entries up to the logged commit index without a leader.
@@ -9,7 +11,7 @@ fn appended_entries_are_logged_with_the_commit_index() {
     let previous = LogPosition { index: LogIndex(1), term: Term(1) };
     let state = DurableState::new(HardState { term: Term(1), vote: None }, previous);
     let mut group = RaftGroup::new(ReplicaId(1), configuration, state);
-    let entries = vec![Entry { term: Term(1), data: Default::default() }; 2];
+    let entries = create_entries(&[1, 1]);
     let body = RaftBody::Append { previous, commit: LogIndex(2), entries };
     group.handle_message(ReplicaId(2), RaftMessage { term: Term(1), body });
 
@@ -39,7 +41,7 @@ fn create_position(index: u64, term: u64) -> LogPosition {
     LogPosition { index: LogIndex(index), term: Term(term) }
 }
 
-fn create_entries(terms: &[u64]) -> Vec<Entry> {
+fn create_entries(terms: &[u64]) -> Entries {
     terms.iter().map(|term| Entry { term: Term(*term), data: Default::default() }).collect()
 }
 
@@ -47,7 +49,7 @@ fn create_entries(terms: &[u64]) -> Vec<Entry> {
 fn create_group(configuration: Configuration, entry_terms: &[u64]) -> RaftGroup {
     let hard_state = HardState { term: Term(2), vote: None };
     let state = DurableState::new(hard_state, create_position(1, 1));
-    let state = DurableState { entries: create_entries(entry_terms), ..state };
+    let state = DurableState { entries: create_entries(entry_terms).into_vec(), ..state };
     RaftGroup::new(ReplicaId(1), configuration, state)
 }
 
@@ -112,7 +114,7 @@ fn append_needs_the_term_of_the_previous_entry() {
 #[test]
 fn append_commits_no_entry_after_its_last_one() {
     let mut group = create_group(create_configuration(), &[1, 1]);
-    let (previous, entries) = (create_position(2, 1), Vec::new());
+    let (previous, entries) = (create_position(2, 1), Entries::new());
     send_body(&mut group, 2, RaftBody::Append { previous, commit: LogIndex(3), entries });
     assert_eq!(group.get_commit(), previous);
 }

@@ -1,6 +1,5 @@
 //! Keeps a leader from committing an entry that one old disk could still lose.
 
-use bytes::Bytes;
 use torpor_proto::LogIndex;
 use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
 
@@ -9,7 +8,7 @@ use torpor_raft::Configuration;
 
 #[derive(Default)]
 pub(super) struct CommitHold {
-    pub(super) is_held: Option<fn(&Bytes) -> bool>,
+    pub(super) is_held: Option<fn(&[u8]) -> bool>,
     majority_index: LogIndex,
     safe_index: LogIndex,
     pub(super) unsafe_first_index: Option<LogIndex>,
@@ -39,7 +38,7 @@ pub(super) fn restrict_message(
 }
 
 impl RaftGroup {
-    pub fn hold_commits(&mut self, is_held: fn(&Bytes) -> bool) {
+    pub fn hold_commits(&mut self, is_held: fn(&[u8]) -> bool) {
         self.commit_hold.is_held = Some(is_held);
         self.withhold_unsafe_commit(self.raft.raft_log.committed);
     }

@@ -5,11 +5,11 @@ use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage};
 use torpor_proto::{LogIndex, ReplicaId, Term};
 
 pub(crate) fn to_library_entry(index: u64, entry: Entry) -> eraftpb::Entry {
-    eraftpb::Entry { index, term: entry.term.0, data: entry.data, ..Default::default() }
+    eraftpb::Entry { index, term: entry.term.0, data: entry.data.to_bytes(), ..Default::default() }
 }
 
 pub(crate) fn take_library_entry(entry: &mut eraftpb::Entry) -> Entry {
-    Entry { term: Term(entry.term), data: std::mem::take(&mut entry.data) }
+    Entry { term: Term(entry.term), data: entry.data[..].into() }
 }
 
 pub(crate) fn to_library_message(from: ReplicaId, message: RaftMessage) -> Message {

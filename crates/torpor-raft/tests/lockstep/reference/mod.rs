@@ -8,10 +8,9 @@ mod log_tail;
 mod stored_entries;
 mod stored_prefix;
 
-use bytes::Bytes;
 use raft::eraftpb::{self, Message, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, Raft, StateRole};
-use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage, WonElection};
+use torpor_proto::raft::{Entry, EntryData, LogPosition, RaftBody, RaftMessage, WonElection};
 use torpor_proto::{LogIndex, ReplicaId, Term};
 
 use self::commit_hold::{CommitHold, restrict_message};
@@ -298,9 +297,9 @@ impl RaftGroup {
         self.raft.raft_log.maybe_commit(index.0, commit.term.0);
     }
 
-    pub fn propose(&mut self, data: Bytes) -> LogIndex {
+    pub fn propose(&mut self, data: EntryData) -> LogIndex {
         assert!(self.is_leader(), "replica {} proposed as {:?}", self.raft.id, self.raft.state);
-        let entry = eraftpb::Entry { data, ..Default::default() };
+        let entry = eraftpb::Entry { data: data.to_bytes(), ..Default::default() };
         assert!(self.raft.append_entry(&mut [entry]), "max_uncommitted_size is unlimited");
         self.move_entries_to_tail();
         self.has_unsent_proposals = true;
@@ -323,7 +322,7 @@ impl RaftGroup {
         } else if commit_index >= index {
             self.raft.raft_log.committed = index.0 - 1;
             if self.get_last_index() < confirmation_index {
-                self.propose(Bytes::new());
+                self.propose(EntryData::default());
             }
         }
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use torpor_proto::limits::MAX_KEY_BYTES;
 use torpor_proto::raft::Entry;
 use torpor_proto::region::RegionDescriptor;
-use torpor_proto::{Epoch, Key, KeyRange, LogIndex, RegionId, codec};
+use torpor_proto::{Epoch, Key, KeyRange, LogIndex, RegionId};
 use torpor_raft::LogAppend;
 
 use crate::recovery::Recovery;
@@ -141,7 +141,7 @@ impl ParentLogs {
         let mut child = None;
         for (index, entry) in self.entries[&parent].range(first_index..=split_index) {
             // No other change affects a lock, and its earlier steps may precede the log.
-            if let Ok((epoch, command)) = codec::decode_shared::<(Epoch, Command)>(&entry.data)
+            if let Ok((epoch, command)) = entry.data.decode_shared::<(Epoch, Command)>()
                 && !matches!(command, Command::Admin(it) if !matches!(*it, AdminCommand::Split { .. }))
             {
                 (state.descriptor.epoch, state.descriptor.range.end) = (epoch, UNKNOWN_END.clone());

@@ -78,8 +78,12 @@ impl CrashedStore {
         let data = codec::encode(&(state.descriptor.epoch, command)).into();
         let entry = Entry { term: HARD_STATE.term, data };
         let (commit, first_index) = (applied.index, applied.index.next());
-        let append =
-            LogAppend { hard_state: HARD_STATE, commit, first_index, entries: vec![entry.clone()] };
+        let append = LogAppend {
+            hard_state: HARD_STATE,
+            commit,
+            first_index,
+            entries: [entry.clone()].into(),
+        };
         self.log.push(codec::encode(&vec![LogItem::Append { region, append }]));
         entry
     }
