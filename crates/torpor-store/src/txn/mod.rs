@@ -12,6 +12,7 @@ mod contention;
 mod deferred_resolutions;
 mod expiry;
 mod handoff;
+mod key_counts;
 mod large_entries;
 mod lock_table;
 mod locks;

@@ -8,10 +8,11 @@ use rustc_hash::FxHashMap;
 use torpor_proto::message::ReadScope;
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::txn::{AttemptId, CommittedWrite, Mutation, RetryRecord};
-use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp, TxnId, cpu_cache};
+use torpor_proto::{LogIndex, MonotonicTime, Timestamp, TxnId, cpu_cache};
 
 use super::add::LockedCounters;
 use super::deferred_resolutions::DeferredResolutions;
+use super::key_counts::{KeyCounts, KeyHashes};
 use super::large_entries::LargeEntries;
 use super::lock_table::{Hold, LockTable};
 use super::locks::LeaderLock;
@@ -19,8 +20,8 @@ use super::prefetch::PrefetchGuards;
 use super::{Proposal, Submission};
 use crate::admin::Administration;
 use crate::io::Token;
-use crate::read::{IndexRequester, hash_key};
-use crate::region::RegionState;
+use crate::read::IndexRequester;
+use crate::region::{Effects, RegionState};
 use crate::worker::TimestampRequestId;
 
 pub(crate) enum Waiter {
@@ -46,51 +47,22 @@ pub(super) struct Unapplied {
     pub record: Option<RetryRecord>,
     /// For the resolution of an applied lock, when the leader appended or inherited that lock.
     pub locked_at: Option<MonotonicTime>,
+    /// Of the written keys, or without any of the key of the retry record.
+    key_hashes: KeyHashes,
 }
 
 impl Unapplied {
-    /// Lists the written keys, or without any the key of the retry record.
-    fn list_keys(&self) -> impl Iterator<Item = &Key> {
-        let written = self.write.iter().flat_map(|write| write.mutations.iter().map(Mutation::key));
-        let record = self.record.as_ref().filter(|_| self.write.is_none());
-        written.chain(record.map(|record| &record.key.anchor_key))
-    }
-}
-
-/// Counts the queued and unapplied writes by key hash. A collision only costs a wait or a search.
-#[derive(Default)]
-pub(super) struct KeyCounts(FxHashMap<u32, u32>);
-
-impl KeyCounts {
-    pub fn contains(&self, key: &[u8]) -> bool {
-        !self.0.is_empty() && self.0.contains_key(&hash_key(key))
-    }
-
-    pub fn count_writes(&self, key: &[u8]) -> u32 {
-        self.0.get(&hash_key(key)).copied().unwrap_or(0)
-    }
-
-    fn add<'a>(&mut self, keys: impl Iterator<Item = &'a Key>) {
-        for key in keys {
-            *self.0.entry(hash_key(key)).or_default() += 1;
-        }
-    }
-
-    fn remove<'a>(&mut self, keys: impl Iterator<Item = &'a Key>) {
-        for key in keys {
-            let Entry::Occupied(mut count) = self.0.entry(hash_key(key)) else {
-                unreachable!("key {key:?} was removed more often than it was added")
-            };
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
-        }
+    pub fn new(index: LogIndex, effects: Effects, locked_at: Option<MonotonicTime>) -> Self {
+        let Effects { write, record, .. } = effects;
+        let written = write.iter().flat_map(|write| write.mutations.iter().map(Mutation::key));
+        let anchor_key = record.as_ref().filter(|_| write.is_none()).map(|it| &it.key.anchor_key);
+        let key_hashes = KeyHashes::from_keys(written.chain(anchor_key).map(|key| &key[..]));
+        Self { index, write, record, locked_at, key_hashes }
     }
 }
 
 impl Queued {
-    fn list_keys(&self) -> impl Iterator<Item = &Key> {
+    fn hash_keys(&self) -> KeyHashes {
         let mutations = match self {
             Self::Proposal {
                 submission: Submission { proposal: Proposal::Commit(txn), .. },
@@ -102,13 +74,13 @@ impl Queued {
             } => &deletion.1,
             _ => &[],
         };
-        mutations.iter().map(Mutation::key)
+        KeyHashes::from_keys(mutations.iter().map(|mutation| &mutation.key()[..]))
     }
 }
 
 pub(crate) struct Pipeline {
     /// In order of arrival. Its first element has a request ID.
-    pub(super) queue: VecDeque<Queued>,
+    pub(super) queue: VecDeque<(Queued, KeyHashes)>,
     /// Each request comes back with what it asked to hold.
     pub(super) table: LockTable<(Submission, Hold)>,
     /// The number of each transaction's commits and locks that `table` has not answered.
@@ -207,7 +179,7 @@ impl Pipeline {
         };
         self.waiting_tries.contains_key(&id)
             || self.table.is_held_by_attempt(id)
-            || self.queue.iter().any(is_try)
+            || self.queue.iter().any(|(queued, _)| is_try(queued))
     }
 
     pub fn is_idle(&self) -> bool {
@@ -223,8 +195,8 @@ impl Pipeline {
     /// cannot: its coordinator has not asked for a commit timestamp yet.
     pub fn has_writes_in_flight(&self, scope: ReadScope) -> bool {
         match scope {
-            ReadScope::KeyHash(hash) => self.keys.0.contains_key(&hash),
-            ReadScope::Barrier => !self.keys.0.is_empty(),
+            ReadScope::KeyHash(hash) => self.keys.contains_hash(hash),
+            ReadScope::Barrier => !self.keys.is_empty(),
         }
     }
 
@@ -232,13 +204,14 @@ impl Pipeline {
         if self.queue.is_empty() {
             self.waiters.push_back((last_index, Waiter::Read(requester)));
         } else {
-            self.queue.push_back(Queued::Read(requester));
+            self.enqueue(Queued::Read(requester));
         }
     }
 
     pub(super) fn enqueue(&mut self, queued: Queued) {
-        self.keys.add(queued.list_keys());
-        self.queue.push_back(queued);
+        let key_hashes = queued.hash_keys();
+        self.keys.add(&key_hashes);
+        self.queue.push_back((queued, key_hashes));
     }
 
     /// Removes the first element if it holds `expected_request_id`, where `None` matches no request ID.
@@ -246,11 +219,11 @@ impl Pipeline {
         &mut self,
         expected_request_id: Option<TimestampRequestId>,
     ) -> Option<Queued> {
-        let queued = self.queue.pop_front_if(|queued| match queued {
+        let (queued, key_hashes) = self.queue.pop_front_if(|(queued, _)| match queued {
             Queued::Proposal { request_id, .. } => *request_id == expected_request_id,
             Queued::Read(_) => expected_request_id.is_none(),
         })?;
-        self.keys.remove(queued.list_keys());
+        self.keys.remove(&key_hashes);
         Some(queued)
     }
 
@@ -258,14 +231,14 @@ impl Pipeline {
         if let Some(record) = &unapplied.record {
             self.prefetch_guards.invalidate_results(record.key.id);
         }
-        self.keys.add(unapplied.list_keys());
+        self.keys.add(&unapplied.key_hashes);
         self.unapplied.push_back(unapplied);
     }
 
     /// Forgets the entries up to `applied_index`, and returns the next waiter for one of them.
     pub(super) fn take_applied(&mut self, applied_index: LogIndex) -> Option<Waiter> {
         while let Some(entry) = self.unapplied.pop_front_if(|entry| entry.index <= applied_index) {
-            self.keys.remove(entry.list_keys());
+            self.keys.remove(&entry.key_hashes);
         }
         Some(self.waiters.pop_front_if(|(index, _)| *index <= applied_index)?.1)
     }
@@ -276,8 +249,8 @@ impl Pipeline {
         let mut waiters = Vec::from_iter(submissions.map(|(it, _)| Waiter::for_failure(it.token)));
         waiters.extend(self.counters.take_waiters().map(Waiter::for_failure));
         waiters.extend(self.deferred.take_tokens().map(Waiter::for_failure));
-        for queued in self.queue.drain(..) {
-            self.keys.remove(queued.list_keys());
+        for (queued, key_hashes) in self.queue.drain(..) {
+            self.keys.remove(&key_hashes);
             waiters.push(match queued {
                 Queued::Proposal { submission, .. } => Waiter::for_failure(submission.token),
                 Queued::Read(requester) => Waiter::Read(requester),

@@ -322,13 +322,12 @@ impl Proposer<'_> {
         effects: Effects,
         locked_at: Option<MonotonicTime>,
     ) {
-        let Effects { commit_ts, write, record, .. } = effects;
         self.pipeline.newest_commit_ts =
-            self.pipeline.newest_commit_ts.max(commit_ts.unwrap_or_default());
-        if let Some(write) = &write {
+            self.pipeline.newest_commit_ts.max(effects.commit_ts.unwrap_or_default());
+        if let Some(write) = &effects.write {
             self.context.expiries.record_write(self.applied_state, self.group.get_term(), write);
         }
-        self.pipeline.add_unapplied(Unapplied { index, write, record, locked_at });
+        self.pipeline.add_unapplied(Unapplied::new(index, effects, locked_at));
     }
 
     pub fn wait_for_log(&mut self, waiter: Waiter) {

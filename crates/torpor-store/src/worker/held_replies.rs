@@ -26,10 +26,12 @@ const MAX_REQUEST_DELAY: Duration = Duration::from_millis(25);
 const LATENESS_DURATION: Duration = Duration::from_secs(1);
 /// The caller then gets an unknown outcome, as it does from a region without a majority.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_SPARE_LISTS: usize = 1024;
+const MAX_SPARE_CAPACITY: usize = 8;
 
 struct HeldReply {
     /// `None` if only the commit of the entry waits.
-    reply: Option<(Token, Response)>,
+    reply: Option<Box<(Token, Response)>>,
     index: LogIndex,
     term: Term,
     /// That of the first [`WorkerAction::WitnessPositions`] after the commit.
@@ -39,7 +41,6 @@ struct HeldReply {
     missing_store: Option<NodeId>,
 }
 
-#[derive(Default)]
 struct RegionQueue {
     stores: SmallVec<[NodeId; 4]>,
     /// Not empty.
@@ -54,10 +55,8 @@ impl RegionQueue {
         mut is_safe: impl FnMut(&HeldReply) -> bool,
     ) -> bool {
         while let Some(held) = self.replies.pop_front_if(|held| is_safe(held)) {
-            actions.extend(
-                held.reply
-                    .map(|(token, response)| WorkerAction::Reply { token, reply: Ok(response) }),
-            );
+            actions
+                .extend(held.reply.map(|it| WorkerAction::Reply { token: it.0, reply: Ok(it.1) }));
         }
         !self.replies.is_empty()
     }
@@ -67,6 +66,8 @@ impl RegionQueue {
 #[derive(Default)]
 pub(crate) struct HeldReplies {
     queues: FxHashMap<RegionId, RegionQueue>,
+    /// Empty lists. Most holds last from one acceptance to the next, and must not allocate.
+    spare_lists: Vec<VecDeque<HeldReply>>,
     /// The next flush requests their certification, with or without a held reply.
     requested_stores: BTreeSet<NodeId>,
     /// The targets of the merges that await a certification, each after its sequence.
@@ -147,7 +148,7 @@ impl HeldReplies {
             let mut last_commit = None;
             while let Some(held) = replies.pop_front_if(|it| now >= it.request_time + HOLD_TIMEOUT)
             {
-                let Some((token, _)) = held.reply else {
+                let Some(&(token, _)) = held.reply.as_deref() else {
                     last_commit = Some(held);
                     continue;
                 };
@@ -180,7 +181,7 @@ impl Replica {
         let Some(awake) = self.get_awake() else { return LogIndex(0) };
         let descriptor = &self.state.descriptor;
         let index = awake.group.get_safe_index();
-        let HeldReplies { queues, late_stores, .. } = &mut output.held_replies;
+        let HeldReplies { queues, spare_lists, late_stores, .. } = &mut output.held_replies;
         let is_safe = |held: &HeldReply| {
             if let Some(store) = held.missing_store.filter(|_| held.index <= index) {
                 late_stores.remove(&store);
@@ -191,8 +192,11 @@ impl Replica {
         if !self.has_gated_follower()
             && let Some(queue) = queues.get_mut(&descriptor.id)
             && !queue.release_while(&mut output.actions, is_safe)
+            && let Some(RegionQueue { replies, .. }) = queues.remove(&descriptor.id)
+            && replies.capacity() <= MAX_SPARE_CAPACITY
+            && spare_lists.len() < MAX_SPARE_LISTS
         {
-            queues.remove(&descriptor.id);
+            spare_lists.push(replies);
         }
         index
     }
@@ -220,12 +224,14 @@ impl Replica {
     pub(crate) fn request_certification(&self, context: &mut Context) {
         let Some(awake) = self.get_awake() else { return };
         let index = awake.group.get_majority_index();
-        let queue = context.output.held_replies.queues.get(&self.get_region_id());
-        let last = queue.and_then(|it| it.replies.iter().rfind(|it| it.reply.is_none()));
+        let find_last = || {
+            let queue = context.output.held_replies.queues.get(&self.get_region_id())?;
+            queue.replies.iter().rfind(|it| it.reply.is_none())
+        };
         let has_held_offer = awake.held_offer.is_some() && awake.group.is_term_safe();
         if ((awake.group.needs_certification() || has_held_offer)
-            && last.is_none_or(|it| (it.term, it.index) < (self.get_term(), index)))
-            || (self.has_gated_follower() && last.is_none_or(|it| it.term < self.get_term()))
+            && find_last().is_none_or(|it| (it.term, it.index) < (self.get_term(), index)))
+            || (self.has_gated_follower() && find_last().is_none_or(|it| it.term < self.get_term()))
         {
             self.hold_entry(None, index, awake.group.get_safe_index(), context);
         }
@@ -253,7 +259,10 @@ impl Replica {
         let delay = held.certification_latency.clamp(MIN_REQUEST_DELAY, MAX_REQUEST_DELAY);
         let request_time = if lacks_voter { env.now } else { env.now + delay };
         held.check_time = held.poll_timeout().map_or(request_time, |time| time.min(request_time));
-        let queue = held.queues.entry(descriptor.id).or_default();
+        let queue = held.queues.entry(descriptor.id).or_insert_with(|| RegionQueue {
+            stores: SmallVec::new(),
+            replies: held.spare_lists.pop().unwrap_or_default(),
+        });
         for link in self.get_links() {
             if !queue.stores.contains(&link.peer.store) {
                 queue.stores.push(link.peer.store);
@@ -261,7 +270,7 @@ impl Replica {
         }
         let (term, sequence) = (self.get_term(), held.next_sequence);
         queue.replies.push_back(HeldReply {
-            reply,
+            reply: reply.map(Box::new),
             term,
             index,
             sequence,

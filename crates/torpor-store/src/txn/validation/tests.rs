@@ -157,8 +157,8 @@ fn prefetch_is_repeated_after_another_try_has_recorded_an_outcome() {
     let (mut leader, txn) = (ColdLeader::new(), create_conditional_txn(&[("a", "old")]));
     let prefetched = leader.run_prefetch(&txn);
     let write = CommittedWrite::new(Timestamp(30), txn.header.clone(), txn.mutations.clone());
-    let Effects { write, record, .. } = Effects::for_write(write.into(), txn.first_try_ms, None);
-    leader.pipeline.add_unapplied(Unapplied { index: LogIndex(1), write, record, locked_at: None });
+    let effects = Effects::for_write(write.into(), txn.first_try_ms, None);
+    leader.pipeline.add_unapplied(Unapplied::new(LogIndex(1), effects, None));
     leader.pipeline.take_applied(LogIndex(1));
     assert_eq!(leader.validate(&txn, Some(&prefetched)), Err(CacheMiss));
 }
