@@ -156,6 +156,7 @@ impl Replica {
         self.confirm_inherited_split();
         self.take_leader_role(LogIndex(0), context);
         self.close_gate(election_position);
+        self.query_inherited_locks(context);
     }
 
     /// After a failure the resolved timestamp is already late. After a transfer it is not, and a stream of

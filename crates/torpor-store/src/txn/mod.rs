@@ -25,6 +25,7 @@ mod validation_budget;
 use std::time::Duration;
 
 use torpor_proto::check::{DiskState, Health};
+use torpor_proto::placement::DecisionIntent;
 use torpor_proto::read::{ReadTarget, ReserveRequest};
 use torpor_proto::request::{ClientId, GrantId, Response};
 use torpor_proto::txn::{
@@ -43,7 +44,7 @@ pub(crate) use self::prefetch::Prefetch;
 use self::prefetch::Prefetched;
 use self::proposer::Proposer;
 pub(crate) use self::validation_budget::ValidationBudget;
-use crate::internal::DecisionAnswer;
+use crate::internal::{DecisionAnswer, DecisionRequester};
 use crate::io::Token;
 use crate::region::RegionState;
 use crate::replica::{Activity, Replica};
@@ -326,11 +327,17 @@ impl Replica {
         }
     }
 
-    /// Their coordinator may have failed together with the previous leader.
+    /// Their coordinator may have failed together with the previous leader. Runs when the pipeline starts. Between
+    /// distant zones it also runs at the election, so that the queries overlap the commit of the term's first entry.
     pub(crate) fn query_inherited_locks(&mut self, context: &mut Context) {
         let region = self.get_region_id();
         if let Some(pipeline) = self.get_pipeline() {
             pipeline.query_locks(region, Duration::ZERO, context);
+        } else if !self.state.locks.is_empty() && self.has_slow_link(context) {
+            for lock in &self.state.locks {
+                let requester = DecisionRequester::Leader(region);
+                context.output.request_decision(requester, lock.attempt, DecisionIntent::Query);
+            }
         }
     }
 
