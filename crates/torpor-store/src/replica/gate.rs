@@ -10,6 +10,7 @@ use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage, WonElection};
 use torpor_proto::region::Peer;
 use torpor_raft::{Admission, HardState, Receiver};
 
+use super::follower_link::Gate;
 use super::{Activity, Replica, Role};
 use crate::Counter;
 use crate::election::ListPhase;
@@ -36,10 +37,12 @@ impl Replica {
     pub(super) fn close_gate(&mut self, election_position: LogPosition) {
         let Role::Leader { links } = &mut self.role else { return };
         for link in links {
-            link.election_position = Some(election_position);
-            if let Activity::Awake(awake) = &self.activity {
-                let configuration = awake.group.get_configuration();
-                link.is_gated = configuration.needs_certified_election(self.id, link.peer.replica);
+            link.gate = Gate::Open(election_position);
+            if let Activity::Awake(awake) = &self.activity
+                && let configuration = awake.group.get_configuration()
+                && configuration.needs_certified_election(self.id, link.peer.replica)
+            {
+                link.gate = Gate::Closed(election_position);
             }
         }
     }
@@ -47,30 +50,29 @@ impl Replica {
     /// Returns [`WonElection::last`] for a message to `to`. A former leader asks for no vote.
     pub fn find_election_position(&self, to: Peer) -> Option<LogPosition> {
         let link = self.get_links().iter().find(|link| link.peer == to);
-        link.map_or(Some(LogPosition::default()), |link| link.election_position)
+        link.map_or(Some(LogPosition::default()), |link| link.gate.find_election_position())
     }
 
     /// A follower that refuses its vote has entries that only a certified leader may replace.
     pub(super) fn handle_refused_vote(&mut self, from: Peer, term: Term) {
         if let (true, Role::Leader { links }) = (term == self.get_term(), &mut self.role) {
-            for link in links {
-                link.is_gated |= link.peer == from && link.election_position.is_some();
+            for link in links.iter_mut().filter(|link| link.peer == from) {
+                link.gate.handle_refused_vote();
             }
         }
     }
 
     /// Returns whether a follower waits for [`Self::handle_certified`] with any position of this term.
     pub fn has_gated_follower(&self) -> bool {
-        self.get_links().iter().any(|link| link.is_gated)
+        self.get_links().iter().any(|link| link.gate.is_closed())
     }
 
     /// Learns that the stamps of the region's stores are certified, as of a request for `position`.
     pub fn handle_certified(&mut self, position: LogPosition, context: &mut Context) {
         let is_current = self.get_awake().is_some() && position.term == self.get_term();
         let (true, Role::Leader { links }) = (is_current, &mut self.role) else { return };
-        links.iter_mut().for_each(|link| link.election_position = None);
         let followers = Vec::from_iter(
-            links.iter_mut().filter_map(|it| std::mem::take(&mut it.is_gated).then_some(it.peer)),
+            links.iter_mut().filter_map(|it| it.gate.handle_certified().then_some(it.peer)),
         );
         self.update_group(context, |group| {
             group.handle_certified(position);
@@ -80,7 +82,7 @@ impl Replica {
 
     /// To the protocol, the gate equals a loss in the network.
     fn is_gated(&self, to: Peer) -> bool {
-        self.get_links().iter().any(|link| link.is_gated && link.peer == to)
+        self.get_links().iter().any(|link| link.gate.is_closed() && link.peer == to)
     }
 
     /// An awake leader repeats the claim in each round until it is accepted. A claim stands until the next

@@ -3,6 +3,7 @@
 mod apply;
 mod catch_up;
 mod deferred_creation;
+mod follower_link;
 mod gate;
 mod hibernation;
 mod replication;
@@ -20,6 +21,7 @@ use torpor_proto::{Epoch, LogIndex, MonotonicTime, NodeId, RegionId, ReplicaId, 
 use torpor_raft::{Configuration, HardState, RaftGroup};
 
 use self::catch_up::CatchUp;
+pub(crate) use self::follower_link::FollowerLink;
 use self::unsafe_commits::HeldOffer;
 use crate::election::{ListPhase, UncommittedRounds};
 use crate::feed::RecentWrites;
@@ -90,33 +92,6 @@ impl AcceptedClaim {
         let last_index = self.get_last_index().filter(|_| self.uncommitted_count < u16::MAX)?;
         Some(LogIndex(last_index.0 - u64::from(self.uncommitted_count)))
     }
-}
-
-/// What a leader knows about one follower.
-pub(crate) struct FollowerLink {
-    pub peer: Peer,
-    /// The follower gets nothing until the election is certified.
-    is_gated: bool,
-    /// The end of the leader's log as a candidate, until the election is certified.
-    election_position: Option<LogPosition>,
-    /// The follower accepts this term's claim in the current session.
-    pub is_accepting: bool,
-    /// The follower has applied this hibernated leader's log. Unlike `matched_index`, a crash can undo it.
-    pub is_current: bool,
-    /// The follower has been offered a snapshot, and has acknowledged nothing new since.
-    pub has_offer: bool,
-    /// The follower has requested a chunk since `retransmit_at` last expired.
-    pub has_pulled: bool,
-    /// The follower's store was too full to create it at the latest offer.
-    pub is_creation_deferred: bool,
-    /// The applied index of the latest offer.
-    pub offered_index: LogIndex,
-    /// The leader is a split's new child, and no round has probed the follower yet.
-    pub is_first_probe_due: bool,
-    /// As of the latest round.
-    pub matched_index: LogIndex,
-    /// When to send again if `matched_index` has not moved. `None` while nothing is outstanding.
-    pub retransmit_at: Option<MonotonicTime>,
 }
 
 pub(crate) enum Activity {
@@ -192,25 +167,6 @@ pub(crate) struct Awake {
     pub log_only: Option<Box<LogOnly>>,
     /// A follower relays no message about a merge before this time.
     pub next_merge_relay_at: MonotonicTime,
-}
-
-impl FollowerLink {
-    pub fn new(peer: Peer, matched_index: LogIndex) -> Self {
-        Self {
-            peer,
-            is_gated: false,
-            election_position: None,
-            is_accepting: false,
-            is_current: false,
-            has_offer: false,
-            has_pulled: false,
-            is_creation_deferred: false,
-            offered_index: LogIndex(0),
-            is_first_probe_due: false,
-            matched_index,
-            retransmit_at: None,
-        }
-    }
 }
 
 pub(crate) fn get_configuration(descriptor: &RegionDescriptor) -> Configuration {
