@@ -37,7 +37,8 @@ Every intended difference was first made in the wrapper around `raft-rs`, in a c
 Two accidents of the library were kept, since the failover's timing may rest on them: a new leader broadcasts the commit of
 its inherited entries, and the first probe of a new learner starts one entry before the end of the log.
 
-The core then reproduced that commit's simulator digests.
+The core then reproduced that commit's simulator digests for all of the seeds 0 to 1,999. In both, seed 1814 exceeds the lag bound by
+0.15 s after a power loss of every node.
 
 That wrapper remains as the reference in `crates/torpor-raft/tests/lockstep`. The test gives each input to both, and compares
 every output and getter. Its schedules have five replicas, lost, repeated and reordered messages, crashes, snapshots, stored
@@ -50,3 +51,10 @@ schedules. Its host had passed uncommitted changes of the voters to `extend_log`
 with the next, and that call does not, so a replica that was several changes behind was elected by former voters. The store never
 does this: a log-only replica refuses such entries, and any other suffix is committed. The requirement was not written down,
 and now is.
+
+Those differences changed the schedule of `feed_stays_fresh_if_the_nodes_of_its_own_distant_zone_fail`, and one of its 32 seeds then
+reached 3.08 s. Over 200 seeds the median was 2.62 s and one exceeded the bound, which is the [known distribution](bugs/zone-loss-with-zone-delay.md#open).
+The trace of that seed showed a new leader that asked about its inherited locks only after its first entry had committed, one round trip
+after its election. Between distant zones it now also asks at the election. That seed fell to 2.65 s, and none of the 200 exceeds the bound
+(at most 2.97 s). The median is unchanged, so this removes one cause of the tail and leaves little margin. In the same trace the store lost
+another 150 ms, by sending the queries first to the member that had failed 1.1 s before.
