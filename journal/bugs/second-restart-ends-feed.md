@@ -22,3 +22,5 @@ By these numbers, that of version 6 would have kept everything. The position was
 
 Members of 0.3.0 compute the same safe point, so the limit stays. Accepting the position without its digest could continue an abandoned history.
 `slow_feed_that_has_just_passed_an_outage_survives_a_second_restart` is the expected failure. It also shows that a feed continues from the plain timestamp in the error.
+
+Since 0.5.0 no cluster serves at version 5, the simulator runs versions 6 and 7, and that script passes.

@@ -1,4 +1,4 @@
-"""Starts the data of release 0.3.0 with the binary under test, which gives a cluster that is not finalized."""
+"""Starts the data of release 0.3.0 with the binary under test, which migrates it."""
 
 import json
 import os

@@ -9,7 +9,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
-use torpor_client::{Client, Freshness, KeyRange, ReadOptions, Scan, ScanRow, Timestamp, Version};
+use torpor_client::{Client, Freshness, KeyRange, ReadOptions, Scan, ScanRow, Timestamp};
 use torpor_proto::limits::MAX_READ_KEYS;
 
 use crate::Progress;
@@ -167,8 +167,7 @@ pub(crate) async fn scan_segment<E: RowEncoder>(
     progress: Progress,
 ) -> Result<Segment<E>> {
     let options = ReadOptions { freshness: Freshness::At(read_ts), store: None };
-    let reads_hashes =
-        E::NEEDS_PARTITION_HASHES && client.get_status().await?.version.active >= Version::V6;
+    let reads_hashes = E::NEEDS_PARTITION_HASHES;
     let router = client.get_router();
     let router = if reads_hashes { router.with_partition_hashes() } else { router.clone() };
     let mut remaining = Some(range.clone());

@@ -11,7 +11,6 @@ use torpor_proto::named_feed::{
     FeedPosition, FeedPurpose, FeedRequest, FeedResponse, NamedFeed, ShardState,
 };
 use torpor_proto::timeline::HistoryPosition;
-use torpor_proto::version::Version;
 use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
 use torpor_routing::Network;
 
@@ -166,14 +165,9 @@ impl<N: Network> FeedClient<'_, N> {
         timeout: Duration,
     ) -> Result<Option<NamedFeed>, Error> {
         let (name, deadline) = (name.into(), self.router.compute_deadline(timeout));
-        // Version 5 shows a feed only to a caller that may read every key.
-        let request = match self.router.get_status(timeout).await?.version.active >= Version::V6 {
-            true => FeedRequest::Describe { name, readable_ranges },
-            false if readable_ranges.is_none() => FeedRequest::GetStatus { name },
-            false => return Ok(None),
-        };
+        let request = FeedRequest::Describe { name, readable_ranges };
         match self.call_feeds(request, deadline).await {
-            Ok(FeedResponse::Feed(feed) | FeedResponse::Status { feed, .. }) => Ok(Some(feed)),
+            Ok(FeedResponse::Feed(feed)) => Ok(Some(feed)),
             Ok(_) => Err(Error::Unavailable("a node's response is not the expected Feed".into())),
             Err(Error::PermissionDenied(_)) => Ok(None),
             Err(error) => Err(error),
@@ -271,12 +265,8 @@ impl<N: Network> FeedClient<'_, N> {
         let (Some(filter), Some(total_hash)) = (filter, digest.total_hash) else {
             return Ok(false);
         };
-        // Release 0.3.0 stores a checkpoint without its total or its offset. Its rule applies while it can run.
-        let is_legacy_successor = !is_from_source
-            && checkpoint.find_covered_ts().is_some_and(|it| it < stored_ts)
-            && self.router.get_status(timeout).await?.version.active < Version::V6;
         let Some(total) = total.filter(|total| total.timestamp == stored_ts) else {
-            return Ok(is_legacy_successor);
+            return Ok(false);
         };
         if Some(total.total_hash) == compute_initial_total(&feed.name, state.seek_ts) {
             return Ok(false);
@@ -294,8 +284,7 @@ impl<N: Network> FeedClient<'_, N> {
             ))),
             result => {
                 let offset = total.total_hash.wrapping_sub(total_hash.wrapping_sub(result?));
-                Ok(offset == checkpoint.compute_total_offset(&feed.name)
-                    || offset == 0 && is_legacy_successor)
+                Ok(offset == checkpoint.compute_total_offset(&feed.name))
             }
         }
     }

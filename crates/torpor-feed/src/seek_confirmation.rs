@@ -12,7 +12,6 @@ use torpor_proto::inspection::Inspection;
 use torpor_proto::inventory::SEEK_CONFIRMATION_TIMEOUT;
 use torpor_proto::named_feed::NamedFeed;
 use torpor_proto::placement::NodeRole;
-use torpor_proto::version::Version;
 use torpor_routing::Network;
 
 use crate::FeedClient;
@@ -35,9 +34,6 @@ impl<N: Network> FeedClient<'_, N> {
         else {
             return;
         };
-        if status.version.active < Version::V6 {
-            return;
-        }
         let stores =
             status.nodes.iter().filter(|node| node.is_up && node.info.role == NodeRole::Store);
         let zone_stores =

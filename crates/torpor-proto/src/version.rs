@@ -7,25 +7,26 @@
 //! 2. Once every node has reported so, it is *active*. No node that can still be downgraded is left, so
 //!    none logs an entry that its next start cannot decode.
 //!
+//! The data of every release opens. A cluster whose version is below [`VersionRange::SUPPORTED`] upgrades in a
+//! full stop: each node [migrates](ClusterVersion::migrate) its version at its start, and the placement leader
+//! activates that before it answers.
+//!
 //! To change an encoding, raise [`VersionRange::SUPPORTED`] once for the release, append an enum variant,
 //! and create it only if [`LocalVersion::is_active`]. Never gate what a node accepts. A client can be one
 //! version older than the cluster, so a new variant of a reply answers only a new variant of a request.
 
-use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
-
-use crate::NodeId;
 
 /// Numbers the encodings of all messages, log entries and stored records together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u32);
 
 impl Version {
-    /// That of release 0.3.0, to which the data of earlier releases migrates.
+    /// The oldest stored version: that of release 0.3.0, and of the data of earlier releases, which had none.
     pub const FIRST: Self = Self(5);
     /// That of release 0.4.0.
     pub const V6: Self = Self(6);
@@ -55,9 +56,9 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    /// The versions of this binary: its own, and that of the previous release.
+    /// The versions in which this binary serves: its own, and that of the previous release.
     pub const SUPPORTED: Self = Self {
-        min: Version::FIRST,
+        min: Version::V6,
         max: if cfg!(feature = "test-next-version") { Version::TEST_NEXT } else { Version::V7 },
     };
 
@@ -110,6 +111,11 @@ impl ClusterVersion {
 
     pub fn merge(self, other: Self) -> Self {
         Self { prepared: self.prepared.max(other.prepared), active: self.active.max(other.active) }
+    }
+
+    /// Returns the version at which this binary runs a data directory that has this one.
+    pub fn migrate(self) -> Self {
+        self.merge(Self::new_finalized(VersionRange::SUPPORTED.min))
     }
 
     pub fn is_behind(self, other: Self) -> bool {
@@ -169,45 +175,28 @@ struct SharedVersion {
     supported: VersionRange,
     prepared: AtomicU32,
     active: AtomicU32,
-    /// The highest version that each peer has named in its latest handshake.
-    peer_versions: Mutex<BTreeMap<NodeId, Version>>,
 }
 
+/// That of a new cluster.
 impl Default for LocalVersion {
     fn default() -> Self {
-        Self::new(VersionRange::SUPPORTED, ClusterVersion::default())
+        Self::new_finalized(VersionRange::SUPPORTED.max)
     }
 }
 
 impl LocalVersion {
+    pub fn new_finalized(version: Version) -> Self {
+        Self::new(VersionRange::SUPPORTED, ClusterVersion::new_finalized(version))
+    }
+
     pub fn new(supported: VersionRange, stored: ClusterVersion) -> Self {
         let (prepared, active) = (stored.prepared.0.into(), stored.active.0.into());
-        Self(Arc::new(SharedVersion {
-            supported,
-            prepared,
-            active,
-            peer_versions: Mutex::default(),
-        }))
+        Self(Arc::new(SharedVersion { supported, prepared, active }))
     }
 
     /// Returns whether this node may send or store what `version` has added.
     pub fn is_active(&self, version: Version) -> bool {
         self.0.active.load(Ordering::Acquire) >= version.0
-    }
-
-    pub fn record_peer_version(&self, peer: NodeId, version: Version) {
-        self.0.peer_versions.lock().expect("no holder panics").insert(peer, version);
-    }
-
-    /// Returns whether `peer` is known to run a release from before `version`. This may decide a behavior, but
-    /// never an encoding.
-    pub fn is_peer_before(&self, peer: NodeId, version: Version) -> bool {
-        self.0
-            .peer_versions
-            .lock()
-            .expect("no holder panics")
-            .get(&peer)
-            .is_some_and(|it| *it < version)
     }
 
     /// The driver calls this once `version` is durable.

@@ -98,7 +98,7 @@ impl Identity {
             successor: None,
             fence: None,
             is_attested: false,
-            version: ClusterVersion::default(),
+            version: ClusterVersion::default().migrate(),
         }
     }
 }
@@ -124,10 +124,11 @@ impl DataDirectory {
             return Ok(None);
         }
         let directory = Self::lock(path)?;
-        let Some(identity) = directory.read_file::<Identity>(IDENTITY_FILE)? else {
+        let Some(mut identity) = directory.read_file::<Identity>(IDENTITY_FILE)? else {
             directory.check_is_blank()?;
             return Ok(None);
         };
+        identity.version = identity.version.migrate();
         let path = path.display();
         ensure!(
             identity.role == role,
@@ -205,7 +206,7 @@ impl DataDirectory {
         if let Some(Successor { token, membership, founders, topology, version }) =
             identity.successor
         {
-            new.version = version;
+            new.version = version.migrate();
             self.write_topology(&topology)?;
             (new.token, new.membership, new.founders) = (token, Some(membership), Some(founders));
         }
@@ -213,12 +214,14 @@ impl DataDirectory {
         Ok(new)
     }
 
-    /// Returns whether release 0.2.0 or an earlier one has written the identity.
+    /// Returns whether the identity file lets a release start that this one cannot serve with.
     pub fn has_earlier_format(&self) -> Result<bool> {
         let path = self.path.join(IDENTITY_FILE);
         let text =
             fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(!text.starts_with(&format!("torpor {FORMAT_VERSION} ")))
+        let needs_migration = |it: Identity| it.version != it.version.migrate();
+        Ok(!text.starts_with(&format!("torpor {FORMAT_VERSION} "))
+            || self.read_file(IDENTITY_FILE)?.is_some_and(needs_migration))
     }
 
     /// Draws another token for a directory that has not joined, and that starts at a new address. It

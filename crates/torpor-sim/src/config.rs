@@ -5,6 +5,7 @@ use std::time::Duration;
 use torpor_flow::{Cost, CreditTuning};
 use torpor_placement::SchedulerTuning;
 use torpor_proto::operator::ClusterSettings;
+use torpor_proto::version::{Version, VersionRange};
 use torpor_proto::{Key, NodeId, RegionId};
 
 use crate::node_set::{FIRST_CLIENT_ID, NodeSet};
@@ -28,6 +29,8 @@ pub struct ClusterConfig {
     pub worker_counts: Vec<usize>,
     /// At most 99.
     pub region_count: u64,
+    /// The active cluster version.
+    pub version: Version,
     pub store_tuning: torpor_store::Tuning,
     pub member_tuning: torpor_placement::Tuning,
     pub credit_tuning: CreditTuning,
@@ -59,6 +62,7 @@ impl Default for ClusterConfig {
             seed: 0,
             worker_counts: vec![2; 3],
             region_count: 3,
+            version: VersionRange::SUPPORTED.max,
             // Many scripts are about the snapshot that a follower needs once its leader has hibernated.
             store_tuning: torpor_store::Tuning {
                 max_stored_log_bytes: 0,
@@ -141,6 +145,7 @@ impl ClusterConfig {
         };
         let config = Self {
             seed: random.draw_u64(),
+            version: VersionRange::SUPPORTED.max,
             worker_counts: (0..store_count)
                 .map(|_| random.draw_usize(1, max_worker_count))
                 .collect(),

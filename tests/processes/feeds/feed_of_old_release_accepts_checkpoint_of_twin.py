@@ -1,17 +1,13 @@
 """A feed that release 0.3.0 has created at a plain timestamp refuses the checkpoint of a twin.
 
-The twin's consumer has started before that timestamp. --control finalizes the upgrade first.
+The twin's consumer has started before that timestamp.
 """
 
-import sys
-
 from fixture_cluster import FixtureCluster
-from harness import finish, wait_until
+from harness import finish
 from support import consume_feed
 
 with FixtureCluster() as cluster:
-    if "--control" in sys.argv:
-        assert wait_until(lambda: cluster.run_command("upgrade", "finalize", check=False), 60)
     cluster.run_command("feed", "create", "twin", "--from", cluster.first_ts - 1)
     # The digest of an early checkpoint begins at its consumer's start.
     checkpoint = cluster.run_command("feed", "--name", "twin", "--until", cluster.first_ts + 1)[-1]

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use torpor_client::{
     Client, ClusterSettings, Error, FeedDefinition, HistoryPosition, NamedFeed, Setting,
-    TimelineId, Timestamp, Version,
+    TimelineId, Timestamp,
 };
 use torpor_proto::catalog_change::{CatalogChanges, CatalogEntry, is_user_feed};
 use torpor_proto::named_feed::{
@@ -140,9 +140,8 @@ impl Catalog {
         from_ts: Timestamp,
         to_ts: Timestamp,
     ) -> Result<Self> {
-        let (catalog, status) = tokio::join!(Self::read(client), client.get_status());
-        let mut catalog = catalog?;
-        if catalog.lacks_settings || status?.version.active < Version::V6 {
+        let mut catalog = Self::read(client).await?;
+        if catalog.lacks_settings {
             return Ok(catalog);
         }
         // They are read second, so they have every change that the catalog shows.

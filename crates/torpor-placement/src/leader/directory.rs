@@ -1,10 +1,8 @@
 //! The leader's changes to the directory: its own, and those that requests ask for.
 
-use std::time::Duration;
-
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::region::MovePhase;
-use torpor_proto::version::Version;
+use torpor_proto::version::ClusterVersion;
 use torpor_proto::{LogIndex, Timestamp, codec};
 use torpor_raft::RaftGroup;
 
@@ -16,8 +14,6 @@ use crate::restore::{continue_restore, plan_request};
 use crate::scheduler::Context;
 use crate::state::{Command, State};
 use crate::upgrade::continue_finalization;
-
-const LOG_EXTENSION_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Returns the last unapplied entry that changes the membership, or 0.
 pub(super) fn find_unapplied_membership_index(raft: &RaftGroup) -> LogIndex {
@@ -40,14 +36,17 @@ impl Leadership {
         raft.hold_commits(if is_replacing { |_| true } else { |_| false });
     }
 
-    /// Keeps the log growing while its commit is held, since a member of release 0.3.0 requests the certification
-    /// of each position only once.
-    pub fn extend_held_log(&mut self, now: RunningTime, raft: &mut RaftGroup) {
-        let last_index = raft.get_last_index();
-        if raft.get_commit().index == last_index || raft.get_majority_index() < last_index {
-            self.log_extension_time = now + LOG_EXTENSION_INTERVAL;
-        } else if now >= self.log_extension_time {
-            raft.propose(Default::default());
+    /// Follows the election, so that the leader of a migrated cluster
+    /// answers nothing under the rules of an earlier version.
+    pub fn activate_stored_version(
+        &mut self,
+        stored: ClusterVersion,
+        raft: &mut RaftGroup,
+        state: &State,
+    ) {
+        if state.directory.version.is_behind(stored) {
+            let command = Command::Directory(DirectoryCommand::RaiseVersion(stored));
+            self.first_index = raft.propose(command.encode());
         }
     }
 
@@ -74,9 +73,7 @@ impl Leadership {
                 self.membership_index = raft.get_last_index().next();
             }
             let command = match command {
-                DirectoryCommand::SetSettings(settings)
-                    if context.directory.version.active >= Version::V6 =>
-                {
+                DirectoryCommand::SetSettings(settings) => {
                     Command::ChangeSettings { settings, received_ts: context.current_ts }
                 }
                 command => Command::Directory(command),

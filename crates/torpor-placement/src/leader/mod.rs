@@ -110,8 +110,6 @@ pub(crate) struct Leadership {
     directory_index: LogIndex,
     /// No later entry of the log changes the membership.
     membership_index: LogIndex,
-    /// When to append an empty entry, if a majority has the whole log and its commit is still held.
-    log_extension_time: RunningTime,
     /// The first entry that announces the commit of a replacement's current phase.
     phase_confirmation: Option<LogIndex>,
     /// The results of this flush that depend on the applied state.
@@ -145,7 +143,6 @@ impl Leadership {
             directory_queue: JobQueue::default(),
             directory_index: LogIndex::default(),
             membership_index: directory::find_unapplied_membership_index(raft),
-            log_extension_time: now,
             phase_confirmation: None,
             answers: Vec::new(),
             safe_answers: Vec::new(),

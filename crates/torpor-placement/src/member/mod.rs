@@ -379,7 +379,6 @@ impl Member {
         };
         leadership.run_directory(raft, &mut context, self.state.store_gc_safe_point.history_ts);
         leadership.update_commit_hold(raft, &self.state);
-        leadership.extend_held_log(now, raft);
         let safe_index = leadership.held_outputs.get_safe_index();
         let sets = leadership.witnesses.advance_change(raft, safe_index, &context);
         self.actions.extend(sets.map(Action::PublishWitnesses));

@@ -211,8 +211,13 @@ impl Member {
             self.election.advance_campaign_time(now);
         }
         if self.raft.is_leader() && !self.is_leader() {
-            let leadership = Leadership::new(now, self.config.id, &self.raft, &self.state);
+            let mut leadership = Leadership::new(now, self.config.id, &self.raft, &self.state);
             leadership.update_commit_hold(&mut self.raft, &self.state);
+            leadership.activate_stored_version(
+                self.config.version.get_stored(),
+                &mut self.raft,
+                &self.state,
+            );
             self.leadership = Some(leadership);
             self.log_syncs = Default::default();
             self.counters.add(Counter::ElectionsWon, 1);

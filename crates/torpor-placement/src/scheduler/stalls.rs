@@ -8,7 +8,6 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use torpor_proto::NodeId;
 use torpor_proto::placement::PULL_REPORT_INTERVAL;
-use torpor_proto::version::Version;
 
 use super::Context;
 use super::conditions::StoreConditions;
@@ -42,10 +41,8 @@ impl Transfer {
     }
 
     pub fn is_advancing(self, conditions: &StoreConditions, context: &Context) -> bool {
-        let report = context.liveness.get_latest_report(self.target);
-        let reports_pulls = report.is_some_and(|it| it.version.supported >= Version::V6);
         context.liveness.is_receiving_snapshot(self.target)
-            && (!reports_pulls || context.now < self.reported_at + PULL_REPORT_TIMEOUT)
+            && context.now < self.reported_at + PULL_REPORT_TIMEOUT
             && self.find_unreachable_leader(conditions).is_none()
     }
 }

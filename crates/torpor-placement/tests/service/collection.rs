@@ -193,22 +193,16 @@ fn keys_outside_a_stalled_feed_are_collected_after_the_retry_window_is_raised() 
 }
 
 /// The members run through each outage. The report of the first would cover later ones that are shorter.
-/// Before the finalization, every member must apply the rule of release 0.3.0.
 #[test]
 fn shard_fails_once_several_outages_add_up_to_its_max_hold() {
-    for is_finalized in [false, true] {
-        let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
-        if is_finalized {
-            mock.complete_request(OperatorRequest::FinalizeUpgrade);
-        }
-        let start_ts = get_timestamp(&mut mock.cluster, MEMBER_IDS[0]);
-        create_feed(&mut mock, start_ts).unwrap();
-        for (outage_s, expected) in [(20, false), (25, false), (30, is_finalized)] {
-            mock.run_for_seconds(3);
-            MEMBER_IDS.into_iter().for_each(|member| mock.cluster.isolate_member(member));
-            mock.cluster.run_for_ms(1000 * outage_s);
-            mock.cluster.cut_links.clear();
-            assert_eq!(has_shard_failed(&mut mock), expected, "after the outage of {outage_s} s");
-        }
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    let start_ts = get_timestamp(&mut mock.cluster, MEMBER_IDS[0]);
+    create_feed(&mut mock, start_ts).unwrap();
+    for (outage_s, expected) in [(20, false), (25, false), (30, true)] {
+        mock.run_for_seconds(3);
+        MEMBER_IDS.into_iter().for_each(|member| mock.cluster.isolate_member(member));
+        mock.cluster.run_for_ms(1000 * outage_s);
+        mock.cluster.cut_links.clear();
+        assert_eq!(has_shard_failed(&mut mock), expected, "after the outage of {outage_s} s");
     }
 }

@@ -7,7 +7,6 @@ use torpor_proto::NodeId;
 use torpor_proto::check::Health;
 use torpor_proto::operator::{OperatorRequest, OperatorResponse, Setting};
 use torpor_proto::placement::PlacementResponse;
-use torpor_proto::version::Version;
 
 use crate::mock_stores::{MockCluster, make_key};
 
@@ -194,23 +193,16 @@ fn move_without_a_broken_link_times_out_while_its_target_receives_other_regions(
     assert!(mock.moves.is_empty());
 }
 
-/// A store of release 0.3.0 reports only its count of chunks.
 #[test]
 fn long_transfer_has_no_blocker() {
-    for is_previous_release in [false, true] {
-        let mut mock = start_cluster(false, 2_000_000_000);
-        add_unusable_store(&mut mock, false);
-        let store = mock.get_store(NEW_STORE);
-        store.ignores_snapshots = is_previous_release;
-        if is_previous_release {
-            store.report.version.supported = Version::FIRST;
-        }
-        mock.run_for_seconds(2);
-        find_move_blocker(&mut mock, NEW_STORE);
-        run_with_incoming_chunks(&mut mock, NEW_STORE, 30);
-        assert_eq!(mock.moves.len(), 1);
-        assert_eq!(find_move_blocker(&mut mock, NEW_STORE), None, "{is_previous_release}");
-    }
+    let mut mock = start_cluster(false, 2_000_000_000);
+    add_unusable_store(&mut mock, false);
+    mock.get_store(NEW_STORE).ignores_snapshots = false;
+    mock.run_for_seconds(2);
+    find_move_blocker(&mut mock, NEW_STORE);
+    run_with_incoming_chunks(&mut mock, NEW_STORE, 30);
+    assert_eq!(mock.moves.len(), 1);
+    assert_eq!(find_move_blocker(&mut mock, NEW_STORE), None);
 }
 
 #[test]

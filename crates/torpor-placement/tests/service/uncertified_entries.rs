@@ -75,19 +75,6 @@ fn uncertified_replacement_does_not_end_although_the_predecessor_stays_down() {
     }
 }
 
-/// A member of release 0.3.0 repeats a lost request for its certification only after a new entry.
-#[test]
-fn log_grows_while_its_commit_is_held() {
-    let (mut cluster, [leader, follower, lost]) = start_without_third_member();
-    cluster.can_certify = false;
-    assert!(join_member(&mut cluster, leader, 1000, lost, None).is_err());
-    cluster.restart_member(leader);
-    cluster.run_for_ms(5000);
-    let record_count = cluster.get_node(follower).records.len();
-    cluster.run_for_ms(1000);
-    assert!(cluster.get_node(follower).records.len() > record_count);
-}
-
 #[test]
 fn successor_applies_no_uncertified_entry() {
     let (mut cluster, [leader, _, lost]) = start_without_third_member();

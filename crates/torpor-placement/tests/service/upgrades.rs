@@ -11,7 +11,7 @@ use crate::replacement::join_member;
 use crate::request_order::{fetch_request_time, send_request_at};
 use crate::timestamps::get_timestamp;
 
-const OLD: Version = Version::FIRST;
+const OLD: Version = VersionRange::SUPPORTED.max;
 const NEW: Version = Version(OLD.0 + 1);
 const OLD_BINARY: VersionRange = VersionRange { min: OLD, max: OLD };
 const NEW_BINARY: VersionRange = VersionRange { min: OLD, max: NEW };
@@ -213,4 +213,17 @@ fn removal_of_an_abandoned_new_member_permits_the_finalization() {
     mock.run_for_seconds(3);
     assert!(mock.cluster.get_node(abandoned).member.as_ref().unwrap().is_removed());
     get_timestamp(&mut mock.cluster, predecessor);
+}
+
+#[test]
+fn leader_activates_the_version_of_a_migrated_directory_before_its_first_answer() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 2, 4);
+    MEMBER_IDS.into_iter().for_each(|id| mock.cluster.isolate_member(id));
+    for id in MEMBER_IDS {
+        mock.cluster.get_node(id).version = LocalVersion::new(NEW_BINARY, ACTIVE);
+        mock.cluster.restart_member(id);
+    }
+    mock.cluster.cut_links.clear();
+    get_timestamp(&mut mock.cluster, MEMBER_IDS[0]);
+    assert_eq!(get_version(&mut mock), ACTIVE);
 }

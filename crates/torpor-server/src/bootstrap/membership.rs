@@ -9,6 +9,7 @@ use anyhow::{Result, bail};
 use tokio::time::{sleep, timeout};
 use torpor_proto::Error;
 use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse, Topology};
+use torpor_proto::version::VersionRange;
 
 use super::client::Endpoints;
 use super::disaster::{OfflineNode, compare_unsealed_engine, find_old_disks};
@@ -55,8 +56,10 @@ async fn check_earlier_release_has_stopped(endpoints: &Endpoints) -> Result<()> 
             && refusal.contains("protocol version")
         {
             bail!(
-                "a node of an earlier release still runs ({refusal}); the upgrade from release 0.2.0 \
-                 needs a stop of every node, so stop them all first; nothing has been changed"
+                "a node of an earlier release still runs ({refusal}); an upgrade from a cluster \
+                 version below {} needs a stop of every node, so stop them all first; nothing has been \
+                 changed",
+                VersionRange::SUPPORTED.min
             );
         }
     }

@@ -65,10 +65,7 @@ async fn dial_peer(link: &Link) -> Option<AcceptedDial> {
         );
         let dial = handshake::dial(&address, transport.credentials.as_ref(), hello);
         match timeout(HANDSHAKE_TIMEOUT, dial).await {
-            Ok(Ok(accepted_dial)) => {
-                transport.version.record_peer_version(peer, accepted_dial.version);
-                return Some(accepted_dial);
-            }
+            Ok(Ok(accepted_dial)) => return Some(accepted_dial),
             Ok(Err(HandshakeError::Refused(reason))) => {
                 transport.report_refusal(&address, &reason);
                 // After any other refusal, another node has the address, so `peer` may be lost.

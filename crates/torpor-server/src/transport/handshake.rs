@@ -57,10 +57,6 @@ struct Confirmation {
 }
 
 impl Hello {
-    pub fn get_max_version(&self) -> Version {
-        self.versions.max
-    }
-
     pub fn new(
         versions: VersionRange,
         cluster: ClusterId,
@@ -103,7 +99,7 @@ impl Hello {
 /// A connection that the peer has accepted, and that the dialer has not confirmed yet.
 pub struct AcceptedDial {
     stream: ByteStream,
-    pub version: Version,
+    version: Version,
     pub generation: u64,
 }
 

@@ -296,7 +296,6 @@ impl Transport {
                 if self.topology.find_peer_address(hello.from).is_none() {
                     self.topology.request_refresh();
                 }
-                self.version.record_peer_version(hello.from, hello.get_max_version());
                 let rank = ConnectionRank { generation, dialer: hello.from };
                 self.get_link(hello.from, hello.lane).install_connection(stream, rank);
             }

@@ -10,7 +10,7 @@ use torpor_proto::placement::{
     hash_split_keys,
 };
 use torpor_proto::region::RegionDescriptor;
-use torpor_proto::version::VersionRange;
+use torpor_proto::version::{ClusterVersion, VersionRange};
 use torpor_proto::{ClusterId, NodeId, RegionId};
 use torpor_store::create_replicas;
 
@@ -55,7 +55,7 @@ impl Cluster {
                 PlacementResponse::Joined {
                     cluster: ClusterId(1),
                     store,
-                    version: Default::default()
+                    version: ClusterVersion::new_finalized(self.environment.config.version)
                 }
             );
         }

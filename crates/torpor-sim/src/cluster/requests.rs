@@ -152,12 +152,6 @@ impl Cluster {
         self.nodes[store.0 as usize].process.as_ref()?.find_worker(region)?.inspect_replica(region)
     }
 
-    /// Returns what the running `store` knows about its own version and its peers'.
-    pub fn get_local_version(&self, store: NodeId) -> torpor_proto::version::LocalVersion {
-        let process = self.nodes[store.0 as usize].process.as_ref();
-        process.and_then(|it| it.find_store_config()).expect("the store serves").version.clone()
-    }
-
     /// Returns `None` unless `node` is a client or a store that serves.
     pub(crate) fn create_session(&self, node: NodeId) -> Option<AnySession> {
         self.nodes[node.0 as usize].process.as_ref()?.create_session(&self.environment)

@@ -6,6 +6,7 @@ use torpor_placement::{Action, Input, Member, MemberConfig, Recovery, Token};
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::Topology;
 use torpor_proto::request::Request;
+use torpor_proto::version::LocalVersion;
 use torpor_proto::{Error, NodeId};
 
 use super::LocalEvent;
@@ -34,7 +35,7 @@ impl MemberDriver {
             id: context.machine.node,
             incarnation: context.get_server().get_rollback_detector().get_incarnation().counter,
             seed: context.environment.random.draw_u64(),
-            version: Default::default(),
+            version: LocalVersion::new_finalized(context.environment.config.version),
             tuning: context.environment.config.member_tuning.clone(),
         };
         let member = recovery.finish(config, context.get_now(), context.get_unix_ms());

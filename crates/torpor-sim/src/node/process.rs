@@ -139,11 +139,6 @@ impl Process {
         }
     }
 
-    pub fn find_store_config(&self) -> Option<&torpor_store::StoreConfig> {
-        let Role::Store(driver) = &self.role else { return None };
-        Some(&driver.config)
-    }
-
     pub fn create_session(&self, environment: &Environment) -> Option<AnySession> {
         let (node, recorder) = (self.machine.node, environment.recorder.clone());
         match &self.role {

@@ -16,7 +16,7 @@ use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::stamp::CertificationRequest;
-use torpor_proto::version::Version;
+use torpor_proto::version::{LocalVersion, Version};
 use torpor_proto::{NodeId, RegionId, codec};
 use torpor_routing::Network;
 use torpor_store::{
@@ -90,7 +90,7 @@ impl StoreDriver {
             placement_members: list_nearest_members(context),
             worker_count: context.environment.config.get_worker_count(store),
             seed: context.environment.random.draw_u64(),
-            version: Default::default(),
+            version: LocalVersion::new_finalized(context.environment.config.version),
             tuning: context.environment.config.store_tuning.clone(),
         };
         let recovered = recovery.finish(config.clone(), context.get_now(), is_first_start);

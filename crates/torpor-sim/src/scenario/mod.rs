@@ -14,6 +14,8 @@ mod workload;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+use torpor_proto::version::VersionRange;
+
 use crate::checker::{Property, Violation};
 use crate::cluster::Cluster;
 use crate::config::ClusterConfig;
@@ -92,6 +94,10 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> RunReport {
     };
     if config.seed.is_multiple_of(2) {
         config = config.with_placement_relays();
+    }
+    // An upgrade that is not finalized.
+    if (config.seed >> 32).is_multiple_of(4) {
+        config.version = VersionRange::SUPPORTED.min;
     }
     if profile != Profile::Transfers
         && (config.seed / 6).is_multiple_of(3)

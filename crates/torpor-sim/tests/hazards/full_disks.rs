@@ -1,7 +1,6 @@
 //! A store that has missed a split returns with a full disk.
 
 use torpor_proto::NodeId;
-use torpor_proto::version::Version;
 use torpor_sim::{Fault, FaultId, filters, get_key};
 
 use crate::fixture::*;
@@ -26,20 +25,6 @@ fn full_store_frees_the_deleted_rows_of_a_missing_voter() {
         script.delete_key(key.clone());
         script.advance(MAX_LAG);
         assert_eq!(script.read_engine(full, &key), None);
-    });
-}
-
-/// Release 0.3.0 offers nothing after a deferral, so its later deletions would not reach the copy.
-#[test]
-fn full_store_defers_no_creation_while_the_leader_runs_the_previous_release() {
-    run_script(|script| {
-        let (leader, [full, _]) = script.get_roles();
-        script.get_local_version(full).record_peer_version(leader, Version::FIRST);
-        defer_creation_of_child(script, full);
-        assert!(!script.is_hibernated(CHILD));
-
-        script.get_local_version(full).record_peer_version(leader, Version::V6);
-        script.wait_until(MAX_LAG, |it| it.is_hibernated(CHILD));
     });
 }
 

@@ -127,7 +127,7 @@ async fn deliver_feed(args: Args) -> Result<()> {
     let shard = start.consumer.expect("the feed is named").shard;
     // The feed may have been created again meanwhile.
     check_shard_mode(&args.name, shard)?;
-    // A seek has followed the read of the position, or the certificate cannot read that in version 5.
+    // A seek has followed the read of the position.
     if let Some(search) = search.filter(|_| start_ts <= replay_end_ts) {
         check_topic(search).await?;
     }

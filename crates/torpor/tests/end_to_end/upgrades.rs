@@ -224,6 +224,18 @@ async fn check_fixture(path: &str) {
     let resumed = cluster.read_changes(&format!("--from {checkpoint} --until {third}")).await;
     assert_eq!(resumed, expected[1..]);
     assert!(cluster.commit_mutations(json!([{ "delete": "a" }, { "delete": "y" }])).await > third);
+    let status = cluster.run("upgrade status").await.remove(0);
+    assert!(status["active_version"].as_u64() >= Some(VersionRange::SUPPORTED.min.0.into()));
+    wait_until("every node has reported its release", async || {
+        let status = cluster.run("upgrade status").await.remove(0);
+        status["phase"] == "ready" || status["phase"] == "current"
+    })
+    .await;
+    let status = cluster.run("upgrade finalize").await.remove(0);
+    assert_eq!(status["active_version"], VersionRange::SUPPORTED.max.0);
+    cluster.stop_nodes(Signal::KILL).await;
+    cluster.start_nodes();
+    assert_eq!(cluster.scan_rows("").await, json!([["c", ""], ["x", "2"]]));
     cluster.stop_nodes(Signal::KILL).await;
     for name in NODE_NAMES {
         let identity = fs::read_to_string(cluster.directory.path().join(name).join("identity"));

@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio_util::task::AbortOnDropHandle;
-use torpor_client::{Client, Error, Key, KeyRange, Timestamp, Version};
+use torpor_client::{Client, Error, Key, KeyRange, Timestamp};
 use torpor_proto::named_feed::RESTORE_HOLD_OWNER;
 
 use self::lanes::Lanes;
@@ -188,9 +188,6 @@ async fn run_restore(
     replay::check_catalog(client, plan).await?;
     let pool = StorePool::connect(client, &plan.storage).await?;
     let mut summary = plan.verify_files(&all_keys, pool.as_ref(), progress).await?;
-    // A store of release 0.3.0 would ignore the partition hashes, and fence no batch.
-    let is_loadable = pool.is_some() && client.get_status().await?.version.active >= Version::V6;
-    let pool = pool.filter(|_| is_loadable);
     let mut marker = Marker::read(client, plan, &chunks).await?;
     let (is_resumed, run) = (marker.is_stored(), marker.get_run());
     // The hold follows the stored marker, which the next run starts from.

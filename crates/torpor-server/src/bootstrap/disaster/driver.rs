@@ -10,7 +10,6 @@ use torpor_placement::{MEMBER_IDS, Rebuild, RebuildReport, RollbackPlan, plan_ro
 use torpor_proto::inventory::{Inventory, LossRecord, PlacementExcerpt};
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::placement::{NodeInfo, PlacementRequest};
-use torpor_proto::version::Version;
 use torpor_proto::{ClusterId, Error, NodeId, Timestamp, codec};
 use torpor_tls::Credentials;
 
@@ -291,9 +290,6 @@ impl PlacementRecovery {
     }
 
     async fn fetch_newest_excerpt(&self) -> Result<PlacementExcerpt, Error> {
-        if self.survey.version.active < Version::V6 {
-            return Ok(PlacementExcerpt::default());
-        }
         let read_excerpt = async |_, store: &Endpoint| match self
             .options
             .send_request(store, RecoveryRequest::ReadExcerpt)

@@ -12,7 +12,6 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use torpor_proto::inventory::{PlacementExcerpt, SEEK_CONFIRMATION_TIMEOUT};
 use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse};
-use torpor_proto::version::Version;
 use torpor_proto::{Error, Timestamp, codec};
 use torpor_routing::{Network, Router};
 
@@ -60,9 +59,7 @@ pub async fn save_excerpts(process: Arc<Process>, router: Router<impl Network>) 
             () = wait_for_turn(&router) => {}
         }
         // The file of any other store is as good, so this store keeps serving.
-        if process.version.is_active(Version::V6)
-            && let Err(error) = save_excerpt(&process, &router).await
-        {
+        if let Err(error) = save_excerpt(&process, &router).await {
             tracing::debug!("cannot save the placement excerpt: {error:#}");
         }
     }

@@ -5,7 +5,6 @@ use std::fmt;
 use std::time::Duration;
 
 use torpor_proto::message::RegionBody;
-use torpor_proto::version::Version;
 use torpor_proto::{Epoch, KeyRange, MonotonicTime, RegionId, Timestamp};
 
 use super::Offer;
@@ -131,11 +130,7 @@ impl Worker {
             (&self.blocked_offers.pruned_regions, offer.state.summary.newest_commit_ts);
         let pruned_ts = regions.find_pruned_ts(offer);
         if pruned_ts >= Some(newest_ts) {
-            // A leader of release 0.3.0 would never offer its later deletions.
-            if !self.context.env.config.version.is_peer_before(offer.source.store, Version::V6) {
-                self.defer_creation(offer);
-            }
-            return;
+            return self.defer_creation(offer);
         } else if regions.is_retry_pending(offer, self.context.env.now) {
             return;
         }

@@ -1,4 +1,4 @@
-"""Before the finalization, a feed that starts at a plain timestamp refuses the checkpoint of a twin.
+"""In an upgraded cluster, a feed that starts at a plain timestamp refuses the checkpoint of a twin.
 
 The twin's consumer has started before that timestamp. A successor still accepts the checkpoint.
 """
