@@ -70,3 +70,25 @@ do not cover the JSON files, whose new fields need defaults, or the meaning of a
 No code for the peer protocol of 0.2.0 remains. A node with a directory of that release asks the nodes in its topology file
 first, and exits unchanged if one of them refuses its protocol version. A node of 0.2.0 that is unreachable for 500 ms at that
 moment goes unnoticed, and the directory then migrates.
+
+## The oldest stored version and the oldest peer
+
+`VersionRange::SUPPORTED.min` was both. Raising it to 6, so that the code for nodes of 0.3.0 could go, would have refused that release's data.
+
+| Option | Result |
+| --- | --- |
+| Keep version 5 for peers | Eleven checks and their tests stay, and each release adds its own |
+| Finalize version 6 in two steps, automatically | That waits for every node. With one lost for good, the cluster would refuse the client that removes it |
+| Raise only `prepared` at the start, and let the leader's message activate it | A store would refuse every client until then, also the recovery of a lost placement service |
+| Raise both at the start | Chosen |
+
+A node raises the version in memory, asks the known nodes as in [the last stop](#the-last-stop), and only then writes its identity. A node of 0.4.0
+whose cluster is not finalized refuses that request too, so such a cluster is finalized first or stops. The two steps exist so that no node is downgraded after it has
+logged a new entry. Here no peer of 0.3.0 can connect, so one step is enough. A new placement leader proposes the version as its first command, and answers only once that
+is applied. Otherwise it could list an empty history of the feeds as complete.
+
+The checks that govern the replay of the placement log stay. So do the decoders of old records. Two mechanisms went with the checks: the leader's empty entries for a
+member that asked for its certification only once, and the record of each peer's release.
+
+**A surprise:** the simulator and the unit tests had run version 5 throughout 0.4.0, because that was the default of `LocalVersion`. The default is now the newest
+version. One expected failure then passed, as its record had predicted. Another one, of a late expiry, missed its race at its one seed, and now tries 16.

@@ -280,3 +280,18 @@ These remain open. The expected failures are in `known_gaps.rs`.
 | 131001700 | A slow feed had just caught up when every node restarted again. Its digest began 25 s earlier, [beyond the hold of version 5](second-restart-ends-feed.md#open-before-the-finalization) | Members of 0.3.0 apply the same limit | `slow_feed_that_has_just_passed_an_outage_survives_a_second_restart` |
 | 134000083 | A lagging member ignores a lost stamp of a new member, and stops only when the service needs it | [Its fix stopped two current members](lagging-member-ignores-lost-stamp.md#a-failed-attempt), and was reverted | `member_that_saw_a_lost_stamp_of_a_successor_stops_although_its_topology_lacks_it`, in `torpor-witness` |
 | The end of 134000083 | A member's first old disk supersedes another member, and its second one is refused before that one is replaced | [The superseded member may have diverged](lagging-member-ignores-lost-stamp.md#open) | `placement_service_keeps_a_majority_if_one_member_is_restored_twice` |
+
+## Seeds from 140000000
+
+Release 0.4.0 failed 18 of these 20,000 seeds, and none for safety. This is the baseline of the rewrites of 0.5.0: no seed may fail for
+safety, and at most 18 for anything else. Only the counts of that run were kept, and one seed's number. The causes are not diagnosed.
+
+| Seeds | Failed check |
+| --- | --- |
+| 8 | Silence |
+| 4 | Lag |
+| 5 | A recovery or a join |
+| 140014517 | A feed ended with `too_old` after a restart of every node, since the changes that would verify its position had been collected |
+
+The last one still replays at a39ce6df. The simulator ran cluster version 5 then, although every new cluster had version 6. So it may have the cause
+of 131001700, which version 6 does not have. From 0.5.0 on it runs version 7, and version 6 for a quarter of the seeds, so each seed is another run.
