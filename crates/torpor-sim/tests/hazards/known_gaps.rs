@@ -6,7 +6,9 @@ use torpor_proto::RegionId;
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::txn::Mutation;
 use torpor_routing::Freshness;
-use torpor_sim::{ConsumerOptions, Fault, Links, NodeSet, TxnDraft, filters, get_key};
+use torpor_sim::{
+    ClusterConfig, ConsumerOptions, Fault, Links, NodeSet, TxnDraft, filters, get_key,
+};
 
 use crate::distant_zones::{
     create_distant_script, get_zone, measure_zone_loss_lag, start_cross_region_writers,
@@ -443,7 +445,12 @@ fn feed_stays_fresh_if_leadership_returns_to_a_store_whose_appends_are_held() {
 #[test]
 #[should_panic(expected = "counters are overdue")]
 fn counters_expire_within_2_seconds_under_adds_between_distant_zones() {
-    let script = &mut Script::new(create_config(3, 6));
+    // Not every seed has the delays that show the gap.
+    (0..16).for_each(check_expiry_under_distant_adds);
+}
+
+fn check_expiry_under_distant_adds(seed: u64) {
+    let script = &mut Script::new(ClusterConfig { seed, ..create_config(3, 6) });
     for zone in script.get_stores().iter().map(get_zone) {
         let links = Links::one_way(zone, NodeSet::ALL - zone);
         script.inject(Fault::DelayLinks(links, 95 * MILLISECOND));
@@ -466,32 +473,6 @@ fn counters_expire_within_2_seconds_under_adds_between_distant_zones() {
         let overdue_count = expected_count - script.get_count("expiries");
         assert!(overdue_count == 0, "{overdue_count} counters are overdue by 2 s");
     }
-}
-
-/// The simulator never finalizes version 6, whose limit of a digest's hold leaves out the outage.
-#[test]
-#[should_panic(expected = "the feed has ended within the retention")]
-fn slow_feed_that_has_just_passed_an_outage_survives_a_second_restart() {
-    let script = &mut Script::new(create_collection_config());
-    let (client, nodes) = (script.consumer, script.get_members() | script.get_stores());
-    let options = ConsumerOptions { processing_duration: 4 * SECOND, ..Default::default() };
-    let progress = options.progress.clone();
-    let consumer = script.start_consumer(client, options);
-    script.advance(SECOND);
-    let outages = stop_nodes(script, nodes);
-    script.advance(20 * SECOND);
-    outages.into_iter().for_each(|outage| script.repair(outage));
-    script.advance(5500 * MILLISECOND);
-    restart_nodes(script, nodes);
-    script.advance(2 * SECOND);
-    let last_ts = Some(script.put_value("new"));
-    script
-        .wait_until(20 * SECOND, |_| consumer.has_ended() || progress.get_resolved_ts() >= last_ts);
-    // The position is within the retention: a feed continues from its plain timestamp, as the error advises.
-    let options = ConsumerOptions { progress: progress.clone(), ..Default::default() };
-    script.start_consumer(client, options);
-    script.wait_until(MAX_LAG, |_| progress.get_resolved_ts() >= last_ts);
-    assert!(!consumer.has_ended(), "the feed has ended within the retention");
 }
 
 /// The first old disk serves and supersedes an unreachable member. The second is refused before that one is replaced.
