@@ -1,15 +1,16 @@
-# Every target uses the release profile, and links one prebuilt RocksDB (scripts/with-rocksdb.sh).
+# Every target but `quick` uses the release profile, and links one prebuilt RocksDB (scripts/with-rocksdb.sh).
 
 CARGO := scripts/with-rocksdb.sh cargo
 export PATH := $(PATH):$(HOME)/.cargo/bin
 PYTHON_BIN := $(CURDIR)/target/python/bin
+RUN_TESTS := scripts/with-rocksdb.sh scripts/run-tests.py
 RUN_WITH_BINARY := TORPOR_BINARY=$(CURDIR)/target/release/torpor $(PYTHON_BIN)/python
-# mypy checks each of these by itself, and pytest runs in each of those.
+# mypy checks each of these by itself.
 PYTHON_SOURCES := clients/python/src/torpor examples/billing/billing.py examples/feed/follow_feed.py
-PYTHON_TEST_DIRECTORIES := clients/python/tests examples/billing
 PYTHON_PACKAGE_ROOT := clients/python/src
 
-.PHONY: build dist demo test fault-test mutation-test fuzz upgrade-fixture schemas lint prerequisites clean
+.PHONY: build dist demo ci test quick test-prerequisites rust-lint
+.PHONY: fault-test mutation-test fuzz upgrade-fixture schemas lint prerequisites clean
 .PHONY: python-environment python-stubs python-lint python-test python-installation-test process-test monitoring-test
 .PHONY: audit-test audit-self-test power-loss-test upgrade-test release-upgrade-test stress-test
 
@@ -26,13 +27,19 @@ dist: prerequisites
 demo: build
 	target/release/torpor demo
 
-# The first command also builds the binary and the extension module, with the features of the tests. `build`
-# would compile them again with other features.
-test: prerequisites
-	$(CARGO) build --release --locked --workspace --lib --tests
+ci: test-prerequisites
+	$(RUN_TESTS) --forbid-skips lint rust python process mutation $(ARGUMENTS)
+
+test: test-prerequisites
+	$(RUN_TESTS) rust python process $(ARGUMENTS)
+
+test-prerequisites: prerequisites python-stubs
 	@scripts/install-prerequisites.sh --minio
-	$(CARGO) test --release --locked --workspace --no-fail-fast
-	$(MAKE) --assume-old=build python-test process-test
+	@scripts/install-prerequisites.sh --process-test
+
+# The store's unit tests and the simulator's scripts, built incrementally and without RocksDB.
+quick: prerequisites
+	cargo test --profile quick --locked -p torpor-store -p torpor-sim --lib --test hazards -- --quiet $(ARGUMENTS)
 
 # The long form of the fault suite, about 12 minutes. `make test` includes the short form.
 fault-test: prerequisites
@@ -58,11 +65,12 @@ upgrade-fixture: prerequisites
 schemas: prerequisites
 	TORPOR_UPDATE_SCHEMAS=1 $(CARGO) test --release --locked --workspace --lib schema_is_frozen
 
-lint: prerequisites
+lint: rust-lint python-lint
+
+rust-lint: prerequisites
 	scripts/check-structure.py
 	cargo fmt --all --check
 	$(CARGO) clippy --release --locked --workspace --all-targets --all-features -- -D warnings
-	$(MAKE) python-lint
 
 python-environment: target/python/installed
 
@@ -82,9 +90,7 @@ python-lint: python-stubs
 	set -e; for source in $(PYTHON_SOURCES); do MYPYPATH=$(PYTHON_PACKAGE_ROOT) $(PYTHON_BIN)/mypy $$source; done
 
 python-test: build python-stubs
-	set -e; for directory in $(PYTHON_TEST_DIRECTORIES); do \
-		PYTHONPATH=$(CURDIR)/$(PYTHON_PACKAGE_ROOT) $(PYTHON_BIN)/pytest $$directory; \
-	done
+	$(RUN_TESTS) python
 
 # Installs the committed Python client from a wheel and from a git URL. It compiles the client's dependencies again.
 python-installation-test: build python-stubs
@@ -93,12 +99,12 @@ python-installation-test: build python-stubs
 # Real partitions, full disks and signals. The tests are skipped without root.
 process-test: build python-stubs
 	@scripts/install-prerequisites.sh --process-test
-	$(PYTHON_BIN)/pytest tests/processes -rxX --durations 10 --maxschedchunk 1 -n $$(( ($$(nproc) + 3) / 4 ))
+	$(RUN_TESTS) process $(ARGUMENTS)
 
 # Measures the lag on saturated stores. It needs root and nine idle cores.
 stress-test: build python-stubs
 	@scripts/install-prerequisites.sh --process-test
-	TMPDIR=/dev/shm $(PYTHON_BIN)/pytest tests/processes -rxX -k stress/
+	TMPDIR=/dev/shm $(PYTHON_BIN)/pytest tests/processes -rxX -m stress
 
 # Checks what gRPC clients observe under load and faults, for about 30 minutes. See tests/audit/README.md.
 audit-test: build python-environment

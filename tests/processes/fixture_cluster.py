@@ -1,4 +1,4 @@
-"""Starts the data of release 0.3.0 with the binary under test, which migrates it."""
+"""Starts the data of an earlier release with the binary under test."""
 
 import json
 import os
@@ -21,7 +21,10 @@ def format_address(node_index, offset=0):
 
 
 class FixtureCluster(Cluster):
-    """Release 0.3.0 has created its feed `audit` at `first_ts`, the timestamp of the first commit."""
+    """`release` has created its feed `audit` at `first_ts`, the timestamp of the first commit."""
+
+    def __init__(self, release="0.3.0"):
+        self.release = release
 
     def __enter__(self):
         enter_network_namespace()
@@ -57,7 +60,7 @@ class FixtureCluster(Cluster):
         self.processes[node_index].wait()
 
     def _start_nodes(self):
-        path = f"{os.environ['TORPOR_SOURCE']}/crates/torpor/tests/fixtures/torpor-0.3.0.tar.gz"
+        path = f"{os.environ['TORPOR_SOURCE']}/crates/torpor/tests/fixtures/torpor-{self.release}.tar.gz"
         subprocess.run(["tar", "-xzf", path, "-C", self.directory, "--no-same-owner"], check=True)
         self.first_ts = json.loads((self.directory / "positions.json").read_text())[0][0]
         for index in range(len(NODE_NAMES)):

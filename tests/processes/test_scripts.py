@@ -26,13 +26,21 @@ def list_scripts():
     return [f"{path.parent.name}/{path.stem}" for path in paths]
 
 
+def list_short_forms():
+    """A stress script's short form asserts only counts and invariants, at a small size."""
+    names = (name for name in list_scripts() if name.startswith("stress/"))
+    paths = {name: SCRIPT_DIRECTORY / f"{name}.py" for name in names}
+    return [f"{name} --short" for name, path in paths.items() if "IS_SHORT" in path.read_text()]
+
+
 def create_parameter(name):
+    marks = [pytest.mark.stress] if name.startswith("stress/") else []
     if name not in OPEN_BUGS:
-        return name
+        return pytest.param(name, marks=marks)
     # A script that depends on a race can miss an open bug.
     reason, is_strict = OPEN_BUGS[name]["reason"], OPEN_BUGS[name].get("is_deterministic", False)
     mark = pytest.mark.xfail(reason=reason, raises=OpenBugError, strict=is_strict)
-    return pytest.param(name, marks=mark)
+    return pytest.param(name, marks=[*marks, mark])
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -49,9 +57,12 @@ def test_each_open_bug_has_a_script():
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="network and mount namespaces need root")
-@pytest.mark.parametrize("name", [create_parameter(name) for name in list_scripts()])
-def test_script(name, tmp_path):
-    if name.startswith("stress/") and len(os.sched_getaffinity(0)) < STRESS_CORE_COUNT:
+@pytest.mark.parametrize("name", [*map(create_parameter, list_scripts()), *list_short_forms()])
+def test_script(name, tmp_path, request):
+    if (
+        request.node.get_closest_marker("stress")
+        and len(os.sched_getaffinity(0)) < STRESS_CORE_COUNT
+    ):
         pytest.skip(f"it needs {STRESS_CORE_COUNT} cores of its own; run `make stress-test`")
     environment = {
         "TORPOR_BINARY": str(SOURCE_DIRECTORY / "target/release/torpor"),
@@ -59,7 +70,8 @@ def test_script(name, tmp_path):
         "TORPOR_SOURCE": str(SOURCE_DIRECTORY),
         "PYTHONPATH": f"{SCRIPT_DIRECTORY}:{SOURCE_DIRECTORY / 'clients/python/src'}",
     }
-    command = [sys.executable, SCRIPT_DIRECTORY / f"{name}.py"]
+    script, *options = name.split()
+    command = [sys.executable, SCRIPT_DIRECTORY / f"{script}.py", *options]
     # A pipe would stay open in the script's detached nodes.
     output_path = tmp_path / "output"
     with output_path.open("w") as output_file:

@@ -14,10 +14,13 @@ import time
 from harness import Cluster, finish
 from support import (
     IS_CONTROL,
+    IS_SHORT,
     MAX_LAG_S,
     CoreLayout,
     LagMonitor,
     Timeline,
+    choose_size,
+    finish_short_form,
     list_zone_nodes,
     run_load,
     signal_nodes,
@@ -28,7 +31,8 @@ ranges = { min_hot_count = 10, hot_fraction = 0.0001 }
 transactions = { range_skew = 1.2 }
 reads = { skew = 1.2 }
 """
-LOAD_OPTIONS = ["--rate", 36_000, "--threads", 4, "--clients", 720, "--timeout", "20s"]
+LOAD_OPTIONS = ["--rate", choose_size(36_000, 6000), "--clients", choose_size(720, 60)]
+LOAD_OPTIONS += ["--threads", 4, "--timeout", "20s"]
 
 
 def measure_store_rates(timeline, duration_s):
@@ -53,7 +57,9 @@ def format_rates(rates):
 
 
 layout = CoreLayout()
-with Cluster(12, 20_000, ["--workers", "1", "--memory", "512MB"]) as cluster:
+with Cluster(
+    *choose_size((12, 20_000), (6, 2000)), ["--workers", "1", "--memory", "512MB"]
+) as cluster:
     layout.pin_cluster(cluster)
     with (
         LagMonitor(cluster, layout.feed_cores) as monitor,
@@ -64,6 +70,8 @@ with Cluster(12, 20_000, ["--workers", "1", "--memory", "512MB"]) as cluster:
         if not IS_CONTROL:
             timeline.print_event("zone-a is paused")
             signal_nodes(list_zone_nodes(cluster, "zone-a"), signal.SIGSTOP)
+        if IS_SHORT:
+            finish_short_form(cluster, monitor, timeline, load, list_zone_nodes(cluster, "zone-a"))
         time.sleep(2)
         capacities = measure_store_rates(timeline, 3)
         time.sleep(14)

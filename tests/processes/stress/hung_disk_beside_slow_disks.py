@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 from operations.support import BINARY, IS_CONTROL, Cluster, report_result, run_tool, wait_until
+from support import IS_SHORT
 
 SOURCE_PATH = Path(os.environ["TORPOR_SOURCE"]) / "tests/power_loss/sync_faults.c"
 MAX_SYNC_MS = int(os.environ.get("MAX_SYNC_MS", 200))
@@ -59,11 +60,17 @@ with Cluster(split_keys=[f"bench/{index:010d}/" for index in range(1, 300)]) as 
     time.sleep(4)
     if not IS_CONTROL:
         set_sync_delay("a1", 1_000_000)
+    hang_time = time.time()
     time.sleep(10)
     lag_s = max(max_lag_s, time.time() - resolved_s)
     report, progress = bench.communicate()
     print(*(line[:200] for line in report.splitlines() if "overloaded" in line), sep="\n")
     lines = [line for line in progress.splitlines() if "errors," in line]
     error_count = sum(int(line.split("|")[-1].split()[0]) for line in lines)
+    if IS_SHORT:
+        has_passed = wait_until(lambda: resolved_s > hang_time + 5, 60)
+        expected = "a feed that passes the hang, 0 failed requests and status 0"
+        actual = f"{has_passed}, {error_count} and {bench.returncode}"
+        report_result(not has_passed or error_count or bench.returncode, expected, actual)
     actual = f"{lag_s:.2f} s and {error_count}"
     report_result(lag_s > 3 or error_count, "a lag of at most 3 s and 0 failed requests", actual)

@@ -9,12 +9,15 @@ import os
 import random
 import uuid
 
-from harness import Cluster, format_key
+from harness import Cluster, format_key, wait_until
 from support import (
     IS_CONTROL,
+    IS_SHORT,
     CoreLayout,
     LagMonitor,
     Timeline,
+    choose_size,
+    finish_short_form,
     finish_with_lag,
     limit_disks,
     run_clients,
@@ -23,7 +26,7 @@ from support import (
 
 VALUE_BYTES = 1_000_000
 RANDOM_BYTES = os.urandom(2 * VALUE_BYTES)
-MAX_COMMIT_COUNT = 150
+MAX_COMMIT_COUNT = choose_size(150, 20)
 
 
 def commit_large_transaction(client):
@@ -43,9 +46,20 @@ with (
         # Printing the values would saturate the consumer's core.
         LagMonitor(cluster, layout.feed_cores, "--skip-origin", "large") as monitor,
         Timeline(cluster, monitor) as timeline,
-        run_clients(cluster, layout.load_cores, 32, commit_large_transaction) as outcome_counts,
     ):
-        wait_for_lag_peak(monitor, 60, lambda: outcome_counts["served"] >= MAX_COMMIT_COUNT)
+        with run_clients(
+            cluster, layout.load_cores, choose_size(32, 4), commit_large_transaction
+        ) as outcome_counts:
+
+            def is_finished():
+                return outcome_counts["served"] >= MAX_COMMIT_COUNT
+
+            if IS_SHORT:
+                assert wait_until(is_finished, 120), outcome_counts
+            else:
+                wait_for_lag_peak(monitor, 60, is_finished)
+        if IS_SHORT:
+            finish_short_form(cluster, monitor, timeline)
         finish_with_lag(
             monitor.get_max_lag_s(),
             f", with {timeline.totals['elections']} elections and {outcome_counts['served']} commits",

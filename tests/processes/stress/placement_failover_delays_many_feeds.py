@@ -15,9 +15,10 @@ import time
 import urllib.request
 
 import delay_proxy
-from harness import BINARY, Cluster, enter_network_namespace, finish
+from harness import BINARY, Cluster, enter_network_namespace, finish, wait_until
+from support import IS_SHORT, choose_size
 
-FEED_COUNT = 6 if "--control" in sys.argv else 128
+FEED_COUNT = 6 if "--control" in sys.argv else choose_size(128, 32)
 ROUND_TRIP_S = 0.1
 MAX_LAG_S = 3
 
@@ -72,6 +73,12 @@ with tempfile.NamedTemporaryFile("w", suffix=".toml") as configuration_file:
             leader_id = next(member["id"] for member in members if member["leader"])
             leader = next(node for node in cluster.list_nodes() if node["id"] == leader_id)
             cluster.control_node("pause", leader)
+            if IS_SHORT:
+                end_time = time.time() + 2
+                finish(
+                    wait_until(lambda: all(it.resolved_time > end_time for it in consumers), 60),
+                    f"expected: each of {FEED_COUNT} feeds passes the pause",
+                )
             lags_s = measure_max_lags(consumers, 20)
             for member in cluster.list_nodes("placement"):
                 if member["id"] != leader_id:

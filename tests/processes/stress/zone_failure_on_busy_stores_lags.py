@@ -9,9 +9,12 @@ import time
 from harness import Cluster
 from support import (
     IS_CONTROL,
+    IS_SHORT,
     CoreLayout,
     LagMonitor,
     Timeline,
+    choose_size,
+    finish_short_form,
     finish_with_lag,
     list_zone_nodes,
     run_load,
@@ -19,14 +22,25 @@ from support import (
 )
 
 WORKLOAD = "[transactions]\nwarm_fraction = 0.3\n"
-LOAD_OPTIONS = ["--rate", 60_000, "--threads", 4, "--clients", 12, "--timeout", "3s"]
+LOAD_OPTIONS = [
+    "--rate",
+    choose_size(60_000, 10_000),
+    "--threads",
+    4,
+    "--clients",
+    12,
+    "--timeout",
+    "3s",
+]
 
 layout = CoreLayout()
-with Cluster(12, 80_000, ["--workers", "1", "--memory", "512MB"]) as cluster:
+with Cluster(
+    *choose_size((12, 80_000), (6, 4000)), ["--workers", "1", "--memory", "512MB"]
+) as cluster:
     layout.pin_cluster(cluster)
     with (
         LagMonitor(cluster, layout.feed_cores) as monitor,
-        run_load(cluster, layout.load_cores, *LOAD_OPTIONS, workload=WORKLOAD),
+        run_load(cluster, layout.load_cores, *LOAD_OPTIONS, workload=WORKLOAD) as load,
         Timeline(cluster, monitor) as timeline,
     ):
         time.sleep(4)
@@ -35,6 +49,8 @@ with Cluster(12, 80_000, ["--workers", "1", "--memory", "512MB"]) as cluster:
         if not IS_CONTROL:
             timeline.print_event("zone-a is killed")
             signal_nodes(list_zone_nodes(cluster, "zone-a"))
+        if IS_SHORT:
+            finish_short_form(cluster, monitor, timeline, load, list_zone_nodes(cluster, "zone-a"))
         time.sleep(14)
         totals = timeline.totals
         finish_with_lag(
