@@ -91,4 +91,4 @@ The checks that govern the replay of the placement log stay. So do the decoders 
 member that asked for its certification only once, and the record of each peer's release.
 
 **A surprise:** the simulator and the unit tests had run version 5 throughout 0.4.0, because that was the default of `LocalVersion`. The default is now the newest
-version. One expected failure then passed, as its record had predicted. Another one, of a late expiry, missed its race at its one seed, and now tries 16.
+version. One expected failure then passed, as its record had predicted. Another one, of a late expiry, now met the starvation of its own put first. It skips such a round, and tries 16 seeds.

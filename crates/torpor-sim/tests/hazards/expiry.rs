@@ -15,13 +15,21 @@ use crate::distant_zones::get_zone;
 use crate::fixture::*;
 
 pub fn put_with_ttl(script: &mut Script, keys: &[Key], ttl: Duration) {
+    try_put_with_ttl(script, keys, ttl).unwrap();
+}
+
+pub fn try_put_with_ttl(
+    script: &mut Script,
+    keys: &[Key],
+    ttl: Duration,
+) -> Result<(), torpor_proto::Error> {
     let put =
         |key: &Key| Mutation::create_put(key.clone(), "1".into(), Some(Expiry::from_ttl(ttl)));
     let (client, draft) = (
         script.consumer,
         TxnDraft { mutations: keys.iter().map(put).collect(), ..TxnDraft::default() },
     );
-    script.execute(client, async |session| session.commit(draft).await).unwrap();
+    script.execute(client, async |session| session.commit(draft).await).map(drop)
 }
 
 #[test]

@@ -2,9 +2,9 @@
 //! is closed. Then remove `should_panic`, and move the script to the file of its topic.
 
 use torpor_feed::FeedClient;
-use torpor_proto::RegionId;
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::txn::Mutation;
+use torpor_proto::{Error, RegionId};
 use torpor_routing::Freshness;
 use torpor_sim::{
     ClusterConfig, ConsumerOptions, Fault, Links, NodeSet, TxnDraft, filters, get_key,
@@ -13,7 +13,7 @@ use torpor_sim::{
 use crate::distant_zones::{
     create_distant_script, get_zone, measure_zone_loss_lag, start_cross_region_writers,
 };
-use crate::expiry::put_with_ttl;
+use crate::expiry::try_put_with_ttl;
 use crate::fixture::*;
 use crate::listed_elections::make_preferred_leader_idle;
 use crate::missing_voters::check_child_during_flush;
@@ -468,7 +468,11 @@ fn check_expiry_under_distant_adds(seed: u64) {
     for _ in 0..60 {
         let expected_count = script.get_count("expiries") + 6;
         // The TTL starts before the commit returns.
-        put_with_ttl(script, &Vec::from_iter((0..6).map(get_counter)), 4 * SECOND);
+        match try_put_with_ttl(script, &Vec::from_iter((0..6).map(get_counter)), 4 * SECOND) {
+            // The adds can starve the put, which is another open bug.
+            Err(Error::Contended(_)) => continue,
+            result => result.unwrap(),
+        }
         script.advance(6 * SECOND);
         let overdue_count = expected_count - script.get_count("expiries");
         assert!(overdue_count == 0, "{overdue_count} counters are overdue by 2 s");
