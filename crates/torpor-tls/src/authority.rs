@@ -16,7 +16,9 @@ use rustls::pki_types::{ServerName, UnixTime};
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
 use crate::credentials::{parse_certificates, read_expiry};
-use crate::revocation::{encode_pem, find_key_id, is_list_of, parse_lists, read_revocation_file};
+use crate::revocation::{
+    encode_pem, find_key_id, is_list_of, is_possibly_valid, parse_lists, read_revocation_file,
+};
 use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, Principal, REVOCATION_FILE, Role, SerialNumber};
 
 const CA_KEY_FILE: &str = "ca.key";
@@ -129,6 +131,11 @@ impl Authority {
                 certificate.issuer() == authority.subject(),
                 "its issuer is {}, not {}",
                 certificate.issuer(),
+                authority.subject()
+            );
+            ensure!(
+                is_possibly_valid(certificate.verify_signature(Some(authority.public_key()))),
+                "another authority with the name {} has signed it",
                 authority.subject()
             );
             Ok(SerialNumber(certificate.serial.clone()))

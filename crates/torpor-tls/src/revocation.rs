@@ -1,4 +1,7 @@
 //! Serial numbers, and the revocation lists that hold them.
+//!
+//! An authority is its public key. Its name and its key identifier can change when it is signed again, so
+//! only a signature shows that a list and a certificate are from different authorities.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -11,7 +14,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use x509_parser::num_bigint::BigUint;
 use x509_parser::prelude::{
-    CertificateRevocationList, ParsedExtension, X509Certificate, X509Error, X509Extension, X509Name,
+    CertificateRevocationList, FromDer, ParsedExtension, SubjectPublicKeyInfo, X509Certificate,
+    X509Error, X509Extension, X509Name,
 };
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
@@ -64,15 +68,18 @@ pub(crate) fn parse_lists(
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Revocations {
     issuers: BTreeMap<Issuer, IssuerRevocations>,
-    /// Each authority that has been in `ca.crt`, and whether it still is.
-    authorities: BTreeMap<Issuer, bool>,
+    /// Of the authorities in `ca.crt`.
+    trusted_keys: BTreeSet<PublicKey>,
 }
 
+/// A `SubjectPublicKeyInfo` in DER.
+type PublicKey = Vec<u8>;
+
+/// What a list or a certificate states about its signer.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Issuer {
     /// In DER.
     name: Vec<u8>,
-    /// Tells two keys of one name apart.
     key_id: Option<Vec<u8>>,
 }
 
@@ -83,6 +90,21 @@ struct IssuerRevocations {
     serials: BTreeSet<BigUint>,
     /// The sources of `serials`, in DER.
     lists: BTreeSet<Vec<u8>>,
+    /// The signers of `lists`. Empty unless `ca.crt` has had one, so also for an intermediate authority.
+    signer_keys: BTreeSet<PublicKey>,
+}
+
+impl IssuerRevocations {
+    /// A list can only take rights away, so one whose signer is unknown applies to every issuer of its name.
+    fn applies_to(&self, issuer: &Issuer, certificate: &X509Certificate) -> bool {
+        let has_signed = |key: &PublicKey| {
+            SubjectPublicKeyInfo::from_der(key)
+                .is_ok_and(|(_, key)| is_possibly_valid(certificate.verify_signature(Some(&key))))
+        };
+        issuer.can_equal(&Issuer::new(certificate.issuer(), certificate.extensions()))
+            || self.signer_keys.iter().any(has_signed)
+            || self.signer_keys.is_empty() && issuer.name == certificate.issuer().as_raw()
+    }
 }
 
 impl Issuer {
@@ -117,40 +139,32 @@ impl Revocations {
         for der in parse_lists(pem)? {
             let list = parse_x509_crl(&der).context(REVOCATION_FILE)?.1;
             let issuer = Issuer::new(list.issuer(), list.extensions());
-            let signers = authorities.iter().filter(|authority| is_list_of(&list, authority));
-            let signers = Vec::from_iter(signers);
-            // A list can only take rights away, so one that cannot be verified applies too.
-            let is_signed_by = |authority: &&X509Certificate| {
-                matches!(
-                    list.verify_signature(authority.public_key()),
-                    Ok(()) | Err(X509Error::SignatureUnsupportedAlgorithm)
-                )
-            };
+            let signers = Vec::from_iter(authorities.iter().filter(|it| is_list_of(&list, it)));
             ensure!(
-                signers.is_empty() || signers.iter().any(is_signed_by),
+                !signers.is_empty()
+                    || !authorities.iter().any(|it| issuer.can_equal(&Issuer::from_authority(it))),
                 "{REVOCATION_FILE}: the list of {} has an invalid signature",
                 list.issuer()
             );
             let entry: &mut IssuerRevocations = issuers.entry(issuer).or_default();
+            entry.signer_keys.extend(signers.iter().map(|it| it.public_key().raw.into()));
             let version = (list.last_update().timestamp(), list.crl_number().cloned());
             entry.version = version.max(entry.version.clone());
             entry.serials.extend(list.iter_revoked_certificates().map(|it| it.serial().clone()));
             entry.lists.insert(der.to_vec());
         }
-        let authorities = authorities.iter().map(|it| (Issuer::from_authority(it), true)).collect();
-        Ok(Self { issuers, authorities })
+        let trusted_keys = authorities.iter().map(|it| it.public_key().raw.into()).collect();
+        Ok(Self { issuers, trusted_keys })
     }
 
     /// Adds the lists of `loaded` that are newer than these or missing from them, so that neither an old
     /// copy nor the file of another authority revives a certificate. Only that of a removed authority ends.
     pub fn keep_newer_lists(&mut self, loaded: &Self) {
-        for authority in loaded.authorities.keys() {
-            self.authorities.entry(authority.clone()).or_insert(false);
-        }
         for (issuer, loaded_entry) in &loaded.issuers {
+            let signer_keys = &loaded_entry.signer_keys;
             let is_outdated = match self.issuers.get(issuer) {
                 Some(entry) => entry.version < loaded_entry.version,
-                None => self.authorities.get(issuer) != Some(&false),
+                None => signer_keys.is_empty() || !signer_keys.is_disjoint(&self.trusted_keys),
             };
             if is_outdated {
                 tracing::warn!(
@@ -161,6 +175,9 @@ impl Revocations {
                 entry.version = loaded_entry.version.clone();
                 entry.serials.extend(loaded_entry.serials.iter().cloned());
                 entry.lists.extend(loaded_entry.lists.iter().cloned());
+            }
+            if let Some(entry) = self.issuers.get_mut(issuer) {
+                entry.signer_keys.extend(signer_keys.iter().cloned());
             }
         }
     }
@@ -177,9 +194,9 @@ impl Revocations {
 
     pub fn check_certificate(&self, der: &CertificateDer) -> Result<(), CertificateError> {
         let certificate = parse_x509_certificate(der).map_err(|_| CertificateError::BadEncoding)?.1;
-        let issuer = Issuer::new(certificate.issuer(), certificate.extensions());
-        let mut entries = self.issuers.iter().filter(|(it, _)| it.can_equal(&issuer));
-        match entries.any(|(_, entry)| entry.serials.contains(&certificate.serial)) {
+        let mut entries =
+            self.issuers.iter().filter(|(_, entry)| entry.serials.contains(&certificate.serial));
+        match entries.any(|(issuer, entry)| entry.applies_to(issuer, &certificate)) {
             true => Err(CertificateError::Revoked),
             false => Ok(()),
         }
@@ -191,7 +208,17 @@ pub(crate) fn encode_pem(label: &str, der: &[u8]) -> String {
 }
 
 pub(crate) fn is_list_of(list: &CertificateRevocationList, authority: &X509Certificate) -> bool {
-    Issuer::new(list.issuer(), list.extensions()).can_equal(&Issuer::from_authority(authority))
+    match list.verify_signature(authority.public_key()) {
+        Err(X509Error::SignatureUnsupportedAlgorithm) => {
+            list.issuer().as_raw() == authority.subject().as_raw()
+        }
+        result => result.is_ok(),
+    }
+}
+
+/// `verification` is that of a signature.
+pub(crate) fn is_possibly_valid(verification: Result<(), X509Error>) -> bool {
+    matches!(verification, Ok(()) | Err(X509Error::SignatureUnsupportedAlgorithm))
 }
 
 pub(crate) fn find_key_id(authority: &X509Certificate) -> Option<Vec<u8>> {

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyIdMethod, KeyPair};
 use rustls::pki_types::CertificateDer;
 
 use crate::credentials::parse_certificates;
@@ -27,6 +27,17 @@ impl TestAuthority {
         fs::write(directory.join(CA_FILE), parameters.self_signed(&key).unwrap().pem()).unwrap();
         fs::write(directory.join("ca.key"), key.serialize_pem()).unwrap();
         Self { authority: Authority::open(&directory).unwrap(), directory }
+    }
+
+    /// Keeps the name and the key, and changes the key identifier.
+    fn sign_again(&mut self) {
+        let key = KeyPair::from_pem(&fs::read_to_string(self.directory.join("ca.key")).unwrap());
+        let mut parameters = CertificateParams::default();
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        parameters.key_identifier_method = KeyIdMethod::Sha512;
+        let certificate = parameters.self_signed(&key.unwrap()).unwrap();
+        fs::write(self.directory.join(CA_FILE), certificate.pem()).unwrap();
+        self.authority = Authority::open(&self.directory).unwrap();
     }
 
     fn issue_certificate(&self, name: &str) -> CertificateDer<'static> {
@@ -75,6 +86,41 @@ fn file_without_the_list_of_a_trusted_authority_revives_nothing() {
         let actual = revoked.each_ref().map(|it| loaded.check_certificate(it).is_err());
         assert_eq!(actual, expected, "{directory:?} with {} authorities", trusted.len());
     }
+}
+
+#[test]
+fn lists_apply_after_their_authority_is_signed_again() {
+    let root = tempfile::tempdir().unwrap();
+    let mut authority = TestAuthority::create(root.path().join("ca"));
+    let certificates = ["before", "after", "valid"].map(|it| authority.issue_certificate(it));
+    let list_revoked = |lists: &Revocations| {
+        certificates.each_ref().map(|it| lists.check_certificate(it).is_err())
+    };
+    authority.revoke_certificate("before");
+    let loaded = load_lists(&authority.directory, &[&authority]);
+    authority.sign_again();
+
+    let mut without_file = load_lists(root.path(), &[&authority]);
+    without_file.keep_newer_lists(&loaded);
+    assert_eq!(list_revoked(&without_file), [true, false, false]);
+
+    authority.revoke_certificate("after");
+    let lists = load_lists(&authority.directory, &[&authority]);
+    assert_eq!(list_revoked(&lists), [true, true, false]);
+    // As the lists of an intermediate authority, which is not in `ca.crt`.
+    assert_eq!(list_revoked(&load_lists(&authority.directory, &[])), [true, true, false]);
+}
+
+#[test]
+fn serial_of_another_key_with_the_same_name_is_not_revoked() {
+    let root = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|name| TestAuthority::create(root.path().join(name)));
+    let certificate = old.issue_certificate("client");
+    let path = old.directory.join("client");
+    let error = new.authority.read_serial(&path).unwrap_err();
+    assert!(format!("{error:#}").contains("another authority"), "{error:#}");
+    new.authority.revoke_certificates(&[old.authority.read_serial(&path).unwrap()]).unwrap();
+    load_lists(&new.directory, &[&old, &new]).check_certificate(&certificate).unwrap();
 }
 
 #[test]
