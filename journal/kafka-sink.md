@@ -1,5 +1,7 @@
 # The Kafka sink
 
+This is the design up to 0.4.0. [Transactions and a stated progress](kafka-progress.md) have replaced its producer.
+
 ## Problem
 
 Billing pipelines read Kafka. A consumer there must know when it has everything up to a timestamp, although the sink, a broker or a store can die.

@@ -94,6 +94,17 @@ impl<N: Network> FeedClient<'_, N> {
         Ok(self.verify_checkpoint(checkpoint, keys, FeedFilter::default(), timeout).await?.timeline)
     }
 
+    /// Refuses the `checkpoint` of a consumer of the feed `name` unless it is provably from this history.
+    pub async fn verify_named_checkpoint(
+        self,
+        name: &str,
+        checkpoint: &Checkpoint,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let keys = FeedKeys::Named { name: name.into(), readable_ranges: None };
+        self.verify_checkpoint(checkpoint, keys, FeedFilter::default(), timeout).await.map(drop)
+    }
+
     /// `timeout` limits each step, so the replay of a busy feed can take longer.
     pub(crate) async fn verify_checkpoint(
         self,

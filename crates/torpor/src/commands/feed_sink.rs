@@ -1,20 +1,17 @@
 //! `torpor feed sink`.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use torpor_api::feed::{FeedFormat, convert_feed};
 use torpor_api::v1;
-use torpor_client::{Error, FeedOptions, Key, NamedShard, ShardBy, Timestamp};
+use torpor_client::{Checkpoint, Error, FeedOptions, Key, NamedShard, ShardBy, Timestamp};
 use torpor_proto::feed::Shard;
-use torpor_proto::named_feed::FeedPurpose;
+use torpor_proto::named_feed::FeedDefinition;
 
 use crate::client_args::ClientArgs;
-use crate::kafka::{
-    LostChangeSearch, Producer, RecordEncoder, RecordFormat, RestoredFeedId, Session, Sink,
-    TopicUrl, build_producer_config,
-};
+use crate::kafka::{RecordEncoder, RecordFormat, Sink, Topic, TopicCheck, TopicUrl, build_config};
 use crate::parse::{create_bytes_parser, parse_duration, parse_timestamp};
 use crate::signals::wait_for_termination;
 
@@ -49,6 +46,9 @@ pub struct Args {
     /// Pass the gap with this `to_ts` by a rescan of its spans; can be repeated
     #[arg(long = "accept-gap", value_name = "TS")]
     accepted_gaps: Vec<u64>,
+    /// Continue a topic that does not match the feed, and use all of its partitions, if its records end by this timestamp or RFC 3339 time
+    #[arg(long, value_parser = parse_timestamp, value_name = "TS")]
+    discard_progress: Option<Timestamp>,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -66,46 +66,22 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn deliver_feed(args: Args) -> Result<()> {
-    let config = build_producer_config(&args.url, args.kafka_config.as_deref())?;
+    let config = build_config(&args.url, args.kafka_config.as_deref())?;
     let client = args.client.connect().await?;
     // Before the subscription, so that a sink that is refused fences no running consumer.
     let timeout = client.get_timeout();
     let definition = client.get_feed_client().fetch_feed_definition(&args.name, timeout).await?;
     check_shard_mode(&args.name, definition.get_shard(0))?;
-    let producer = Producer::connect(config, args.url.topic, timeout).await?;
-    let restored = match &definition.purpose {
-        Some(FeedPurpose::Restored(restored)) => Some(restored),
-        _ => None,
-    };
-    let feed_id =
-        RestoredFeedId { cluster: client.get_topology().cluster, name: args.name.clone() };
-    let mut search = restored.map(|restored| LostChangeSearch {
-        feed_id: feed_id.clone(),
-        shard_index: args.shard.unwrap_or(0),
-        ranges: definition.ranges.clone(),
-        restored_ts: restored.restored_ts,
-        replay_end_ts: restored.end_ts,
-        // The topic lacks the puts of a skipped origin.
-        delivered_ts: (restored.shard_starts.iter().take(definition.shard_count as usize))
-            .map(|&(_, start_ts)| start_ts)
-            .min()
-            .filter(|_| args.skipped_origins.is_empty()),
-        client: client.clone(),
-        runtime: tokio::runtime::Handle::current(),
-    });
-    let replay_end_ts = restored.map_or(Timestamp::ZERO, |restored| restored.end_ts);
-    let skipped_origins = args.skipped_origins.clone();
-    let check_topic = async |search: LostChangeSearch| {
-        let old_records = producer.check_lost_changes(search.clone()).await?;
-        search.check_resolved_ts(skipped_origins.clone(), old_records).await
-    };
-    if restored.is_some()
-        && let Some(feed) =
-            client.get_feed_client().fetch_feed_state(&args.name, None, timeout).await?
-        && let Some(state) = feed.shards.get(args.shard.unwrap_or(0) as usize)
-        && let Some(search) = search.take_if(|_| state.acknowledged.timestamp <= replay_end_ts)
-    {
-        check_topic(search).await?;
+    let topic = Topic::connect(args.url.topic, config, timeout).await?;
+    let shard_index = args.shard.unwrap_or(0);
+    let state = client.get_feed_client().fetch_feed_state(&args.name, None, timeout).await?;
+    let created_ts = state.as_ref().map_or(Timestamp::ZERO, |it| it.created_ts);
+    let (shard_id, definition) =
+        ((args.name.clone(), shard_index), (FeedDefinition::clone(&definition), created_ts));
+    let check = TopicCheck::new(client.clone(), topic, shard_id, definition, args.discard_progress);
+    if let Some(shard) = state.as_ref().and_then(|it| it.shards.get(shard_index as usize)) {
+        let start = Checkpoint::new(client.get_topology().cluster, shard.acknowledged.timestamp);
+        check.continue_progress(&check.query.read_state(&check.topic).await?, &start).await?;
     }
     let now_ts = client.get_timestamp().await?;
     let gap_ends = args.accepted_gaps.iter().copied().filter(|to_ts| *to_ts <= now_ts.0);
@@ -120,18 +96,11 @@ async fn deliver_feed(args: Args) -> Result<()> {
         until_ts: args.until,
         ..FeedOptions::default()
     };
-    let subscription_time = Instant::now();
     let feed = client.subscribe(options).await?;
-    let start_ts = feed.get_start_ts();
-    let start = feed.get_checkpoint(start_ts);
+    let start = feed.get_checkpoint(feed.get_start_ts());
     let shard = start.consumer.expect("the feed is named").shard;
     // The feed may have been created again meanwhile.
     check_shard_mode(&args.name, shard)?;
-    // A seek has followed the read of the position.
-    if let Some(search) = search.filter(|_| start_ts <= replay_end_ts) {
-        check_topic(search).await?;
-    }
-    let session = Session::new(client, args.name.clone(), start, subscription_time);
     let checkpoints = feed.get_checkpoint_table();
     let source =
         futures::stream::unfold(feed, |mut feed| async { Some((feed.read_events().await, feed)) });
@@ -144,12 +113,13 @@ async fn deliver_feed(args: Args) -> Result<()> {
         feed_name: args.name,
         shard,
         has_old_values,
-        replay_end_ts,
-        restored_feed_id: restored.map(|_| feed_id),
+        replay_end_ts: check.get_restored_feed().map_or(Timestamp::ZERO, |it| it.end_ts),
+        restored_feed_id: check.get_restored_feed().map(|_| check.get_feed_id()),
     };
     let sink = Sink {
-        session,
-        producer,
+        client,
+        check,
+        start,
         encoder,
         resolved_interval: args.resolved_interval,
         min_resolved_ts,

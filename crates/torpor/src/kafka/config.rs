@@ -1,18 +1,22 @@
-//! The address of a topic, and the properties of its producer.
+//! The address of a topic, and the properties of its clients.
 
 use std::path::Path;
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rdkafka::ClientConfig;
-
-use super::client::describe_error;
+use rdkafka::error::KafkaError;
 
 pub const BOOTSTRAP_PROPERTY: &str = "bootstrap.servers";
+/// The sink chooses its value. An empty one in the file turns the transactions off.
+pub const TRANSACTIONAL_ID_PROPERTY: &str = "transactional.id";
 
-const DEFAULT_PROPERTIES: [(&str, &str); 7] = [
+const DEFAULT_PROPERTIES: [(&str, &str); 9] = [
     ("client.id", "torpor"),
+    // A stalled transaction blocks the consumers, and its producer is replaced, after this long.
+    ("transaction.timeout.ms", "15000"),
+    ("linger.ms", "1"),
     ("compression.type", "lz4"),
     ("reconnect.backoff.max.ms", "1000"),
     // The broker decides whether a record is too large. JSON can make a value and its old value 12 MiB.
@@ -28,21 +32,31 @@ const DEFAULT_PROPERTIES: [(&str, &str); 7] = [
 /// of a batch.
 const REQUIRED_PROPERTIES: [(&str, &str); 5] = [
     ("enable.idempotence", "true"),
-    // An outage of the brokers only delays the sink.
+    // The timeout of the transaction replaces these two.
     ("message.timeout.ms", "0"),
     ("retries", "2147483647"),
     ("delivery.report.only.error", "false"),
     ("allow.auto.create.topics", "false"),
 ];
 
-/// The sink itself queues the records, forms the batches and stops at a refusal.
-const OVERRIDDEN_PROPERTIES: [(&str, &str); 5] = [
+/// The sink itself limits its queue, and stops at a refusal.
+const PRODUCER_PROPERTIES: [(&str, &str); 3] = [
     ("queue.buffering.max.kbytes", "2147483647"),
     ("queue.buffering.max.messages", "2147483647"),
-    ("linger.ms", "0"),
     ("enable.gapless.guarantee", "false"),
-    // Otherwise another producer's open transaction would lower the end offsets.
+];
+
+const CONSUMER_PROPERTIES: [(&str, &str); 8] = [
+    // An assignment needs a group ID, but the consumer never joins that group.
+    ("group.id", "torpor-sink"),
+    ("enable.auto.commit", "false"),
+    ("enable.partition.eof", "true"),
+    ("auto.offset.reset", "earliest"),
+    // The progress must cover the aborted records too, since a consumer can have read them.
     ("isolation.level", "read_uncommitted"),
+    ("fetch.wait.max.ms", "10"),
+    ("fetch.queue.backoff.ms", "10"),
+    ("queued.min.messages", "10000"),
 ];
 
 /// librdkafka applies two names of one property in an undefined order, so the first is replaced by the second.
@@ -54,18 +68,45 @@ const ALIASES: [(&str, &str); 5] = [
     ("metadata.broker.list", "bootstrap.servers"),
 ];
 
-/// Bounds the size of a request without its records and its `client.id`.
-const MAX_REQUEST_OVERHEAD_BYTES: usize = 512;
-
-pub struct ProducerConfig {
-    pub properties: ClientConfig,
-    /// Records within both of these limits fit in one batch of librdkafka.
+pub struct KafkaConfig {
+    properties: ClientConfig,
     pub max_batch_bytes: usize,
-    pub max_batch_records: usize,
     pub max_queue_bytes: usize,
-    pub max_queue_records: usize,
-    /// librdkafka abandons any request after this long.
-    pub request_timeout: Duration,
+    max_queue_records: usize,
+    /// Of a transaction, and of each other request.
+    pub timeout: Duration,
+    /// Without transactions no broker fences an old producer, so each record has its epoch instead.
+    pub has_transactions: bool,
+}
+
+impl KafkaConfig {
+    pub fn build_producer_properties(&self) -> ClientConfig {
+        self.build_properties(&PRODUCER_PROPERTIES)
+    }
+
+    pub fn build_consumer_properties(&self) -> ClientConfig {
+        let mut properties = self.build_properties(&CONSUMER_PROPERTIES);
+        // The producer's limit can be below the size of a fetch.
+        properties.remove("receive.message.max.bytes");
+        properties
+    }
+
+    fn build_properties(&self, overrides: &[(&str, &str)]) -> ClientConfig {
+        let mut properties = self.properties.clone();
+        properties.extend(overrides.iter().map(|&(name, value)| (name.into(), value.into())));
+        properties
+    }
+
+    /// Returns what an entry of `bytes` takes of the queue. The largest ones leave space for their checkpoint.
+    pub fn count_queue_bytes(&self, bytes: usize) -> u32 {
+        let min_bytes = self.max_queue_bytes / self.max_queue_records;
+        bytes.max(min_bytes).min(self.get_max_transaction_bytes()) as u32
+    }
+
+    /// The rest of the queue fills while a transaction is in progress.
+    pub fn get_max_transaction_bytes(&self) -> usize {
+        self.max_queue_bytes / 4
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,7 +136,7 @@ impl FromStr for TopicUrl {
 }
 
 /// `path` is a file with one `name=value` of librdkafka on each line.
-pub fn build_producer_config(url: &TopicUrl, path: Option<&Path>) -> Result<ProducerConfig> {
+pub fn build_config(url: &TopicUrl, path: Option<&Path>) -> Result<KafkaConfig> {
     let mut config = ClientConfig::new();
     for (name, value) in DEFAULT_PROPERTIES.into_iter().chain(REQUIRED_PROPERTIES) {
         config.set(name, value);
@@ -106,25 +147,32 @@ pub fn build_producer_config(url: &TopicUrl, path: Option<&Path>) -> Result<Prod
             .with_context(|| format!("cannot use --kafka-config {}", path.display()))?;
     }
     config.set(BOOTSTRAP_PROPERTY, &url.brokers);
+    let has_transactions = config.get(TRANSACTIONAL_ID_PROPERTY).is_none();
+    config.remove(TRANSACTIONAL_ID_PROPERTY);
+    // librdkafka derives it from the timeout of a transaction.
+    config.remove("socket.timeout.ms");
     let native_config = config.create_native_config().map_err(describe_error)?;
     let get_limit = |name| -> Result<usize> {
         // Zero stands for no limit.
         let limit: u32 = native_config.get(name)?.trim_end_matches('\0').parse()?;
         Ok(if limit == 0 { u32::MAX } else { limit } as usize)
     };
-    let overhead_bytes = MAX_REQUEST_OVERHEAD_BYTES + config.get("client.id").map_or(0, str::len);
-    let max_request_bytes = get_limit("batch.size")?.min(get_limit("message.max.bytes")?);
-    for (name, value) in OVERRIDDEN_PROPERTIES {
-        config.set(name, value);
-    }
-    Ok(ProducerConfig {
+    Ok(KafkaConfig {
         properties: config,
-        max_batch_bytes: max_request_bytes.saturating_sub(overhead_bytes),
-        max_batch_records: get_limit("batch.num.messages")?,
+        has_transactions,
+        max_batch_bytes: get_limit("batch.size")?,
         max_queue_bytes: (get_limit("queue.buffering.max.kbytes")? << 10).min(u32::MAX as usize),
         max_queue_records: get_limit("queue.buffering.max.messages")?,
-        request_timeout: Duration::from_millis(get_limit("socket.timeout.ms")? as u64),
+        timeout: Duration::from_millis(get_limit("transaction.timeout.ms")? as u64),
     })
+}
+
+pub fn describe_error(error: KafkaError) -> anyhow::Error {
+    match error {
+        // Its own message has the value, which can be a password.
+        KafkaError::ClientConfig(_, reason, name, _) => anyhow!("Kafka property {name}: {reason}"),
+        error => anyhow!("cannot create the Kafka client: {error}"),
+    }
 }
 
 /// No error quotes a value, since that can be a password.
@@ -142,7 +190,7 @@ fn add_properties(config: &mut ClientConfig, text: &str) -> Result<()> {
         let base_name = name.strip_prefix("topic.").unwrap_or(name);
         let base_name = ALIASES.iter().find(|it| it.0 == base_name).map_or(base_name, |it| it.1);
         ensure!(
-            name != "transactional.id"
+            (name != TRANSACTIONAL_ID_PROPERTY || value.is_empty())
                 && REQUIRED_PROPERTIES.iter().all(|it| it.0 != base_name || it.1 == value),
             "line {line_number} changes {name}, on which the sink's guarantees depend"
         );

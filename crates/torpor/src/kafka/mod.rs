@@ -1,55 +1,54 @@
 //! Delivers a shard of a named feed to a Kafka topic, at least once.
 //!
-//! Three steps run concurrently, so that none waits for the round trip of a later one:
+//! One rule keeps the topic right: a sink fences the earlier producers, reads the progress that the topic states,
+//! and writes only if its feed continues that progress. Then three steps run concurrently:
 //!
-//! 1. Queue the records of each event. Those between two checkpoints form a group.
-//! 2. Once Kafka has acknowledged every group up to a checkpoint, send its resolved timestamp to every partition.
-//! 3. Once Kafka has acknowledged that too, acknowledge the checkpoint in the cluster.
+//! 1. Queue the records and the checkpoints of the feed.
+//! 2. Commit them in transactions, each with the new progress.
+//! 3. Acknowledge the committed checkpoints in the cluster.
 
-mod client;
 mod config;
-mod decoding;
-mod lost_changes;
+mod migration;
 mod producer;
+mod progress;
+mod reader;
 mod records;
-mod session;
-mod transmissions;
+mod start;
+mod topic;
+mod writer;
 
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use futures::{Stream, TryStreamExt};
-use tokio::sync::{mpsc, watch};
-use tokio::time::sleep;
+use tokio::sync::{Semaphore, mpsc, watch};
+use torpor_api::v1;
 use torpor_api::v1::feed_event::Event;
-use torpor_client::Error;
+use torpor_client::{Checkpoint, Client, Error, Timestamp};
 
-use self::client::MetadataError;
-pub use self::config::{TopicUrl, build_producer_config};
-pub use self::lost_changes::LostChangeSearch;
-pub use self::producer::Producer;
-use self::producer::{GroupCompletion, RecordsLost, create_group};
-pub use self::records::{RecordEncoder, RecordFormat, RestoredFeedId};
-pub use self::session::Session;
+pub use self::config::{TopicUrl, build_config};
+use self::progress::{Progress, RecordTimestamps};
+use self::records::Record;
+pub use self::records::{RecordEncoder, RecordFormat};
+pub use self::start::TopicCheck;
+use self::start::{describe_remedies, report_unused_partitions};
+pub use self::topic::Topic;
+use self::writer::{Entry, ExclusiveProducer, QueuedEntry, Writer};
 use crate::commands::feed::format_gap;
 use crate::format::JsonObject;
-use crate::output::print_notice;
 
-/// During an outage of Kafka, the feed pauses after this many checkpoints if the producer's queue is not full yet.
-const MAX_PENDING_GROUPS: usize = 4096;
-const METADATA_INTERVAL: Duration = Duration::from_secs(10);
-/// The sink stops after this many consecutive responses with too few partitions. A single one can be outdated.
-const MAX_LOW_RESPONSE_COUNT: u32 = 3;
-
-/// Follows the symptom of a topic that has lost its records.
-const NEW_TOPIC_REMEDY: &str = "so it has probably been deleted and created again, and may hold a \
-    resolved record that covers deleted changes; create it once more while no sink runs, and start the \
-    sink, after `torpor feed seek` if the topic needs earlier changes";
+/// While the queue is full, the feed is not read and learns of no fence, so the sink asks this often.
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Sink {
-    pub session: Session,
-    pub producer: Producer,
+    pub client: Client,
+    pub check: TopicCheck,
+    /// Identifies the consumer.
+    pub start: Checkpoint,
     pub encoder: RecordEncoder,
     /// The shortest time between two resolved timestamps.
     pub resolved_interval: Duration,
@@ -58,11 +57,15 @@ pub struct Sink {
     pub min_resolved_ts: u64,
 }
 
-#[derive(Clone)]
-struct Position {
-    checkpoint: String,
-    /// `None` during the initial scan.
-    resolved_ts: Option<u64>,
+/// Encodes the events of the feed for the writer.
+struct EntryQueue<'a> {
+    sink: &'a Sink,
+    partition_count: u32,
+    handover_ts: Timestamp,
+    free_bytes: Arc<Semaphore>,
+    entries: mpsc::UnboundedSender<QueuedEntry>,
+    /// The feed's status shows it as `sent_ts`.
+    received_ts: &'a AtomicU64,
 }
 
 impl Sink {
@@ -71,47 +74,86 @@ impl Sink {
         &self,
         events: impl Stream<Item = Result<Vec<Event>, Error>>,
     ) -> Result<()> {
-        let (group_sender, groups) = mpsc::channel(MAX_PENDING_GROUPS);
-        let (delivered_sender, delivered) = watch::channel(None);
-        let (published_sender, published) = watch::channel(None);
+        let received_ts = AtomicU64::new(self.start.timestamp.0);
         let steps = async {
+            let TopicCheck { topic, query, .. } = &self.check;
+            let producer = ExclusiveProducer::start(topic, query).await?;
+            let progress = self.check.continue_progress(&producer.state, &self.start).await?;
+            report_unused_partitions(&producer.state, &progress);
+            let Progress { partition_count, handover_ts, .. } = progress;
+            let ((entries, entry_receiver), (sender, committed)) =
+                (mpsc::unbounded_channel(), watch::channel(None));
+            let free_bytes = Arc::new(Semaphore::new(topic.config.max_queue_bytes));
+            let queue = EntryQueue {
+                sink: self,
+                partition_count,
+                handover_ts,
+                free_bytes,
+                entries,
+                received_ts: &received_ts,
+            };
+            let writer = Writer::new(topic.clone(), query.clone(), progress);
             let (feed_result, ..) = tokio::try_join!(
-                self.queue_records(events, group_sender),
-                self.confirm_groups(groups, delivered_sender),
-                self.publish_resolved(delivered, published_sender),
-                self.acknowledge_checkpoints(published),
+                queue.add_events(events),
+                writer.write_entries(producer, entry_receiver, self.resolved_interval, sender),
+                self.acknowledge_checkpoints(committed),
             )?;
             Ok(feed_result?)
         };
-        let result = tokio::select! {
+        tokio::select! {
             result = steps => result,
-            Err(error) = self.producer.write_records(&self.session) => Err(error),
-            Err(error) = self.session.wait_for_fence() => Err(error.into()),
-            Err(error) = self.follow_partition_count() => Err(error),
-        };
-        let Some(loss) = result.as_ref().err().and_then(|it| it.downcast_ref::<RecordsLost>())
-        else {
-            return result;
-        };
-        let count = self.producer.refresh_partition_count(METADATA_INTERVAL).await;
-        let problem = count.ok().and_then(|count| self.describe_missing_partitions(count));
-        bail!("{}, {NEW_TOPIC_REMEDY}", problem.unwrap_or_else(|| loss.to_string()))
+            Err(error) = self.wait_for_fence(&received_ts) => Err(error.into()),
+        }
     }
 
-    fn describe_missing_partitions(&self, count: u32) -> Option<String> {
-        let expected_count = self.producer.get_partition_count();
-        (count < expected_count)
-            .then(|| format!("the topic has {count} partitions instead of {expected_count}"))
-    }
-
-    /// The inner error is the feed's. It lets the other steps finish, so that the next start is at a gap.
-    async fn queue_records(
+    async fn acknowledge_checkpoints(
         &self,
+        mut committed: watch::Receiver<Option<Checkpoint>>,
+    ) -> Result<()> {
+        let mut last_result = Ok(());
+        while committed.changed().await.is_ok() {
+            let checkpoint =
+                committed.borrow_and_update().clone().expect("only the first value is empty");
+            // The next checkpoint replaces one whose acknowledgement has timed out.
+            last_result =
+                match self.client.acknowledge_feed(&self.encoder.feed_name, &checkpoint).await {
+                    Err(error) if !error.is_retryable() => return Err(error.into()),
+                    result => result,
+                };
+        }
+        Ok(last_result?)
+    }
+
+    async fn wait_for_fence(&self, received_ts: &AtomicU64) -> Result<Infallible, Error> {
+        let (feeds, mut checkpoint) = (self.client.get_feed_client(), self.start.clone());
+        loop {
+            tokio::time::sleep(REPORT_INTERVAL).await;
+            // A feed that advances sends its own reports.
+            let previous_ts =
+                std::mem::replace(&mut checkpoint.timestamp, Timestamp(received_ts.load(Relaxed)));
+            if previous_ts == checkpoint.timestamp
+                && let Err(error) = feeds
+                    .report_feed_progress(
+                        &self.encoder.feed_name,
+                        &checkpoint,
+                        self.client.get_timeout(),
+                    )
+                    .await
+                && !error.is_retryable()
+            {
+                return Err(error);
+            }
+        }
+    }
+}
+
+impl EntryQueue<'_> {
+    /// The inner error is the feed's. It lets the other steps finish, so that the next start is at a gap.
+    async fn add_events(
+        self,
         events: impl Stream<Item = Result<Vec<Event>, Error>>,
-        groups: mpsc::Sender<(GroupCompletion, Position)>,
     ) -> Result<Result<(), Error>> {
-        let Self { producer, encoder, .. } = self;
-        let (mut events, mut group) = (std::pin::pin!(events), create_group());
+        let mut events = std::pin::pin!(events);
         loop {
             let batch = match events.try_next().await {
                 Ok(Some(batch)) => batch,
@@ -120,134 +162,93 @@ impl Sink {
                 Err(error) => return Err(error.into()),
             };
             for event in batch {
-                let position = match event {
-                    Event::Txn(txn) => {
-                        for change in &txn.changes {
-                            for record in encoder.encode_change(&txn, change) {
-                                producer.send_record(&change.key, record, &group.0).await;
-                            }
-                        }
-                        continue;
-                    }
-                    Event::Row(row) => {
-                        producer.send_record(&row.key, encoder.encode_row(&row), &group.0).await;
-                        continue;
-                    }
-                    Event::Gap(gap) if gap.accepted => {
-                        let partition_count = producer.get_partition_count();
-                        let object = format_gap(gap).add("partition_count", partition_count);
-                        let record = encoder.encode_control("gap", object);
-                        producer.broadcast_record(&record, partition_count, &group.0).await;
-                        continue;
-                    }
-                    Event::Resolved(it) => {
-                        self.session.set_received_ts(it.ts);
-                        Position { checkpoint: it.checkpoint, resolved_ts: Some(it.ts) }
-                    }
-                    Event::ScanProgress(it) => {
-                        Position { checkpoint: it.checkpoint, resolved_ts: None }
-                    }
-                    // The feed ends at this gap. The others belong to per-region delivery.
-                    Event::Gap(_)
-                    | Event::Region(_)
-                    | Event::RegionResolved(_)
-                    | Event::GroupResolved(_) => continue,
-                };
-                let (_, completion) = std::mem::replace(&mut group, create_group());
-                groups.send((completion, position)).await?;
+                self.add_event(event).await?;
             }
             // A feed that is behind always has events, and the other steps share this task.
             tokio::task::yield_now().await;
         }
     }
 
-    async fn confirm_groups(
-        &self,
-        mut groups: mpsc::Receiver<(GroupCompletion, Position)>,
-        delivered: watch::Sender<Option<Position>>,
-    ) -> Result<()> {
-        while let Some((completion, position)) = groups.recv().await {
-            completion.wait_for_acknowledgements().await;
-            delivered.send_replace(Some(position));
+    async fn add_event(&self, event: Event) -> Result<()> {
+        let (encoder, partition_count) = (&self.sink.encoder, self.partition_count);
+        match event {
+            Event::Txn(mut txn) => {
+                let timestamps = self.order_after_source(&mut txn)?;
+                for change in &txn.changes {
+                    for record in encoder.encode_change(&txn, change) {
+                        self.add_record(Some(&change.key), record, timestamps).await;
+                    }
+                }
+            }
+            Event::Row(row) => {
+                let timestamps = RecordTimestamps::from_write(Timestamp(row.commit_ts));
+                self.add_record(Some(&row.key), encoder.encode_row(&row), timestamps).await;
+            }
+            Event::Gap(gap) if gap.accepted => {
+                let timestamps = RecordTimestamps::from_write(Timestamp(gap.to_ts));
+                let object = format_gap(gap).add("partition_count", partition_count);
+                self.add_record(None, encoder.encode_control("gap", object), timestamps).await;
+            }
+            Event::Resolved(v1::Resolved { ts, checkpoint }) => {
+                self.received_ts.store(ts, Relaxed);
+                let record = (ts >= self.sink.min_resolved_ts).then(|| {
+                    let object =
+                        JsonObject::default().add("type", "resolved").add("ts", ts.to_string());
+                    encoder
+                        .encode_control("resolved", object.add("partition_count", partition_count))
+                });
+                self.add_checkpoint(&checkpoint, record).await?;
+            }
+            Event::ScanProgress(progress) => {
+                self.add_checkpoint(&progress.checkpoint, None).await?
+            }
+            // The feed ends at this gap. The others belong to per-region delivery.
+            Event::Gap(_)
+            | Event::Region(_)
+            | Event::RegionResolved(_)
+            | Event::GroupResolved(_) => {}
         }
         Ok(())
     }
 
-    async fn publish_resolved(
-        &self,
-        mut delivered: watch::Receiver<Option<Position>>,
-        published: watch::Sender<Option<Position>>,
-    ) -> Result<()> {
-        while let Some(position) = receive_latest(&mut delivered).await {
-            let interval = sleep(self.resolved_interval);
-            if let Some(resolved_ts) = position.resolved_ts.filter(|it| *it >= self.min_resolved_ts)
-            {
-                self.producer.verify_end_offset().await?;
-                // It tells a consumer that partitions have been added.
-                let partition_count = self.producer.get_partition_count();
-                let object = JsonObject::default()
-                    .add("type", "resolved")
-                    .add("ts", resolved_ts.to_string())
-                    .add("partition_count", partition_count);
-                let (group, completion) = create_group();
-                let record = self.encoder.encode_control("resolved", object);
-                self.producer.broadcast_record(&record, partition_count, &group).await;
-                drop(group);
-                completion.wait_for_acknowledgements().await;
-            }
-            published.send_replace(Some(position));
-            interval.await;
+    /// After a restore, the old cluster's records can cover the timestamp of `txn`. Both clusters expire the
+    /// restored rows at any time after their deadlines, so an expiry gets a later timestamp, and a write is refused.
+    fn order_after_source(&self, txn: &mut v1::FeedTxn) -> Result<RecordTimestamps> {
+        let is_expiry = txn.changes.iter().all(|it| it.expired);
+        if (self.sink.encoder.replay_end_ts.0 + 1..=self.handover_ts.0).contains(&txn.commit_ts) {
+            ensure!(
+                is_expiry,
+                "the old cluster's sink has resolved the topic up to {}, but the topic lacks this cluster's \
+                 change at {}; {}",
+                self.handover_ts.previous(),
+                txn.commit_ts,
+                describe_remedies(self.handover_ts)
+            );
+            txn.commit_ts = self.handover_ts.0;
         }
+        Ok(match is_expiry {
+            true => RecordTimestamps::from_end(Timestamp(txn.commit_ts)),
+            false => RecordTimestamps::from_write(Timestamp(txn.commit_ts)),
+        })
+    }
+
+    /// Without a `key`, the record goes to every partition.
+    async fn add_record(&self, key: Option<&[u8]>, record: Record, timestamps: RecordTimestamps) {
+        let (partition, bytes) =
+            (key.map(|it| crc32fast::hash(it) % self.partition_count), record.estimate_bytes());
+        self.add_entry(Entry::Record { partition, record: record.into(), timestamps }, bytes).await;
+    }
+
+    async fn add_checkpoint(&self, text: &str, record: Option<Record>) -> Result<()> {
+        let entry = Entry::Checkpoint(Box::new(text.parse()?), record.map(Arc::new));
+        self.add_entry(entry, text.len()).await;
         Ok(())
     }
 
-    async fn acknowledge_checkpoints(
-        &self,
-        mut published: watch::Receiver<Option<Position>>,
-    ) -> Result<()> {
-        let mut last_result = Ok(());
-        while let Some(Position { checkpoint, .. }) = receive_latest(&mut published).await {
-            // The next checkpoint replaces one whose acknowledgement has timed out.
-            last_result = match self.session.acknowledge_checkpoint(&checkpoint.parse()?).await {
-                Err(error) if !error.is_retryable() => return Err(error.into()),
-                result => result,
-            };
-        }
-        Ok(last_result?)
+    async fn add_entry(&self, entry: Entry, bytes: usize) {
+        let bytes = self.sink.check.topic.config.count_queue_bytes(bytes);
+        let permit = self.free_bytes.clone().acquire_many_owned(bytes).await;
+        // A writer that has failed ends the sink with its own error.
+        _ = self.entries.send((entry, permit.expect("the semaphore is never closed")));
     }
-
-    /// Fails if the topic has lost partitions, whose records librdkafka would neither deliver nor fail.
-    async fn follow_partition_count(&self) -> Result<Infallible> {
-        let (producer, mut low_response_count) = (&self.producer, 0);
-        loop {
-            sleep(METADATA_INTERVAL).await;
-            match producer.refresh_partition_count(METADATA_INTERVAL).await {
-                Ok(count) => {
-                    let Some(problem) = (self.describe_missing_partitions(count))
-                        .filter(|_| !producer.has_acknowledgement_from(count, METADATA_INTERVAL))
-                    else {
-                        low_response_count = 0;
-                        continue;
-                    };
-                    low_response_count += 1;
-                    ensure!(
-                        low_response_count < MAX_LOW_RESPONSE_COUNT,
-                        "{problem}, {NEW_TOPIC_REMEDY}"
-                    );
-                    print_notice(format_args!("kafka: {problem}; retrying"));
-                }
-                Err(error @ MetadataError::TopicError(..)) => {
-                    print_notice(format_args!("kafka: {error}"));
-                }
-                // The client itself reports an outage.
-                Err(MetadataError::NoResponse(..)) => {}
-            }
-        }
-    }
-}
-
-/// Returns `None` once the sender has ended, and its last position has been returned.
-async fn receive_latest(positions: &mut watch::Receiver<Option<Position>>) -> Option<Position> {
-    positions.changed().await.ok()?;
-    positions.borrow_and_update().clone()
 }

@@ -1,5 +1,6 @@
 //! The keys and values of the sink's records.
 
+use std::ffi::CStr;
 use std::time::SystemTime;
 
 use serde_json::Value;
@@ -12,13 +13,17 @@ use torpor_proto::{ClusterId, TxnId};
 use crate::format::JsonObject;
 
 /// The header of a record that is no change. It holds the same JSON in both formats.
-pub const CONTROL_HEADER: &str = "torpor-control";
+pub const CONTROL_HEADER: &CStr = c"torpor-control";
 /// The header of the tombstone after a delete, which has no value to hold its commit timestamp.
-pub const COMMIT_TS_HEADER: &str = "torpor-commit-ts";
+pub const COMMIT_TS_HEADER: &CStr = c"torpor-commit-ts";
 /// Its `original_commit_ts`, if a restored feed repeats the delete.
-pub const ORIGINAL_TS_HEADER: &str = "torpor-original-commit-ts";
-/// The last header of each record of a restored feed. Timestamps cannot tell those from the old cluster's records.
-pub const RESTORED_FEED_HEADER: &str = "torpor-restored-feed";
+pub const ORIGINAL_TS_HEADER: &CStr = c"torpor-original-commit-ts";
+/// Holds a [`ProgressHeader`](super::progress::ProgressHeader).
+pub const PROGRESS_HEADER: &CStr = c"torpor-progress";
+/// `FEED/SHARD/EPOCH`, in each record of a sink without transactions.
+pub const EPOCH_HEADER: &CStr = c"torpor-epoch";
+/// A header of each record of a restored feed. Timestamps cannot tell those from the old cluster's records.
+pub const RESTORED_FEED_HEADER: &CStr = c"torpor-restored-feed";
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct RestoredFeedId {
@@ -31,8 +36,8 @@ impl RestoredFeedId {
         format!("{}/{}", self.cluster, self.name).into()
     }
 
-    pub fn decode_header(header: &str) -> Option<Self> {
-        let (cluster, name) = header.split_once('/')?;
+    pub fn decode_header(header: &[u8]) -> Option<Self> {
+        let (cluster, name) = str::from_utf8(header).ok()?.split_once('/')?;
         Some(Self { cluster: ClusterId(cluster.parse().ok()?), name: name.into() })
     }
 }
@@ -45,20 +50,18 @@ pub enum RecordFormat {
     Debezium,
 }
 
-#[derive(Clone)]
 pub struct Record {
     pub key: Vec<u8>,
     pub value: Option<Vec<u8>>,
-    pub headers: Vec<(&'static str, Vec<u8>)>,
+    pub headers: Vec<(&'static CStr, Vec<u8>)>,
 }
 
 impl Record {
-    /// Returns an upper bound of the record's size in an uncompressed batch.
-    pub fn estimate_max_bytes(&self) -> usize {
-        /// Kafka's fields take at most 36 bytes, and those of each of the three headers 10.
-        const MAX_OVERHEAD_BYTES: usize = 66;
-        let header_bytes: usize = self.headers.iter().map(|(key, it)| key.len() + it.len()).sum();
-        MAX_OVERHEAD_BYTES + self.key.len() + self.value.as_ref().map_or(0, Vec::len) + header_bytes
+    /// Returns about the record's size in an uncompressed batch.
+    pub fn estimate_bytes(&self) -> usize {
+        let header_bytes: usize =
+            self.headers.iter().map(|(name, it)| name.count_bytes() + it.len()).sum();
+        self.key.len() + self.value.as_ref().map_or(0, Vec::len) + header_bytes
     }
 }
 
