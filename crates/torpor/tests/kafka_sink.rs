@@ -42,6 +42,8 @@ struct Record {
 
 struct Kafka {
     partitions: [Vec<Record>; PARTITION_COUNT],
+    /// The marker of each transaction has an offset too.
+    next_offsets: [i64; PARTITION_COUNT],
     url: String,
     brokers: MockCluster<'static, DefaultProducerContext>,
 }
@@ -51,7 +53,7 @@ impl Kafka {
         let brokers = MockCluster::new(BROKER_IDS.len() as i32).unwrap();
         brokers.create_topic(TOPIC, PARTITION_COUNT as i32, 2).unwrap();
         let url = format!("kafka://{}/{TOPIC}", brokers.bootstrap_servers());
-        Self { partitions: Default::default(), url, brokers }
+        Self { partitions: Default::default(), next_offsets: Default::default(), url, brokers }
     }
 
     /// Continues after the records that have been read. A consumer that has seen an outage can need a minute.
@@ -64,9 +66,8 @@ impl Kafka {
             .create()
             .unwrap();
         let mut assignment = TopicPartitionList::new();
-        for (partition, records) in (0..).zip(&self.partitions) {
-            let offset = Offset::Offset(records.len() as i64);
-            assignment.add_partition_offset(TOPIC, partition, offset).unwrap();
+        for (partition, offset) in (0..).zip(self.next_offsets) {
+            assignment.add_partition_offset(TOPIC, partition, Offset::Offset(offset)).unwrap();
         }
         consumer.assign(&assignment).unwrap();
         consumer
@@ -79,13 +80,16 @@ impl Kafka {
             while let Some(result) = consumer.poll(Duration::ZERO) {
                 let Ok(message) = result else { continue };
                 let parse_json = |bytes| serde_json::from_slice(bytes).unwrap();
-                let header = message.headers().map(|headers| headers.get(0));
-                let header = header.filter(|header| {
-                    header.key != "torpor-commit-ts" || message.payload().is_some()
+                let mut headers = message.headers().into_iter().flat_map(Headers::iter);
+                let header = headers.find(|header| {
+                    header.key != "torpor-progress"
+                        && (header.key != "torpor-commit-ts" || message.payload().is_some())
                 });
                 assert!(header.as_ref().is_none_or(|header| header.key == "torpor-control"));
                 let records = &mut self.partitions[message.partition() as usize];
-                assert_eq!(message.offset(), records.len() as i64);
+                let next_offset = &mut self.next_offsets[message.partition() as usize];
+                assert!(message.offset() >= *next_offset);
+                *next_offset = message.offset() + 1;
                 records.push(Record {
                     key: message.key().unwrap().into(),
                     value: message.payload().map(parse_json),
@@ -305,7 +309,7 @@ async fn restored_sink_reads_compressed_records_and_refuses_only_a_topic_with_a_
     target.run(&format!("restore {}", backup.display())).await.assert_success();
     let until_ts = target.put("other", "1").await;
 
-    let errors = [RDKafkaRespErr::RD_KAFKA_RESP_ERR_GROUP_AUTHORIZATION_FAILED; 100];
+    let errors = [RDKafkaRespErr::RD_KAFKA_RESP_ERR_GROUP_AUTHORIZATION_FAILED; 2];
     early_topic.brokers.request_errors(RDKafkaApiKey::FindCoordinator, &errors);
     early_topic
         .brokers
@@ -316,7 +320,7 @@ async fn restored_sink_reads_compressed_records_and_refuses_only_a_topic_with_a_
     let fetch_shards = async || client.get_feed_status("late").await.unwrap().feed.shards;
     let expected_session = fetch_shards().await[0].session;
     let output = run_sink(&target, "late", &late_topic, until_ts).await;
-    output.assert_error(&[&format!("key \"charge\" at {lost_ts}"), "--initial-scan"]);
+    output.assert_error(&[&format!("a change at {lost_ts}"), "--initial-scan"]);
     assert_eq!(fetch_shards().await[0].session, expected_session, "the refusal has fenced");
 }
 

@@ -30,12 +30,14 @@ with Cluster(3, 1, CLUSTER_OPTIONS) as cluster:
     other_key = next(key for key in "abcdefgh" if zlib.crc32(key.encode()) % 2 != partition)
     with start_sink(cluster, "billing", kafka) as sink:
         assert wait_until(lambda: kafka.list_values("resolved"), 60)
-        client.put("charge", "old")
+        codes = [] if "--control" in sys.argv else [UNKNOWN_PRODUCER_ID, NOT_LEADER_OR_FOLLOWER]
+        kafka.inject_error = lambda batch: (
+            batch.records[0].key == other_key.encode() and codes and codes.pop()
+        )
+        # The other partition gets its requests while the first one waits.
+        client.commit({"charge": "old", other_key: "other"})
         assert wait_until(lambda: kafka.has_delayed_request, 60)
         client.put("charge", "new")
-        codes = [] if "--control" in sys.argv else [UNKNOWN_PRODUCER_ID, NOT_LEADER_OR_FOLLOWER]
-        kafka.inject_error = lambda batch: batch.partition != partition and codes and codes.pop()
-        client.put(other_key, "other")
         assert wait_until(lambda: kafka.has_released_request, 60)
         wait_until(lambda: "new" in list_changes(), 40)
         assert sink.poll() is None and not codes

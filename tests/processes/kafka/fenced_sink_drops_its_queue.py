@@ -1,5 +1,5 @@
 """A sink that is cut from Kafka ends at its fence although its queue is full, and none of its records
-arrives when the link returns, not even those that it has passed to the kernel."""
+is appended when the link returns, not even those that it has passed to the kernel."""
 
 import time
 
@@ -30,12 +30,12 @@ with Cluster(3, 1, CLUSTER_OPTIONS) as cluster:
         assert status == 0, errors
         has_ended = wait_until(lambda: sink.poll() is not None, 30)
         record_count = len(kafka.partitions[0])
-        # A socket that lingers would send its data at its next retransmission.
-        unsent_bytes = sum(byte_count for _, byte_count in list_connections(kafka))
         restore_connections()
+        # A socket that lingers sends its data at its next retransmission.
+        assert wait_until(lambda: not any(it[1] for it in list_connections(kafka)), 120)
         time.sleep(1)
     later_count = len(kafka.partitions[0]) - record_count
 finish(
-    has_ended and later_count == 0 and unsent_bytes == 0,
-    f"expected an exit and no later record; actual {has_ended=}, {later_count=}, {unsent_bytes=}",
+    has_ended and later_count == 0,
+    f"expected an exit and no later record; actual {has_ended=}, {later_count=}",
 )

@@ -1,7 +1,7 @@
 """A tombstone names the commit of its delete, and a restored feed names those of the old cluster."""
 
 from harness import Cluster, finish
-from support import CLUSTER_OPTIONS, Kafka, run_sink
+from support import CLUSTER_OPTIONS, Kafka, remove_progress, run_sink
 from torpor import Client
 
 with (
@@ -16,7 +16,9 @@ with (
     until_ts = Client(target.env["TORPOR_ENDPOINTS"], timeout=60).put("charge/1", "300")
     status, errors = run_sink(target, "billing", kafka, "--format=debezium", "--until", until_ts)
     assert status == 0, errors
-put, delete, tombstone, last = (it for it in kafka.partitions[0] if b"charge/1" in it.key)
+put, delete, tombstone, last = (
+    remove_progress(it) for it in kafka.partitions[0] if b"charge/1" in it.key
+)
 actual = [record.value["source"].get("original_commit_ts") for record in (put, delete, last)]
 expected_headers = {
     b"torpor-commit-ts": delete.value["source"]["commit_ts"].encode(),

@@ -1,12 +1,19 @@
 """A sink of a restored feed continues exactly the topics that have no lost change of that feed.
 
-The cases are variants of topics that sinks of the old cluster have written. A refusal leaves the feed's position.
+The cases are variants of topics that sinks of release 0.4.0 have written, which state no progress. A refusal leaves the feed's position.
 """
 
 import json
 
 from harness import Cluster, finish
-from support import CLUSTER_OPTIONS, TOPIC_AUTHORIZATION_FAILED, Kafka, Record, run_sink
+from support import (
+    CLUSTER_OPTIONS,
+    TOPIC_AUTHORIZATION_FAILED,
+    Kafka,
+    Record,
+    remove_progress,
+    run_sink,
+)
 from torpor import Client
 
 LOST, UNREADABLE, CONTINUED = "that this cluster lacks", "allow the sink to read", "continued"
@@ -15,7 +22,9 @@ PARTITION_COUNT, OLD_RECORD_COUNT, LOST_KEY = 2, 5000, b"charge/\xff"
 
 def copy_topic(original, is_kept=lambda record: True):
     copy = Kafka(PARTITION_COUNT)
-    copy.partitions = [list(filter(is_kept, records)) for records in original.partitions]
+    copy.partitions = [
+        list(map(remove_progress, filter(is_kept, records))) for records in original.partitions
+    ]
     return copy
 
 

@@ -1,7 +1,7 @@
 """No record is lost or passed if a broker refuses a batch and has no state for its producer.
 
-That holds for a sink's first batch, after the expiry of an idle producer, in a new epoch and in a
-new partition. The brokers here forget every producer before each request.
+That holds for a sink's first batch, after the expiry of an idle producer, and for a new producer. The
+brokers here forget the producer at the start of each transaction.
 """
 
 import itertools
@@ -10,6 +10,7 @@ import zlib
 from harness import Cluster, finish, wait_until
 from support import (
     CLUSTER_OPTIONS,
+    END_TXN,
     NOT_LEADER_OR_FOLLOWER,
     UNKNOWN_PRODUCER_ID,
     Kafka,
@@ -22,8 +23,14 @@ VALUE_BYTES, KEY_COUNT, COMMIT_COUNT = 100_000, 16, 3
 FAULTS = ["none", "refusal", "none", "new leader", "none", "new epoch"]
 
 
+class ForgetfulKafka(Kafka):
+    def _change_transaction(self, api_key, request):
+        if api_key == END_TXN:
+            self.producer_states.clear()
+        return super()._change_transaction(api_key, request)
+
+
 def inject_error(batch):
-    kafka.producer_states.clear()
     if not any(record.value["type"] == "change" for record in batch.records):
         return 0
     fault = next(faults.setdefault(batch.partition, itertools.cycle(FAULTS[1:] + FAULTS[:1])))
@@ -67,17 +74,13 @@ def find_violation(partition):
 
 
 with Cluster(3, 1, CLUSTER_OPTIONS) as cluster:
-    client, kafka = Client(cluster.env["TORPOR_ENDPOINTS"], timeout=60), Kafka(2)
+    client, kafka = Client(cluster.env["TORPOR_ENDPOINTS"], timeout=60), ForgetfulKafka(2)
     kafka.inject_error, faults, expected_changes = inject_error, {}, {}
     client.create_feed("billing")
     with start_sink(cluster, "billing", kafka, properties="retry.backoff.ms=10") as sink:
         write_changes()
+        write_changes()
         violations = list(filter(None, map(find_violation, range(2))))
-        if not violations:
-            kafka.add_partitions(2)
-            wait_for_resolved(lambda value: value["partition_count"] == 4)
-            write_changes()
-            violations = list(filter(None, map(find_violation, range(4))))
-    assert violations or any(batch.epoch > 0 for batch in kafka.batches)
+    assert violations or kafka.producer_count > 1
     assert any(len(batch.records) > 1 for batch in kafka.batches)
 finish(not violations, f"expected every change in order; actual violations: {violations}")

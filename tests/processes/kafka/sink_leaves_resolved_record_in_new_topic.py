@@ -1,7 +1,7 @@
-"""A sink whose topic is created again with 2 partitions instead of 4 leaves a resolved record in the new topic.
+"""A sink whose topic is created again with 2 partitions instead of 4 commits no resolved record to the new topic.
 
-After `feed seek` and a restart, the documented consumer waits for 4 partitions for good, and the earlier
-changes follow that record. --control stops the sink before the topic is deleted.
+After `feed seek` and a restart, the documented consumer would wait for 4 partitions for good, and the earlier
+changes would follow that record. --control stops the sink before the topic is deleted.
 The topic is replaced while a request with a resolved record is on its way.
 """
 
@@ -40,15 +40,15 @@ with Cluster(3, 1, support.CLUSTER_OPTIONS) as cluster:
     client.seek_feed("billing", start_ts)
     status, errors = support.run_sink(cluster, "billing", kafka, "--until", client.put("end", "1"))
     assert status == 0, errors
-late_count = 0
-for records in kafka.partitions:
+late_count = partition_count = 0
+for records in kafka.list_committed():
     resolved_ts = 0
     for record in records:
         resolved_ts = max(resolved_ts, int(record.value.get("ts", 0)))
+        partition_count = max(partition_count, record.value.get("partition_count", 0))
         late_count += (
             record.value["type"] == "change" and int(record.value["commit_ts"]) <= resolved_ts
         )
-partition_count = max(value["partition_count"] for value in kafka.list_values("resolved"))
 finish(
     partition_count == 2 and late_count == 0,
     f"expected a highest partition_count of 2, and no change after its resolved record; "

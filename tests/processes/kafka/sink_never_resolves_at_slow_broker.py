@@ -11,12 +11,10 @@ REQUEST_DURATION_S, TIMEOUT_S = 1 if "--control" in sys.argv else 3, 90
 
 
 class SlowKafka(Kafka):
-    is_slow = False
-
     def _handle_request(self, broker, api_key, *arguments):
         # Each connection has its own thread, so only the requests of one connection wait for each other.
         self.lock.release()
-        time.sleep(REQUEST_DURATION_S * (self.is_slow and api_key == LIST_OFFSETS))
+        time.sleep(REQUEST_DURATION_S * (api_key == LIST_OFFSETS))
         self.lock.acquire()
         return super()._handle_request(broker, api_key, *arguments)
 
@@ -25,9 +23,6 @@ with Cluster(3, 1, CLUSTER_OPTIONS) as cluster:
     client, kafka = Client(cluster.env["TORPOR_ENDPOINTS"], timeout=60), SlowKafka()
     client.create_feed("billing")
     with start_sink(cluster, "billing", kafka) as sink:
-        assert wait_until(lambda: len(kafka.list_values("resolved")) > 1, 60)
-        kafka.is_slow = True
-        time.sleep(1)
         commit_ts = client.put("charge", "1")
         is_acknowledged = wait_until(
             lambda: client.list_feeds()[0].shards[0].acknowledged_ts >= commit_ts, TIMEOUT_S

@@ -26,7 +26,7 @@ with Cluster(3, 1, CLUSTER_OPTIONS) as cluster:
         expected = write_keys()
         assert wait_until(lambda: sink.poll() is not None, 120), "the sink has not exited"
         errors = sink.stderr.read()
-        assert sink.returncode == 1 and "2 partitions instead of 4, so" in errors, errors
+        assert sink.returncode == 1 and "deleted and created again" in errors, errors
     status, errors = run_sink(cluster, "billing", kafka, "--until", max(expected))
 missing = expected - list_timestamps()
 finish(status == 0 and not missing, f"expected every change; actual missing {missing}, {errors}")

@@ -1,26 +1,22 @@
 """A sink outlasts a deposed leader that is cut off from the other brokers, but not from its clients.
 
-Broker 0 keeps its old end offset, and reports itself as the leader to the sink's offset queries. Broker 1 has
-acknowledged a later record. In a second topic, that record is really lost, and the sink exits at its next change.
+Broker 0 keeps its old records, and reports itself as the leader while the sink replaces its producer. Broker 1 has
+acknowledged later records. In a second topic, those are really lost, and the sink exits.
 """
 
 from harness import Cluster, finish, wait_until
-from support import CLUSTER_OPTIONS, LIST_OFFSETS, METADATA, PRODUCE, Kafka, start_sink
+from support import CLUSTER_OPTIONS, FETCH, LIST_OFFSETS, METADATA, Kafka, start_sink
 from torpor import Client
 
-LOW_ANSWER_COUNT = 20
+# Two reads of the topic have two requests each.
+LOW_ANSWER_COUNT = 4
 
 
 class CutKafka(Kafka):
-    old_partitions, is_metadata_outdated, low_answer_count = None, False, 0
+    old_partitions, low_answer_count = None, 0
 
     def _handle_request(self, broker, api_key, version, request):
-        is_outdated = (api_key == METADATA and self.is_metadata_outdated) or (
-            api_key == LIST_OFFSETS and broker == 0 and self.old_partitions
-        )
-        if api_key == PRODUCE and broker == 1:
-            self.is_metadata_outdated = bool(self.old_partitions)
-        if not is_outdated:
+        if not self.old_partitions or api_key not in (METADATA, LIST_OFFSETS, FETCH):
             return super()._handle_request(broker, api_key, version, request)
         self.low_answer_count += api_key == LIST_OFFSETS
         state = self.leaders, self.partitions
@@ -38,14 +34,14 @@ def run_cut(name, loses_records):
     with start_sink(cluster, name, kafka) as sink:
         assert wait_until(lambda: len(kafka.list_values("resolved")) > 3, 60)
         with kafka.lock:
-            kafka.old_partitions, kafka.leaders = [list(kafka.partitions[0])], [1]
+            kafka.old_partitions, kafka.leaders = [kafka.partitions[0][:1]], [1]
         assert wait_until(
-            lambda: sink.poll() is not None or kafka.low_answer_count > LOW_ANSWER_COUNT, 60
+            lambda: sink.poll() is not None or kafka.low_answer_count >= LOW_ANSWER_COUNT, 60
         )
         with kafka.lock:
             if loses_records:
                 kafka.partitions, kafka.producer_states = [[]], {}
-            kafka.old_partitions, kafka.is_metadata_outdated = None, False
+            kafka.old_partitions = None
         commit_ts = client.put("charge", "1")
 
         def is_acknowledged():
