@@ -27,9 +27,12 @@ Such a request now expires at a failover, and a caller that still waits repeats 
 **What keeps `invalid_argument`.** A superseded drain or setting, as documented, although it has acted before the later one. So does a superseded change of a region whose only accepted poll has lost its reply.
 
 **Feed commands, by reading.** A resent create, seek or drop that has taken effect succeeds, unless a later request contradicts it. But a create can be refused for a reason that ends: the limit of the feeds,
-or the hold of a recovery. A delayed copy then created the feed. The leader now remembers the last 4,096 such refusals, and `copy_of_a_refused_create_creates_no_feed` tests that. Its successor does not know them, so a copy that
-is delayed across a failover can still create the feed, for 10 minutes. Refusing every create from before the term would give `conflict` to callers whose retries are documented to succeed. Recording the refusal as a drop
-would also refuse the earlier, valid creates of other callers. `copy_of_a_refused_create_stays_refused_after_a_failover` is expected to fail.
+or the hold of a recovery. A delayed copy then created the feed. The leader now remembers the last 4,096 such refusals, and `copy_of_a_refused_create_creates_no_feed` tests that. Its successor did not know them, so a copy that
+was delayed across a failover could still create the feed, for 10 minutes. Refusing every create from before the term would give `conflict` to callers whose retries are documented to succeed. Recording the refusal as a drop
+would also refuse the earlier, valid creates of other callers.
+
+Version 7 replicates the refusal of a create or a seek before it answers, whatever the reason, since "already exists" and "no such feed" can end too. That costs a log entry for each refusal. The table keeps 256, and a request
+that is not newer than an evicted one gets `conflict`, so an eviction revives nothing. `copy_of_a_refused_create_stays_refused_after_a_failover` tests the failover.
 
 **Tests.** `operations/refused_region_change_takes_effect`, `region_change_that_has_begun_is_never_refused`, `superseded_move_that_has_begun_has_an_unknown_outcome`,
 `evacuation_that_is_refused_after_its_wait_does_not_begin_under_a_later_leader`.

@@ -17,7 +17,7 @@ use torpor_proto::stamp::Observation;
 use torpor_proto::timeline::{Restart, Timeline, TimelineId};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::version::{ClusterVersion, Version};
-use torpor_proto::{Timestamp, codec};
+use torpor_proto::{Error, Timestamp, codec};
 use torpor_witness::StampRegistry;
 
 use crate::catalog_history::CatalogHistory;
@@ -26,7 +26,9 @@ use crate::digest_holds::{DigestHolds, MAX_EXTENSION};
 use crate::directory::{
     Directory, DirectoryCommand, DirectoryHeader, KeyPage, ManualMerge, Page, PageId, RequestRecord,
 };
-use crate::feeds::{ChangeTotals, FeedTable, FeedUsage, History, LazyRangeSafePoints};
+use crate::feeds::{
+    ChangeTotals, FeedTable, FeedUsage, History, LazyRangeSafePoints, RefusedUpdates, UpdateId,
+};
 use crate::restore::{RestoreRecord, add_initial_feeds};
 use crate::timelines::Timelines;
 use crate::witnesses::WitnessChange;
@@ -90,6 +92,8 @@ pub(crate) enum Command {
         settings: ClusterSettings,
         received_ts: Timestamp,
     },
+    /// From version 7 on. Precedes the answer that refuses a create or a seek.
+    RefuseFeedUpdate(UpdateId, Error),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,6 +120,7 @@ impl Command {
             | Self::AcknowledgeFeed { .. }
             | Self::HoldDigest(_)
             | Self::ChangeSettings { .. }
+            | Self::RefuseFeedUpdate(..)
             | Self::CollectSpans(_)
             | Self::CollectHistory(_)
             | Self::Tick(_)
@@ -161,6 +166,8 @@ pub(crate) enum Chunk {
     CatalogChanges(CatalogChanges),
     /// From version 7 on.
     Restore(Arc<RestoreRecord>),
+    /// From version 7 on. Follows `Feeds`.
+    RefusedFeedUpdates(RefusedUpdates),
 }
 
 pub(crate) struct State {
@@ -226,6 +233,9 @@ impl State {
             Command::AcknowledgeFeed { name, update, received_ts, total_hash } => {
                 self.update_feed(&name, &update, received_ts);
                 self.feeds.record_total(name, &update, total_hash);
+            }
+            Command::RefuseFeedUpdate(id, error) => {
+                self.feeds.refusals.add_refusal(id, error, self.timestamp_bound);
             }
             Command::HoldDigest(held_ts) => {
                 self.digest_holds.add_hold(held_ts, self.timestamp_bound);
@@ -378,6 +388,9 @@ impl State {
         chunks.extend(feeds.map(|(feed, usage)| Chunk::Feed(feed, usage)));
         chunks
             .extend(self.feeds.list_totals().map(|(name, totals)| Chunk::FeedTotals(name, totals)));
+        if !self.feeds.refusals.is_empty() {
+            chunks.push_back(Chunk::RefusedFeedUpdates(self.feeds.refusals.clone()));
+        }
         if self.has_catalog_history() {
             let CatalogChanges { complete_ts, changes } =
                 self.catalog_history.list_changes(Timestamp::ZERO);
@@ -418,6 +431,7 @@ impl State {
             Chunk::Restore(record) => {
                 self.directory.apply_command(DirectoryCommand::UpdateRestore(record));
             }
+            Chunk::RefusedFeedUpdates(refusals) => self.feeds.refusals = refusals,
             Chunk::Feeds(feeds) => self.feeds = feeds,
             Chunk::Feed(feed, usage) => self.feeds.load_feed(feed, usage),
             Chunk::Stamps(stamps) => self.stamps.record_observations(stamps),

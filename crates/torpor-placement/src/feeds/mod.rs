@@ -29,11 +29,13 @@ use torpor_proto::{Error, Key, KeyRange, Timestamp};
 pub(crate) use self::order::FeedUsage;
 pub(crate) use self::range_safe_points::LazyRangeSafePoints;
 use self::range_safe_points::SpanCollection;
+pub(crate) use self::refusals::{RefusedUpdates, UpdateId};
 pub(crate) use self::totals::ChangeTotals;
 use crate::restore::RestoreRecord;
 
 mod order;
 mod range_safe_points;
+mod refusals;
 #[cfg(test)]
 mod tests;
 mod totals;
@@ -64,6 +66,9 @@ pub(crate) struct FeedTable {
     /// By feed name. An image stores each in a chunk of its own.
     #[serde(skip)]
     totals: BTreeMap<String, ChangeTotals>,
+    /// From version 7 on. An image stores them in a chunk of their own.
+    #[serde(skip)]
+    pub refusals: RefusedUpdates,
 }
 
 pub(crate) enum Change {

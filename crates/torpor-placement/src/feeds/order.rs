@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::named_feed::FeedUpdate;
 use torpor_proto::{Error, Timestamp};
 
-use super::{DROP_RECORD_RETENTION, FeedTable, History, select_shards};
+use super::{DROP_RECORD_RETENTION, FeedTable, History, UpdateId, select_shards};
 
 /// The latest requests that rely on a feed, and whose timestamps its shards do not record.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -27,11 +27,17 @@ impl FeedTable {
         update: &FeedUpdate,
         history: &History,
     ) -> Result<bool, Error> {
-        if self.plan_update(name, update, history)?.is_some() {
-            return self.check_order(name, update, history).map(|()| true);
+        let is_pending = match (self.plan_update(name, update, history)?, update) {
+            (Some(_), _) => self.check_order(name, update, history).map(|()| true)?,
+            (None, FeedUpdate::Create { request_ts, .. }) => {
+                self.usage.get(name).is_none_or(|usage| usage.create_ts < *request_ts)
+            }
+            (None, _) => false,
+        };
+        if is_pending && let Some(id) = UpdateId::from_update(name, update) {
+            self.refusals.check_update(&id)?;
         }
-        let FeedUpdate::Create { request_ts, .. } = update else { return Ok(false) };
-        Ok(self.usage.get(name).is_none_or(|usage| usage.create_ts < *request_ts))
+        Ok(is_pending)
     }
 
     /// Applies `update`, which the leader received at `received_ts`, unless it is late.

@@ -8,13 +8,13 @@ use torpor_proto::named_feed::{
     ConsumerProgress, FeedRequest, FeedResponse, FeedUpdate, NamedFeed,
 };
 use torpor_proto::placement::PlacementResponse;
+use torpor_proto::version::Version;
 use torpor_proto::{Error, LogIndex, Timestamp};
 use torpor_raft::RaftGroup;
 
 use super::{Answer, JobQueue, MAX_QUEUED_CONSUMER_JOBS, Origin};
-use crate::feeds::{check_consumer, identify_consumer};
+use crate::feeds::{RefusedUpdates, UpdateId, check_consumer, identify_consumer};
 use crate::message::BatchResult;
-use crate::scheduler::{ChangeIdentity, MAX_REFUSALS};
 use crate::state::{Command, State};
 
 /// Consumers wait this long for the caller of a refused seek or drop to fetch a new timestamp, and then
@@ -31,8 +31,8 @@ pub(super) struct FeedPipeline {
     progress: BTreeMap<(String, u32), ConsumerProgress>,
     /// By feed name and the request's shard index: until when consumers wait for its repetition.
     deferrals: BTreeMap<(String, Option<u32>), Timestamp>,
-    /// The oldest first. A delayed copy must not create its feed once the reason has ended.
-    refused_creations: VecDeque<(ChangeIdentity, Error)>,
+    /// Version 6 cannot replicate them, so only this leader knows those from before the finalization.
+    unreplicated_refusals: RefusedUpdates,
 }
 
 impl FeedPipeline {
@@ -53,6 +53,13 @@ impl FeedPipeline {
         while let Some((origin, (request, mut index, mut refusal))) = self.queue.0.pop_front() {
             if index <= raft.get_applied().index {
                 if let Some(result) = self.try_answer(&request, state, last_issued).transpose() {
+                    if let Err(error) = &result
+                        && let Some(command) = self.record_refusal(&request, error, state)
+                    {
+                        waiting
+                            .push_back((origin, (request, raft.propose(command.encode()), None)));
+                        continue;
+                    }
                     let result = refusal.map_or(result, Err).map(PlacementResponse::Feed);
                     answers.push((origin, BatchResult::Directory(result)));
                     continue;
@@ -155,7 +162,10 @@ impl FeedPipeline {
     ) -> Result<Option<FeedResponse>, Error> {
         let feeds = &state.feeds;
         let is_pending = feeds.is_update_pending(name, update, &state.get_history());
-        let is_pending = self.repeat_refusal(name, update, is_pending, state);
+        let is_pending = match (is_pending, UpdateId::from_update(name, update)) {
+            (Ok(true), Some(id)) => self.unreplicated_refusals.check_update(&id).map(|()| true),
+            (is_pending, _) => is_pending,
+        };
         self.track_refusal(name, update, &is_pending, last_issued);
         if is_pending? {
             return Ok(self.is_deferred(name, update).then_some(FeedResponse::Deferred));
@@ -182,31 +192,23 @@ impl FeedPipeline {
         }))
     }
 
-    /// Records the refusal of a create, and gives it to each copy that would otherwise create the feed.
-    fn repeat_refusal(
+    /// Returns the command that must be applied before `request` is refused with `error`.
+    fn record_refusal(
         &mut self,
-        name: &str,
-        update: &FeedUpdate,
-        is_pending: Result<bool, Error>,
+        request: &FeedRequest,
+        error: &Error,
         state: &State,
-    ) -> Result<bool, Error> {
-        let FeedUpdate::Create { request_ts, .. } = *update else { return is_pending };
-        if state.feeds.get_feed(name).is_ok() {
-            return is_pending;
+    ) -> Option<Command> {
+        let FeedRequest::Update { name, update, .. } = request else { return None };
+        let id = UpdateId::from_update(name, update).filter(|id| {
+            RefusedUpdates::needs_record(error) && state.feeds.refusals.check_update(id).is_ok()
+        })?;
+        // Such a record could be evicted at once, and no caller that takes its timestamp from the cluster has one.
+        if state.directory.version.active >= Version::V7 && !id.is_invented(state.timestamp_bound) {
+            return Some(Command::RefuseFeedUpdate(id, error.clone()));
         }
-        let change = ChangeIdentity::new(&(name, update), request_ts);
-        let refusal = self.refused_creations.iter().find(|(refused, _)| *refused == change);
-        match (&is_pending, refusal) {
-            (Ok(_), Some((_, error))) => return Err(error.clone()),
-            (Err(error @ (Error::InvalidArgument(_) | Error::TooLarge(_))), None) => {
-                if self.refused_creations.len() == MAX_REFUSALS {
-                    self.refused_creations.pop_front();
-                }
-                self.refused_creations.push_back((change, error.clone()));
-            }
-            _ => {}
-        }
-        is_pending
+        self.unreplicated_refusals.add_refusal(id, error.clone(), state.timestamp_bound);
+        None
     }
 
     fn track_refusal(

@@ -17,7 +17,7 @@ use super::Context;
 use super::operations::COMMAND_EXPIRY_DELAY;
 use crate::directory::{Goal, RequestRecord, StoreState};
 
-pub(crate) const MAX_REFUSALS: usize = 4096;
+const MAX_REFUSALS: usize = 4096;
 const MAX_STARTED_CHANGES: usize = 4096;
 
 /// Equal for the copies of one request, whatever the directory holds when each arrives.

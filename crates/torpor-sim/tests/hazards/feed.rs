@@ -4,6 +4,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use torpor_feed::FeedClient;
 use torpor_proto::{NodeId, RegionId, Timestamp};
 use torpor_sim::{ClusterConfig, ConsumerOptions, FeedProgress, NodeSet, get_key};
 
@@ -213,4 +214,26 @@ fn deferred_polls_of_many_consumers_lose_no_write_across_a_store_failure() {
             assert!(script.get_count(counter) > count, "{counter} is still {count}");
         }
     });
+}
+
+#[test]
+fn copy_of_a_refused_create_stays_refused_after_a_failover() {
+    let script = &mut Script::new(create_config(3, 1));
+    let (client, request_ts) = (script.consumer, script.fetch_timestamp());
+    let create_feed = |script: &mut Script, index: usize| {
+        script.execute(client, async move |session| {
+            let (router, name) = (session.get_router(), format!("feed-{index}"));
+            FeedClient::new(router)
+                .create_feed(&name, Default::default(), Some(request_ts), 10 * SECOND)
+                .await
+        })
+    };
+    let refused_index = (0..).find(|index| create_feed(script, *index).is_err()).unwrap();
+    let drop_feed = script.execute(client, async |session| {
+        session.get_feed_client().drop_feed("feed-0", None, MAX_LAG).await
+    });
+    drop_feed.unwrap();
+    let leader = script.get_placement_leader().unwrap();
+    script.cut_power(leader);
+    assert!(create_feed(script, refused_index).is_err(), "the copy has created the feed");
 }

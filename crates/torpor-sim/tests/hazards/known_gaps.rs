@@ -1,7 +1,6 @@
 //! Scripts that the product does not pass yet. Each test expects its failure, and so fails once the gap
 //! is closed. Then remove `should_panic`, and move the script to the file of its topic.
 
-use torpor_feed::FeedClient;
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::txn::Mutation;
 use torpor_proto::{Error, RegionId};
@@ -397,30 +396,6 @@ fn region_stays_silent_when_the_members_release_a_change_that_has_waited_for_sec
         outages.into_iter().for_each(|outage| script.repair(outage));
         script.advance(MAX_LAG);
     });
-}
-
-/// Only the leader that has refused a create remembers that.
-#[test]
-#[should_panic(expected = "the copy has created the feed")]
-fn copy_of_a_refused_create_stays_refused_after_a_failover() {
-    let script = &mut Script::new(create_config(3, 1));
-    let (client, request_ts) = (script.consumer, script.fetch_timestamp());
-    let create_feed = |script: &mut Script, index: usize| {
-        script.execute(client, async move |session| {
-            let (router, name) = (session.get_router(), format!("feed-{index}"));
-            FeedClient::new(router)
-                .create_feed(&name, Default::default(), Some(request_ts), 10 * SECOND)
-                .await
-        })
-    };
-    let refused_index = (0..).find(|index| create_feed(script, *index).is_err()).unwrap();
-    let drop_feed = script.execute(client, async |session| {
-        session.get_feed_client().drop_feed("feed-0", None, MAX_LAG).await
-    });
-    drop_feed.unwrap();
-    let leader = script.get_placement_leader().unwrap();
-    script.cut_power(leader);
-    assert!(create_feed(script, refused_index).is_err(), "the copy has created the feed");
 }
 
 /// The successor wins twice and steps down. Its released appends then postpone the other voters' campaigns.
