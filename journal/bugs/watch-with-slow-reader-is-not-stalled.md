@@ -14,7 +14,7 @@ Now one view at a time gets it, and only while the queue is empty. `torpor watch
 
 **A second regression.** With 20 changes a second, the same test's changes stayed 15 to 19 s late. The marks filled the queue, so the probe was late, and its monitor still gave all views `synced` at once.
 Now only the reader's end of the queue keeps views. The monitor says that a response is late, and adds no event. A marked view gets no further `stalled`, also from the store, and the store's `synced` for it waits for an empty queue too.
-So a backlog costs one mark for each view, but [a reader that never idles](#open-a-busy-reader-gets-no-synced) keeps it. The `synced` of a snapshot never waits. That test's changes were then at most 0.3 s late.
+So a backlog costs one mark for each view, but [a reader that never idles](#a-busy-reader-got-no-synced) kept it. The `synced` of a snapshot never waits. That test's changes were then at most 0.3 s late.
 
 A grid had 1 to 20,000 prefixes, 0.3 to 50 ms for each event, and 1 to 100 changes a second, for 120 s. All 10 cases ended current and at most 0.3 s late, in Python and with `torpor watch`, also with a store paused for 6 s.
 Without the pause no run had more marks than prefixes. Python's latest unmarked change arrived 3.2 s after its commit: the deadline counts from a probe's answer, which can itself have waited.
@@ -36,19 +36,19 @@ Three cases with 12 to 25 ms recovered, and Python recovered in all four. Change
 | The command waits for an empty pipe | It would print nothing more for a script that reads at the end, and would not see a second pipe or a socket |
 | Fewer `synced` a second after each new mark | A fast reader that pauses regularly would lose its current views |
 
-## Open: the deadline counts from the answer
+## The deadline counted from the answer
 
 **Found by** the grid above, in which a change arrived 3.2 s after its commit without a mark.
 
 **Cause.** An answer is prompt if it arrives within 2 s of its probe, and the changes behind it are late 3 s after its arrival. The store can have sent both as the probe arrived. So a view that should be marked after 3 s
 can count as current for almost 5 s. That bound is from the code, and no run on processes has come near it.
 
-**Tried.** No fix, for lack of time to run the grid again: two earlier changes of these marks were regressions. The deadline could count from the probe's sending. The next probe must then leave earlier too, or
-a link with a round trip above 1 s would mark its views at each probe.
+**Fix.** The deadline counts from the probe's sending. With one probe at a time, a round trip above 1.5 s would then mark the views at each probe. So a probe leaves every second, answered or not, and its ID is its send time.
+The grid above was not run again.
 
-**Test.** `change_behind_a_delayed_answer_is_marked_after_3_s` in `watch_queue.rs` is expected to fail. Its answer waits for 1.9 s, and the reader gets a change after 4.8 s without `stalled`.
+**Test.** `change_behind_a_delayed_answer_is_marked_after_3_s` in `watch_queue.rs`.
 
-## Open: a busy reader gets no `synced`
+## A busy reader got no `synced`
 
 **Found by** a model's independent test of the fix for the second regression. It is a regression of that fix.
 
@@ -57,11 +57,9 @@ including idle ones, while every change was at most 0.7 s late. That happened in
 
 **Cause.** `record_event` withholds the store's `synced` for a marked view, and `poll_event` unmarks a view only while the queue is empty. Such a reader's queue never is.
 
-**Why the fix stays.** This errs towards `stalled`, and needs a reader that never idles. The fixed bug made the changes themselves 15 s late.
+**Fix.** One view is also unmarked after each event that has at least 1.5 s left. The added events use up that slack before they can make a change late, and then stop.
 
-**Not tried.** Also unmark one view for each delivered batch whose deadline is still far away.
-
-**Test.** `busy_reader_gets_synced_after_a_stall_of_its_store` in `watch_queue.rs` is expected to fail.
+**Test.** `busy_reader_gets_synced_after_a_stall_of_its_store` in `watch_queue.rs`.
 
 ## Removed prefixes
 

@@ -288,7 +288,7 @@ impl Session {
             tokio::select! {
                 () = &mut silence => return Status::unavailable("the store is silent"),
                 Some(change) = self.changes.recv() => self.apply_change(change, requests).await,
-                () = sleep_until(monitor_time.unwrap_or_else(Instant::now)), if monitor_time.is_some() => {
+                () = sleep_until(monitor_time) => {
                     self.check_delay(&mut monitor, requests).await
                 }
                 _ = retry_timer.tick(), if !failed_prefixes.is_empty() => {

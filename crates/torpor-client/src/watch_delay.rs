@@ -1,76 +1,75 @@
 //! Notices that the events of a `Watch` call wait for its link or a full queue, which the store cannot see.
 //!
-//! The client sends one probe at a time, whose answer waits in the same queues as the events.
+//! The client sends a probe every second, whose answer waits in the same queues as the events. Every event behind
+//! that answer has left the store after the probe was sent, so its delay counts from then.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 use torpor_api::v1::WatchRequest;
 
-/// From an answer to the next probe. Together they are the 3 s within which a view must be marked.
+/// A view must be marked within this time.
+pub const MAX_EVENT_DELAY: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-pub const MAX_EVENT_DELAY: Duration = PROBE_INTERVAL.saturating_add(PROBE_TIMEOUT);
-/// One probe is in progress at a time, so all have the same ID.
-const PROBE_ID: u64 = 1;
+/// Answers that take longer would mark the views between any two of them, so they keep the views marked.
+const PROBE_TIMEOUT: Duration = MAX_EVENT_DELAY.saturating_sub(PROBE_INTERVAL);
+/// A change with this much time left shows that the reader can take further events.
+pub const MIN_SLACK: Duration = MAX_EVENT_DELAY.checked_div(2).unwrap();
 
 pub struct DelayMonitor {
-    /// Of the next probe, or of the one in progress.
-    send_time: Instant,
-    is_probe_in_progress: bool,
-    /// A store of release 0.3.0 never answers.
-    has_answer: bool,
-    is_late: bool,
+    /// A probe's ID is one more than the milliseconds from this time to its sending.
+    start_time: Instant,
+    next_probe_time: Instant,
     /// When the events behind the latest prompt answer become late. `None` before the first answer.
     event_deadline: Option<Instant>,
+    /// The deadline has passed, and [`Self::check_late`] has said so.
+    is_late: bool,
 }
 
 impl DelayMonitor {
     pub fn new(now: Instant) -> Self {
-        let (is_probe_in_progress, has_answer, is_late, event_deadline) = Default::default();
-        Self { send_time: now, is_probe_in_progress, has_answer, is_late, event_deadline }
+        Self { start_time: now, next_probe_time: now, event_deadline: None, is_late: false }
     }
 
     pub fn get_event_deadline(&self) -> Option<Instant> {
         self.event_deadline
     }
 
-    /// Returns when [`Self::take_probe`] or [`Self::check_late`] has a result.
-    pub fn poll_timeout(&self) -> Option<Instant> {
-        match self.is_probe_in_progress {
-            false => Some(self.send_time),
-            true => (self.has_answer && !self.is_late).then(|| self.send_time + PROBE_TIMEOUT),
-        }
+    /// Returns when [`Self::take_probe`] or [`Self::check_late`] has a new result.
+    pub fn poll_timeout(&self) -> Instant {
+        self.event_deadline
+            .filter(|_| !self.is_late)
+            .into_iter()
+            .fold(self.next_probe_time, Ord::min)
     }
 
     pub fn take_probe(&mut self, now: Instant) -> Option<WatchRequest> {
-        if self.is_probe_in_progress || now < self.send_time {
+        if now < self.next_probe_time {
             return None;
         }
-        (self.send_time, self.is_probe_in_progress) = (now, true);
-        Some(WatchRequest { probe_id: PROBE_ID, ..Default::default() })
+        self.next_probe_time = now + PROBE_INTERVAL;
+        let probe_id = (now - self.start_time).as_millis() as u64 + 1;
+        Some(WatchRequest { probe_id, ..Default::default() })
     }
 
-    /// Returns true from an overdue probe until a prompt answer.
+    /// Returns true from the deadline until a prompt answer.
     pub fn check_late(&mut self, now: Instant) -> bool {
-        self.is_late |=
-            self.is_probe_in_progress && self.poll_timeout().is_some_and(|time| now >= time);
+        self.is_late = self.event_deadline.is_some_and(|deadline| now >= deadline);
         self.is_late
     }
 
     /// Returns whether the events of the response are late. They precede its answer.
     pub fn handle_response(&mut self, probe_id: u64, now: Instant) -> bool {
-        // A response can be ready before the timer of an overdue probe is handled.
         let is_late = self.check_late(now);
-        if probe_id == PROBE_ID {
-            let is_prompt = now < self.send_time + PROBE_TIMEOUT;
-            (self.is_probe_in_progress, self.has_answer) = (false, true);
-            self.send_time = if is_prompt { now + PROBE_INTERVAL } else { now };
-            self.event_deadline = match is_prompt {
-                true => Some(now + MAX_EVENT_DELAY),
+        let send_time = probe_id
+            .checked_sub(1)
+            .and_then(|it| self.start_time.checked_add(Duration::from_millis(it)));
+        if let Some(send_time) = send_time {
+            self.event_deadline = match now < send_time + PROBE_TIMEOUT {
+                true => Some(send_time + MAX_EVENT_DELAY),
                 false => self.event_deadline.or(Some(now)),
             };
-            self.is_late &= !is_prompt;
+            self.check_late(now);
         }
         is_late
     }
@@ -80,34 +79,29 @@ impl DelayMonitor {
 mod tests {
     use super::*;
 
-    #[test]
-    fn events_are_late_from_an_overdue_probe_until_a_prompt_one() {
+    /// Returns the seconds at which the events are late, if the probe of each second has that round trip.
+    fn list_late_seconds(round_trips_ms: &[u64]) -> Vec<u64> {
         let start_time = Instant::now();
-        let get_time = |seconds| start_time + Duration::from_secs(seconds);
-        let mut monitor = DelayMonitor::new(start_time);
-        monitor.take_probe(get_time(0)).unwrap();
-        assert!(!monitor.handle_response(PROBE_ID, get_time(0)));
-        monitor.take_probe(get_time(1)).unwrap();
-        assert!(!monitor.check_late(get_time(2)));
-        assert!(monitor.check_late(get_time(3)));
-
-        assert!(monitor.handle_response(PROBE_ID, get_time(9)));
-        assert_eq!(monitor.get_event_deadline(), Some(get_time(3)));
-        monitor.take_probe(get_time(9)).unwrap();
-        assert!(monitor.handle_response(PROBE_ID, get_time(10)));
-        assert!(!monitor.handle_response(0, get_time(10)));
-        assert_eq!(monitor.get_event_deadline(), Some(get_time(13)));
+        let (mut monitor, mut answers) = (DelayMonitor::new(start_time), Vec::new());
+        let mut late_seconds = Vec::new();
+        for time_ms in (0..1000 * round_trips_ms.len() as u64).step_by(100) {
+            let now = start_time + Duration::from_millis(time_ms);
+            if let Some(probe) = monitor.take_probe(now) {
+                answers.push((time_ms + round_trips_ms[time_ms as usize / 1000], probe.probe_id));
+            }
+            for (_, probe_id) in answers.extract_if(.., |it| it.0 <= time_ms) {
+                monitor.handle_response(probe_id, now);
+            }
+            late_seconds.extend(monitor.check_late(now).then_some(time_ms / 1000));
+        }
+        late_seconds.dedup();
+        late_seconds
     }
 
     #[test]
-    fn store_that_ignores_probes_stalls_no_view() {
-        let now = Instant::now();
-        let mut monitor = DelayMonitor::new(now);
-        monitor.take_probe(now).unwrap();
-        monitor.handle_response(0, now);
-        assert_eq!(
-            (monitor.poll_timeout(), monitor.check_late(now + 9 * PROBE_TIMEOUT)),
-            (None, false)
-        );
+    fn events_are_late_from_3_s_after_the_last_prompt_probe_until_the_next_one() {
+        assert_eq!(list_late_seconds(&[1900; 9]), [0; 0]);
+        assert_eq!(list_late_seconds(&[1900, 5000, 4000, 3000, 2000, 1000, 0, 0]), [3, 4, 5]);
+        assert_eq!(list_late_seconds(&[0, 2500, 2500, 2500, 2500, 2500]), [3, 4, 5]);
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! The task sees the answer to a probe when that enters this queue, so only the reader can notice a delay in it.
 //!
-//! Whoever noticed a delay, a marked view gets no further `Stalled`, and gets `Synced` only while no other event waits.
-//! So a backlog costs the reader at most one mark for each view.
+//! Whoever noticed a delay, a marked view gets no further `Stalled`, and gets `Synced` only while no other event waits,
+//! or between prompt ones. So a backlog costs the reader at most one mark for each view.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use torpor_api::v1::watch_event::Event;
 use torpor_api::v1::{WatchEvent, WatchStalled, WatchSynced};
 
+use crate::watch_delay::MIN_SLACK;
 use crate::{Error, Key};
 
 #[derive(Default)]
@@ -101,10 +102,14 @@ impl EventReader {
                 return Poll::Ready(Some(Ok(event)));
             }
             if let Some(event) = self.events.pop_front() {
-                if self.record_event(&event) {
-                    return Poll::Ready(Some(Ok(event)));
+                if !self.record_event(&event) {
+                    continue;
                 }
-                continue;
+                // The queue of a busy reader is never empty.
+                if !self.is_late && self.deadline.is_some_and(|it| now + MIN_SLACK <= it) {
+                    self.unmark_view();
+                }
+                return Poll::Ready(Some(Ok(event)));
             }
             match self.receiver.poll_recv(context) {
                 Poll::Ready(Some(Ok(batch))) => {
@@ -322,9 +327,8 @@ mod tests {
         assert_eq!(read_batches(&mut reader, [], now), syncs);
     }
 
-    /// An open bug. The store answers a probe at once and then sends the changes, but the answer waits for 1.9 s.
+    /// The store answers a probe at once and then sends the changes, but the answer waits for 1.9 s.
     #[test]
-    #[should_panic(expected = "a change is 4.8 s late without a mark")]
     fn change_behind_a_delayed_answer_is_marked_after_3_s() {
         let start_time = Instant::now();
         let get_time = |milliseconds| start_time + Duration::from_millis(milliseconds);
@@ -342,9 +346,8 @@ mod tests {
         assert!(events.starts_with(&stalls), "a change is 4.8 s late without a mark");
     }
 
-    /// An open bug. One prompt change always waits in the queue, so no view is unmarked.
+    /// One prompt change always waits in the queue.
     #[test]
-    #[should_panic(expected = "0 of 2 views are synced after 30 s of prompt changes")]
     fn busy_reader_gets_synced_after_a_stall_of_its_store() {
         let (start_time, mut context) = (Instant::now(), Context::from_waker(Waker::noop()));
         let mut reader = EventReader::new(mpsc::channel(1).1, SharedDeadline::default());
