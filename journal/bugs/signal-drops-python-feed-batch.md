@@ -13,7 +13,11 @@ CPython runs handlers only at calls and at the ends of loops. A watch uses the s
 
 **Other options.** An earlier fix checked for signals inside the call, which only narrowed the window.
 
-**Open.** With `event = next(watch)`, a handler that raised every 200 µs lost 38 and 54 of 50,000 rows. `for` lost none in 25,000
+**The builtin `next`.** With `event = next(watch)`, a handler that raised every 200 µs lost 38 and 54 of 50,000 rows. `for` lost none in 25,000
 interruptions. The handler runs in the caller's frame, after the builtin has returned, so no iterator can prevent that.
 
-**Test.** `test_interruption_at_any_step_loses_no_batch_and_no_event`. `test_interruption_at_the_return_of_the_builtin_next_loses_no_event` is expected to fail.
+But the item can notice: it is freed during an exception, while its caller's frame is still at the call's instruction. A native guard in the item's `__dict__` checks both, and the
+next call returns the item again. `acknowledge` leaves it out. Each condition alone is wrong: `filter` frees items at that instruction, and the application's own exception frees an item that it has read. `__del__`
+and weak references cannot see the exception. Raising at the next call if an item was freed unread was rejected, since `next(feed)` is also how a program skips one.
+
+**Test.** `test_interruption_at_any_step_loses_no_batch_and_no_event`. The three tests of the builtin follow it.

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import pickle
 import signal
 import sys
 import threading
@@ -162,21 +163,79 @@ def test_interruption_at_any_step_loses_no_batch_and_no_event(client, prefix):
         assert actual == expected
 
 
-@pytest.mark.xfail(
-    reason="Python runs a handler after the builtin has returned, and discards its result",
-    raises=AssertionError,
-    strict=True,
-)
-def test_interruption_at_the_return_of_the_builtin_next_loses_no_event(client, prefix):
+def discard_next_item(iterator):
     def raise_at_return(frame, event, function):
         if event == "c_return" and function is next:
             raise TimeoutError
 
+    sys.setprofile(raise_at_return)
+    try:
+        with pytest.raises(TimeoutError):
+            next(iterator)
+    finally:
+        sys.setprofile(None)
+
+
+def test_interruption_at_the_return_of_the_builtin_next_loses_no_event(client, prefix):
+    client.put(prefix, "value")
     with client.watch([prefix]) as watch:
-        sys.setprofile(raise_at_return)
-        try:
-            with contextlib.suppress(TimeoutError):
-                next(watch)
-        finally:
-            sys.setprofile(None)
+        discard_next_item(watch)
+        discard_next_item(watch)
         assert next(watch).kind == "started"
+        # The application itself skips the row, and then raises with the next event.
+        next(watch)
+        with pytest.raises(AttributeError):
+            _ = next(watch).absent
+        client.put(prefix, "later")
+        event = next(it for it in watch if it.kind != "stalled")
+        assert event.kind == "txn" and pickle.loads(pickle.dumps(event)) == event
+
+
+def test_batch_that_the_builtin_next_discards_is_not_acknowledged(client, prefix):
+    name = prefix.hex()[:32]
+    start_ts = client.create_feed(name, [prefix]).created_ts
+    commit_ts = client.put(prefix, "value")
+    with client.consume_feed(name) as feed:
+        actual = []
+        while not actual:
+            discard_next_item(feed)
+            feed.acknowledge()
+            state = next(it for it in client.list_feeds() if it.name == name)
+            assert start_ts <= state.shards[0].acknowledged_ts < commit_ts
+            batch = next(feed)
+            actual += [txn.commit_ts for txn in batch.transactions]
+        assert actual == [commit_ts] and pickle.loads(pickle.dumps(batch)) == batch
+    client.drop_feed(name)
+
+
+def test_frequent_signals_at_the_builtin_next_lose_no_row(client, prefix):
+    keys = [prefix + b"%05d" % index for index in range(20_000)]
+    for index in range(0, len(keys), 1000):
+        client.commit(dict.fromkeys(keys[index : index + 1000], ""))
+
+    def raise_error(*_):
+        nonlocal is_armed, interruption_count
+        if is_armed:
+            is_armed, interruption_count = False, interruption_count + 1
+            raise TimeoutError
+
+    is_armed, interruption_count, actual = False, 0, []
+    previous_handler = signal.signal(signal.SIGALRM, raise_error)
+    with client.watch([prefix]) as watch:
+        signal.setitimer(signal.ITIMER_REAL, 0.0001, 0.0001)
+        try:
+            while True:
+                try:
+                    is_armed = True
+                    event = next(watch)
+                    is_armed = False
+                except TimeoutError:
+                    continue
+                if event.kind == "synced":
+                    break
+                actual = [] if event.kind == "started" else actual
+                actual += [event.row.key] if event.row else []
+        finally:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+            signal.signal(signal.SIGALRM, previous_handler)
+    assert actual == keys and interruption_count > 0

@@ -25,7 +25,7 @@ use crate::call::{Call, Failure};
 use crate::connection::Connection;
 use crate::process::{ProcessLocal, lock_mutex};
 use crate::results::{IntoPython, get_classes};
-use crate::slot::fill_slot;
+use crate::slot::SlotFiller;
 
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -41,6 +41,7 @@ struct Shared {
     is_closed: AtomicBool,
     reader: tokio::sync::Mutex<Reader>,
     batches: Mutex<VecDeque<Batch>>,
+    slot_filler: SlotFiller<Batch>,
 }
 
 #[derive(Default)]
@@ -49,6 +50,8 @@ struct Reader {
     request: v1::FeedRequest,
     events: Option<BoxStream<'static, Result<Vec<Event>, Error>>>,
     open_batch: Batch,
+    /// Of the latest queued batch.
+    checkpoint: Option<String>,
     is_finished: bool,
 }
 
@@ -58,6 +61,7 @@ struct Batch {
     transactions: Vec<v1::FeedTxn>,
     resolved_ts: Option<u64>,
     checkpoint: String,
+    previous_checkpoint: Option<String>,
 }
 
 impl IntoPython for Batch {
@@ -115,7 +119,13 @@ impl Reader {
             };
             self.request.from = Some(feed_request::From::FromCheckpoint(checkpoint.clone()));
             self.request.needs_full_scan = false;
-            let batch = Batch { resolved_ts, checkpoint, ..std::mem::take(&mut self.open_batch) };
+            let previous_checkpoint = self.checkpoint.replace(checkpoint.clone());
+            let batch = Batch {
+                resolved_ts,
+                checkpoint,
+                previous_checkpoint,
+                ..std::mem::take(&mut self.open_batch)
+            };
             batches.push_back(batch);
             if resolved_ts == Some(self.request.until_ts) {
                 (self.events, self.is_finished) = (None, true);
@@ -184,6 +194,7 @@ impl Feed {
             is_closed: AtomicBool::new(false),
             reader: Reader { request, ..Reader::default() }.into(),
             batches: Mutex::default(),
+            slot_filler: SlotFiller::default(),
         });
         let closed = shared.clone();
         shared.connection.runtime.spawn(async move {
@@ -218,16 +229,23 @@ impl Feed {
 
     fn fill_slot(&self, slot: &Bound<'_, PyList>) -> PyResult<()> {
         let shared = &self.0.get()?.0;
-        fill_slot(slot, &shared.batches, shared.closing.is_cancelled())
+        let take_batch = || lock_mutex(&shared.batches).pop_front();
+        shared.slot_filler.fill_slot(slot, take_batch, shared.closing.is_cancelled())
     }
 
-    fn acknowledge(&self, checkpoint: Option<String>) -> PyResult<Call> {
+    /// Acknowledges the batches that have left `slot` and reached the application.
+    fn acknowledge(&self, slot: &Bound<'_, PyList>) -> PyResult<Call> {
         let shared = &self.0.get()?.0;
         if shared.name.is_empty() {
             let message = "only a named feed, from consume_feed, can be acknowledged";
             return Err(pyo3::exceptions::PyValueError::new_err(message));
         }
-        let name = shared.name.clone();
+        let checkpoint =
+            shared.slot_filler.visit_latest_item(slot, |batch, is_returned| match is_returned {
+                true => Some(batch.checkpoint.clone()),
+                false => batch.previous_checkpoint.clone(),
+            });
+        let (name, checkpoint) = (shared.name.clone(), checkpoint.flatten());
         Ok(shared.connection.create_call(async move |client| match checkpoint {
             Some(checkpoint) => client.acknowledge_feed(&name, &checkpoint.parse()?).await,
             None => Ok(()),

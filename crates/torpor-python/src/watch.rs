@@ -18,7 +18,7 @@ use crate::call::{Call, Failure};
 use crate::connection::Connection;
 use crate::process::{ProcessLocal, lock_mutex};
 use crate::results::{IntoPython, create_tuple, get_classes};
-use crate::slot::fill_slot;
+use crate::slot::SlotFiller;
 
 #[pyclass(frozen, module = "torpor._native")]
 pub struct Watch(ProcessLocal<(Arc<Shared>, DropGuard)>);
@@ -33,6 +33,7 @@ struct Shared {
     stream: tokio::sync::Mutex<Option<torpor_client::Watch>>,
     /// Holds one event at a time, since `stream` cannot notice the delay of those that have left it.
     events: Mutex<VecDeque<WatchEvent>>,
+    slot_filler: SlotFiller<WatchEvent>,
     /// It follows `events`, and every later wait returns it.
     error: Mutex<Option<Error>>,
 }
@@ -79,6 +80,7 @@ impl Watch {
             is_closed: AtomicBool::new(false),
             stream: Some(watch).into(),
             events: Mutex::default(),
+            slot_filler: SlotFiller::default(),
             error: Mutex::default(),
         });
         let closed = shared.clone();
@@ -152,8 +154,11 @@ impl Watch {
 
     fn fill_slot(&self, slot: &Bound<'_, PyList>) -> PyResult<()> {
         let shared = &self.0.get()?.0;
-        shared.poll_event();
-        fill_slot(slot, &shared.events, shared.closing.is_cancelled())
+        let take_event = || {
+            shared.poll_event();
+            lock_mutex(&shared.events).pop_front()
+        };
+        shared.slot_filler.fill_slot(slot, take_event, shared.closing.is_cancelled())
     }
 
     /// Does nothing in a child process.

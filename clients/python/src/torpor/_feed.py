@@ -11,8 +11,6 @@ class BaseFeed:
     def __init__(self, native: _native.Feed) -> None:
         self._native = native
         self._slot: list[FeedBatch] = []
-        # Of the latest batch that has been returned.
-        self._checkpoint: str | None = None
 
     def _take_batch(self) -> FeedBatch | None:
         """A signal handler can raise at any call, so none follows the removal from the slot."""
@@ -21,7 +19,6 @@ class BaseFeed:
             return None
         batch = self._slot[0]
         del self._slot[0]
-        self._checkpoint = batch.checkpoint
         return batch
 
 
@@ -49,7 +46,7 @@ class Feed(BaseFeed):
 
     def acknowledge(self) -> None:
         """Records in the cluster that every batch returned so far has been processed."""
-        wait_for_result(self._native.acknowledge(self._checkpoint))
+        wait_for_result(self._native.acknowledge(self._slot))
 
     def close(self) -> None:
         """Ends the iteration. Any thread may call it."""
@@ -75,7 +72,7 @@ class AsyncFeed(BaseFeed):
         return batch
 
     async def acknowledge(self) -> None:
-        await await_result(self._native.acknowledge(self._checkpoint))
+        await await_result(self._native.acknowledge(self._slot))
 
     async def close(self) -> None:
         self._native.close()

@@ -186,9 +186,7 @@ class FeedBatch:
     checkpoint: str
 
 
-class WatchEvent(NamedTuple):
-    """An event of one watched prefix. The fields of the other kinds are None."""
-
+class WatchEventFields(NamedTuple):
     prefix: bytes
     kind: Literal["started", "row", "synced", "txn", "stalled", "failed"]
     row: Row | None
@@ -198,3 +196,8 @@ class WatchEvent(NamedTuple):
     synced_ts: int | None
     error: TorporError | None
     """It has ended the watch of this prefix."""
+
+
+# Unlike a named tuple, it has a `__dict__`, in which the extension module keeps a guard.
+class WatchEvent(WatchEventFields):
+    """An event of one watched prefix. The fields of the other kinds are None."""
