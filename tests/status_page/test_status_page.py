@@ -154,14 +154,33 @@ def test_unconfirmed_data_is_dimmed_when_it_is_old_and_keys_keep_their_spaces(cl
     page.unroute_all(behavior="ignoreErrors")
 
 
-def test_long_feed_name_hides_no_column(cluster, page):
-    cluster.run_command("feed", "create", "w" * 64)
-    page.set_viewport_size({"width": 1280, "height": 1600})
+@pytest.mark.parametrize("width", [360, 1280])
+def test_long_feed_name_hides_no_column(cluster, page, width):
+    cluster.run_command("feed", "create", "w" * 64, "--prefix", "k" * 64)
+    page.set_viewport_size({"width": width, "height": 1600})
     page.goto(cluster.get_url("store-1"))
     expect(page.locator("#feeds")).to_contain_text("active")
     assert page.locator("#feeds").evaluate(
         "table => table.offsetWidth < table.parentElement.clientWidth"
     )
+    assert page.evaluate("document.documentElement.scrollWidth") <= width
+
+
+@pytest.mark.parametrize("selector", ["#identity", "#feeds code", "#zones section:first-child h2"])
+def test_refresh_keeps_the_selected_text(cluster, page, selector):
+    cluster.run_command("feed", "create", "billing", "--prefix", "charge/")
+    page.goto(cluster.get_url("store-1"))
+    expect(page.locator("#feeds")).to_contain_text("charge/")
+    expected = page.locator(selector).evaluate(
+        "it => { getSelection().selectAllChildren(it); return getSelection().toString(); }"
+    )
+    for _ in range(3):
+        page.wait_for_event("response")
+    assert expected and page.evaluate("getSelection().toString()") == expected
+
+    page.evaluate("getSelection().removeAllRanges()")
+    cluster.run_command("feed", "drop", "billing")
+    expect(page.locator("#feeds")).to_contain_text("None")
 
 
 def test_details_of_a_cell_follow_its_state(cluster, page):

@@ -464,6 +464,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
             };
             let operation = RegionOperation::Lock(lock.into());
             let mut request = Request::Region(RegionRequest::new(part.route.region, operation));
+            request.set_client(self.client);
             if !holds_other_keys {
                 let max_wait = self.wait_deadline - self.gateway.get_host().now();
                 request.set_timeout(max_wait.max(MIN_LOCK_WAIT));

@@ -132,7 +132,10 @@ impl<N: Network> Router<N> {
         let health = self.shared.nodes.get_health(path.node);
         let silence_timeout = retry.scale_timeout(path, health.get_silence_timeout());
         let try_deadline = send_time + silence_timeout;
-        request.set_client(self.caller.client);
+        // A coordinator names the client of its transaction.
+        if request.get_client() == Default::default() {
+            request.set_client(self.caller.client);
+        }
         if let Request::Region(request) = &mut request {
             request.required_grant = self.caller.required_grant;
         }

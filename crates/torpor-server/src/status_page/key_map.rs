@@ -25,9 +25,10 @@ struct Cell {
 
 #[derive(Default)]
 struct BusyRegion {
-    /// The start key of an awake region, or else a requested one.
-    key: Key,
-    is_awake: bool,
+    /// Known only for an awake region.
+    start_key: Option<Key>,
+    /// One that has been requested.
+    example_key: Option<Key>,
     request_rate: f64,
     /// `None` if the region has just woken.
     entry_rate: Option<f64>,
@@ -46,17 +47,15 @@ fn merge_regions(
     let mut regions = BTreeMap::from_iter(leaders.into_iter().map(|(leader, entry_rate)| {
         (
             leader.region,
-            BusyRegion { key: leader.start_key, is_awake: true, request_rate: 0.0, entry_rate },
+            BusyRegion { start_key: Some(leader.start_key), entry_rate, ..BusyRegion::default() },
         )
     }));
     for entry in traffic {
         if let Subject::Region(id) = entry.subject {
-            let hibernated = BusyRegion {
-                key: entry.example_key.clone(),
-                entry_rate: Some(0.0),
-                ..BusyRegion::default()
-            };
-            regions.entry(id).or_insert(hibernated).request_rate += entry.get_rate();
+            let hibernated = BusyRegion { entry_rate: Some(0.0), ..BusyRegion::default() };
+            let region = regions.entry(id).or_insert(hibernated);
+            region.request_rate += entry.get_rate();
+            region.example_key.get_or_insert_with(|| entry.example_key.clone());
         }
     }
     regions.into_iter().collect()
@@ -75,9 +74,10 @@ pub fn describe_key_map(
     }));
     let mut regions = merge_regions(leaders, traffic);
     for (_, region) in &regions {
-        let end = spans.partition_point(|span| span.start_key <= region.key);
+        let key = region.start_key.as_ref().or(region.example_key.as_ref());
+        let end = spans.partition_point(|span| Some(&span.start_key) <= key);
         if let Some(cell) = cells[..end].last_mut() {
-            cell.awake += u64::from(region.is_awake);
+            cell.awake += u64::from(region.start_key.is_some());
             cell.hot += u64::from(region.get_rate() >= HOT_RATE);
         }
     }
@@ -87,7 +87,7 @@ pub fn describe_key_map(
     let busiest = regions.iter().take(LISTED_REGION_COUNT).map(|(id, region)| {
         json!({
             "region": id.0,
-            "key": describe_key(&region.key),
+            "key": region.example_key.as_ref().map(|it| describe_key(it)),
             "requests_per_s": region.request_rate,
             "entries_per_s": region.entry_rate,
         })
@@ -115,6 +115,17 @@ mod tests {
         ]);
         assert_eq!(key_map["cells"], expected);
         assert_eq!(key_map["busiest"][0]["region"], 2);
+        assert_eq!(key_map["busiest"][0]["key"], Value::Null);
+    }
+
+    #[test]
+    fn example_key_of_an_awake_region_is_a_requested_one() {
+        let (region, applied_index) = (RegionId(1), LogIndex(1));
+        let leader = AwakeLeader { region, start_key: "m".into(), applied_index };
+        let (subject, example_key) = (Subject::Region(region), "written".into());
+        let writes = TrafficEntry { is_write: true, subject, example_key, request_count: 10 };
+        let key_map = describe_key_map(&[], vec![(leader, Some(1.0))], &[writes]);
+        assert_eq!(key_map["busiest"][0]["key"], "written");
     }
 
     #[test]

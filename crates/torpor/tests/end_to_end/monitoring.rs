@@ -271,6 +271,20 @@ async fn top_names_the_busiest_key_region_and_client() {
 }
 
 #[tokio::test]
+async fn top_charges_a_write_across_regions_to_its_client() {
+    let cluster = TestCluster::start_with_tls("b\nc\n").await;
+    let client = cluster.connect().await;
+    let put =
+        |key: &'static str| torpor_client::Mutation::Put { key: key.into(), value: "1".into() };
+    crate::harness::wait_until("top shows only that client's writes", async || {
+        client.write(vec![put("a"), put("b"), put("c")]).await.unwrap();
+        let writes = cluster.run_json_object("top --by client").await["writes"].take();
+        writes[0]["client"] == "admin at 127.0.0.1" && writes[1].is_null()
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn request_that_waits_for_a_paused_leader_is_logged_with_its_client_and_phases() {
     let cluster = TestCluster::start().await;
     cluster.put("a", "1").await;

@@ -35,6 +35,20 @@ function createElement(tag, className, ...children) {
   return element;
 }
 
+/** Replaces the children of `element`, unless they hold selected text, which the user may be about to copy. */
+function setChildren(element, ...children) {
+  const selection = getSelection();
+  const isSelected = !selection.isCollapsed && selection.getRangeAt(0).intersectsNode(element);
+  // Old figures must not look current.
+  element.classList.toggle("frozen", isSelected);
+  if (!isSelected) element.replaceChildren(...children);
+}
+
+/** Keeps the text node, and so its selection, if the text is the same. */
+function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
 function createShape(tag, attributes, text = "") {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
   for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
@@ -49,8 +63,8 @@ const createFigure = (value, label, color) =>
 function fillTable(table, header, rows, emptyText) {
   const createRow = (tag, cells) =>
     createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-  if (rows.length === 0) table.replaceChildren(createRow("th", [emptyText]));
-  else table.replaceChildren(createRow("th", header), ...rows.map((row) => createRow("td", row)));
+  if (rows.length === 0) setChildren(table, createRow("th", [emptyText]));
+  else setChildren(table, createRow("th", header), ...rows.map((row) => createRow("td", row)));
   return table;
 }
 
@@ -99,7 +113,7 @@ function drawPlot(name, { history, time_ms: nowMs }, formatValue, seriesList) {
     const value = history.find((sample) => sample.time_ms === nowMs)?.[field];
     return createFigure(value == null ? "–" : formatValue(value), label, color);
   });
-  getElement(`${name}-figures`).replaceChildren(...figures);
+  setChildren(getElement(`${name}-figures`), ...figures);
 }
 
 let selectedCellIndex;
@@ -110,9 +124,10 @@ function drawKeyMap({ cluster, key_map: { cells, busiest, hot_rate: hotRate }, s
   const isComplete = !silentCount && (health === "healthy" || (health === "degraded" && !regions.leaderless));
   const createFault = (count, label) => (count ? createFigure(formatCount(count), label, "red") : "");
   const hotCount = cells.reduce((sum, cell) => sum + cell.hot, 0);
-  getElement("map-scale").textContent =
-    `${formatCount(regions.total)} regions in key order, up to ${formatCount(cells[0]?.regions ?? 1)} per cell`;
-  getElement("region-figures").replaceChildren(
+  setText(getElement("map-scale"),
+    `${formatCount(regions.total)} regions in key order, up to ${formatCount(cells[0]?.regions ?? 1)} per cell`);
+  setChildren(
+    getElement("region-figures"),
     createFigure(formatCount(hotCount), `hot (${hotRate}+ requests or entries/s)`, "orange"),
     createFigure(formatCount(regions.active), "awake", "blue"),
     createFigure(formatCount(regions.hibernated), "hibernated", ""),
@@ -128,7 +143,8 @@ function drawKeyMap({ cluster, key_map: { cells, busiest, hot_rate: hotRate }, s
     // A cell is brighter the more of its regions are awake.
     element.style.opacity = cell.awake && !cell.hot ? 0.45 + (0.55 * cell.awake) / cell.regions : 1;
     const drawDetails = () =>
-      getElement("cell-details").replaceChildren(
+      setChildren(
+        getElement("cell-details"),
         createElement("code", "", formatRange({ start: cell.start, end: cells[index + 1]?.start })),
         ` regions: ${formatCount(cell.regions)}, hot: ${cell.hot}, awake: ${cell.awake}`,
         isComplete ? "" : ", state of the others unknown",
@@ -141,7 +157,7 @@ function drawKeyMap({ cluster, key_map: { cells, busiest, hot_rate: hotRate }, s
   });
   const formatRate = (rate) => (rate == null ? "–" : compactFormat.format(rate));
   const rows = busiest.map(({ key, region, requests_per_s: requestRate, entries_per_s: entryRate }) =>
-    [createElement("code", "", key || "first key"), region, formatRate(requestRate), formatRate(entryRate)]);
+    [createElement("code", "", key === "" ? "first key" : (key ?? "–")), region, formatRate(requestRate), formatRate(entryRate)]);
   const header = ["Example key", "Region", "Requests", "Log entries"];
   fillTable(getElement("busiest"), header, rows, isComplete ? "No region is in use." : "Unknown.");
 }
@@ -169,7 +185,8 @@ function drawZones({ nodes, placement_leader: placementLeader }, maxLagMs) {
     zoneNodes.sort((left, right) => (left.state === "up") - (right.state === "up") || left.id - right.id);
     const rows = zoneNodes.map((node) => describeNode(node, placementLeader, maxLagMs));
     const upCount = zoneNodes.filter(isUp).length;
-    section.replaceChildren(
+    setChildren(
+      section,
       createElement("h2", "", zone, createElement("span", "muted", `${upCount} of ${zoneNodes.length} nodes up`)),
       fillTable(createElement("table", ""), ["Node", "State", "Replicas", "Leaders", "Lag"], rows),
     );
@@ -199,21 +216,21 @@ function drawFeeds(feeds) {
 }
 
 function drawContendedKeys({ contended_keys: keys, contended_keys_incomplete: isIncomplete }) {
-  getElement("contention-scope").textContent = isIncomplete ? "incomplete: a store did not answer" : "last 10 to 20 s";
+  setText(getElement("contention-scope"), isIncomplete ? "incomplete: a store did not answer" : "last 10 to 20 s");
   const rows = keys.map(({ key, conflicts }) => [createElement("code", "", key), formatCount(conflicts)]);
   fillTable(getElement("contended-keys"), ["Key", "Conflicts"], rows, isIncomplete ? "Unknown." : "No conflicts.");
 }
 
 function drawTraffic(id, title, { entries, is_complete: isComplete }) {
-  getElement(`${id}-scope`).textContent = isComplete ? "last 10 s" : "incomplete: a store did not answer";
+  setText(getElement(`${id}-scope`), isComplete ? "last 10 s" : "incomplete: a store did not answer");
   const rows = entries.map(({ name, is_write: isWrite, per_s: rate }) =>
     [createElement("code", "", name), isWrite ? "writes" : "reads", compactFormat.format(rate)]);
   fillTable(getElement(id), [title, "Kind", "Per second"], rows, isComplete ? "No requests." : "Unknown.");
 }
 
 function showVerdict(text, color, notice) {
-  Object.assign(getElement("verdict"), { textContent: text, className: `badge ${color}` });
-  Object.assign(getElement("notice"), { textContent: notice, hidden: !notice });
+  setText(Object.assign(getElement("verdict"), { className: `badge ${color}` }), text);
+  setChildren(Object.assign(getElement("notice"), { hidden: !notice }), notice);
 }
 
 function drawVerdict({ cluster: { health, problems, blocking_region: blocking }, silent_stores: silentCount }) {
@@ -234,7 +251,7 @@ function showMissingData(reason) {
 }
 
 function drawPage(status) {
-  getElement("identity").textContent = `Cluster ${status.cluster.id} · served by node ${status.served_by}`;
+  setText(getElement("identity"), `Cluster ${status.cluster.id} · served by node ${status.served_by}`);
   drawVerdict(status);
   // A region without a live replica is late too, although no store reports it.
   const isLate = status.history.at(-1)?.lag_ms > status.max_lag_ms || status.cluster.health === "unconfirmed";
