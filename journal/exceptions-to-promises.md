@@ -40,7 +40,7 @@ snapshot of a whole zone, the added store beside a full one, and the quota.
 | A superseded operator request fails | It can be repeated after that error |
 | Holds are neither late nor failed feeds | They have no consumer, and expiry is their promised end. Counting them was [a bug](bugs/keep-history-degrades-health.md). One that holds a full disk counts |
 | `leaderless` takes 2 to 3 s | No time was promised for that count |
-| Log lines are dropped | Only while nothing reads standard error. [Waiting stopped the cluster](bugs/blocked-log-pipe.md) |
+| Log lines other than the audit's are dropped | Only while nothing reads standard error. [Waiting stopped the cluster](bugs/blocked-log-pipe.md) |
 | A node exits if most endpoints are foreign | The rule is that of 26897c9, whose changelog said that a foreign endpoint is skipped |
 | A store that joined after the copy must be emptied | The promise assumes that every node is rolled back |
 | An old read of an absent key conflicts | The promise lists when a commit must fail, not the only reasons |

@@ -65,7 +65,7 @@ pub use bootstrap::init::{InitOptions, InitProgress, RestoreBuilder, init_cluste
 pub use bootstrap::restore::{
     RestoreOutcome, UnconfirmedRestore, find_unconfirmed_restore, wait_for_restore,
 };
-pub use log_output::start_log_output;
+pub use log_output::LogWriter;
 pub use options::{Advertise, DiskLimit, NodeOptions, StoreOptions};
 pub use page_purge::enable_page_purges;
 pub use placement::run_placement;

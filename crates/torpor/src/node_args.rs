@@ -11,10 +11,12 @@ use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
 use serde::Deserialize;
 use torpor_client::{ClusterId, NodeId};
+use torpor_server::LogWriter;
 use torpor_server::{DiskLimit, NodeOptions, StoreOptions, Tuning};
 use torpor_tls::{Credentials, Role};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::fmt::writer::MakeWriterExt;
 
 use crate::log_fields::SingleLineFields;
 const DEFAULT_MEMORY: ByteSize = ByteSize::gib(2);
@@ -373,9 +375,11 @@ pub fn start_logging(settings: &NodeSettings) {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
     let audit_directive =
         format!("{}=info", torpor_server::AUDIT_TARGET).parse().expect("it is a valid directive");
+    let audit_writer =
+        (|| LogWriter::Audit).with_filter(|it| it.target() == torpor_server::AUDIT_TARGET);
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter.from_env_lossy().add_directive(audit_directive))
-        .with_writer(torpor_server::start_log_output())
+        .with_writer(audit_writer.or_else(|| LogWriter::Ordinary))
         .with_ansi(std::io::stderr().is_terminal())
         .with_target(false)
         .log_internal_errors(false);

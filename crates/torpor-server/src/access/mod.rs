@@ -64,8 +64,7 @@ impl Caller {
     /// Is [`Self::check_action`] for a request that is also logged if it is allowed.
     fn check_audited_action(&self, role: Role, action: String) -> Result<(), Error> {
         self.check_action(role, || action.clone())?;
-        self.audit_action(action);
-        Ok(())
+        self.audit_action(action)
     }
 
     fn has_role(&self, role: Role) -> bool {
@@ -113,8 +112,7 @@ impl Caller {
     /// nor the position, so that all such calls of one client give one line in each interval.
     pub fn authorize_consumer_change(&self, verb: &str, name: &str) -> Result<(), Error> {
         self.check_named_feed_consumer(name)?;
-        self.audit_action(format!("request to {verb} feed {name:?}"));
-        Ok(())
+        self.audit_action(format!("request to {verb} feed {name:?}"))
     }
 
     fn check_feed_right(

@@ -313,8 +313,7 @@ impl Caller {
         action: String,
     ) -> Result<(), Error> {
         self.find_range(role, || action.clone(), |it| it.contains_range(range))?;
-        self.audit_action(action);
-        Ok(())
+        self.audit_action(action)
     }
 
     fn authorize_named_feed_request(&self, request: &mut FeedRequest) -> Result<(), Error> {

@@ -26,7 +26,7 @@ impl<N: Network> PublicService<N> {
     ) -> Result<(Operations<N>, T), Status> {
         let (mut operations, message) = self.begin_call(request);
         if is_change {
-            operations.caller.audit_action(format!("{message:?}"));
+            operations.caller.audit_action(format!("{message:?}")).map_err(to_status)?;
             let request_ts = parse_request_ts(request_ts).map_err(to_status)?;
             operations.router = operations.router.with_command_ts(request_ts);
         }
