@@ -7,11 +7,6 @@ rows without one, and this table is the result. A name with a slash is a script 
 | --- | --- |
 | A checkpoint of 0.3.0 names no feed | `feeds/nameless_checkpoint_of_replaced_consumer_is_accepted` |
 | A twin's checkpoint before the finalization | `feeds/feed_of_old_release_accepts_checkpoint_of_twin` |
-| A topic is created again | `kafka/sink_leaves_resolved_record_in_new_topic` |
-| A restored sink misses a lost change | `kafka/old_sink_writes_after_restored_sink`, `kafka/twice_restored_sink_keeps_lost_changes`, for the first two triggers |
-| A copy of a refused feed creation | `copy_of_a_refused_create_stays_refused_after_a_failover` |
-| A watch's `stalled` comes late | `change_behind_a_delayed_answer_is_marked_after_3_s`, in `torpor-client` |
-| A signal at the return of `next` | `test_interruption_at_the_return_of_the_builtin_next_loses_no_event`, in the Python client |
 | A snapshot of a store's last moments | `region_keeps_a_majority_if_both_peers_saw_a_lost_stamp` |
 | A member is restored twice | `placement_service_keeps_a_majority_if_one_member_is_restored_twice` |
 | A lagging member saw a lost stamp of a new one | `member_that_saw_a_lost_stamp_of_a_successor_stops_although_its_topology_lacks_it`, in `torpor-witness` |
@@ -46,7 +41,6 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A full store lacks a replica of a leader of 0.3.0 | **None** |
 | An unread `Feed` call is ended | `limits/unread_feed_call_of_many_regions_is_ended` |
 | A `Watch` call is ended early | `watches/paused_watch_is_ended_early`, for `overloaded` only |
-| A busy reader's views stay `stalled` | `busy_reader_gets_synced_after_a_stall_of_its_store`, in `torpor-client` |
 | A backup lacks the record of the feeds | `change_log/restore_refuses_timestamp_of_backup` |
 | A log's writer is replaced late | `change_log/log_leaves_cut_store_late`, for the cut only |
 | A suspended import | `bulk/import_suspended_beyond_retention` |
@@ -77,9 +71,6 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A recovery revives a stopped log | `change_log/unfinalized_recovery_revives_stopped_log` |
 | A slow prefix restore beside updates | `operations/prefix_restore_fails_beside_updates` |
 | A prefix restore's resumption is refused | **None** |
-| An old resolved record covers an expiry | `kafka/restored_sink_refuses_earlier_expiry` |
-| A Kafka leader is silent | `kafka/sink_waits_for_silent_leader` |
-| Late records of a replaced sink or client | `kafka/killed_sink_appends_old_value_last`, `kafka/disconnected_request_appends_old_value_last` |
 
 ## What was tried for rows without one
 
