@@ -98,7 +98,7 @@ python-installation-test: build python-stubs
 
 # Real partitions, full disks and signals. The tests are skipped without root.
 process-test: build python-stubs
-	@scripts/install-prerequisites.sh --process-test
+	@scripts/install-prerequisites.sh --process-test && scripts/install-prerequisites.sh --minio
 	$(RUN_TESTS) process $(ARGUMENTS)
 
 # Measures the lag on saturated stores. It needs root and nine idle cores.

@@ -30,8 +30,9 @@ mod writer;
 
 pub use backup::{
     BackupAgent, BackupGap, BackupKind, BackupOptions, BackupSummary, FeedOutcome, IngestionPlan,
-    PrefixOptions, RestoreOptions, RestoreSummary, check_backup_location, create_backup,
-    load_replicas, restore_backup, start_continuous_backup, stop_continuous_backup, verify_backup,
+    PrefixOptions, PruneOptions, PruneSummary, RestoreOptions, RestoreSummary, SnapshotSummary,
+    check_backup_location, create_backup, load_replicas, prune_backup, restore_backup,
+    start_continuous_backup, stop_continuous_backup, verify_backup,
 };
 pub use export::{ExportOptions, ExportSummary, export_rows};
 pub use format::{CsvOptions, FieldOptions, Format, InputOptions};

@@ -18,13 +18,13 @@ const PARALLEL_SEGMENTS: usize = 6;
 /// A segment ends after this many bytes of keys and values. It is above the split size, so that
 /// one segment usually covers a whole region.
 const MAX_SEGMENT_BYTES: u64 = 48 << 20;
-/// Small regions are grouped until a segment is expected to hold this much.
-const TARGET_SEGMENT_BYTES: u64 = 16 << 20;
 const MAX_SEGMENT_REGIONS: u64 = 4096;
 
 /// Turns the rows of one segment into bytes, on the task that reads them.
 pub(crate) trait RowEncoder: Send + 'static {
     const NEEDS_PARTITION_HASHES: bool = false;
+    /// Small regions are grouped until a segment is expected to hold this much.
+    const TARGET_SEGMENT_BYTES: u64 = 16 << 20;
 
     fn encode_rows(&mut self, rows: &[ScanRow]) -> Result<()>;
 
@@ -62,6 +62,7 @@ pub(crate) struct SnapshotReader<'a, T> {
     /// Runs [`scan_segment`], here or at a store.
     start_segment: Box<dyn Fn(KeyRange) -> SegmentFuture<T> + Send + 'a>,
     parallel_count: usize,
+    target_bytes: u64,
     /// In key order.
     slots: VecDeque<Slot<T>>,
     regions_per_segment: u64,
@@ -72,11 +73,12 @@ impl<'a, T: Send + 'static> SnapshotReader<'a, T> {
         client: &Client,
         range: KeyRange,
         parallel_count: usize,
+        target_bytes: u64,
         start_segment: impl Fn(KeyRange) -> SegmentFuture<T> + Send + 'a,
     ) -> Self {
         let slots = (!range.is_empty()).then_some(Slot::Unread(range)).into_iter().collect();
         let (client, start_segment) = (client.clone(), Box::new(start_segment));
-        Self { client, start_segment, parallel_count, slots, regions_per_segment: 1 }
+        Self { client, start_segment, parallel_count, target_bytes, slots, regions_per_segment: 1 }
     }
 
     /// Reads every segment in this process.
@@ -90,7 +92,7 @@ impl<'a, T: Send + 'static> SnapshotReader<'a, T> {
     where
         T: RowEncoder,
     {
-        Self::new(client, range, PARALLEL_SEGMENTS, move |range| {
+        Self::new(client, range, PARALLEL_SEGMENTS, T::TARGET_SEGMENT_BYTES, move |range| {
             let (client, encoder, progress) = (client.clone(), create_encoder(), progress.clone());
             async move { scan_segment(client, range, read_ts, encoder?, progress).await }.boxed()
         })
@@ -110,7 +112,7 @@ impl<'a, T: Send + 'static> SnapshotReader<'a, T> {
             return Ok(None);
         };
         let mut segment = task.await??;
-        let fitting_count = region_count * TARGET_SEGMENT_BYTES / segment.byte_count.max(1);
+        let fitting_count = region_count * self.target_bytes / segment.byte_count.max(1);
         self.regions_per_segment =
             fitting_count.clamp(1, MAX_SEGMENT_REGIONS.min(8 * region_count));
         if let Some(remaining) = segment.remaining.take() {

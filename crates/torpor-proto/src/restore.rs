@@ -13,12 +13,16 @@ use crate::operator::Setting;
 pub struct RestoreSource {
     /// A URL of a bucket, or an absolute path.
     pub location: String,
+    /// An absolute path.
+    pub encryption_key_file: Option<String>,
     /// Of the backup's files up to `restored_ts`. It stays the same while the backup grows.
     pub backup_hash: String,
     /// A timestamp of the backup.
     pub restored_ts: Timestamp,
     /// A timestamp of the backup, at most `restored_ts`. The history above it is restored too.
     pub replay_ts: Timestamp,
+    /// Of the backup's snapshot at which the restore starts, at most `replay_ts`.
+    pub snapshot_ts: Timestamp,
     /// The new cluster has issued it before it had regions.
     pub created_ts: Timestamp,
 }
@@ -113,8 +117,16 @@ mod tests {
     fn create_source(replay_ts: u64, restored_ts: u64, created_ts: u64) -> RestoreSource {
         let [replay_ts, restored_ts, created_ts] =
             [replay_ts, restored_ts, created_ts].map(Timestamp);
-        let (location, backup_hash) = Default::default();
-        RestoreSource { location, backup_hash, restored_ts, replay_ts, created_ts }
+        let (location, encryption_key_file, backup_hash) = Default::default();
+        RestoreSource {
+            location,
+            encryption_key_file,
+            backup_hash,
+            restored_ts,
+            replay_ts,
+            snapshot_ts: replay_ts,
+            created_ts,
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
-"""Blank nodes for `torpor init --restore`, which a script starts and kills one by one."""
+"""Blank nodes for `torpor init --restore`, which a script starts and kills one by one, and MinIO."""
 
+import contextlib
 import hashlib
 import os
 import shutil
@@ -18,6 +19,7 @@ __all__ = ["URL", "BackupCluster", "Bucket", "wait_for_command"]
 
 MEMBER_COUNT, BASE_PORT = 3, 8400
 ROW_BYTES = 1010
+MINIO_ADDRESS = "127.0.0.1:9100"
 
 
 def format_address(node_index, offset=0):
@@ -93,6 +95,34 @@ class BlankNodes(BackupCluster):
         assert wait_until(self._is_healthy, 120), self.run_command("status")
         assert hash_export(self) == expected_export
         self.run_command("verify", "--timeout", "60s")
+
+
+@contextlib.contextmanager
+def start_minio():
+    """Serves the bucket `backups` on this namespace's loopback, and yields its directory."""
+    enter_network_namespace()
+    for name in [it for it in os.environ if it.startswith("AWS_") or "proxy" in it.lower()]:
+        del os.environ[name]
+    os.environ |= {"AWS_ENDPOINT_URL": f"http://{MINIO_ADDRESS}", "AWS_REGION": "us-east-1"}
+    names = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "MINIO_ROOT_USER", "MINIO_ROOT_PASSWORD"]
+    os.environ |= dict.fromkeys(names, "test-credential")
+    os.environ |= {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "MINIO_CI_CD": "on"}
+    binary = shutil.which("minio") or Path(__file__).parents[3] / "target/minio/bin/minio"
+    command = [binary, "server", "--address", MINIO_ADDRESS, "--certs-dir", "certs", "data"]
+    streams = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+
+    def is_ready():
+        with contextlib.suppress(OSError):
+            return urllib.request.urlopen(f"http://{MINIO_ADDRESS}/minio/health/cluster")
+
+    with tempfile.TemporaryDirectory(prefix="torpor-minio-") as directory:
+        (Path(directory) / "data/backups").mkdir(parents=True)
+        with subprocess.Popen(command, cwd=directory, **streams) as process:
+            try:
+                assert wait_until(is_ready, 60), "MinIO is not ready after 60 s"
+                yield Path(directory) / "data/backups"
+            finally:
+                process.kill()
 
 
 def hash_export(cluster, *options):

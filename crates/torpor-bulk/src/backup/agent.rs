@@ -103,9 +103,9 @@ impl BackupAgent {
 
     fn open_bucket(&self, url: &str) -> Result<Bucket> {
         let mut bucket = self.bucket.lock();
-        match bucket.as_ref().filter(|bucket| bucket.get_url() == url) {
+        match bucket.as_ref().filter(|bucket| bucket.get_store_url() == url) {
             Some(bucket) => Ok(bucket.clone()),
-            None => Ok(bucket.insert(Bucket::open(url)?).clone()),
+            None => Ok(bucket.insert(Bucket::open_at_store(url)?).clone()),
         }
     }
 }

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as ConfigKey};
 use object_store::path::Path;
 use object_store::{
@@ -15,6 +15,7 @@ use object_store::{
 };
 
 use super::bucket_transport::Connector;
+use super::encryption::Encryption;
 use crate::invalid_argument;
 
 pub(super) const URL_SCHEME: &str = "s3://";
@@ -39,6 +40,7 @@ pub(super) struct Bucket {
     /// Has no trailing slash.
     url: Arc<str>,
     silence_timeout: Duration,
+    pub encryption: Encryption,
 }
 
 /// The bucket was unreachable or has failed, so a later request can succeed.
@@ -94,11 +96,42 @@ impl Bucket {
             }
         })?;
         let url = format!("{URL_SCHEME}{name}/{prefix}").trim_end_matches('/').into();
-        Ok(Self { store: store.into(), prefix, url, silence_timeout })
+        Ok(Self {
+            store: store.into(),
+            prefix,
+            url,
+            silence_timeout,
+            encryption: Encryption::default(),
+        })
     }
 
     pub fn get_url(&self) -> &str {
         &self.url
+    }
+
+    pub fn with_encryption(self, encryption: Encryption) -> Self {
+        Self { encryption, ..self }
+    }
+
+    /// Returns what a store needs for [`Self::open_at_store`]. A release without encryption refuses its query.
+    pub fn get_store_url(&self) -> String {
+        let key = self.encryption.get_key_id().zip(self.encryption.get_key_file());
+        let query = key.map(|(id, path)| format!("?{id:016x}={path}"));
+        format!("{}{}", self.url, query.unwrap_or_default())
+    }
+
+    /// The store reads the key from its own file, which has the path of the command's.
+    pub fn open_at_store(store_url: &str) -> Result<Self> {
+        let Some((url, query)) = store_url.split_once('?') else { return Self::open(store_url) };
+        let key_file = query.split_once('=').unwrap_or_default().1;
+        let encryption = Encryption::load(Some(key_file.as_ref()))
+            .map_err(|error| anyhow!("{error}; every store needs that file too"))?;
+        let bucket = Self::open(url)?.with_encryption(encryption);
+        ensure!(
+            bucket.get_store_url() == store_url,
+            "its file {key_file} has another key than the command's"
+        );
+        Ok(bucket)
     }
 
     /// Returns `None` if the bucket exists, and the object does not.
@@ -113,20 +146,25 @@ impl Bucket {
             Err(error @ Error::NotFound { .. }) if error.to_string().contains("NoSuchKey") => {
                 Ok(None)
             }
-            result => result.map(Some).map_err(|error| self.convert_error("read", name, error)),
+            Err(error) => Err(self.convert_error("read", name, error)),
+            Ok((file, version)) => {
+                Ok(Some((self.encryption.decrypt_file(&self.url, name, file)?, version)))
+            }
         }
     }
 
     /// Returns up to `byte_count` bytes from the start of the object.
     pub async fn read_object_start(&self, name: &str, byte_count: u64) -> Result<Bytes> {
         let path = self.get_path(name);
-        let result = self.repeat_request(|| self.store.get_range(&path, 0..byte_count)).await;
-        result.map_err(|error| self.convert_error("read", name, error))
+        let file_bytes = self.encryption.get_start_bytes(byte_count);
+        let result = self.repeat_request(|| self.store.get_range(&path, 0..file_bytes)).await;
+        let file = result.map_err(|error| self.convert_error("read", name, error))?;
+        self.encryption.decrypt_start(&self.url, name, file)
     }
 
     pub async fn write_object(&self, name: &str, contents: Bytes) -> Result<()> {
-        let path = self.get_path(name);
-        let result = self.repeat_request(|| self.store.put(&path, contents.clone().into())).await;
+        let (path, file) = (self.get_path(name), self.encryption.encrypt_file(name, contents)?);
+        let result = self.repeat_request(|| self.store.put(&path, file.clone().into())).await;
         result.map(drop).map_err(|error| self.convert_error("write", name, error))
     }
 
@@ -141,8 +179,9 @@ impl Bucket {
         let mode = expected.map_or(PutMode::Create, |ObjectVersion(e_tag)| {
             PutMode::Update(UpdateVersion { e_tag, version: None })
         });
-        let path = self.get_path(name);
-        let put = || self.store.put_opts(&path, contents.clone().into(), mode.clone().into());
+        let (path, file) =
+            (self.get_path(name), self.encryption.encrypt_file(name, contents.clone())?);
+        let put = || self.store.put_opts(&path, file.clone().into(), mode.clone().into());
         match self.repeat_request(put).await {
             Ok(result) => Ok(Some(ObjectVersion(result.e_tag))),
             // The retry of a request whose response was lost fails in the same way.
@@ -164,13 +203,26 @@ impl Bucket {
         let list = || {
             let objects = self.store.list(Some(&prefix)).take(limit).map_ok(|object| {
                 let name = &object.location.as_ref()[prefix.as_ref().len()..];
-                (name.trim_start_matches('/').to_owned(), object.size)
+                (
+                    name.trim_start_matches('/').to_owned(),
+                    self.encryption.get_content_bytes(object.size),
+                )
             });
             objects.try_collect()
         };
         self.repeat_request(list)
             .await
             .map_err(|error| self.convert_error("list", directory, error))
+    }
+
+    pub async fn delete_objects(&self, names: Vec<String>) -> Result<()> {
+        let delete = || {
+            let paths = Vec::from_iter(names.iter().map(|name| Ok(self.get_path(name))));
+            self.store.delete_stream(stream::iter(paths).boxed()).try_for_each(async |_| Ok(()))
+        };
+        self.repeat_request(delete)
+            .await
+            .map_err(|error| self.convert_error("delete from", "", error))
     }
 
     async fn repeat_request<T, F: Future<Output = Result<T, Error>>>(

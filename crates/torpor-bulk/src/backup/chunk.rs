@@ -17,12 +17,16 @@ pub(super) struct Chunk {
     /// Determines the file name. Without it `sha256` does, so that a late writer changes no file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub number: Option<u64>,
+    /// From format 3 on, the timestamp of the layer or the snapshot for which the file was written. It is part of
+    /// the file name, so no later run writes a file that a prune is about to delete.
+    #[serde(default, with = "optional_decimal", skip_serializing_if = "Option::is_none")]
+    pub generation: Option<Timestamp>,
     pub sha256: String,
     pub file_bytes: u64,
     pub row_count: u64,
     /// The bytes of keys and values.
     pub byte_count: u64,
-    /// Only in a snapshot, from format 2 on.
+    /// Only in a snapshot, from format 2 on. No row of the chunk is below it, and each earlier chunk's is.
     #[serde(default, with = "optional_base64", skip_serializing_if = "Option::is_none")]
     pub first_key: Option<Key>,
     /// The chunk holds transactions in commit order, up to this timestamp. Other chunks hold rows in key
@@ -34,16 +38,33 @@ pub(super) struct Chunk {
     pub has_partition_hashes: bool,
 }
 
+/// What precedes or replaces the checksum in the name of a new chunk's file.
+#[derive(Clone, Copy)]
+pub(super) enum ChunkName {
+    Checksum,
+    Number(u64),
+    Generation(Timestamp),
+}
+
+/// Returns `None` for a file that is no chunk, and zero for one without a generation.
+pub(super) fn parse_generation(file_name: &str) -> Option<Timestamp> {
+    match file_name.strip_prefix("chunk-")?.strip_suffix(".zst")?.split_once('-') {
+        Some((generation, _)) => generation.parse().ok().map(Timestamp),
+        None => Some(Timestamp::ZERO),
+    }
+}
+
 pub(super) fn compute_sha256(contents: &[u8]) -> String {
     format!("{:x}", Sha256::digest(contents))
 }
 
 impl Chunk {
-    pub async fn write(
-        storage: &Storage,
-        encoder: RecordEncoder,
-        number: Option<u64>,
-    ) -> Result<Self> {
+    pub async fn write(storage: &Storage, encoder: RecordEncoder, name: ChunkName) -> Result<Self> {
+        let (number, generation) = match name {
+            ChunkName::Checksum => (None, None),
+            ChunkName::Number(number) => (Some(number), None),
+            ChunkName::Generation(generation) => (None, Some(generation)),
+        };
         let (chunk, contents) = spawn_blocking(move || {
             let (row_count, byte_count) = (encoder.row_count, encoder.byte_count);
             let has_partition_hashes = encoder.has_partition_hashes();
@@ -51,6 +72,7 @@ impl Chunk {
             let (sha256, file_bytes) = (compute_sha256(&contents), contents.len() as u64);
             let chunk = Self {
                 number,
+                generation,
                 sha256,
                 file_bytes,
                 row_count,
@@ -67,9 +89,10 @@ impl Chunk {
     }
 
     pub fn get_file_name(&self) -> String {
-        match self.number {
-            Some(number) => format!("chunk-{number:08}.zst"),
-            None => format!("chunk-{}.zst", self.sha256),
+        match (self.number, self.generation) {
+            (Some(number), _) => format!("chunk-{number:08}.zst"),
+            (None, Some(generation)) => format!("chunk-{generation}-{}.zst", self.sha256),
+            (None, None) => format!("chunk-{}.zst", self.sha256),
         }
     }
 

@@ -12,7 +12,7 @@ use torpor_client::{Client, Error, KeyRange, Timestamp};
 use torpor_proto::feed::TxnIdPrefix;
 
 use super::bucket::Bucket;
-use super::chunk::Chunk;
+use super::chunk::{Chunk, ChunkName};
 use super::fence::RunFence;
 use super::manifest::MANIFEST_NAME;
 use super::records::RecordEncoder;
@@ -43,6 +43,9 @@ pub(super) enum Job {
     WriteChunk {
         range: KeyRange,
         read_ts: Timestamp,
+        /// Only from version 7 on. `read_ts` is the chunk's generation.
+        #[serde(default)]
+        has_generation: bool,
     },
     VerifyChunk(Chunk),
     /// Commits the rows of a snapshot's chunk, or fails with `Conflict`.
@@ -90,16 +93,9 @@ impl Job {
                     format!("{storage}/{MANIFEST_NAME} is missing; give it the command's AWS_ENDPOINT_URL")
                 })?;
             }
-            Self::WriteChunk { range, read_ts } => {
-                let encoder = RecordEncoder::new()?;
-                let segment =
-                    scan_segment(client.clone(), range, read_ts, encoder, progress).await?;
-                let (segment, encoder) = segment.replace_contents(());
-                let chunk = match segment.row_count {
-                    0 => None,
-                    _ => Some(Chunk::write(&storage, encoder, None).await?),
-                };
-                return Ok(JobOutput::Segment(segment.replace_contents(chunk).0.into()));
+            Self::WriteChunk { range, read_ts, has_generation } => {
+                let segment = write_chunk(client, &storage, range, read_ts, has_generation).await?;
+                return Ok(JobOutput::Segment(segment.into()));
             }
             Self::VerifyChunk(chunk) => chunk.verify_file(&storage).await?,
             Self::LoadChunk { chunk, run } => {
@@ -110,4 +106,24 @@ impl Job {
         }
         Ok(JobOutput::Done)
     }
+}
+
+/// Is [`Job::WriteChunk`].
+pub(super) async fn write_chunk(
+    client: &Client,
+    storage: &Storage,
+    range: KeyRange,
+    read_ts: Timestamp,
+    has_generation: bool,
+) -> Result<Segment<Option<Chunk>>> {
+    let (encoder, progress) = (RecordEncoder::new()?, Progress::default());
+    let segment = scan_segment(client.clone(), range, read_ts, encoder, progress).await?;
+    let (segment, mut encoder) = segment.replace_contents(());
+    encoder.set_start_key(&segment.range.start);
+    let name = if has_generation { ChunkName::Generation(read_ts) } else { ChunkName::Checksum };
+    let chunk = match segment.row_count {
+        0 => None,
+        _ => Some(Chunk::write(storage, encoder, name).await?),
+    };
+    Ok(segment.replace_contents(chunk).0)
 }

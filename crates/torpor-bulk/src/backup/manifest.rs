@@ -13,19 +13,27 @@ use super::catalog::Catalog;
 use super::chunk::{Chunk, compute_sha256};
 use super::json::decimal;
 use super::log::ChangeLog;
+use super::snapshots::{Snapshot, read_pruned_ts};
 use super::storage::Storage;
 use crate::invalid_argument;
 
-const FORMAT_VERSION: u32 = 2;
+/// A backup has the previous one until its second snapshot, so that earlier releases can read it.
+const FORMAT_VERSION: u32 = 3;
 pub(super) const MANIFEST_NAME: &str = "manifest.json";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Manifest {
     /// Random. It tells two backups of one cluster apart.
     pub id: String,
     pub cluster_id: String,
     /// Never empty. No complete layer follows an incomplete one.
     pub layers: Vec<Layer>,
+    /// Ascending. A restore can start at any of them instead of the first layer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub snapshots: Vec<Snapshot>,
+    /// It has format 3, so each new chunk needs a generation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_generations: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -136,20 +144,30 @@ pub(super) struct ManifestFile {
 }
 
 impl ManifestFile {
-    /// The manifest is `None` if `storage` has none.
+    /// The manifest is `None` if `storage` has none. It lacks what has been pruned.
     pub async fn load(storage: &Storage) -> Result<(Self, Option<Manifest>)> {
         let (text, version) = match storage {
             Storage::Bucket(bucket) => bucket.read_object(MANIFEST_NAME).await?.unzip(),
             Storage::Directory(_) => (storage.read_file(MANIFEST_NAME).await?, None),
         };
-        let manifest = text.map(|text| Manifest::parse(&text, storage)).transpose()?;
+        let mut manifest = text.map(|text| Manifest::parse(&text, storage)).transpose()?;
+        if let Some(manifest) = manifest.as_mut().filter(|manifest| manifest.has_generations) {
+            manifest.start_at_snapshot(storage, read_pruned_ts(storage).await?).await?;
+        }
         Ok((Self { storage: storage.clone(), version }, manifest))
+    }
+
+    pub async fn load_existing(storage: &Storage) -> Result<Manifest> {
+        let describe_absence =
+            || invalid_argument(format!("{storage} is not a backup: it has no manifest.json"));
+        Self::load(storage).await?.1.ok_or_else(describe_absence)
     }
 
     /// Replaces the manifest durably.
     pub async fn save(&mut self, manifest: &Manifest) -> Result<()> {
         let (manifest, storage) = (manifest.clone(), &self.storage);
         let text = spawn_blocking(move || manifest.format_file()).await??;
+        let encryption = storage.get_encryption().clone();
         match storage.clone() {
             Storage::Bucket(bucket) => {
                 let version =
@@ -159,9 +177,10 @@ impl ManifestFile {
                 Ok(())
             }
             Storage::Directory(directory) => spawn_blocking(move || {
+                let file = encryption.encrypt_file(MANIFEST_NAME, text.into())?;
                 // The chunks' directory entries must be durable before the manifest that lists them.
                 torpor_files::sync_directory(&directory.path)?;
-                torpor_files::replace_file(&directory.path.join(MANIFEST_NAME), &text)
+                anyhow::Ok(torpor_files::replace_file(&directory.path.join(MANIFEST_NAME), &file)?)
             })
             .await?
             .with_context(|| format!("cannot replace {MANIFEST_NAME} in {storage}")),
@@ -188,6 +207,10 @@ impl Manifest {
             );
             let manifest: Self = serde_json::from_str(backup.get())?;
             ensure!(!manifest.layers.is_empty(), "it lists no layer");
+            ensure!(
+                manifest.has_generations == (format_version == FORMAT_VERSION),
+                "its contents do not match its format version"
+            );
             Ok(manifest)
         };
         parse_envelope().with_context(describe_damage)
@@ -197,7 +220,7 @@ impl Manifest {
         let backup = serde_json::value::to_raw_value(self)?;
         let sha256 = compute_sha256(backup.get().as_bytes());
         Ok(serde_json::to_vec(&Envelope {
-            format_version: FORMAT_VERSION,
+            format_version: FORMAT_VERSION - u32::from(!self.has_generations),
             sha256,
             backup: &backup,
         })?)
@@ -237,9 +260,14 @@ mod tests {
     fn every_flipped_bit_is_detected() {
         let (timestamp, timeline) = (Timestamp(u64::MAX), Timestamp(1));
         let layer = Layer { timestamp, timeline, bound_ts: timestamp, ..Layer::default() };
-        let manifest = Manifest { id: "1".into(), cluster_id: "2".into(), layers: vec![layer] };
+        let manifest = Manifest {
+            id: "1".into(),
+            cluster_id: "2".into(),
+            layers: vec![layer],
+            ..Default::default()
+        };
         let (text, storage) =
-            (manifest.format_file().unwrap(), Storage::open(".".as_ref()).unwrap());
+            (manifest.format_file().unwrap(), Storage::open(".".as_ref(), None).unwrap());
         let parsed = Manifest::parse(&text, &storage).unwrap();
         assert_eq!(parsed.get_last_layer().timestamp, Timestamp(u64::MAX));
         for bit_index in 0..8 * text.len() {

@@ -1,7 +1,8 @@
 //! Backups: a manifest and immutable files, in a directory or a bucket.
 //!
 //! A backup is a chain of layers. The first holds one snapshot, and each later one holds the transactions
-//! since its predecessor: in chunks, or in a [`log`] that the stores extend.
+//! since its predecessor: in chunks, or in a [`log`] that the stores extend. Later [`snapshots`] shorten a
+//! restore, and let a [`prune`] delete the start of the chain.
 //!
 //! A command coordinates [`create`] and [`restore`], and alone writes the [`manifest`]. With a bucket it
 //! gives the snapshot's chunks as [`jobs`] to the [`agent`] in each store. A new cluster can instead load a
@@ -14,6 +15,7 @@ mod catalog;
 mod changes;
 mod chunk;
 mod create;
+mod encryption;
 pub(crate) mod fence;
 mod ingestion;
 mod jobs;
@@ -21,9 +23,11 @@ mod json;
 mod log;
 mod manifest;
 mod prefix_history;
+mod prune;
 mod records;
 mod restore;
 pub(crate) mod run;
+mod snapshots;
 mod storage;
 mod store_pool;
 
@@ -32,10 +36,11 @@ use torpor_proto::named_feed::RESTORE_MARKER_KEY;
 
 pub use self::agent::BackupAgent;
 pub use self::create::{
-    BackupGap, BackupKind, BackupOptions, BackupSummary, create_backup, start_continuous_backup,
-    stop_continuous_backup,
+    BackupGap, BackupKind, BackupOptions, BackupSummary, SnapshotSummary, create_backup,
+    start_continuous_backup, stop_continuous_backup,
 };
 pub use self::ingestion::{IngestionPlan, load_replicas};
+pub use self::prune::{PruneOptions, PruneSummary, prune_backup};
 pub use self::restore::{
     FeedOutcome, PrefixOptions, RestoreOptions, RestoreSummary, restore_backup, verify_backup,
 };

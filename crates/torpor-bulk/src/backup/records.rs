@@ -22,6 +22,8 @@ const COMPRESSION_LEVEL: i32 = 1;
 const DELETE_LENGTH: u32 = u32::MAX;
 const DEADLINE_FLAG: u32 = 1 << 31;
 const SKIPPABLE_FRAME_MAGIC: [u8; 4] = 0x184D_2A50_u32.to_le_bytes();
+/// Smaller regions share a chunk, and so a restored region. A change to one of them costs the whole chunk.
+pub(super) const TARGET_CHUNK_BYTES: u64 = 256 << 10;
 const TRUNCATION: &str = "a record ends after the end of its frame";
 /// Each call of the compressor has a cost, so small records are collected first.
 const BUFFER_BYTES: usize = 128 << 10;
@@ -74,6 +76,11 @@ impl RecordEncoder {
         self.append_record(|buffer| encode_row(buffer, key, value, deadline_ms))
     }
 
+    /// Takes text that is no record.
+    pub fn add_text(&mut self, text: &[u8]) -> Result<()> {
+        self.append_record(|buffer| buffer.extend_from_slice(text))
+    }
+
     fn append_record(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
         let start = self.buffer.len();
         encode(&mut self.buffer);
@@ -83,6 +90,13 @@ impl RecordEncoder {
             self.buffer.clear();
         }
         Ok(())
+    }
+
+    /// Makes the chunk begin at the start of the range that was read, which is a region's.
+    pub fn set_start_key(&mut self, start: &Key) {
+        if !start.is_empty() {
+            self.first_key = Some(start.clone());
+        }
     }
 
     pub fn has_partition_hashes(&self) -> bool {
@@ -103,6 +117,7 @@ impl RecordEncoder {
 
 impl RowEncoder for RecordEncoder {
     const NEEDS_PARTITION_HASHES: bool = true;
+    const TARGET_SEGMENT_BYTES: u64 = TARGET_CHUNK_BYTES;
 
     fn add_partition_hash(&mut self, partition_hash: u32) {
         self.partition_hashes.extend(partition_hash.to_le_bytes());

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use tokio::task::spawn_blocking;
 
 use super::bucket::{Bucket, URL_SCHEME};
+use super::encryption::Encryption;
 use super::manifest::MANIFEST_NAME;
 use crate::invalid_argument;
 
@@ -27,6 +28,7 @@ pub(super) enum Storage {
 
 pub(super) struct Directory {
     pub path: PathBuf,
+    encryption: Encryption,
     /// Each blocking task shares it, since such a task outlives a dropped operation.
     lock: Option<File>,
 }
@@ -54,17 +56,18 @@ fn find_url(location: &Path) -> Option<&str> {
 
 impl Storage {
     /// `location` is a directory, or `s3://BUCKET/PATH`.
-    pub fn open(location: &Path) -> Result<Self> {
+    pub fn open(location: &Path, key_file: Option<&Path>) -> Result<Self> {
         check_backup_location(location)?;
+        let encryption = Encryption::load(key_file)?;
         if let Some(url) = find_url(location) {
-            return Bucket::open(url).map(Self::Bucket);
+            return Ok(Self::Bucket(Bucket::open(url)?.with_encryption(encryption)));
         }
-        Ok(Self::Directory(Directory { path: location.into(), lock: None }.into()))
+        Ok(Self::Directory(Directory { path: location.into(), encryption, lock: None }.into()))
     }
 
     /// Refuses a location with other files. Creates a directory if necessary, and locks it.
-    pub async fn open_for_writing(location: &Path) -> Result<Self> {
-        let storage = Self::open(location)?;
+    pub async fn open_for_writing(location: &Path, key_file: Option<&Path>) -> Result<Self> {
+        let storage = Self::open(location, key_file)?;
         let names = match &storage {
             Self::Bucket(bucket) => bucket.list_objects("", IGNORED_FILE_NAMES.len() + 1).await?,
             Self::Directory(_) => {
@@ -93,7 +96,17 @@ impl Storage {
             }
             result => result.with_context(|| format!("cannot lock {storage}"))?,
         }
-        Ok(Self::Directory(Directory { path: location.into(), lock: Some(lock) }.into()))
+        let encryption = storage.get_encryption().clone();
+        Ok(Self::Directory(
+            Directory { path: location.into(), encryption, lock: Some(lock) }.into(),
+        ))
+    }
+
+    pub fn get_encryption(&self) -> &Encryption {
+        match self {
+            Self::Bucket(bucket) => &bucket.encryption,
+            Self::Directory(directory) => &directory.encryption,
+        }
     }
 
     pub fn get_bucket(&self) -> Option<&Bucket> {
@@ -112,7 +125,8 @@ impl Storage {
                 match spawn_blocking(|| std::fs::read(path)).await? {
                     Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
                     result => {
-                        Ok(Some(result.context(format!("cannot read {self}/{name}"))?.into()))
+                        let file = result.context(format!("cannot read {self}/{name}"))?.into();
+                        directory.encryption.decrypt_file(&self.to_string(), name, file).map(Some)
                     }
                 }
             }
@@ -124,12 +138,12 @@ impl Storage {
         match self {
             Self::Bucket(bucket) => bucket.read_object_start(name, byte_count).await,
             Self::Directory(directory) => {
-                let (path, mut contents) = (directory.path.join(name), Vec::new());
-                let read_start = move || {
-                    File::open(path)?.take(byte_count).read_to_end(&mut contents)?;
-                    Ok(contents.into())
-                };
-                spawn_blocking(read_start).await?
+                let (path, mut file) = (directory.path.join(name), Vec::new());
+                let file_bytes = directory.encryption.get_start_bytes(byte_count);
+                let read_start =
+                    move || File::open(path)?.take(file_bytes).read_to_end(&mut file).map(|_| file);
+                let file = spawn_blocking(read_start).await??.into();
+                directory.encryption.decrypt_start(&self.to_string(), name, file)
             }
         }
     }
@@ -141,7 +155,8 @@ impl Storage {
             Self::Directory(directory) => {
                 let (directory, file_name) = (directory.clone(), name.to_owned());
                 spawn_blocking(move || {
-                    torpor_files::write_synced(&directory.path.join(file_name), &contents)
+                    let file = directory.encryption.encrypt_file(&file_name, contents)?;
+                    anyhow::Ok(torpor_files::write_synced(&directory.path.join(file_name), &file)?)
                 })
                 .await?
                 .with_context(|| format!("cannot write {self}/{name}"))
@@ -157,11 +172,64 @@ impl Storage {
                 let entries = std::fs::read_dir(directory.path.join(subdirectory))
                     .with_context(|| format!("cannot list {self}/{subdirectory}"))?;
                 let files = entries.filter_map(Result::ok).filter_map(|entry| {
-                    Some((entry.file_name().to_string_lossy().into(), entry.metadata().ok()?.len()))
+                    Some((
+                        entry.file_name().to_string_lossy().into(),
+                        directory.encryption.get_content_bytes(entry.metadata().ok()?.len()),
+                    ))
                 });
                 Ok(files.collect())
             }
         }
+    }
+
+    /// Is [`Self::list_files`] with the files of all levels. An absent `subdirectory` has none.
+    pub async fn list_tree(&self, subdirectory: &str) -> Result<BTreeMap<String, u64>> {
+        let Self::Directory(directory) = self else { return self.list_files(subdirectory).await };
+        let (root, mut files) = (directory.path.join(subdirectory), BTreeMap::new());
+        let mut prefixes = Vec::from_iter(root.exists().then(String::new));
+        while let Some(prefix) = prefixes.pop() {
+            for (name, size) in self.list_files(&format!("./{subdirectory}/{prefix}")).await? {
+                let name = format!("{prefix}{name}");
+                match root.join(&name).is_dir() {
+                    true if IGNORED_FILE_NAMES.contains(&name.as_str()) => {}
+                    true => prefixes.push(format!("{name}/")),
+                    false => _ = files.insert(name, size),
+                }
+            }
+        }
+        Ok(files)
+    }
+
+    /// Creates an empty file, whose name is durable at once.
+    pub async fn write_durable_file(&self, name: &str) -> Result<()> {
+        let Self::Directory(directory) = self else {
+            return self.write_file(name, Bytes::new()).await;
+        };
+        let path = directory.path.join(name);
+        let write = move || {
+            let parent = path.parent().expect("the name has a component");
+            torpor_files::create_directory(parent)?;
+            torpor_files::write_synced(&path, &[])?;
+            torpor_files::sync_directory(parent)
+        };
+        spawn_blocking(write).await?.with_context(|| format!("cannot write {self}/{name}"))
+    }
+
+    /// Ignores a file that does not exist.
+    pub async fn delete_files(&self, names: Vec<String>) -> Result<()> {
+        let directory = match self {
+            Self::Bucket(bucket) => return bucket.delete_objects(names).await,
+            Self::Directory(directory) => directory.clone(),
+        };
+        let delete = move || {
+            names.iter().try_for_each(|name| {
+                match std::fs::remove_file(directory.path.join(name)) {
+                    Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+                    result => result.with_context(|| format!("cannot delete {name}")),
+                }
+            })
+        };
+        spawn_blocking(delete).await?.with_context(|| format!("cannot prune {self}"))
     }
 
     /// Returns the context of an error in the contents of a file.

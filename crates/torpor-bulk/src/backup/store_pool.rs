@@ -56,7 +56,7 @@ impl StorePool {
         let stores =
             topology.list_nodes(NodeRole::Store).map(|node| (node.id, StoreState::default()));
         let stores = Arc::new(Mutex::new(stores.collect()));
-        let pool = Self { client: client.clone(), url: bucket.get_url().into(), stores };
+        let pool = Self { client: client.clone(), url: bucket.get_store_url().into(), stores };
         let request = pool.encode_job(Job::CheckAccess)?;
         let stores = topology.list_nodes(NodeRole::Store).map(|node| node.id);
         try_join_all(stores.map(|store| pool.check_access(store, request.clone()))).await?;

@@ -53,9 +53,11 @@ fn create_restored_cluster() -> (Cluster, Vec<NodeId>, RestoredCluster) {
     let (location, backup_hash) = ("s3://backups/week".into(), "hash".into());
     let source = RestoreSource {
         location,
+        encryption_key_file: None,
         backup_hash,
         restored_ts: replay_ts.next(),
         replay_ts,
+        snapshot_ts: replay_ts,
         created_ts,
     };
     let feed = InitialFeed {

@@ -36,6 +36,9 @@ pub struct RestoreArgs {
     /// Estimate the named feeds and the settings, if the backup has no record of them at that timestamp
     #[arg(long, requires = "restore", conflicts_with = "rows_only")]
     accept_uncertain_feeds: bool,
+    /// The key of an encrypted backup, which every store needs at the same path
+    #[arg(long, value_name = "FILE", requires = "restore")]
+    encryption_key_file: Option<PathBuf>,
 }
 
 impl RestoreArgs {
@@ -45,14 +48,16 @@ impl RestoreArgs {
 
     /// Returns the arguments that give `torpor init` these values.
     pub fn into_arguments(self) -> Vec<OsString> {
-        let location = self.restore.map(|location| ["--restore".into(), location.into()]);
+        let paths =
+            [("--restore", self.restore), ("--encryption-key-file", self.encryption_key_file)];
+        let paths = paths.into_iter().filter_map(|(flag, path)| Some([flag.into(), path?.into()]));
         let flags = [
             self.at.map(|at_ts| format!("--at={at_ts}")),
             self.until.map(|until_ts| format!("--until={until_ts}")),
             self.rows_only.then(|| "--rows-only".into()),
             self.accept_uncertain_feeds.then(|| "--accept-uncertain-feeds".into()),
         ];
-        location.into_iter().flatten().chain(flags.into_iter().flatten().map(Into::into)).collect()
+        paths.flatten().chain(flags.into_iter().flatten().map(Into::into)).collect()
     }
 }
 
@@ -70,6 +75,7 @@ pub async fn restore_cluster(
         skips_catalog: args.rows_only,
         accepts_uncertain_catalog: args.accept_uncertain_feeds,
         prefix: None,
+        encryption_key_file: args.encryption_key_file,
     };
     let unconfirmed = find_unconfirmed_restore(&options).await?;
     // The backup may have grown since the first run.
@@ -80,7 +86,14 @@ pub async fn restore_cluster(
         (restore_options.at_ts, restore_options.until_ts) = (Some(source.restored_ts), None);
     }
     line.show_message("checking the backup".into());
-    let plan = IngestionPlan::load(&location, &restore_options).await?;
+    let mut plan = IngestionPlan::load(&location, &restore_options, None).await?;
+    if let Some(UnconfirmedRestore { source, .. }) = &unconfirmed
+        && let newest = plan.build_source(source.created_ts)
+        && (&newest.location, newest.replay_ts) == (&source.location, source.replay_ts)
+        && newest.snapshot_ts > source.snapshot_ts
+    {
+        plan = IngestionPlan::load(&location, &restore_options, Some(source.snapshot_ts)).await?;
+    }
     let cluster = match &unconfirmed {
         Some(UnconfirmedRestore { cluster, source }) => {
             if plan.build_source(source.created_ts) != *source {

@@ -2,6 +2,7 @@
 
 pub mod add;
 pub mod backup;
+mod backup_prune;
 pub mod bench;
 pub mod cert;
 pub mod change;

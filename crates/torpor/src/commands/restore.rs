@@ -40,6 +40,9 @@ pub struct Args {
     /// Estimate the named feeds and the settings, if the backup has no record of them at that timestamp
     #[arg(long, conflicts_with_all = ["rows_only", "prefix"])]
     accept_uncertain_feeds: bool,
+    /// The key of an encrypted backup. For s3://, every store needs it at the same path
+    #[arg(long, value_name = "FILE")]
+    encryption_key_file: Option<PathBuf>,
     /// Only verify the backup, without a cluster
     #[arg(long)]
     dry_run: bool,
@@ -58,6 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
         skips_catalog: args.rows_only,
         accepts_uncertain_catalog: args.accept_uncertain_feeds,
         prefix,
+        encryption_key_file: args.encryption_key_file,
     };
     let summary = show_progress(async |progress| {
         if args.dry_run {

@@ -104,8 +104,8 @@ async fn damaged_backup_is_refused_before_anything_is_written() {
     assert_rows(&target.connect().await, &Rows::new()).await;
     target.run(&format!("{command} --dry-run")).await.assert_success();
 
-    std::fs::write(directory.join("manifest.json"), r#"{"format_version": 3}"#).unwrap();
-    target.run(&command).await.assert_error(&["format version 3"]);
+    std::fs::write(directory.join("manifest.json"), r#"{"format_version": 4}"#).unwrap();
+    target.run(&command).await.assert_error(&["format version 4"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

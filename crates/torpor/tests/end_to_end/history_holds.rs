@@ -132,8 +132,12 @@ async fn interrupted_full_backup_holds_its_snapshot_for_keep_history() {
     let cluster = TestCluster::start().await;
     let (client, directory) = (cluster.connect().await, cluster.directory.path().join("backup"));
     let (keep_history, progress) = (Some(Duration::from_secs(48 * 3600)), Progress::default());
-    let backup =
-        pin!(create_backup(&client, &directory, BackupOptions { keep_history }, &progress));
+    let backup = pin!(create_backup(
+        &client,
+        &directory,
+        BackupOptions { keep_history, ..Default::default() },
+        &progress
+    ));
     advance_until(backup, &progress, |state| state.stage == "Backing up").await;
     assert!(client.list_feeds().await.unwrap()[0].definition.max_hold >= keep_history);
 }
@@ -159,7 +163,7 @@ async fn backups_into_many_copies_keep_the_hold_of_the_original() {
         let copy = cluster.directory.path().join(format!("shared-{index}"));
         copy_backup(&original, &copy);
         let lease = Duration::from_secs(day_count * 24 * 3600);
-        let options = BackupOptions { keep_history: Some(lease) };
+        let options = BackupOptions { keep_history: Some(lease), ..Default::default() };
         let summary = create_backup(&client, &copy, options, &Progress::default()).await.unwrap();
         let feeds = client.list_feeds().await.unwrap();
         assert_eq!(feeds.len(), expected_count);

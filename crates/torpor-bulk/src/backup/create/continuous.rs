@@ -107,7 +107,7 @@ impl Backup {
         Ok(LogControl::new(&self.client, require_bucket(&self.storage)?, log))
     }
 
-    async fn reload_manifest(&mut self) -> Result<()> {
+    pub(super) async fn reload_manifest(&mut self) -> Result<()> {
         let (file, manifest) = ManifestFile::load(&self.storage).await?;
         let manifest = manifest.filter(|it| it.id == self.manifest.id);
         (self.file, self.manifest) = (file, manifest.context(ManifestReplaced)?);

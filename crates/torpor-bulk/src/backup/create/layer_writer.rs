@@ -3,26 +3,24 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use anyhow::{Result, bail};
-use futures::{FutureExt, TryStreamExt, stream};
+use anyhow::Result;
+use futures::TryStreamExt;
 use tokio::task::JoinHandle;
 use torpor_admin::AdminClient;
-use torpor_client::{Client, FeedEvent, FeedOptions, FeedStart, KeyRange, Timestamp};
+use torpor_client::{FeedEvent, FeedOptions, FeedStart, KeyRange, Timestamp};
 use torpor_proto::keys::subtract_ranges;
 
 use super::Backup;
+use super::chunk_writer::ChunkWriter;
 use crate::Progress;
-use crate::backup::chunk::{Chunk, check_chunk_sizes};
-use crate::backup::jobs::{JOBS_PER_STORE, Job, JobOutput};
+use crate::backup::chunk::{Chunk, ChunkName, check_chunk_sizes};
 use crate::backup::manifest::{Cursor, Layer};
 use crate::backup::read_feed_events;
 use crate::backup::records::RecordEncoder;
 use crate::backup::store_pool::StorePool;
-use crate::snapshot::{Segment, SnapshotReader};
+use crate::snapshot::SnapshotReader;
 
 const MAX_PARALLEL_FILE_WRITES: usize = 3;
-/// Twice what the three stores of a range run at once.
-const MAX_JOBS_PER_RANGE: usize = 6 * JOBS_PER_STORE;
 /// A chunk of changes ends after this size, before compression.
 const CHANGE_CHUNK_BYTES: usize = 32 << 20;
 /// Saving the manifest takes at most about one part in this many of the elapsed time.
@@ -102,24 +100,24 @@ impl<'a> LayerWriter<'a> {
             for range in ranges.clone() {
                 let mut reader =
                     SnapshotReader::scan(&client, range, read_ts, RecordEncoder::new, progress);
-                while let Some(segment) = reader.read_segment().await? {
+                while let Some(mut segment) = reader.read_segment().await? {
+                    segment.contents.set_start_key(&segment.range.start);
                     ranges = subtract_ranges(&ranges, &[segment.range]);
                     self.add_records(segment.contents, Cursor::Ranges(ranges.clone())).await?;
                 }
             }
             return Ok(());
         };
-        if ranges == [KeyRange::default()] {
-            ranges = pool.divide_keys().await?;
-        }
-        let start_job = |range| {
-            write_at_store(client.clone(), pool.clone(), range, read_ts, progress.clone()).boxed()
+        let (storage, progress) = (self.backup.storage.clone(), progress.clone());
+        let writer = ChunkWriter {
+            client,
+            storage,
+            pool: Some(pool),
+            read_ts,
+            has_generation: false,
+            progress,
         };
-        let parallel_count = pool.get_parallel_count().min(MAX_JOBS_PER_RANGE);
-        let readers = ranges
-            .iter()
-            .map(|range| SnapshotReader::new(&client, range.clone(), parallel_count, start_job));
-        let mut segments = stream::select_all(readers.map(SnapshotReader::into_stream));
+        let mut segments = writer.write_ranges(ranges.clone()).await?;
         while let Some(segment) = segments.try_next().await? {
             ranges = subtract_ranges(&ranges, &[segment.range]);
             if let Some(chunk) = segment.contents {
@@ -169,9 +167,15 @@ impl<'a> LayerWriter<'a> {
         }
         let storage = self.backup.storage.clone();
         // Only a directory's lock excludes a late writer of the same number.
-        let number = storage.get_bucket().is_none().then_some(self.next_number);
+        let name = match storage.get_bucket() {
+            _ if self.backup.manifest.has_generations => {
+                ChunkName::Generation(self.get_layer().timestamp)
+            }
+            Some(_) => ChunkName::Checksum,
+            None => ChunkName::Number(self.next_number),
+        };
         self.next_number += 1;
-        let task = tokio::spawn(async move { Chunk::write(&storage, encoder, number).await });
+        let task = tokio::spawn(async move { Chunk::write(&storage, encoder, name).await });
         self.file_writes.push_back((task, cursor));
         while self.file_writes.len() >= MAX_PARALLEL_FILE_WRITES
             || self.file_writes.front().is_some_and(|(task, _)| task.is_finished())
@@ -225,22 +229,4 @@ impl<'a> LayerWriter<'a> {
     fn get_layer(&mut self) -> &mut Layer {
         &mut self.backup.manifest.layers[self.layer_index]
     }
-}
-
-/// Prefers a store that has the first region of `range`, which then reads its own replica.
-async fn write_at_store(
-    client: Client,
-    pool: StorePool,
-    range: KeyRange,
-    read_ts: Timestamp,
-    progress: Progress,
-) -> Result<Segment<Option<Chunk>>> {
-    let stores = client.get_router().list_region_stores(&range.start, client.get_timeout()).await?;
-    let JobOutput::Segment(segment) =
-        pool.run_job(Job::WriteChunk { range, read_ts }, &stores).await?
-    else {
-        bail!("a store's reply to WriteChunk has no segment");
-    };
-    progress.add_rows(segment.row_count, segment.byte_count);
-    Ok(*segment)
 }

@@ -1,25 +1,29 @@
 //! Writes a full backup, resumes an interrupted one, or appends the changes since the last one.
 
+mod chunk_writer;
 mod continuous;
 mod holds;
 mod layer_writer;
+mod snapshot;
 
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use torpor_admin::AdminClient;
-use torpor_client::{Checkpoint, Client, Error, Key, KeyRange, TimelineId, Timestamp};
+use torpor_client::{Checkpoint, Client, Error, Key, KeyRange, TimelineId, Timestamp, Version};
 
 use self::holds::BackupHolds;
 use self::layer_writer::LayerWriter;
+pub use self::snapshot::SnapshotSummary;
 use super::RESTORE_MARKER_KEY;
 use super::bucket::Bucket;
 use super::catalog::{Catalog, SavedFeed};
 use super::chunk::{Chunk, check_chunk_sizes};
 use super::log::{FeedUpdateFailed, start_log};
 use super::manifest::{Cursor, Layer, Manifest, ManifestFile, ManifestReplaced};
+use super::snapshots::read_pruned_ts;
 use super::storage::Storage;
 use super::store_pool::verify_chunks;
 use crate::hold::HistoryHold;
@@ -32,6 +36,11 @@ pub struct BackupOptions {
     /// leaves the hold of an earlier backup as it is, and zero ends it. For a continuous backup, it is
     /// the longest outage of the bucket that the log survives, by default a day, and zero is the same as `None`.
     pub keep_history: Option<Duration>,
+    /// Ends with a snapshot, from which a restore needs no earlier change. It shares each unchanged chunk with the
+    /// previous one.
+    pub adds_snapshot: bool,
+    /// Every store needs the same file at the same path, unless only this process reads the backup.
+    pub encryption_key_file: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +72,7 @@ pub struct BackupSummary {
     pub has_reserved_key: bool,
     /// The stopped log has not reached the present.
     pub is_stalled: bool,
+    pub snapshot: Option<SnapshotSummary>,
 }
 
 impl BackupSummary {
@@ -82,6 +92,7 @@ impl BackupSummary {
             lacks_settings: false,
             has_reserved_key: false,
             is_stalled: false,
+            snapshot: None,
         }
     }
 }
@@ -118,7 +129,7 @@ pub async fn start_continuous_backup(
     options: BackupOptions,
     progress: &Progress,
 ) -> Result<BackupSummary> {
-    require_bucket(&Storage::open(location)?)?;
+    require_bucket(&Storage::open(location, None)?)?;
     extend_backup(client, location, options, true, progress).await
 }
 
@@ -128,10 +139,10 @@ pub async fn stop_continuous_backup(
     location: &Path,
     options: BackupOptions,
 ) -> Result<BackupSummary> {
-    require_bucket(&Storage::open(location)?)?;
+    require_bucket(&Storage::open(location, None)?)?;
     let client = client.with_overload_wait();
     check_rights(&client, location, &options).await?;
-    Backup::open(client, location).await?.stop_log(options.keep_history).await
+    Backup::open(client, location, &options).await?.stop_log(options.keep_history).await
 }
 
 async fn extend_backup(
@@ -147,14 +158,14 @@ async fn extend_backup(
     if marker.as_ref().is_some_and(|row| is_restore_marker(&row.value)) {
         return Err(invalid_argument("a restore into this cluster is incomplete; finish it first"));
     }
-    let backup = Backup::open(client, location).await?;
+    let backup = Backup::open(client, location, &options).await?;
     let summary = backup.extend(options, is_continuous, progress).await?;
     Ok(BackupSummary { has_reserved_key: marker.is_some(), ..summary })
 }
 
 /// Fails before anything has changed if a later step would be denied.
 async fn check_rights(client: &Client, location: &Path, options: &BackupOptions) -> Result<()> {
-    if Storage::open(location)?.get_bucket().is_none() && options.keep_history.is_none() {
+    if Storage::open(location, None)?.get_bucket().is_none() && options.keep_history.is_none() {
         return Ok(());
     }
     // Reading the settings needs the same role, and has no effect.
@@ -165,6 +176,15 @@ async fn check_rights(client: &Client, location: &Path, options: &BackupOptions)
         .into()),
         result => Ok(result.map(drop)?),
     }
+}
+
+async fn check_version(client: &Client, feature: &str) -> Result<()> {
+    if client.get_status().await?.version.active < Version::V7 {
+        return Err(invalid_argument(format!(
+            "{feature} needs `torpor upgrade finalize` of release 0.5.0"
+        )));
+    }
+    Ok(())
 }
 
 /// The marker of every release is a JSON object with this field.
@@ -190,14 +210,18 @@ struct Backup {
 }
 
 impl Backup {
-    async fn open(client: Client, location: &Path) -> Result<Self> {
-        let storage = Storage::open_for_writing(location).await?;
+    async fn open(client: Client, location: &Path, options: &BackupOptions) -> Result<Self> {
+        let storage =
+            Storage::open_for_writing(location, options.encryption_key_file.as_deref()).await?;
         let (file, manifest) = ManifestFile::load(&storage).await?;
+        if storage.get_bucket().is_some() && options.encryption_key_file.is_some() {
+            check_version(&client, "--encryption-key-file with a bucket").await?;
+        }
         let cluster_id = client.get_topology().cluster.to_string();
         let manifest = manifest.unwrap_or_else(|| Manifest {
             id: format!("{:016x}", rand::random::<u64>()),
             cluster_id: cluster_id.clone(),
-            layers: Vec::new(),
+            ..Manifest::default()
         });
         if manifest.cluster_id != cluster_id {
             return Err(invalid_argument(format!(
@@ -214,6 +238,9 @@ impl Backup {
         is_continuous: bool,
         progress: &Progress,
     ) -> Result<BackupSummary> {
+        if options.adds_snapshot {
+            check_version(&self.client, "--snapshot").await?;
+        }
         let holds = BackupHolds::new(&self.client, &self.storage, &self.manifest)?;
         let is_full = self.manifest.layers.first().is_none_or(|layer| layer.cursor.is_some());
         // The next run of a job resumes a full backup, whose snapshot nothing else holds.
@@ -233,6 +260,11 @@ impl Backup {
             let bucket = require_bucket(&self.storage)?;
             log = Some(start_log(&self.client, &bucket, &mut self.file, &mut self.manifest).await?);
         }
+        let mut snapshot_ts = (options.adds_snapshot && !is_full).then_some(summary.timestamp);
+        if snapshot_ts.is_some() && log.is_some() {
+            let now_ts = *snapshot_ts.insert(self.client.get_timestamp().await?);
+            hold.renew_lease(now_ts).await?;
+        }
         let mut later_lease = options.keep_history;
         if let Some(log) = log {
             progress.start_stage("Waiting for the change log", None);
@@ -243,8 +275,14 @@ impl Backup {
         }
         holds.set_later_hold(later_lease, summary.timestamp).await?;
         self.drop_feeds_of_ended_logs().await?;
+        let mut snapshot = Ok(None);
+        if let Some(timestamp) = snapshot_ts {
+            snapshot =
+                hold.run_held(|| timestamp, self.add_snapshot(timestamp, progress)).await.map(Some);
+        }
         hold.release_history().await;
-        Ok(summary)
+        let failure = "the backup has every change, but no new snapshot; run the command again";
+        Ok(BackupSummary { snapshot: snapshot.context(failure)?, ..summary })
     }
 
     /// Completes the layers of an interrupted run, or else new ones.
@@ -262,7 +300,8 @@ impl Backup {
             catalog.expect("the layer is new").changes.retain(|it| it.received_ts >= snapshot_ts);
         }
         let layers = &self.manifest.layers;
-        let first_index = layers.iter().take_while(|layer| layer.cursor.is_none()).count();
+        let new_count = layers.iter().filter(|layer| layer.cursor.is_some()).count();
+        let first_index = layers.len() - new_count;
         let (kind, held_ts) = match layers[first_index].cursor {
             Some(Cursor::Timestamp(start_ts)) => (BackupKind::Incremental, start_ts),
             _ => (BackupKind::Full, layers[first_index].timestamp),
@@ -270,7 +309,8 @@ impl Backup {
         let old_chunk_count = self.manifest.list_chunks().count();
         let write = async {
             self.check_files(progress).await?;
-            for layer_index in first_index..self.manifest.layers.len() {
+            let layer_count = self.manifest.layers.len();
+            for layer_index in layer_count - new_count..layer_count {
                 LayerWriter::new(self, layer_index)
                     .write_layer(progress)
                     .await
@@ -293,7 +333,7 @@ impl Backup {
             is_resumed,
             omitted_feeds: self.list_omitted_feeds(&catalog),
             lacks_settings: catalog.lacks_settings,
-            ..BackupSummary::new(kind, last.timestamp, &layers[first_index..])
+            ..BackupSummary::new(kind, last.timestamp, &layers[layers.len() - new_count..])
         })
     }
 
@@ -322,10 +362,14 @@ impl Backup {
         if !is_resumed {
             let mut catalog =
                 Catalog::read_interval(client, checkpoint.timestamp, timestamp).await?;
-            if let Some(layer) = manifest.layers.last().filter(|_| catalog.lacks_settings) {
-                let previous = match layer.log.filter(|log| log.start_ts < layer.timestamp) {
-                    Some(log) => log.read_catalog(storage, layer.timestamp, None).await?,
-                    None => manifest.layers.iter().rev().find_map(|it| it.catalog.clone()),
+            if catalog.lacks_settings && !manifest.layers.is_empty() {
+                let previous = match &manifest.layers[..] {
+                    [.., previous, Layer { log: Some(log), timestamp, .. }]
+                        if previous.timestamp < *timestamp =>
+                    {
+                        log.read_catalog(storage, previous.timestamp, *timestamp, None).await?
+                    }
+                    layers => layers.iter().rev().find_map(|it| it.catalog.clone()),
                 };
                 catalog.settings = previous.unwrap_or_default().settings;
             }
@@ -366,22 +410,36 @@ impl Backup {
 
     /// Fails if a restore would miss a file.
     async fn check_files(&mut self, progress: &Progress) -> Result<()> {
-        let check = async {
-            self.check_chunks(self.manifest.list_chunks().cloned().collect(), progress).await?;
-            for layer in &mut self.manifest.layers {
-                let Some(log) = &mut layer.log else { continue };
-                progress.start_stage("Verifying the change log", None);
-                let end_ts = match layer.cursor {
-                    Some(_) => log.read_end(&self.storage).await?.timestamp,
-                    None => layer.timestamp,
-                };
-                log.check_segments(&self.storage, end_ts).await?;
+        while let Err(error) = self.check_layers(progress).await {
+            // A prune can have deleted files since the manifest was read.
+            let Self { storage, manifest, .. } = self;
+            if !manifest.has_generations
+                || !manifest.start_at_snapshot(storage, read_pruned_ts(storage).await?).await?
+            {
+                return Err(error.context(
+                    "this directory cannot be restored; repair it, or back up to a new directory",
+                ));
             }
-            anyhow::Ok(())
-        };
-        check
-            .await
-            .context("this directory cannot be restored; repair it, or back up to a new directory")
+        }
+        Ok(())
+    }
+
+    async fn check_layers(&mut self, progress: &Progress) -> Result<()> {
+        let indexes = self.manifest.snapshots.iter().map(|snapshot| &snapshot.index);
+        self.check_chunks(self.manifest.list_chunks().chain(indexes).cloned().collect(), progress)
+            .await?;
+        let mut previous_ts = Timestamp::ZERO;
+        for layer in &mut self.manifest.layers {
+            let first_ts = std::mem::replace(&mut previous_ts, layer.timestamp);
+            let Some(log) = &mut layer.log else { continue };
+            progress.start_stage("Verifying the change log", None);
+            let end_ts = match layer.cursor {
+                Some(_) => log.read_end(&self.storage).await?.timestamp,
+                None => layer.timestamp,
+            };
+            log.check_segments(&self.storage, first_ts, end_ts).await?;
+        }
+        Ok(())
     }
 
     /// A bucket detects damage by itself, and reading all of it would make each increment cost a full backup.

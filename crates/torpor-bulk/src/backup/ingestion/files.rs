@@ -17,7 +17,7 @@ use crate::backup::restore::RestorePlan;
 use crate::backup::storage::Storage;
 use crate::backup::store_pool::LOCAL_PARALLEL_COUNT;
 
-pub(super) struct BackupFiles {
+pub struct BackupFiles {
     pub storage: Storage,
     pub snapshot_ts: Timestamp,
     /// In key order. Each has a `first_key`.
@@ -26,7 +26,7 @@ pub(super) struct BackupFiles {
     pub change_files: Vec<ChangeFile>,
 }
 
-pub(super) struct ChangeFile {
+pub struct ChangeFile {
     pub kind: ChangeFileKind,
     /// Only its changes in `(from_ts, to_ts]` count.
     from_ts: Timestamp,
@@ -35,7 +35,7 @@ pub(super) struct ChangeFile {
     is_collapsed: bool,
 }
 
-pub(super) enum ChangeFileKind {
+pub enum ChangeFileKind {
     Chunk(Chunk),
     Segment(SegmentLink),
 }
@@ -81,14 +81,18 @@ impl BackupFiles {
         self.chunks[chunk_index].first_key.as_ref().expect("each chunk has a first key")
     }
 
+    /// Returns the index of the chunk that can have `key`, or else that of the first.
+    pub fn find_chunk(&self, key: &[u8]) -> usize {
+        self.chunks
+            .partition_point(|chunk| chunk.first_key.as_deref() <= Some(key))
+            .saturating_sub(1)
+    }
+
     /// Returns the indexes of the chunks that can have a key of `range`.
     pub fn find_chunks(&self, range: &KeyRange) -> Range<usize> {
-        let count_chunks = |predicate: &dyn Fn(&Key) -> bool| {
-            self.chunks.partition_point(|chunk| chunk.first_key.as_ref().is_some_and(predicate))
-        };
-        count_chunks(&|key| *key <= range.start).saturating_sub(1)..count_chunks(&|key| {
-            range.ends_after(key)
-        })
+        let starts_before_end =
+            |chunk: &Chunk| chunk.first_key.as_ref().is_some_and(|it| range.ends_after(it));
+        self.find_chunk(&range.start)..self.chunks.partition_point(starts_before_end)
     }
 
     /// Yields the rows in the verified `contents` of a chunk.

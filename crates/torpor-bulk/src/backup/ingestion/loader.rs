@@ -28,6 +28,7 @@ use super::tables::TableSequence;
 use crate::RestoreOptions;
 use crate::backup::bucket::TransientFailure;
 use crate::backup::restore::RestorePlan;
+use crate::backup::storage::Storage;
 
 /// The runtime's threads only receive the files.
 const LOADERS_PER_RECEIVER: usize = 4;
@@ -102,9 +103,19 @@ pub(super) fn wait_for_space(target: &dyn RestoreTarget) {
 async fn open_backup(source: &RestoreSource) -> Result<BackupFiles> {
     let at_ts = Some(source.restored_ts);
     let options = RestoreOptions { at_ts, skips_catalog: true, ..RestoreOptions::default() };
-    let plan = RestorePlan::load(Path::new(&source.location), &options)
+    let plan = async {
+        RestorePlan::load(
+            Storage::open(
+                source.location.as_ref(),
+                source.encryption_key_file.as_deref().map(Path::new),
+            )?,
+            &options,
+            Some(source.snapshot_ts),
+        )
         .await
-        .context("every store must be able to read the backup that `torpor init` has read")?;
+    }
+    .await
+    .context("every store must be able to read the backup that `torpor init` has read")?;
     ensure!(
         compute_backup_hash(&plan) == source.backup_hash,
         "{} holds another backup than the one that `torpor init` has read",

@@ -18,7 +18,7 @@ const MAX_MEASURED_BYTES: u64 = 64 << 20;
 
 /// One row or change of a backup.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Version {
+pub struct Version {
     /// A timestamp of the backup.
     pub commit_ts: Timestamp,
     /// Of two versions of a key at one timestamp, the higher one counts.

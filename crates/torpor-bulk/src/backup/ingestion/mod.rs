@@ -9,7 +9,7 @@
 //! position, and no resolved timestamp has been published without these versions.
 
 mod batches;
-mod files;
+pub(super) mod files;
 mod loader;
 mod merge;
 mod plan;

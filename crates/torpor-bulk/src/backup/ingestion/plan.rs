@@ -34,8 +34,13 @@ pub struct IngestionPlan {
 
 impl IngestionPlan {
     /// Refuses a backup that is incomplete, or lacks a file. The stores verify the files' contents.
-    pub async fn load(location: &Path, options: &RestoreOptions) -> Result<Self> {
-        let plan = RestorePlan::load(location, options).await?;
+    /// `snapshot_ts` is that of an interrupted restore.
+    pub async fn load(
+        location: &Path,
+        options: &RestoreOptions,
+        snapshot_ts: Option<Timestamp>,
+    ) -> Result<Self> {
+        let plan = RestorePlan::load(options.open_storage(location)?, options, snapshot_ts).await?;
         let location = match &plan.storage {
             Storage::Bucket(bucket) => bucket.get_url().to_owned(),
             Storage::Directory(directory) => std::path::absolute(&directory.path)?
@@ -116,9 +121,11 @@ impl IngestionPlan {
     pub fn build_source(&self, created_ts: Timestamp) -> RestoreSource {
         RestoreSource {
             location: self.location.clone(),
+            encryption_key_file: self.plan.storage.get_encryption().get_key_file().map(Into::into),
             backup_hash: compute_backup_hash(&self.plan),
             restored_ts: self.plan.timestamp,
             replay_ts: self.plan.get_replay_ts(),
+            snapshot_ts: self.files.snapshot_ts,
             created_ts,
         }
     }

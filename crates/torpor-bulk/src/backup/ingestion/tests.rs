@@ -25,7 +25,7 @@ use torpor_rocksdb::RocksEngine;
 
 use super::{IngestionPlan, load_replicas};
 use crate::RestoreOptions;
-use crate::backup::chunk::Chunk;
+use crate::backup::chunk::{Chunk, ChunkName};
 use crate::backup::log::ChangeLog;
 use crate::backup::manifest::{Layer, Manifest, ManifestFile};
 use crate::backup::records::RecordEncoder;
@@ -65,7 +65,8 @@ fn describe_mutation(mutation: &Mutation) -> (Key, Option<Value>, Option<u64>) {
 
 impl RandomBackup {
     async fn write(seed: u64, directory: &Path) -> Self {
-        let (rng, storage) = (SmallRng::seed_from_u64(seed), Storage::open(directory).unwrap());
+        let (rng, storage) =
+            (SmallRng::seed_from_u64(seed), Storage::open(directory, None).unwrap());
         let last_ts = Timestamp::from_physical_ms(FIRST_MS);
         let (states, txns) = Default::default();
         let mut backup = Self { rng, storage, states, txns, last_ts, first_txn_ts: last_ts };
@@ -78,7 +79,8 @@ impl RandomBackup {
                 false => backup.write_log(directory),
             });
         }
-        let manifest = Manifest { id: seed.to_string(), cluster_id: "1".into(), layers };
+        let manifest =
+            Manifest { id: seed.to_string(), cluster_id: "1".into(), layers, ..Default::default() };
         ManifestFile::load(&backup.storage).await.unwrap().0.save(&manifest).await.unwrap();
         backup
     }
@@ -129,7 +131,7 @@ impl RandomBackup {
                 part.iter().for_each(|row| encoder.add_partition_hash(row.key()[6].into()));
                 encoder.first_key = Some(part[0].key().clone());
             }
-            chunks.push(Chunk::write(&self.storage, encoder, None).await.unwrap());
+            chunks.push(Chunk::write(&self.storage, encoder, ChunkName::Checksum).await.unwrap());
         }
         self.states
             .insert(self.last_ts, rows.into_iter().map(|it| (it.key().clone(), it)).collect());
@@ -152,7 +154,7 @@ impl RandomBackup {
             let end_ts = txns.last().map(|txn| txn.commit_ts).filter(|_| has_txns);
             chunks.push(Chunk {
                 end_ts,
-                ..Chunk::write(&self.storage, encoder, None).await.unwrap()
+                ..Chunk::write(&self.storage, encoder, ChunkName::Checksum).await.unwrap()
             });
         }
         if is_format_1 {
@@ -205,7 +207,7 @@ impl RandomBackup {
     async fn build_source(&mut self, directory: &Path) -> RestoreSource {
         let at_ts = self.choose_timestamp(self.last_ts);
         let options = RestoreOptions { at_ts: Some(at_ts), ..RestoreOptions::default() };
-        let plan = IngestionPlan::load(directory, &options).await.unwrap();
+        let plan = IngestionPlan::load(directory, &options, None).await.unwrap();
         // Half of the new clusters are behind the backup.
         let created_ms = FIRST_MS - 1_000_000 + 2_000_000 * self.rng.random_range(0..2);
         let source = plan.build_source(Timestamp::from_physical_ms(created_ms));

@@ -80,7 +80,7 @@ pub struct LogControl {
 
 impl LogControl {
     pub fn new(client: &Client, bucket: Bucket, log: ChangeLog) -> Self {
-        let feeds = LogFeeds::new(client, bucket.get_url(), log);
+        let feeds = LogFeeds::new(client, &bucket, log);
         Self { client: client.clone(), storage: Storage::Bucket(bucket), log, feeds }
     }
 

@@ -15,6 +15,7 @@ use torpor_feed::FeedClient;
 use torpor_proto::named_feed::{CHANGE_LOG_NAME_PREFIX, FeedPurpose};
 
 use super::ChangeLog;
+use crate::backup::bucket::Bucket;
 use crate::backup::chunk::compute_sha256;
 
 /// Of the requests that concurrent commands and the log's writers can supersede.
@@ -43,10 +44,11 @@ pub struct LogFeeds {
 }
 
 impl LogFeeds {
-    pub(super) fn new(client: &Client, url: &str, log: ChangeLog) -> Self {
+    pub(super) fn new(client: &Client, bucket: &Bucket, log: ChangeLog) -> Self {
+        let url = bucket.get_url();
         let identity = compute_sha256(format!("{} {url}", log.start_ts).as_bytes());
         let name = format!("{CHANGE_LOG_NAME_PREFIX}{}", &identity[..16]);
-        Self { client: client.clone(), url: url.into(), log, name }
+        Self { client: client.clone(), url: bucket.get_store_url(), log, name }
     }
 
     /// Returns the preferred feed: the newest one that works, or else the newest.

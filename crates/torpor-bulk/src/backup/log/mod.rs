@@ -13,6 +13,7 @@ mod segment;
 mod takeover;
 mod writer;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use torpor_client::Timestamp;
 
@@ -31,6 +32,13 @@ pub(super) struct ChangeLog {
     pub shard_count: u32,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     checked: Option<CheckedSegments>,
+}
+
+/// Returns the start of the file's log, the index of its shard, and its own start unless it is the head.
+pub(super) fn parse_segment_name(name: &str) -> Option<(Timestamp, u32, Option<Timestamp>)> {
+    let (log_ts, shard_index, name) = name.strip_prefix("log-")?.split('/').collect_tuple()?;
+    let from_ts = if name == "head" { None } else { Some(Timestamp(name.parse().ok()?)) };
+    Some((Timestamp(log_ts.parse().ok()?), shard_index.parse().ok()?, from_ts))
 }
 
 impl ChangeLog {

@@ -40,17 +40,25 @@ impl ChangeLog {
         try_join_all((0..self.shard_count).map(read_end)).await
     }
 
+    pub async fn read_oldest_head_ts(self, storage: &Storage) -> Result<Timestamp> {
+        let read_head =
+            async |shard_index| Segment::read(storage, &self.get_head_name(shard_index)).await;
+        let heads = try_join_all((0..self.shard_count).map(read_head)).await?;
+        Ok(heads.iter().map(|head| head.end.timestamp).min().unwrap_or_default())
+    }
+
     /// Returns the position up to which every shard is complete.
     pub async fn read_end(self, storage: &Storage) -> Result<HistoryPosition> {
         let ends = self.read_ends(storage).await?.into_iter();
         ends.min_by_key(|end| end.timestamp).context("the change log has no shard")
     }
 
-    /// Returns the catalog of the segment that holds `timestamp`, which is above the start. If the log was behind, and
+    /// Returns the catalog of the segment that holds `timestamp`, which is above `first_ts`, from where the log is kept. If the log was behind, and
     /// the cluster had not recorded the changes since, that is merged with the last one that was read before `timestamp`, or else with `start_catalog`.
     pub async fn read_catalog(
         self,
         storage: &Storage,
+        first_ts: Timestamp,
         timestamp: Timestamp,
         start_catalog: Option<&Catalog>,
     ) -> Result<Option<Catalog>> {
@@ -63,7 +71,7 @@ impl ChangeLog {
             }
             anyhow::Ok(catalog)
         };
-        let links = self.list_shard_links(storage, 0, self.start_ts, timestamp).await?;
+        let links = self.list_shard_links(storage, 0, first_ts, timestamp).await?;
         let starts = Vec::from_iter(links.iter().map(|link| link.from_ts));
         let (mut low, mut high) = (0, starts.len() - 1);
         let Some(mut catalog) = read_catalog(starts[high]).await? else { return Ok(None) };
@@ -183,7 +191,7 @@ mod tests {
     #[tokio::test]
     async fn late_catalog_keeps_earlier_feeds_and_is_uncertain_unless_it_has_every_change() {
         let directory = tempfile::tempdir().unwrap();
-        let storage = Storage::open(directory.path()).unwrap();
+        let storage = Storage::open(directory.path(), None).unwrap();
         let log = ChangeLog::new(Timestamp(10), 1);
         std::fs::create_dir_all(directory.path().join(log.get_shard_directory(0))).unwrap();
         let (name, created_ts, definition) = ("billing".into(), Timestamp(5), Default::default());
@@ -206,7 +214,8 @@ mod tests {
                 ..Segment::create_head(log.get_segment_name(0, log.start_ts), end)
             };
             storage.write_file(&segment.name, segment.encode_file().unwrap()).await.unwrap();
-            let catalog = log.read_catalog(&storage, Timestamp(20), Some(&start_catalog)).await;
+            let catalog =
+                log.read_catalog(&storage, log.start_ts, Timestamp(20), Some(&start_catalog)).await;
             let catalog = catalog.unwrap().unwrap();
             assert_eq!((catalog.is_uncertain, catalog.feeds.len()), expected);
         }
@@ -215,7 +224,7 @@ mod tests {
     #[tokio::test]
     async fn shards_are_merged_in_commit_order_and_any_missing_segment_is_an_error() {
         let directory = tempfile::tempdir().unwrap();
-        let storage = Storage::open(directory.path()).unwrap();
+        let storage = Storage::open(directory.path(), None).unwrap();
         let log = ChangeLog::new(Timestamp(10), 2);
         let shards = [[10, 13, 24, 30], [10, 19, 20, 27]];
         for (shard_index, bounds) in (0..).zip(&shards) {
@@ -244,7 +253,9 @@ mod tests {
                 assert!(error.to_string().ends_with(&name));
                 assert!(format!("{error:#}").contains(&format!("--until {from_ts}`")), "{error:#}");
                 assert!(*from_ts == 10 || read_timestamps(10, *from_ts).await.is_ok());
-                assert!({ log }.check_segments(&storage, Timestamp(27)).await.is_err());
+                assert!(
+                    { log }.check_segments(&storage, log.start_ts, Timestamp(27)).await.is_err()
+                );
                 write_shard(&storage, log, shard_index, bounds).await;
             }
         }

@@ -84,6 +84,7 @@ mod tests {
         let list_numbers = |sizes: &[u64], has_keys: bool| {
             let chunks = Vec::from_iter((0..).zip(sizes).map(|(number, &byte_count)| Chunk {
                 number: Some(number),
+                generation: None,
                 sha256: String::new(),
                 file_bytes: 1,
                 row_count: 1,

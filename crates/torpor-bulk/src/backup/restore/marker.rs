@@ -17,9 +17,11 @@ use torpor_proto::txn::{ReadSet, TxnHeader};
 
 use super::plan::RestorePlan;
 use crate::backup::chunk::{Chunk, compute_sha256};
+use crate::backup::manifest::ManifestFile;
 use crate::backup::run::{
     RESTORE_ORIGIN, RestoreRun, SHARED_ID_BYTES, create_replaced_error, is_from_same_restore,
 };
+use crate::backup::snapshots::read_pruned_ts;
 use crate::backup::{RESTORE_MARKER_KEY, read_feed_events};
 use crate::invalid_argument;
 use crate::writer::try_commit;
@@ -51,6 +53,8 @@ struct MarkerState {
     timestamp: String,
     /// See [`RestorePlan::get_replay_ts`]. `None` in a marker of an earlier release.
     replay_ts: Option<Timestamp>,
+    /// `None` in a marker of an earlier release, which began at the first layer.
+    snapshot_ts: Option<Timestamp>,
     #[serde(flatten)]
     stages: Stages,
     /// Two copies of an interrupted backup can divide the same rows into different chunks. `None` in
@@ -92,6 +96,7 @@ impl Marker {
             backup_id: manifest.id.clone(),
             timestamp: plan.timestamp.to_string(),
             replay_ts: Some(plan.get_replay_ts()),
+            snapshot_ts: Some(plan.get_snapshot().timestamp),
             stages: Stages::default(),
             chunks_sha256: Some(compute_sha256(checksums.as_bytes())),
             checked_ts: client.get_timestamp().await?,
@@ -215,6 +220,9 @@ impl MarkerState {
                 "the cluster holds an incomplete restore that differs in --rows-only; resume it as it began",
             ));
         }
+        if previous.snapshot_ts.is_some() && previous.snapshot_ts != self.snapshot_ts {
+            return Err(create_replaced_error().into());
+        }
         Ok(previous)
     }
 
@@ -272,6 +280,30 @@ impl MarkerState {
             }
         }
     }
+}
+
+/// Returns the snapshot with which an interrupted restore of the same rows has begun, unless `plan` has it too.
+pub(super) async fn find_other_snapshot_ts(
+    client: &Client,
+    plan: &RestorePlan,
+) -> Result<Option<Timestamp>> {
+    if !plan.manifest.has_generations {
+        return Ok(None);
+    }
+    let row = client.get(RESTORE_MARKER_KEY).await?;
+    let state = row.and_then(|row| serde_json::from_slice::<MarkerState>(&row.value).ok());
+    let state = state.filter(|it| {
+        it.backup_id == plan.manifest.id
+            && it.timestamp == plan.timestamp.to_string()
+            && it.replay_ts.is_none_or(|replay_ts| replay_ts == plan.get_replay_ts())
+    });
+    let Some(state) = state else { return Ok(None) };
+    let snapshot_ts = match state.snapshot_ts {
+        Some(snapshot_ts) => snapshot_ts,
+        None if read_pruned_ts(&plan.storage).await? > Timestamp::ZERO => Timestamp::ZERO,
+        None => ManifestFile::load_existing(&plan.storage).await?.layers[0].timestamp,
+    };
+    Ok(Some(snapshot_ts).filter(|it| *it != plan.get_snapshot().timestamp))
 }
 
 /// Returns whether the restore that was running at `running_ts` has restored `plan` completely, and

@@ -10,7 +10,7 @@ mod plan;
 mod prefix;
 mod replay;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,8 +22,8 @@ use torpor_proto::named_feed::RESTORE_HOLD_OWNER;
 
 use self::lanes::Lanes;
 pub(super) use self::marker::read_marker_condition;
-use self::marker::{Marker, is_restore_complete};
-pub(super) use self::plan::RestorePlan;
+use self::marker::{Marker, find_other_snapshot_ts, is_restore_complete};
+pub(super) use self::plan::{RestorePlan, read_catalog, read_complete_manifest};
 use super::RESTORE_MARKER_KEY;
 use super::changes::{ChangeBatch, read_layer};
 use super::chunk::Chunk;
@@ -55,6 +55,14 @@ pub struct RestoreOptions {
     pub accepts_uncertain_catalog: bool,
     /// Restores only the rows of a prefix, into a cluster that can be in use.
     pub prefix: Option<PrefixOptions>,
+    /// Every store needs the same file at the same path, unless only this process reads the backup.
+    pub encryption_key_file: Option<PathBuf>,
+}
+
+impl RestoreOptions {
+    pub(super) fn open_storage(&self, location: &Path) -> Result<Storage> {
+        Storage::open(location, self.encryption_key_file.as_deref())
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -106,7 +114,10 @@ pub async fn verify_backup(
     progress: &Progress,
 ) -> Result<RestoreSummary> {
     let range = KeyRange::from_prefix(options.prefix.as_ref().map_or(&[], |it| &it.source[..]));
-    RestorePlan::load(location, &options).await?.verify_files(&range, None, progress).await
+    RestorePlan::load(options.open_storage(location)?, &options, None)
+        .await?
+        .verify_files(&range, None, progress)
+        .await
 }
 
 /// Restores the backup at `location`, which is a directory or `s3://BUCKET/PATH`, or resumes an
@@ -119,10 +130,14 @@ pub async fn restore_backup(
     options: RestoreOptions,
     progress: &Progress,
 ) -> Result<RestoreSummary> {
-    let plan = RestorePlan::load(location, &options).await?;
+    let mut plan = RestorePlan::load(options.open_storage(location)?, &options, None).await?;
     let client = &client.with_overload_wait();
     if let Some(prefixes) = &options.prefix {
         return prefix::restore_prefix(client, &plan, prefixes, progress).await;
+    }
+    // The rows of an interrupted run can have been deleted before a later snapshot.
+    if let Some(snapshot_ts) = find_other_snapshot_ts(client, &plan).await? {
+        plan = RestorePlan::load(plan.storage, &options, Some(snapshot_ts)).await?;
     }
     let hold = HistoryHold::new(
         client,

@@ -1,7 +1,5 @@
 //! Selects what a restore of one timestamp reads.
 
-use std::path::Path;
-
 use anyhow::Result;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,32 +28,19 @@ pub struct RestorePlan {
 }
 
 impl RestorePlan {
-    pub async fn load(location: &Path, options: &RestoreOptions) -> Result<Self> {
-        let storage = Storage::open(location)?;
-        let mut manifest = ManifestFile::load(&storage).await?.1.ok_or_else(|| {
-            invalid_argument(format!("{storage} is not a backup: it has no manifest.json"))
-        })?;
-        let last = manifest.get_last_layer_mut();
-        if let Some(log) = last.get_running_log() {
-            (last.timestamp, last.cursor) = (log.read_end(&storage).await?.timestamp, None);
-        }
+    /// Starts at the snapshot of `snapshot_ts`, or else at the newest that the feeds allow.
+    pub async fn load(
+        storage: Storage,
+        options: &RestoreOptions,
+        snapshot_ts: Option<Timestamp>,
+    ) -> Result<Self> {
+        let mut manifest = read_complete_manifest(&storage).await?;
         let timestamp = choose_timestamp(&storage, &manifest.layers, options)?;
-        // A snapshot that was moved back for a feed shares the catalog of the next layer.
-        if let [snapshot @ Layer { catalog: None, .. }, next, ..] = &mut manifest.layers[..] {
-            snapshot.catalog.clone_from(&next.catalog);
-        }
-        manifest
-            .layers
-            .truncate(manifest.layers.partition_point(|it| it.timestamp < timestamp) + 1);
-        let last = manifest.get_last_layer();
-        let catalog = match last.log {
-            _ if options.skips_catalog || options.prefix.is_some() => None,
-            Some(log) => {
-                let start_catalog = manifest.layers.iter().rev().find_map(|it| it.catalog.as_ref());
-                log.read_catalog(&storage, timestamp, start_catalog).await?
-            }
-            None => find_layer_catalog(&manifest.layers, timestamp),
+        let catalog = match options.skips_catalog || options.prefix.is_some() {
+            true => None,
+            false => read_catalog(&storage, &manifest.layers, timestamp).await?,
         };
+        manifest.layers.truncate(count_needed_layers(&manifest.layers, timestamp));
         let mut catalog = catalog.unwrap_or_default();
         if catalog.is_uncertain && !options.accepts_uncertain_catalog {
             return Err(invalid_argument(format!(
@@ -67,7 +52,6 @@ impl RestorePlan {
         }
         let (min_ts, mut feed_outcomes) = (manifest.get_first_txn_ts(), Vec::new());
         let has_partition_hashes = has_partition_hashes(&manifest);
-        catalog.rewind_to(timestamp);
         catalog.feeds.retain_mut(|feed| {
             let mut outcome = FeedOutcome::Restored;
             for position in feed.positions.iter_mut().filter(|it| it.timestamp > timestamp) {
@@ -83,7 +67,18 @@ impl RestorePlan {
             feed_outcomes.push((feed.name.clone(), outcome));
             outcome != FeedOutcome::Omitted
         });
-        Ok(Self { storage, manifest, timestamp, catalog, feed_outcomes })
+        let mut plan = Self { storage, manifest, timestamp, catalog, feed_outcomes };
+        let snapshot_ts =
+            snapshot_ts.unwrap_or(plan.manifest.find_snapshot_ts(plan.get_replay_ts()));
+        plan.manifest.start_at_snapshot(&plan.storage, snapshot_ts).await?;
+        if plan.get_snapshot().timestamp != snapshot_ts {
+            return Err(invalid_argument(format!(
+                "{} no longer has the snapshot of timestamp {snapshot_ts}, with which this restore has \
+                 begun; it has been pruned, or is another backup",
+                plan.storage
+            )));
+        }
+        Ok(plan)
     }
 
     /// Returns the definition of `feed` in the new cluster, in which the restored history ends at `end_ts`.
@@ -205,6 +200,42 @@ impl RestorePlan {
     }
 }
 
+/// A running log counts as complete, up to its present end.
+pub async fn read_complete_manifest(storage: &Storage) -> Result<Manifest> {
+    let mut manifest = ManifestFile::load_existing(storage).await?;
+    let last = manifest.get_last_layer_mut();
+    if let Some(log) = last.get_running_log() {
+        (last.timestamp, last.cursor) = (log.read_end(storage).await?.timestamp, None);
+    }
+    // A snapshot that was moved back for a feed shares the catalog of the next layer.
+    if let [snapshot @ Layer { catalog: None, .. }, next, ..] = &mut manifest.layers[..] {
+        snapshot.catalog.clone_from(&next.catalog);
+    }
+    Ok(manifest)
+}
+
+fn count_needed_layers(layers: &[Layer], timestamp: Timestamp) -> usize {
+    layers.partition_point(|layer| layer.timestamp < timestamp) + 1
+}
+
+/// Returns the feeds and the settings at `timestamp`, which the complete `layers` reach.
+pub async fn read_catalog(
+    storage: &Storage,
+    layers: &[Layer],
+    timestamp: Timestamp,
+) -> Result<Option<Catalog>> {
+    let layers = &layers[..count_needed_layers(layers, timestamp)];
+    let mut catalog = match layers {
+        [.., previous, Layer { log: Some(log), .. }] => {
+            let start_catalog = layers.iter().rev().find_map(|layer| layer.catalog.as_ref());
+            log.read_catalog(storage, previous.timestamp, timestamp, start_catalog).await?
+        }
+        _ => find_layer_catalog(layers, timestamp),
+    };
+    catalog.iter_mut().for_each(|catalog| catalog.rewind_to(timestamp));
+    Ok(catalog)
+}
+
 /// Returns the catalog of the last of `layers`, which holds `timestamp`. If the cluster's record of the changes
 /// begins later, as after a recovery of the placement service, that is merged with the previous catalog.
 fn find_layer_catalog(layers: &[Layer], timestamp: Timestamp) -> Option<Catalog> {
@@ -291,7 +322,7 @@ mod tests {
     #[tokio::test]
     async fn scan_by_transaction_is_omitted_if_its_shards_differ_and_rows_lack_their_hashes() {
         let directory = tempfile::tempdir().unwrap();
-        let storage = Storage::open(directory.path()).unwrap();
+        let storage = Storage::open(directory.path(), None).unwrap();
         let (mut file, _) = ManifestFile::load(&storage).await.unwrap();
         for (has_hashes, scan_key, expected) in [
             (true, None, (FeedOutcome::Restored, false)),
@@ -314,8 +345,15 @@ mod tests {
             let catalog = Some(Catalog { feeds: vec![feed.clone()], ..Default::default() });
             let layers =
                 vec![Layer { timestamp, chunks: vec![chunk], catalog, ..Default::default() }];
-            file.save(&Manifest { id: "1".into(), cluster_id: "2".into(), layers }).await.unwrap();
-            let plan = RestorePlan::load(directory.path(), &Default::default()).await.unwrap();
+            file.save(&Manifest {
+                id: "1".into(),
+                cluster_id: "2".into(),
+                layers,
+                ..Default::default()
+            })
+            .await
+            .unwrap();
+            let plan = RestorePlan::load(storage.clone(), &Default::default(), None).await.unwrap();
             assert_eq!((plan.feed_outcomes[0].1, plan.has_moved_scan_rows(&feed)), expected);
         }
     }
@@ -329,7 +367,7 @@ mod tests {
                 format!(r#"{{"timestamp":"{timestamp}","chunks":[{chunk}],"cursor":null}}"#);
             serde_json::from_str(&layer).unwrap()
         });
-        let storage = Storage::open("b".as_ref()).unwrap();
+        let storage = Storage::open("b".as_ref(), None).unwrap();
         let choose = |at_ts: Option<u64>, until_ts: Option<u64>| {
             let (at_ts, until_ts) = (at_ts.map(Timestamp), until_ts.map(Timestamp));
             let options = RestoreOptions { at_ts, until_ts, ..RestoreOptions::default() };
